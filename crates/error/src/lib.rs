@@ -1,0 +1,80 @@
+//! The errors that Skyweave's callers see. Each kind tells the caller what to do next.
+
+use std::fmt::Display;
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+/// The result of anything that can fail in Skyweave.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a call failed. A message names what was wrong and then the remedy.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The request or its data is wrong, and nothing was applied. Mend it and send it again.
+    #[error("{0}")]
+    InvalidInput(String),
+    /// There is no such catalog or version.
+    #[error("{0}")]
+    NotFound(String),
+    /// The caller lacks the right to do this.
+    #[error("{0}")]
+    Denied(String),
+    /// The key was used with other data. Choose another key.
+    #[error("{0}")]
+    Conflict(String),
+    /// A query was refused, or an ingest certainly did not and will not commit. Try again.
+    #[error("{0}")]
+    Unavailable(String),
+    /// An ingest may have committed. Send the same key again to find out.
+    #[error("{0}")]
+    OutcomeUnknown(String),
+}
+
+impl Error {
+    /// A failure to write under `path`, with the remedy that its cause suggests.
+    pub fn writing(path: &Path, cause: &io::Error) -> Self {
+        let path = path.display();
+        match cause.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
+                Self::Unavailable(format!(
+                    "the disk is full: cannot write {path} ({cause}); free some space and try again"
+                ))
+            }
+            ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => Self::Denied(format!(
+                "cannot write {path} ({cause}); choose a place that you may write to"
+            )),
+            ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::IsADirectory => {
+                Self::InvalidInput(format!("cannot write {path} ({cause}); check the path"))
+            }
+            _ => Self::Unavailable(format!(
+                "cannot write {path} ({cause}); check the disk and try again"
+            )),
+        }
+    }
+
+    /// A failure that no input should be able to cause.
+    pub fn internal(cause: impl Display) -> Self {
+        Self::Unavailable(format!("internal error: {cause}; please report this"))
+    }
+
+    /// The same kind of error, with `context` in front of its message.
+    #[must_use]
+    pub fn within(mut self, context: impl Display) -> Self {
+        let (Self::InvalidInput(message)
+        | Self::NotFound(message)
+        | Self::Denied(message)
+        | Self::Conflict(message)
+        | Self::Unavailable(message)
+        | Self::OutcomeUnknown(message)) = &mut self;
+        *message = format!("{context}: {message}");
+        self
+    }
+}
+
+/// Builds an [`Error::InvalidInput`] from a format string.
+#[macro_export]
+macro_rules! invalid {
+    ($($argument:tt)*) => {
+        $crate::Error::InvalidInput(format!($($argument)*))
+    };
+}
