@@ -1,0 +1,100 @@
+//! Angles on the sky, and the radii that a match accepts.
+
+use std::f64::consts::PI;
+use std::ops::Add;
+
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result, invalid};
+
+const RADIANS_PER_ARCSEC: f64 = PI / 648_000.0;
+
+/// An angle between two directions.
+///
+/// It is held in arcseconds, the unit of radii and of reported separations, so that a pair's
+/// reported separation, used as a radius, finds that pair again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub struct Angle(f64);
+
+impl Angle {
+    /// An angle of `arcsec` arcseconds.
+    pub const fn from_arcsec(arcsec: f64) -> Self {
+        Self(arcsec)
+    }
+
+    /// An angle of `degrees` degrees.
+    pub const fn from_degrees(degrees: f64) -> Self {
+        Self(degrees * 3600.0)
+    }
+
+    /// An angle of `radians` radians.
+    pub const fn from_radians(radians: f64) -> Self {
+        Self(radians * (1.0 / RADIANS_PER_ARCSEC))
+    }
+
+    /// The angle in arcseconds.
+    pub const fn arcsec(self) -> f64 {
+        self.0
+    }
+
+    /// The angle in degrees.
+    pub const fn degrees(self) -> f64 {
+        self.0 / 3600.0
+    }
+
+    /// The angle in radians.
+    pub const fn radians(self) -> f64 {
+        self.0 * RADIANS_PER_ARCSEC
+    }
+
+    /// The smaller of two angles.
+    #[must_use]
+    pub const fn min(self, other: Self) -> Self {
+        Self(self.0.min(other.0))
+    }
+}
+
+impl Add for Angle {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(self.0 + other.0)
+    }
+}
+
+/// The radius of a match, or the width of a margin: from 0 to 3,600 arcseconds, inclusive.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
+#[serde(try_from = "f64", into = "f64")]
+pub struct Radius(Angle);
+
+impl Radius {
+    /// The margin of a new catalog, unless its store is told otherwise.
+    pub const USUAL_MARGIN: Self = Self(Angle::from_arcsec(10.0));
+
+    /// Checks a radius in arcseconds.
+    pub fn from_arcsec(arcsec: f64) -> Result<Self> {
+        if (0.0..=3600.0).contains(&arcsec) {
+            Ok(Self(Angle::from_arcsec(arcsec)))
+        } else {
+            Err(invalid!("radius is {arcsec} arcseconds; give one from 0 to 3600"))
+        }
+    }
+
+    /// The radius as an angle.
+    pub const fn angle(self) -> Angle {
+        self.0
+    }
+}
+
+impl TryFrom<f64> for Radius {
+    type Error = Error;
+
+    fn try_from(arcsec: f64) -> Result<Self> {
+        Self::from_arcsec(arcsec)
+    }
+}
+
+impl From<Radius> for f64 {
+    fn from(radius: Radius) -> Self {
+        radius.0.arcsec()
+    }
+}

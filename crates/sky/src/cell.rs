@@ -1,0 +1,131 @@
+//! HEALPix cells, each of which is a range of keys.
+
+use std::fmt;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Result, invalid};
+
+use crate::position::wrap_ra;
+use crate::reach::Reach;
+use crate::{Angle, Position};
+
+/// A NESTED order-29 HEALPix index. It locates a row to 0.4 milliarcseconds.
+pub type Key = u64;
+
+/// The keys of the whole sphere.
+pub const EVERY_KEY: Range<Key> = 0..12 << 58;
+
+/// No point of a cell is farther from its centre than this many radians over `2^order`. The worst
+/// case, which tends to 1.069, lies where the edge of a polar face meets the equatorial belt.
+const CENTRE_TO_CORNER: f64 = 1.07;
+
+/// A NESTED HEALPix cell. Cells sort by their first key, an ancestor before its descendants.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Cell {
+    first_key: Key,
+    order: u8,
+}
+
+impl Cell {
+    /// The order at which a cell is a single key.
+    pub const DEEPEST_ORDER: u8 = 29;
+
+    /// Checks a cell's order and index.
+    pub fn new(order: u8, index: u64) -> Result<Self> {
+        if order > Self::DEEPEST_ORDER || index >= 12 << (2 * order) {
+            return Err(invalid!(
+                "there is no HEALPix cell {index} at order {order}; \
+                 give an order up to 29 and an index below 12 * 4^order"
+            ));
+        }
+        Ok(Self { first_key: index << spare_bits(order), order })
+    }
+
+    /// The cell of `order` that holds `key`.
+    pub const fn containing(key: Key, order: u8) -> Self {
+        Self { first_key: key >> spare_bits(order) << spare_bits(order), order }
+    }
+
+    /// The twelve cells of order 0.
+    pub fn faces() -> impl DoubleEndedIterator<Item = Self> {
+        (0..12).map(|face| Self::containing(face << spare_bits(0), 0))
+    }
+
+    /// How many times a face was quartered to make this cell.
+    pub const fn order(self) -> u8 {
+        self.order
+    }
+
+    /// The cell's NESTED index at its own order.
+    pub const fn index(self) -> u64 {
+        self.first_key >> spare_bits(self.order)
+    }
+
+    /// The keys of the rows whose home this is.
+    pub const fn keys(self) -> Range<Key> {
+        self.first_key..self.first_key + (1 << spare_bits(self.order))
+    }
+
+    /// Whether `other` is this cell or one of its descendants.
+    pub fn contains(self, other: Self) -> bool {
+        self.order <= other.order && self.keys().contains(&other.first_key)
+    }
+
+    /// The cell's four quarters, or none at the deepest order.
+    pub fn children(self) -> impl DoubleEndedIterator<Item = Self> {
+        let order = self.order + 1;
+        (0..if order > Self::DEEPEST_ORDER { 0 } else { 4 }).map(move |quarter| Self {
+            first_key: self.first_key + (quarter << spare_bits(order)),
+            order,
+        })
+    }
+
+    /// The larger cells that contain this one, from its face downwards.
+    pub fn ancestors(self) -> impl DoubleEndedIterator<Item = Self> {
+        (0..self.order).map(move |order| Self::containing(self.first_key, order))
+    }
+
+    /// The centre of the cell.
+    pub fn centre(self) -> Position {
+        let (ra, dec) = cdshealpix::nested::center(self.order, self.index());
+        Position { ra_deg: wrap_ra(ra.to_degrees()), dec_deg: dec.to_degrees() }
+    }
+
+    /// No point of the cell is farther than this from its centre.
+    pub fn radius(self) -> Angle {
+        Angle::from_radians(CENTRE_TO_CORNER / f64::from(1_u32 << self.order))
+    }
+
+    /// Up to nine disjoint cells that hold everything within `distance`, a few degrees at most.
+    pub fn surroundings(self, distance: Angle) -> impl Iterator<Item = Self> {
+        let order = self.order.min(Reach::new(distance).deepest_wider_order());
+        Self::containing(self.first_key, order).with_neighbours()
+    }
+
+    /// False only if no point of this cell is within `distance` of any point of `other`.
+    pub fn may_be_within(self, distance: Angle, other: Self) -> bool {
+        self.centre().separation(other.centre()) <= self.radius() + distance + other.radius()
+    }
+
+    /// This cell, and then the cells of its order that touch it, each once.
+    pub(crate) fn with_neighbours(self) -> impl Iterator<Item = Self> {
+        let order = self.order;
+        let mut around = cdshealpix::nested::neighbours(order, self.index(), false).values_vec();
+        around.sort_unstable();
+        around.dedup();
+        let around = around.into_iter().map(move |index| index << spare_bits(order));
+        std::iter::once(self).chain(around.map(move |first_key| Self { first_key, order }))
+    }
+}
+
+/// How many low bits of a key say where it is inside its cell of `order`.
+const fn spare_bits(order: u8) -> u8 {
+    2 * (Cell::DEEPEST_ORDER - order)
+}
+
+impl fmt::Debug for Cell {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{}/{}", self.order, self.index())
+    }
+}

@@ -1,0 +1,13 @@
+//! The join of two sets of rows that are sorted by key.
+//!
+//! It builds no index. Each row's key gives a small window of keys, a sweep finds the other side's
+//! rows in it, and only those are measured. Where a crowd fills windows with rows that turn out
+//! not to count, the join notices the waste and builds a tree, once the waste has paid for it.
+
+mod nearest;
+mod pairs;
+mod sweep;
+mod tree;
+
+pub use nearest::{Nearest, Neighbour, RunRow};
+pub use pairs::{Pairs, pairs_within};

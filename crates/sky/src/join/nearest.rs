@@ -1,0 +1,156 @@
+//! The `k` nearest rows within a radius, found without enumerating every candidate.
+
+use std::cmp::Ordering;
+use std::ops::ControlFlow;
+
+use super::sweep::Sweep;
+use super::tree::{BUILD_COST_PER_ROW, Tree};
+use crate::reach::Reach;
+use crate::{Angle, Key, Points};
+
+/// A row of one of the runs that were searched.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RunRow {
+    /// The number that the caller gave the run.
+    pub run: u32,
+    /// The row in that run.
+    pub row: u32,
+}
+
+/// One of a row's nearest.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Neighbour {
+    /// How far it is.
+    pub separation: Angle,
+    /// Which it is.
+    pub at: RunRow,
+}
+
+/// The nearest neighbours so far of each probing row, over any number of sorted runs.
+pub struct Nearest<'a, Tie> {
+    probing: Points<'a>,
+    radius: Angle,
+    k: usize,
+    break_tie: Tie,
+    /// `k` places for each probing row, of which the first `counts[row]` are filled, in order.
+    neighbours: Vec<Neighbour>,
+    counts: Vec<u32>,
+}
+
+impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
+    /// Starts a search for up to `k` neighbours, at least one, of each selected row of `probing`.
+    pub fn new(probing: Points<'a>, radius: Angle, k: usize, break_tie: Tie) -> Self {
+        let rows = probing.keys.len();
+        let neighbours = vec![Neighbour::default(); rows * k];
+        Self { probing, radius, k, break_tie, neighbours, counts: vec![0; rows] }
+    }
+
+    /// The neighbours of a probing row, nearest first.
+    pub fn of(&self, row: usize) -> &[Neighbour] {
+        &self.neighbours[row * self.k..][..self.counts[row] as usize]
+    }
+
+    /// Searches one more run. `is_itself` tells whether a probing row and a row of the run are one.
+    pub fn search(
+        &mut self,
+        run: u32,
+        searched: Points<'_>,
+        is_itself: impl Fn(usize, usize) -> bool,
+    ) {
+        let at = |row: usize| RunRow { run, row: row as u32 };
+        let (probing, full_reach) = (self.probing, Reach::new(self.radius));
+        let few = 16 + 4 * self.k;
+        let mut sweep = Sweep::new(searched.keys);
+        let mut tree = None;
+        let mut waste_allowed = BUILD_COST_PER_ROW * searched.keys.len();
+        let mut candidates = Vec::new();
+        for row in probing.selected_rows() {
+            let key = probing.keys[row];
+            let is_eligible =
+                |other: &usize| searched.is_selected(*other) && !is_itself(row, *other);
+            let separation =
+                |other: usize| probing.position(row).separation(searched.position(other));
+            let mut limit = self.limit(row);
+            let reach = if limit < self.radius { Reach::new(limit) } else { full_reach };
+
+            let mut is_gathered = gather(&mut sweep, key, reach, few, &mut candidates);
+            if !is_gathered && tree.is_none() {
+                // Any k rows bound the distance of the k nearest, and neighbours by key do so tightly.
+                let around = sweep.rows_around(key, 2 * self.k + 2).filter(is_eligible);
+                limit = limit.min(kth_smallest(around.map(separation), self.k).unwrap_or(limit));
+                is_gathered = gather(
+                    &mut sweep,
+                    key,
+                    Reach::new(limit),
+                    few + waste_allowed,
+                    &mut candidates,
+                );
+                waste_allowed = waste_allowed.saturating_sub(candidates.len().saturating_sub(few));
+            }
+
+            if is_gathered {
+                for other in candidates.iter().copied().filter(is_eligible) {
+                    self.offer(row, Neighbour { separation: separation(other), at: at(other) });
+                }
+                continue;
+            }
+            let order = |a, b| (self.break_tie)(at(a), at(b));
+            let tree = tree.get_or_insert_with(|| Tree::new(searched, order));
+            tree.search(probing.position(row), limit, |separation, pile| {
+                // A pile is in order, so after one row of it is refused, all the rest would be.
+                let mut others = pile.iter().map(|&other| other as usize).filter(is_eligible);
+                others.all(|other| self.offer(row, Neighbour { separation, at: at(other) }));
+                limit.min(self.limit(row))
+            });
+        }
+    }
+
+    /// How far a row may be and still become a neighbour of `row`.
+    fn limit(&self, row: usize) -> Angle {
+        self.of(row).get(self.k - 1).map_or(self.radius, |farthest| farthest.separation)
+    }
+
+    /// Adds `new` to the neighbours of `row` if it is among the nearest, and says whether it was.
+    fn offer(&mut self, row: usize, new: Neighbour) -> bool {
+        if new.separation > self.limit(row) {
+            return false;
+        }
+        let place = self.of(row).partition_point(|known| {
+            known.separation < new.separation
+                || (known.separation == new.separation
+                    && (self.break_tie)(known.at, new.at).is_lt())
+        });
+        if place == self.k {
+            return false;
+        }
+        let count = self.k.min(self.of(row).len() + 1);
+        let places = &mut self.neighbours[row * self.k..][..count];
+        places.copy_within(place..count - 1, place + 1);
+        places[place] = new;
+        self.counts[row] = count as u32;
+        true
+    }
+}
+
+/// Lists the candidates within `reach` of `key`, and says whether they were at most `most`.
+#[inline]
+fn gather(
+    sweep: &mut Sweep<'_>,
+    key: Key,
+    reach: Reach,
+    most: usize,
+    rows: &mut Vec<usize>,
+) -> bool {
+    rows.clear();
+    let add = |row| {
+        rows.push(row);
+        if rows.len() > most { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    };
+    sweep.candidates(key, reach, add).is_continue()
+}
+
+fn kth_smallest(angles: impl Iterator<Item = Angle>, k: usize) -> Option<Angle> {
+    let mut angles: Vec<Angle> = angles.collect();
+    let by_size = |a: &Angle, b: &Angle| a.arcsec().total_cmp(&b.arcsec());
+    (angles.len() >= k).then(|| *angles.select_nth_unstable_by(k - 1, by_size).1)
+}

@@ -1,0 +1,108 @@
+//! Every pair within a radius, a bounded number at a time.
+
+use std::cmp::Ordering;
+use std::ops::ControlFlow;
+
+use super::sweep::Sweep;
+use super::tree::{BUILD_COST_PER_ROW, Tree};
+use crate::reach::Reach;
+use crate::{Angle, Points};
+
+/// Candidates are gathered this many at a time and then measured together: the measuring loop has
+/// no branch that depends on the data, and they all stay in the first-level cache.
+const CANDIDATES_PER_BLOCK: usize = 1024;
+
+/// A call returns after this many candidates (about a second), even if none of them was a pair.
+const CANDIDATES_PER_CALL: usize = 1 << 26;
+
+/// An even sky fills windows with up to 2.8 candidates for each pair. Many more mean a crowd.
+const USUAL_CANDIDATES_PER_PAIR: usize = 8;
+
+/// Pairs of rows, as columns.
+#[derive(Debug, Default)]
+pub struct Pairs {
+    /// Each pair's row on the side that probed.
+    pub probing: Vec<u32>,
+    /// Each pair's row on the side that was searched.
+    pub searched: Vec<u32>,
+    /// Each pair's separation.
+    pub separation_arcsec: Vec<f64>,
+    /// The pairs of this many probing rows are here. The rest are left for another call.
+    pub rows_done: usize,
+}
+
+impl Pairs {
+    /// Measures the candidates that follow the measured pairs, and keeps those within `radius`.
+    fn measure(&mut self, probing: Points<'_>, searched: Points<'_>, radius: Angle) {
+        let candidates = self.separation_arcsec.len()..self.probing.len();
+        let mut kept = candidates.start;
+        self.separation_arcsec.resize(self.probing.len(), 0.0);
+        for candidate in candidates {
+            let (row, partner) = (self.probing[candidate], self.searched[candidate]);
+            let separation =
+                probing.position(row as usize).separation(searched.position(partner as usize));
+            self.probing[kept] = row;
+            self.searched[kept] = partner;
+            self.separation_arcsec[kept] = separation.arcsec();
+            kept += usize::from(separation <= radius);
+        }
+        self.probing.truncate(kept);
+        self.searched.truncate(kept);
+        self.separation_arcsec.truncate(kept);
+    }
+}
+
+/// The `wanted` pairs within `radius`, for as many probing rows as it takes to find `enough`.
+///
+/// The two sides may be exchanged without changing the pairs; the smaller should probe.
+pub fn pairs_within(
+    probing: Points<'_>,
+    searched: Points<'_>,
+    radius: Angle,
+    enough: usize,
+    wanted: impl Fn(usize, usize) -> bool,
+) -> Pairs {
+    let reach = Reach::new(radius);
+    let mut sweep = Sweep::new(searched.keys);
+    let mut tree = None;
+    let mut pairs = Pairs::default();
+    let (mut row, mut candidates) = (0, 0);
+    while row < probing.keys.len() {
+        let found = pairs.probing.len();
+        let block_end = candidates + CANDIDATES_PER_BLOCK.min(enough);
+        while row < probing.keys.len() {
+            let mut consider = |partner: usize| {
+                candidates += 1;
+                if searched.is_selected(partner) && wanted(row, partner) {
+                    pairs.probing.push(row as u32);
+                    pairs.searched.push(partner as u32);
+                }
+            };
+            match &tree {
+                _ if !probing.is_selected(row) => {}
+                None => drop(sweep.candidates(probing.keys[row], reach, |partner| {
+                    consider(partner);
+                    ControlFlow::Continue(())
+                })),
+                Some(tree) => Tree::search(tree, probing.position(row), radius, |_, pile| {
+                    pile.iter().for_each(|&partner| consider(partner as usize));
+                    radius
+                }),
+            }
+            row += 1;
+            if candidates >= block_end {
+                break;
+            }
+        }
+        pairs.measure(probing, searched, radius);
+        if pairs.probing.len() >= enough || candidates >= CANDIDATES_PER_CALL {
+            break;
+        }
+        let waste = candidates.saturating_sub(USUAL_CANDIDATES_PER_PAIR * (found + row));
+        if tree.is_none() && waste > BUILD_COST_PER_ROW * searched.keys.len() {
+            tree = Some(Tree::new(searched, |_, _| Ordering::Equal));
+        }
+    }
+    pairs.rows_done = row;
+    pairs
+}

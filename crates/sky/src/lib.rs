@@ -1,0 +1,35 @@
+//! The geometry of Skyweave: angles, cells, regions, the tiling, margins and the join.
+//!
+//! Nothing here knows of disks, sockets or clocks. One law runs through it all: **geometry may
+//! only err towards too much**. Margins, windows and covers are conservative, and a single
+//! symmetric test, [`Position::separation`], decides what is a pair.
+//!
+//! ```
+//! use skyweave_sky::{Cell, Position};
+//!
+//! let star = Position::new(359.9999, -30.0)?;
+//! let detection = Position::new(0.0001, -30.0)?;
+//! assert!((star.separation(detection).arcsec() - 0.6235).abs() < 1e-4);
+//! assert!(Cell::containing(star.key(), 6).keys().contains(&star.key()));
+//! # Ok::<(), skyweave_error::Error>(())
+//! ```
+
+mod angle;
+mod cell;
+pub mod join;
+mod margin;
+mod points;
+mod position;
+mod reach;
+mod region;
+mod tiling;
+mod trigonometry;
+mod window;
+
+pub use angle::{Angle, Radius};
+pub use cell::{Cell, EVERY_KEY, Key};
+pub use margin::margin_copies;
+pub use points::{Points, rows_in};
+pub use position::Position;
+pub use region::{Overlap, Region};
+pub use tiling::{Tiling, TilingPolicy};

@@ -1,0 +1,43 @@
+//! Rows as the geometry sees them: columns of keys and coordinates, borrowed from wherever they lie.
+
+use std::ops::Range;
+
+use crate::{Key, Position};
+
+/// Rows whose positions were checked when they entered, and of which some may be set aside.
+#[derive(Clone, Copy, Debug)]
+pub struct Points<'a> {
+    /// Each row's key. Whatever is searched must be in order of key.
+    pub keys: &'a [Key],
+    /// Each row's right ascension.
+    pub ra_deg: &'a [f64],
+    /// Each row's declination.
+    pub dec_deg: &'a [f64],
+    /// Which rows take part, if not all.
+    pub selected: Option<&'a [bool]>,
+}
+
+impl Points<'_> {
+    /// The position of `row`.
+    #[inline]
+    pub fn position(&self, row: usize) -> Position {
+        Position { ra_deg: self.ra_deg[row], dec_deg: self.dec_deg[row] }
+    }
+
+    /// Whether `row` takes part.
+    #[inline]
+    pub fn is_selected(&self, row: usize) -> bool {
+        self.selected.is_none_or(|selected| selected[row])
+    }
+
+    /// The rows that take part.
+    pub fn selected_rows(&self) -> impl Iterator<Item = usize> {
+        (0..self.keys.len()).filter(|&row| self.is_selected(row))
+    }
+}
+
+/// The rows of `sorted` whose keys are in `keys`.
+pub fn rows_in(sorted: &[Key], keys: Range<Key>) -> Range<usize> {
+    let first_from = |limit| sorted.partition_point(|&key| key < limit);
+    first_from(keys.start)..first_from(keys.end)
+}

@@ -1,0 +1,84 @@
+//! Positions on the sphere, and the one test of separation that decides every pair.
+
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Result, invalid};
+
+use crate::trigonometry::{arcsine, cosine, sine};
+use crate::{Angle, Cell, Key};
+
+/// An ICRS position, with RA in `[0, 360)` and declination in `[-90, 90]` degrees.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Position {
+    pub(crate) ra_deg: f64,
+    pub(crate) dec_deg: f64,
+}
+
+impl Position {
+    /// Checks a position in degrees. Any finite RA is taken modulo 360.
+    #[inline]
+    pub fn new(ra_deg: f64, dec_deg: f64) -> Result<Self> {
+        if !ra_deg.is_finite() {
+            return Err(invalid!("RA is {ra_deg}; give a finite number of degrees"));
+        }
+        if !(-90.0..=90.0).contains(&dec_deg) {
+            return Err(invalid!("declination is {dec_deg}; give degrees from -90 to 90"));
+        }
+        // Adding zero turns -0 into 0, so that equal positions have equal bits.
+        Ok(Self { ra_deg: wrap_ra(ra_deg) + 0.0, dec_deg: dec_deg + 0.0 })
+    }
+
+    /// The right ascension in degrees.
+    pub const fn ra_deg(self) -> f64 {
+        self.ra_deg
+    }
+
+    /// The declination in degrees.
+    pub const fn dec_deg(self) -> f64 {
+        self.dec_deg
+    }
+
+    /// The NESTED order-29 HEALPix index, by which rows are sorted and cut into cells.
+    #[inline]
+    pub fn key(self) -> Key {
+        cdshealpix::nested::get(Cell::DEEPEST_ORDER)
+            .hash(self.ra_deg.to_radians(), self.dec_deg.to_radians())
+    }
+
+    /// The great-circle distance to `other`: symmetric, and the same bits on every machine.
+    ///
+    /// This is the haversine formula. It subtracts coordinates before it rounds anything, so a
+    /// small separation keeps its relative precision and mirrored neighbours tie exactly.
+    #[inline]
+    pub fn separation(self, other: Self) -> Angle {
+        let (west, east) = (self.ra_deg.min(other.ra_deg), self.ra_deg.max(other.ra_deg));
+        let across_deg = (east - west).min((360.0 - east) + west);
+        let along_deg = (self.dec_deg - other.dec_deg).abs();
+        // On a meridian or the equator, a trip through sine and arcsine could only add error.
+        if across_deg == 0.0 || (self.dec_deg == 0.0 && other.dec_deg == 0.0) {
+            return Angle::from_degrees(across_deg + along_deg);
+        }
+        let (across, along) = (sine(across_deg / 2.0), sine(along_deg / 2.0));
+        let narrowing = cosine(self.dec_deg) * cosine(other.dec_deg);
+        if narrowing == 0.0 {
+            return Angle::from_degrees(along_deg);
+        }
+        Angle::from_radians(2.0 * arcsine((along * along + narrowing * (across * across)).sqrt()))
+    }
+
+    /// The direction as a vector of length 1.
+    pub(crate) fn unit_vector(self) -> [f64; 3] {
+        let from_axis = cosine(self.dec_deg);
+        let sine_ra = cosine(if self.ra_deg > 270.0 { 450.0 } else { 90.0 } - self.ra_deg);
+        [-from_axis * cosine(self.ra_deg - 180.0), from_axis * sine_ra, sine(self.dec_deg)]
+    }
+}
+
+/// Takes a finite RA modulo 360.
+#[inline]
+pub(crate) fn wrap_ra(ra_deg: f64) -> f64 {
+    if (0.0..360.0).contains(&ra_deg) {
+        return ra_deg;
+    }
+    // The remainder of a tiny negative RA rounds up to 360 itself.
+    ra_deg.rem_euclid(360.0) % 360.0
+}

@@ -1,0 +1,135 @@
+//! Regions of the sky: an exact test for a row, and a conservative one for a cell.
+
+mod moc;
+mod polygon;
+mod rectangle;
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Result, invalid};
+
+use crate::{Angle, Cell, Key, Points, Position, rows_in};
+use moc::Moc;
+use polygon::Polygon;
+use rectangle::Rectangle;
+
+/// Testing this many rows one by one costs about as much as asking about four cells.
+const FEW_ROWS: usize = 64;
+
+/// A part of the sky, its boundary included.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Region(Shape);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Shape {
+    Cone { centre: Position, radius: Angle },
+    Rectangle(Rectangle),
+    Polygon(Polygon),
+    Moc(Moc),
+}
+
+/// How much of a cell a region holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Overlap {
+    /// Certainly none of it.
+    None,
+    /// Perhaps some: each row must be tested.
+    Unsure,
+    /// Certainly all of it.
+    Whole,
+}
+
+impl Overlap {
+    fn new(is_outside: bool, is_inside: bool) -> Self {
+        match (is_outside, is_inside) {
+            (true, _) => Self::None,
+            (_, true) => Self::Whole,
+            _ => Self::Unsure,
+        }
+    }
+}
+
+impl Region {
+    /// Everything within `radius` of `centre`.
+    pub fn cone(centre: Position, radius: Angle) -> Result<Self> {
+        if !(0.0..=180.0).contains(&radius.degrees()) {
+            let degrees = radius.degrees();
+            return Err(invalid!("the cone's radius is {degrees} degrees; give one from 0 to 180"));
+        }
+        Ok(Self(Shape::Cone { centre, radius }))
+    }
+
+    /// A box of RA and declination. RA runs eastwards from its first value to its second, through
+    /// zero if need be.
+    pub fn rectangle(ra_deg: [f64; 2], dec_deg: [f64; 2]) -> Result<Self> {
+        Ok(Self(Shape::Rectangle(Rectangle::new(ra_deg, dec_deg)?)))
+    }
+
+    /// A polygon with great-circle edges, convex or not, that fits in a hemisphere.
+    pub fn polygon(vertices: &[Position]) -> Result<Self> {
+        Ok(Self(Shape::Polygon(Polygon::new(vertices)?)))
+    }
+
+    /// A multi-order coverage map: the union of half-open ranges of keys.
+    pub fn moc(ranges: impl IntoIterator<Item = Range<Key>>) -> Result<Self> {
+        Ok(Self(Shape::Moc(Moc::new(ranges)?)))
+    }
+
+    /// A multi-order coverage map in the IVOA's text form, such as `3/10-12 4/200`.
+    pub fn moc_from_text(text: &str) -> Result<Self> {
+        Self::moc(moc::parse(text)?)
+    }
+
+    /// Whether the region holds the row that has this key and position.
+    pub fn contains(&self, key: Key, position: Position) -> bool {
+        match &self.0 {
+            Shape::Cone { centre, radius } => centre.separation(position) <= *radius,
+            Shape::Rectangle(rectangle) => rectangle.contains(position),
+            Shape::Polygon(polygon) => polygon.contains(position),
+            Shape::Moc(moc) => moc.overlap(key..key + 1) == Overlap::Whole,
+        }
+    }
+
+    /// How much of `cell` the region holds. In doubt, the answer is [`Overlap::Unsure`].
+    pub fn overlap(&self, cell: Cell) -> Overlap {
+        // Haversines lose half their digits near the antipode, to 3e-8 radians at worst.
+        let spread = cell.radius() + Angle::from_radians(1e-7);
+        match &self.0 {
+            Shape::Cone { centre, radius } => {
+                let apart = centre.separation(cell.centre());
+                Overlap::new(apart > *radius + spread, apart + spread <= *radius)
+            }
+            Shape::Rectangle(rectangle) => rectangle.overlap(cell.centre(), spread),
+            Shape::Polygon(polygon) => polygon.overlap(cell.centre(), spread),
+            Shape::Moc(moc) => moc.overlap(cell.keys()),
+        }
+    }
+
+    /// The rows of sorted `points` that the region holds, as ranges in order.
+    pub fn select(&self, points: Points<'_>) -> Vec<Range<usize>> {
+        let mut selected: Vec<Range<usize>> = Vec::new();
+        let mut add = |rows: Range<usize>| match selected.last_mut() {
+            Some(last) if last.end == rows.start => last.end = rows.end,
+            _ => selected.push(rows),
+        };
+        let mut pending: Vec<Cell> = Cell::faces().rev().collect();
+        while let Some(cell) = pending.pop() {
+            let rows = rows_in(points.keys, cell.keys());
+            if rows.is_empty() {
+                continue;
+            }
+            match self.overlap(cell) {
+                Overlap::None => {}
+                Overlap::Whole => add(rows),
+                Overlap::Unsure if rows.len() > FEW_ROWS && cell.order() < Cell::DEEPEST_ORDER => {
+                    pending.extend(cell.children().rev());
+                }
+                Overlap::Unsure => rows
+                    .filter(|&row| self.contains(points.keys[row], points.position(row)))
+                    .for_each(|row| add(row..row + 1)),
+            }
+        }
+        selected
+    }
+}

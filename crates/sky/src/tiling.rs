@@ -1,0 +1,105 @@
+//! The adaptive tiling that all catalogs share, and the decision of when a cell splits.
+
+use imbl::HashSet;
+
+use crate::{Angle, Cell, Key, Radius};
+
+/// A cell splits only while its children's edges stay this many margins long. A square of that
+/// size with even rows copies a fifth of them; below it, work is divided by left rows instead.
+const SHORTEST_EDGE_IN_MARGINS: f64 = 20.0;
+
+/// The side of a square with the area of a face: `sqrt(π/3)` radians.
+const FACE_EDGE: Angle = Angle::from_degrees(58.632);
+
+/// Disjoint cells that cover the sphere.
+///
+/// A tiling is only ever refined. Two batches that refine it at once therefore never conflict, and
+/// whatever cell a segment was cut for contains the cells that tile it later. Cloning is cheap.
+#[derive(Clone, Debug, Default)]
+pub struct Tiling {
+    split: HashSet<Cell>,
+}
+
+impl Tiling {
+    /// Splits whatever contains `cell`, so that the tiling is at least that fine there.
+    pub fn refine_to(&mut self, cell: Cell) {
+        for ancestor in cell.ancestors().rev() {
+            if self.split.contains(&ancestor) {
+                break;
+            }
+            self.split.insert(ancestor);
+        }
+    }
+
+    /// The cell that is the home of `key`.
+    pub fn home(&self, key: Key) -> Cell {
+        let mut cell = Cell::containing(key, 0);
+        while self.split.contains(&cell) {
+            cell = Cell::containing(key, cell.order() + 1);
+        }
+        cell
+    }
+
+    /// The tiling's cells in order of key, leaving out all under any cell that is not `wanted`.
+    pub fn cells<W: FnMut(Cell) -> bool>(
+        &self,
+        mut wanted: W,
+    ) -> impl Iterator<Item = Cell> + use<W> {
+        let split = self.split.clone();
+        let mut pending: Vec<Cell> = Cell::faces().rev().collect();
+        std::iter::from_fn(move || {
+            loop {
+                match pending.pop()? {
+                    cell if !wanted(cell) => {}
+                    cell if split.contains(&cell) => pending.extend(cell.children().rev()),
+                    cell => return Some(cell),
+                }
+            }
+        })
+    }
+}
+
+/// When cells split, and how wide their margins are. These tune speed and never change an answer.
+#[derive(Clone, Copy, Debug)]
+pub struct TilingPolicy {
+    /// A cell with more rows than this, over all catalogs, splits.
+    pub rows_per_cell: u64,
+    /// The margin of a new catalog.
+    pub margin: Radius,
+}
+
+impl Default for TilingPolicy {
+    fn default() -> Self {
+        Self { rows_per_cell: 500_000, margin: Radius::USUAL_MARGIN }
+    }
+}
+
+impl TilingPolicy {
+    /// The order at which cells stop splitting, however dense a crowd is.
+    pub fn deepest_order(&self) -> u8 {
+        let shortest_arcsec = SHORTEST_EDGE_IN_MARGINS * self.margin.angle().arcsec();
+        let fits = |order: &u8| FACE_EDGE.arcsec() / f64::from(1_u32 << order) >= shortest_arcsec;
+        (1..=Cell::DEEPEST_ORDER).take_while(fits).last().unwrap_or(0)
+    }
+
+    /// The tiling to cut a batch by, given its rows and the rows already stored in any cell.
+    pub fn refine(
+        &self,
+        tiling: &Tiling,
+        new_rows: impl Fn(Cell) -> u64,
+        stored_rows: impl Fn(Cell) -> u64,
+    ) -> Tiling {
+        let deepest_order = self.deepest_order();
+        let mut refined = tiling.clone();
+        let mut pending: Vec<Cell> = tiling.cells(|cell| new_rows(cell) > 0).collect();
+        while let Some(cell) = pending.pop() {
+            if cell.order() < deepest_order
+                && new_rows(cell) + stored_rows(cell) > self.rows_per_cell
+            {
+                refined.split.insert(cell);
+                pending.extend(cell.children().filter(|&child| new_rows(child) > 0));
+            }
+        }
+        refined
+    }
+}
