@@ -1,0 +1,57 @@
+//! The names of segments, which are the same on every disk that holds them.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+/// One attempt to store a batch. A second attempt has another id, so the two never mix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StagingId(Uuid);
+
+impl StagingId {
+    /// An id that has never been used.
+    pub fn fresh() -> Self {
+        Self(Uuid::new_v4())
+    }
+
+    /// The segment with this `number`.
+    pub const fn segment(self, number: u32) -> SegmentId {
+        SegmentId { staging: self, number }
+    }
+}
+
+impl fmt::Display for StagingId {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.simple().fmt(out)
+    }
+}
+
+impl FromStr for StagingId {
+    type Err = uuid::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.parse().map(Self)
+    }
+}
+
+/// A segment: the rows of one batch for one cell, margin included, in order of key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentId {
+    /// The attempt that made it.
+    pub staging: StagingId,
+    /// Which of that attempt's segments it is.
+    pub number: u32,
+}
+
+impl SegmentId {
+    /// No segment's id sorts before this.
+    pub const LOWEST: Self = StagingId(Uuid::nil()).segment(0);
+}
+
+impl fmt::Display for SegmentId {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{}-{}", self.staging, self.number)
+    }
+}

@@ -1,0 +1,129 @@
+//! A pack: the file that holds the segments of one request to stage.
+//!
+//! ```text
+//! column | column | ... | directory | its length | its checksum | "SKYWPK" | format
+//! ```
+//!
+//! Each column of each segment is an Arrow stream with a checksum of its own, so a match reads and
+//! checks only the few columns that it needs, however wide the catalog is.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::buffer::Buffer;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+
+use crate::mapped;
+
+const MAGIC: &[u8; 6] = b"SKYWPK";
+const FORMAT: u16 = 1;
+const TRAILER_BYTES: usize = 24;
+
+#[derive(Serialize, Deserialize)]
+struct Segment {
+    number: u32,
+    columns: Vec<Column>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Column {
+    bytes: Range<usize>,
+    checksum: u64,
+    #[serde(skip)]
+    checked: OnceLock<ArrayRef>,
+}
+
+/// Writes numbered segments to a new `file`. The caller syncs it.
+pub(crate) fn write(file: &File, segments: &[(u32, RecordBatch)]) -> io::Result<()> {
+    let mut out = BufWriter::with_capacity(1 << 18, file);
+    let mut directory = Vec::new();
+    let mut end = 0;
+    for (number, rows) in segments {
+        let mut columns = Vec::new();
+        for column in 0..rows.num_columns() {
+            let (start, mut checksum) = (end, Xxh3Default::new());
+            for part in mapped::encode(&rows.project(&[column]).map_err(io::Error::other)?)? {
+                checksum.update(&part);
+                out.write_all(&part)?;
+                end += part.len();
+            }
+            columns.push(Column {
+                bytes: start..end,
+                checksum: checksum.digest(),
+                checked: OnceLock::new(),
+            });
+        }
+        directory.push(Segment { number: *number, columns });
+    }
+    directory.sort_unstable_by_key(|segment| segment.number);
+    let directory = postcard::to_stdvec(&directory).map_err(io::Error::other)?;
+    out.write_all(&directory)?;
+    out.write_all(&(directory.len() as u64).to_le_bytes())?;
+    out.write_all(&xxh3_64(&directory).to_le_bytes())?;
+    out.write_all(MAGIC)?;
+    out.write_all(&FORMAT.to_le_bytes())?;
+    out.flush()
+}
+
+/// A pack that is open for reading.
+pub(crate) struct Pack {
+    bytes: Buffer,
+    directory: Vec<Segment>,
+}
+
+impl Pack {
+    pub(crate) fn open(file: &File) -> io::Result<Self> {
+        let bytes = mapped::map(file)?;
+        let cut_short = || io::Error::other("it is cut short");
+        let (body, trailer) = bytes.split_last_chunk::<TRAILER_BYTES>().ok_or_else(cut_short)?;
+        let [length, checksum, kind] = [0, 1, 2].map(|word| trailer.as_chunks::<8>().0[word]);
+        if !kind.starts_with(MAGIC) {
+            return Err(cut_short());
+        }
+        let format = u16::from_le_bytes([kind[6], kind[7]]);
+        if format != FORMAT {
+            return Err(io::Error::other(format!(
+                "it has format {format}, and this Skyweave reads {FORMAT}"
+            )));
+        }
+        let directory = (body.len().checked_sub(u64::from_le_bytes(length) as usize))
+            .map(|start| &body[start..])
+            .filter(|directory| xxh3_64(directory) == u64::from_le_bytes(checksum))
+            .ok_or_else(|| io::Error::other("its directory fails its checksum"))?;
+        let directory = postcard::from_bytes(directory).map_err(io::Error::other)?;
+        Ok(Self { bytes, directory })
+    }
+
+    /// The chosen columns of the segment with this `number`, if it is here.
+    pub(crate) fn read(&self, number: u32, columns: &[usize]) -> io::Result<Option<Vec<ArrayRef>>> {
+        let Ok(found) = self.directory.binary_search_by_key(&number, |segment| segment.number)
+        else {
+            return Ok(None);
+        };
+        let read = |&column: &usize| match self.directory[found].columns.get(column) {
+            Some(column) => self.checked(column),
+            None => Err(io::Error::other(format!("it has no column {column}"))),
+        };
+        columns.iter().map(read).collect::<io::Result<_>>().map(Some)
+    }
+
+    fn checked(&self, column: &Column) -> io::Result<ArrayRef> {
+        if let Some(array) = column.checked.get() {
+            return Ok(array.clone());
+        }
+        if self
+            .bytes
+            .get(column.bytes.clone())
+            .is_none_or(|bytes| xxh3_64(bytes) != column.checksum)
+        {
+            return Err(io::Error::other("a column fails its checksum"));
+        }
+        let rows =
+            mapped::decode(self.bytes.slice_with_length(column.bytes.start, column.bytes.len()))?;
+        Ok(column.checked.get_or_init(|| rows.column(0).clone()).clone())
+    }
+}

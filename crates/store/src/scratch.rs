@@ -1,0 +1,63 @@
+//! Room for rows that are needed for a while: memory up to a budget, and then the disk.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use arrow::array::RecordBatch;
+use skyweave_error::{Error, Result};
+
+use crate::mapped;
+
+/// One user's share of the scratch space. Dropping it gives its part of the budget back.
+pub struct Scratch {
+    space: Arc<Space>,
+    held_bytes: AtomicUsize,
+}
+
+struct Space {
+    folder: PathBuf,
+    free_bytes: AtomicUsize,
+}
+
+impl Scratch {
+    /// Space that spills to `folder` once all its shares together hold `memory_bytes`.
+    pub fn new(folder: &Path, memory_bytes: usize) -> Self {
+        let space = Space { folder: folder.to_owned(), free_bytes: memory_bytes.into() };
+        Self { space: Arc::new(space), held_bytes: 0.into() }
+    }
+
+    /// Another share of the same space.
+    #[must_use]
+    pub fn share(&self) -> Self {
+        Self { space: self.space.clone(), held_bytes: 0.into() }
+    }
+
+    /// The same rows, either where they were or in a file that has no name and goes when they do.
+    pub fn keep(&self, rows: RecordBatch) -> Result<RecordBatch> {
+        let bytes = rows.get_array_memory_size();
+        if self
+            .space
+            .free_bytes
+            .fetch_update(Relaxed, Relaxed, |free| free.checked_sub(bytes))
+            .is_ok()
+        {
+            self.held_bytes.fetch_add(bytes, Relaxed);
+            return Ok(rows);
+        }
+        self.spill(&rows).map_err(|cause| Error::writing(&self.space.folder, &cause))
+    }
+
+    fn spill(&self, rows: &RecordBatch) -> io::Result<RecordBatch> {
+        let mut file = tempfile::tempfile_in(&self.space.folder)?;
+        mapped::encode(rows)?.iter().try_for_each(|part| file.write_all(part))?;
+        mapped::decode(mapped::map(&file)?)
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        self.space.free_bytes.fetch_add(*self.held_bytes.get_mut(), Relaxed);
+    }
+}
