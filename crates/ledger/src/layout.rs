@@ -1,0 +1,72 @@
+//! What a catalog's columns are, and how wide its margin is.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use serde::{Deserialize, Serialize};
+use skyweave_sky::Radius;
+
+/// The columns of a catalog, fixed by its first batch.
+///
+/// A segment has these columns and then two more: each row's key, and its place in its batch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    /// The columns that the catalog's users see.
+    #[serde(with = "schema_bytes")]
+    pub schema: SchemaRef,
+    /// Which column holds the ids: `Int64`, `UInt64` or `Utf8`.
+    pub id: usize,
+    /// Which column holds right ascension, as `Float64`.
+    pub ra: usize,
+    /// Which column holds declination, as `Float64`.
+    pub dec: usize,
+    /// Every segment has all of its batch's rows that are this near its cell.
+    pub margin: Radius,
+}
+
+impl Layout {
+    /// Which column of a segment holds the keys.
+    pub fn key(&self) -> usize {
+        self.schema.fields().len()
+    }
+
+    /// Which column of a segment holds each row's place in its batch.
+    pub fn place(&self) -> usize {
+        self.key() + 1
+    }
+
+    /// The columns of a segment.
+    pub fn segment_schema(&self) -> SchemaRef {
+        let added =
+            ["_key", "_place"].map(|name| Arc::new(Field::new(name, DataType::UInt64, false)));
+        Arc::new(Schema::new(self.schema.fields().iter().cloned().chain(added).collect::<Vec<_>>()))
+    }
+
+    /// The names of the users' columns, for a message.
+    pub fn column_names(&self) -> String {
+        self.schema
+            .fields()
+            .iter()
+            .map(|field| field.name().as_str())
+            .collect::<Vec<_>>()
+            .join(", ")
+    }
+}
+
+/// A schema is kept in Arrow's own stable encoding.
+mod schema_bytes {
+    use arrow::datatypes::SchemaRef;
+    use arrow::ipc::reader::StreamReader;
+    use arrow::ipc::writer::StreamWriter;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+    pub(super) fn serialize<S: Serializer>(schema: &SchemaRef, out: S) -> Result<S::Ok, S::Error> {
+        let bytes = StreamWriter::try_new(Vec::new(), schema).and_then(StreamWriter::into_inner);
+        bytes.map_err(ser::Error::custom)?.serialize(out)
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<SchemaRef, D::Error> {
+        let bytes = Vec::<u8>::deserialize(from)?;
+        Ok(StreamReader::try_new(&bytes[..], None).map_err(de::Error::custom)?.schema())
+    }
+}

@@ -1,0 +1,22 @@
+//! The ledger: the ordered log that makes batches visible, and the state that the log builds.
+//!
+//! A [`Log`] only orders opaque entries and checks their conditions. What entries mean is decided
+//! once, in [`Entry`] and [`State`], for every kind of log. A [`Ledger`] joins the two.
+
+mod embedded;
+mod entry;
+mod layout;
+mod ledger;
+mod log;
+mod segments;
+mod state;
+mod version;
+
+pub use embedded::EmbeddedLog;
+pub use entry::{Commit, Entry, Fingerprint, Target};
+pub use layout::Layout;
+pub use ledger::Ledger;
+pub use log::{Log, Proposal};
+pub use segments::{Segment, SegmentIndex};
+pub use state::{Catalog, State};
+pub use version::Version;
