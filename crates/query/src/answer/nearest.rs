@@ -1,0 +1,156 @@
+//! A unit's nearest neighbours, mutual neighbours, or rows with none.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, Float64Array, RecordBatch, UInt32Array, new_null_array};
+use arrow::compute::{interleave, take};
+use skyweave_error::{Error, Result};
+use skyweave_sky::Points;
+use skyweave_sky::join::{Nearest, Neighbour, RunRow};
+
+use super::rank::{Identity, Ranks};
+use super::run::Run;
+use super::{BYTES_PER_PAIR, Job, PIECE_BYTES, halves};
+use crate::{Keep, Piece, Side, Slice, Unit};
+
+/// A left row, and its partner if it has one.
+type Row = (usize, Option<Neighbour>);
+
+/// The runs of one side that are searched for neighbours.
+struct Searched<'a> {
+    side: Side,
+    runs: Vec<Run<'a>>,
+    ranks: Vec<Ranks>,
+}
+
+impl<'a> Job<'a> {
+    /// The `k` nearest of as many left rows as fit. If the unit names rivals, they must be mutual.
+    pub(super) fn nearest(mut self, k: usize, keep: Keep) -> Result<Piece> {
+        let right = self.searched(Side::Right, &self.unit.right)?;
+        let k = k.min(right.runs.iter().map(|run| run.rows.len()).sum()).max(1);
+        let mut right_bytes = 0;
+        for run in &right.runs {
+            right_bytes = run.output_bytes_per_row()?.max(right_bytes);
+        }
+        let pair_bytes = BYTES_PER_PAIR + self.left.output_bytes_per_row()? + right_bytes;
+        let fitting = (PIECE_BYTES / (k * pair_bytes)).clamp(1, self.left.rows.len());
+        let rest = halves(self.left.slice, self.left.rows.start + fitting..self.left.rows.end);
+        let mut piece = Piece {
+            rest: rest.map(|left| Unit { left, ..self.unit.clone() }).collect(),
+            ..Piece::default()
+        };
+        self.left = self.left.only(0..fitting);
+
+        let (left, ranks) = (self.left.points(), self.left.ranks()?);
+        let nearest = self.search(left, |row| ranks.identity(row), &right, k)?;
+        let mut rows: Vec<Row> = Vec::new();
+        for row in left.selected_rows() {
+            match nearest.of(row) {
+                [] => rows.push((row, None)),
+                neighbours => {
+                    rows.extend(neighbours.iter().map(|&neighbour| (row, Some(neighbour))))
+                }
+            }
+        }
+        if !self.unit.rivals.is_empty() {
+            self.part_the_unrequited(&mut rows, &ranks, &right)?;
+        }
+        rows.retain(|(_, partner)| {
+            keep == Keep::Left || partner.is_some() == (keep == Keep::Matched)
+        });
+        self.task.add_rows(&mut piece, rows.len(), || self.gather(&rows, &right))?;
+        Ok(piece)
+    }
+
+    /// Takes away each partner whose own nearest left row is another.
+    fn part_the_unrequited(
+        &self,
+        rows: &mut [Row],
+        left: &Ranks,
+        right: &Searched<'_>,
+    ) -> Result<()> {
+        let partners: Vec<RunRow> =
+            rows.iter().filter_map(|(_, partner)| Some(partner.as_ref()?.at)).collect();
+        let (mut keys, mut ra_deg, mut dec_deg) = (Vec::new(), Vec::new(), Vec::new());
+        for at in &partners {
+            let (points, row) = (right.runs[at.run as usize].points(), at.row as usize);
+            keys.push(points.keys[row]);
+            ra_deg.push(points.ra_deg[row]);
+            dec_deg.push(points.dec_deg[row]);
+        }
+        let points = Points { keys: &keys, ra_deg: &ra_deg, dec_deg: &dec_deg, selected: None };
+        let rivals = self.searched(Side::Left, &self.unit.rivals)?;
+        let nearest =
+            self.search(points, |partner| right.identity(partners[partner]), &rivals, 1)?;
+        for (index, (row, partner)) in
+            rows.iter_mut().filter(|(_, partner)| partner.is_some()).enumerate()
+        {
+            if nearest.of(index).first().map(|rival| rivals.identity(rival.at))
+                != Some(left.identity(*row))
+            {
+                *partner = None;
+            }
+        }
+        Ok(())
+    }
+
+    fn searched(&self, side: Side, slices: &'a [Slice]) -> Result<Searched<'a>> {
+        let runs =
+            slices.iter().map(|slice| Run::unfiltered(self.task, side, slice, self.segments));
+        let runs = runs.collect::<Result<Vec<_>>>()?;
+        let ranks = runs.iter().map(Run::ranks).collect::<Result<_>>()?;
+        Ok(Searched { side, runs, ranks })
+    }
+
+    fn search<'p>(
+        &self,
+        probing: Points<'p>,
+        identity: impl Fn(usize) -> Identity,
+        searched: &'p Searched<'_>,
+        k: usize,
+    ) -> Result<Nearest<'p, impl Fn(RunRow, RunRow) -> Ordering>> {
+        let rank = |at: RunRow| searched.ranks[at.run as usize].of(at.row as usize);
+        let mut nearest = Nearest::new(probing, self.radius, k, move |a, b| rank(a).cmp(&rank(b)));
+        let is_self_match = self.task.is_self_match();
+        for (number, (run, ranks)) in (0..).zip(searched.runs.iter().zip(&searched.ranks)) {
+            let passing = run.passing(searched.side)?;
+            let points = Points { selected: passing.as_deref(), ..run.points() };
+            nearest.search(number, points, |row, other| {
+                is_self_match && identity(row) == ranks.identity(other)
+            });
+        }
+        Ok(nearest)
+    }
+
+    fn gather(&self, rows: &[Row], right: &Searched<'_>) -> Result<RecordBatch> {
+        let left_rows = UInt32Array::from_iter_values(rows.iter().map(|(row, _)| *row as u32));
+        let partners = || rows.iter().map(|(_, partner)| partner.as_ref());
+        let separations: Float64Array =
+            partners().map(|partner| Some(partner?.separation.arcsec())).collect();
+        // A row of nulls follows the runs, for those without a partner.
+        let place = |partner: &Neighbour| (partner.at.run as usize, partner.at.row as usize);
+        let right_rows: Vec<_> =
+            partners().map(|partner| partner.map_or((right.runs.len(), 0), place)).collect();
+        let column = |side, column| {
+            if side == Side::Left {
+                return take(&self.left.column(column)?, &left_rows, None).map_err(Error::internal);
+            }
+            let mut arrays = right
+                .runs
+                .iter()
+                .map(|run| run.column(column))
+                .collect::<Result<Vec<ArrayRef>>>()?;
+            arrays.push(new_null_array(self.task.layout(side).schema.field(column).data_type(), 1));
+            let arrays: Vec<&dyn Array> = arrays.iter().map(AsRef::as_ref).collect();
+            interleave(&arrays, &right_rows).map_err(Error::internal)
+        };
+        self.task.batch(column, Some(Arc::new(separations)))
+    }
+}
+
+impl Searched<'_> {
+    fn identity(&self, at: RunRow) -> Identity {
+        self.ranks[at.run as usize].identity(at.row as usize)
+    }
+}

@@ -1,0 +1,97 @@
+//! A unit's share of all the pairs.
+
+use std::sync::Arc;
+
+use arrow::array::{Float64Array, UInt32Array};
+use arrow::compute::take;
+use skyweave_error::{Error, Result};
+use skyweave_sky::join::{Pairs, pairs_within};
+
+use super::run::Run;
+use super::{BYTES_PER_PAIR, Job, PIECE_BYTES, halves};
+use crate::{Piece, Side, Slice, Unit};
+
+impl Job<'_> {
+    /// Joins the left rows with one right slice after another, until the piece is full.
+    pub(super) fn pairs(&self) -> Result<Piece> {
+        let left = &self.left;
+        let (left_rows, left_bytes) = (left.selected_rows(), left.output_bytes_per_row()?);
+        let unit = |left: Slice, right: Vec<Slice>| Unit {
+            left,
+            right,
+            rivals: Vec::new(),
+            is_for_unmatched: false,
+        };
+        let mut piece = Piece::default();
+        let mut room_bytes = PIECE_BYTES;
+        let mut slices = self.unit.right.iter();
+        while room_bytes > 0
+            && let Some(slice) = slices.next()
+        {
+            let right = Run::load(self.task, Side::Right, slice, self.segments)?;
+            let pair_bytes = BYTES_PER_PAIR + left_bytes + right.output_bytes_per_row()?;
+            let prober = if left_rows <= right.selected_rows() { Side::Left } else { Side::Right };
+            let pairs = self.join(&right, prober, room_bytes.div_ceil(pair_bytes))?;
+            let found = pairs.separation_arcsec.len();
+            room_bytes = room_bytes.saturating_sub(found * pair_bytes);
+
+            let probing = if prober == Side::Left { left } else { &right };
+            for half in
+                halves(probing.slice, probing.rows.start + pairs.rows_done..probing.rows.end)
+            {
+                room_bytes = 0;
+                piece.rest.push(match prober {
+                    Side::Left => unit(half, vec![slice.clone()]),
+                    Side::Right => unit(left.slice.clone(), vec![half]),
+                });
+            }
+            self.task.add_rows(&mut piece, found, || {
+                let (probing, searched) =
+                    (UInt32Array::from(pairs.probing), UInt32Array::from(pairs.searched));
+                let column = |side, column| {
+                    let run = if side == Side::Left { left } else { &right };
+                    let rows = if side == prober { &probing } else { &searched };
+                    take(&run.column(column)?, rows, None).map_err(Error::internal)
+                };
+                self.task.batch(column, Some(Arc::new(Float64Array::from(pairs.separation_arcsec))))
+            })?;
+        }
+        if slices.len() > 0 {
+            piece.rest.push(unit(left.slice.clone(), slices.cloned().collect()));
+        }
+        Ok(piece)
+    }
+
+    fn join(&self, right: &Run<'_>, prober: Side, enough: usize) -> Result<Pairs> {
+        if !self.task.is_self_match() || right.slice.version < self.task.binding().left_since {
+            return Ok(self.join_if(right, prober, enough, |_, _| true));
+        }
+        // Each pair is also met the other way round, unless a filter keeps one row off its side.
+        let (left_ranks, right_ranks) = (self.left.ranks()?, right.ranks()?);
+        let (may_be_right, may_be_left) =
+            (self.left.passing(Side::Right)?, right.passing(Side::Left)?);
+        let passes = |passing: &Option<Vec<bool>>, row: usize| {
+            passing.as_ref().is_none_or(|passing| passing[row])
+        };
+        Ok(self.join_if(right, prober, enough, |left_row, right_row| {
+            left_ranks.of(left_row) < right_ranks.of(right_row)
+                || !(passes(&may_be_right, left_row) && passes(&may_be_left, right_row))
+        }))
+    }
+
+    fn join_if(
+        &self,
+        right: &Run<'_>,
+        prober: Side,
+        enough: usize,
+        wanted: impl Fn(usize, usize) -> bool,
+    ) -> Pairs {
+        let (left, right) = (self.left.points(), right.points());
+        match prober {
+            Side::Left => pairs_within(left, right, self.radius, enough, wanted),
+            Side::Right => {
+                pairs_within(right, left, self.radius, enough, |right, left| wanted(left, right))
+            }
+        }
+    }
+}

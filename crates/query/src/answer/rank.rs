@@ -1,0 +1,58 @@
+//! The order of rows that breaks ties and turns a self-match's pairs: by id, then by identity.
+
+use arrow::array::{ArrayRef, AsArray, StringArray};
+use arrow::buffer::ScalarBuffer;
+use arrow::datatypes::{DataType, Int64Type, UInt64Type};
+use skyweave_error::Result;
+use skyweave_ledger::Version;
+
+use super::run::values;
+
+/// A row's version and its place in its batch. Unlike its id, no other row of the catalog has it.
+pub(super) type Identity = (Version, u64);
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Id<'a> {
+    Signed(i64),
+    Unsigned(u64),
+    Text(&'a str),
+}
+
+enum Ids {
+    Signed(ScalarBuffer<i64>),
+    Unsigned(ScalarBuffer<u64>),
+    Text(StringArray),
+}
+
+/// The ranks of a run's rows.
+pub(super) struct Ranks {
+    ids: Ids,
+    version: Version,
+    places: ScalarBuffer<u64>,
+}
+
+impl Ranks {
+    pub(super) fn new(ids: &ArrayRef, version: Version, places: ScalarBuffer<u64>) -> Result<Self> {
+        let ids = match ids.data_type() {
+            DataType::Utf8 => Ids::Text(ids.as_string().clone()),
+            DataType::UInt64 => Ids::Unsigned(values::<UInt64Type>(ids)?),
+            _ => Ids::Signed(values::<Int64Type>(ids)?),
+        };
+        Ok(Self { ids, version, places })
+    }
+
+    #[inline]
+    pub(super) fn identity(&self, row: usize) -> Identity {
+        (self.version, self.places[row])
+    }
+
+    #[inline]
+    pub(super) fn of(&self, row: usize) -> (Id<'_>, Identity) {
+        let id = match &self.ids {
+            Ids::Signed(ids) => Id::Signed(ids[row]),
+            Ids::Unsigned(ids) => Id::Unsigned(ids[row]),
+            Ids::Text(ids) => Id::Text(ids.value(row)),
+        };
+        (id, self.identity(row))
+    }
+}

@@ -1,0 +1,143 @@
+//! A run: the rows of a slice, read in place, with those that fail a filter set aside.
+
+use std::ops::Range;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::buffer::ScalarBuffer;
+use arrow::datatypes::{ArrowPrimitiveType, Float64Type, UInt64Type};
+use skyweave_error::{Error, Result};
+use skyweave_sky::{Key, Points, Region, rows_in};
+
+use super::rank::Ranks;
+use crate::task::Output;
+use crate::{Segments, Side, Slice, Task};
+
+pub(super) struct Run<'a> {
+    task: &'a Task,
+    side: Side,
+    pub(super) slice: &'a Slice,
+    segments: &'a dyn Segments,
+    /// Which rows of the segment these are. Everything else counts from the first of them.
+    pub(super) rows: Range<usize>,
+    keys: ScalarBuffer<Key>,
+    ra_deg: ScalarBuffer<f64>,
+    dec_deg: ScalarBuffer<f64>,
+    selected: Option<Vec<bool>>,
+}
+
+impl<'a> Run<'a> {
+    /// The rows of `slice`, selected by the filters of `side`.
+    pub(super) fn load(
+        task: &'a Task,
+        side: Side,
+        slice: &'a Slice,
+        segments: &'a dyn Segments,
+    ) -> Result<Self> {
+        let mut run = Self::unfiltered(task, side, slice, segments)?;
+        run.selected = run.passing(side)?;
+        Ok(run)
+    }
+
+    pub(super) fn unfiltered(
+        task: &'a Task,
+        side: Side,
+        slice: &'a Slice,
+        segments: &'a dyn Segments,
+    ) -> Result<Self> {
+        let layout = task.layout(side);
+        let columns = segments.read(slice.segment, &[layout.key(), layout.ra, layout.dec])?;
+        let keys = values::<UInt64Type>(&columns[0])?;
+        let in_keys = rows_in(&keys, slice.keys.clone());
+        let end = in_keys.end.min(slice.rows.end as usize);
+        let rows = in_keys.start.max(slice.rows.start as usize).min(end)..end;
+        let (ra_deg, dec_deg) =
+            (values::<Float64Type>(&columns[1])?, values::<Float64Type>(&columns[2])?);
+        Ok(Self { task, side, slice, segments, rows, keys, ra_deg, dec_deg, selected: None })
+    }
+
+    /// Which rows pass the filters of `side`, if it has any.
+    pub(super) fn passing(&self, side: Side) -> Result<Option<Vec<bool>>> {
+        let mut passing = None;
+        for filter in self.task.filters(side) {
+            let columns =
+                filter.columns.iter().map(|&column| self.column(column)).collect::<Result<_>>()?;
+            filter.narrow(columns, passing.get_or_insert_with(|| vec![true; self.rows.len()]))?;
+        }
+        Ok(passing)
+    }
+
+    /// Only the rows in `region`.
+    pub(super) fn within(self, region: &Region) -> Self {
+        let inside = region.select(self.points());
+        let span =
+            inside.first().zip(inside.last()).map_or(0..0, |(first, last)| first.start..last.end);
+        let mut run = self.only(span.clone());
+        for pair in inside.windows(2) {
+            let selected = run.selected.get_or_insert_with(|| vec![true; span.len()]);
+            selected[pair[0].end - span.start..pair[1].start - span.start].fill(false);
+        }
+        run
+    }
+
+    /// Only `rows` of this run.
+    pub(super) fn only(mut self, rows: Range<usize>) -> Self {
+        self.rows = self.rows.start + rows.start..self.rows.start + rows.end;
+        self.selected = self.selected.map(|selected| selected[rows].to_vec());
+        self
+    }
+
+    pub(super) fn points(&self) -> Points<'_> {
+        Points {
+            keys: &self.keys[self.rows.clone()],
+            ra_deg: &self.ra_deg[self.rows.clone()],
+            dec_deg: &self.dec_deg[self.rows.clone()],
+            selected: self.selected.as_deref(),
+        }
+    }
+
+    pub(super) fn selected_rows(&self) -> usize {
+        self.selected
+            .as_ref()
+            .map_or(self.rows.len(), |selected| selected.iter().filter(|&&is| is).count())
+    }
+
+    pub(super) fn column(&self, column: usize) -> Result<ArrayRef> {
+        Ok(self.whole_column(column)?.slice(self.rows.start, self.rows.len()))
+    }
+
+    fn whole_column(&self, column: usize) -> Result<ArrayRef> {
+        Ok(self.segments.read(self.slice.segment, &[column])?.swap_remove(0))
+    }
+
+    pub(super) fn ranks(&self) -> Result<Ranks> {
+        let layout = self.task.layout(self.side);
+        let places = values::<UInt64Type>(&self.column(layout.place())?)?;
+        Ranks::new(&self.column(layout.id)?, self.slice.version, places)
+    }
+
+    /// The mean size of what one of these rows adds to a row of the answer.
+    pub(super) fn output_bytes_per_row(&self) -> Result<usize> {
+        let mut bytes = 0;
+        for output in &self.task.outputs {
+            match *output {
+                Output::Column(side, column)
+                    if side == self.side && !self.task.binding().is_count =>
+                {
+                    bytes += self
+                        .whole_column(column)?
+                        .to_data()
+                        .get_slice_memory_size()
+                        .map_err(Error::internal)?;
+                }
+                _ => {}
+            }
+        }
+        Ok(bytes / self.keys.len().max(1))
+    }
+}
+
+pub(super) fn values<T: ArrowPrimitiveType>(column: &ArrayRef) -> Result<ScalarBuffer<T::Native>> {
+    let wrong_type =
+        || Error::internal(format!("a segment has {} for {}", column.data_type(), T::DATA_TYPE));
+    Ok(column.as_primitive_opt::<T>().ok_or_else(wrong_type)?.values().clone())
+}

@@ -1,0 +1,151 @@
+//! Conditions in SQL, compiled by DataFusion into a test for each side's rows.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::{DFSchema, DataFusionError};
+use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::prelude::SessionConfig;
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr as Sql, ExprWithAlias};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::Layout;
+
+use crate::{Condition, Side};
+
+/// Keeps the depth of an expression, and so of the stack that drops it, modest.
+const LONGEST_CONDITION_BYTES: usize = 1 << 16;
+
+/// Column names such as `Gmag` keep their case.
+static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
+    let mut config = SessionConfig::new();
+    config.options_mut().sql_parser.enable_ident_normalization = false;
+    SessionStateBuilder::new().with_config(config).with_default_features().build()
+});
+
+/// One `AND` term of a condition, on one side's columns.
+#[derive(Debug)]
+pub(crate) struct Filter {
+    /// The columns of a segment that [`Filter::narrow`] needs, in order.
+    pub(crate) columns: Vec<usize>,
+    sql: String,
+    schema: SchemaRef,
+    test: Arc<dyn PhysicalExpr>,
+}
+
+impl Filter {
+    /// The filters that `condition` puts on each of `sides`.
+    pub(crate) fn compile(
+        condition: &Condition,
+        sides: &[(Side, &Layout)],
+    ) -> Result<Vec<(Side, Self)>> {
+        if condition.sql.len() > LONGEST_CONDITION_BYTES {
+            return Err(invalid!(
+                "a condition is over {LONGEST_CONDITION_BYTES} bytes long; shorten it"
+            ));
+        }
+        let sides =
+            sides.iter().filter(|(side, _)| condition.side.is_none_or(|only| only == *side));
+        let parsed = SESSION
+            .sql_to_expr_with_alias(&condition.sql, &SESSION.config_options().sql_parser.dialect);
+        let mut terms = match parsed.map_err(|cause| unusable(&condition.sql, &cause))? {
+            ExprWithAlias { expr, alias: None } => vec![expr],
+            _ => {
+                return Err(invalid!(
+                    "the condition '{}' ends in a stray word; write it as SQL",
+                    condition.sql
+                ));
+            }
+        };
+        let mut filters = Vec::new();
+        while let Some(term) = terms.pop() {
+            match term {
+                Sql::BinaryOp { left, op: BinaryOperator::And, right } => {
+                    terms.extend([*right, *left])
+                }
+                Sql::Nested(inner) => terms.push(*inner),
+                term => {
+                    let before = filters.len();
+                    for &(side, layout) in sides.clone() {
+                        filters.extend(
+                            Self::on_side(&term, side, layout)?.map(|filter| (side, filter)),
+                        );
+                    }
+                    if filters.len() == before {
+                        let columns = sides
+                            .map(|(side, layout)| format!("{side}: {}", layout.column_names()));
+                        return Err(invalid!(
+                            "the condition '{term}' needs columns that no one side has; use those of a single side ({})",
+                            columns.collect::<Vec<_>>().join("; ")
+                        ));
+                    }
+                }
+            }
+        }
+        Ok(filters)
+    }
+
+    /// The filter for `term`, or none if this side lacks one of its columns.
+    fn on_side(term: &Sql, side: Side, layout: &Layout) -> Result<Option<Self>> {
+        let sql = term.to_string();
+        let unusable = |cause: DataFusionError| unusable(&sql, &cause);
+        let fields = layout.schema.fields().iter().enumerate();
+        let prefixed = fields.clone().map(|(column, field)| {
+            (column, field.as_ref().clone().with_name(format!("{side}_{}", field.name())))
+        });
+        let mut names: Vec<_> =
+            fields.map(|(column, field)| (column, field.as_ref().clone())).collect();
+        names.extend(prefixed.filter(|(_, field)| layout.schema.index_of(field.name()).is_err()));
+        let schema_of = |names: &[_]| {
+            let fields: Vec<_> =
+                names.iter().map(|(_, field): &(usize, Field)| field.clone()).collect();
+            DFSchema::try_from_qualified_schema(side.to_string(), &Schema::new(fields))
+                .map_err(unusable)
+        };
+
+        let term = ExprWithAlias { expr: term.clone(), alias: None };
+        let logical = match SESSION.create_logical_expr_from_sql_expr(term, &schema_of(&names)?) {
+            Err(cause) if matches!(cause.find_root(), DataFusionError::SchemaError(..)) => {
+                return Ok(None);
+            }
+            logical => logical.map_err(unusable)?,
+        };
+        if logical.is_volatile() {
+            return Err(invalid!(
+                "the condition '{sql}' changes from run to run; use only columns and constants"
+            ));
+        }
+        let used = logical.column_refs();
+        names.retain(|(_, field)| used.iter().any(|column| column.name() == field.name()));
+        let schema = schema_of(&names)?;
+        let test = SESSION.create_physical_expr(logical, &schema).map_err(unusable)?;
+        if test.data_type(schema.inner()).map_err(unusable)? != DataType::Boolean {
+            return Err(invalid!(
+                "the condition '{sql}' is not true or false; write a comparison, like 'mag < 20'"
+            ));
+        }
+        let columns = names.iter().map(|(column, _)| *column).collect();
+        Ok(Some(Self { columns, schema: schema.inner().clone(), test, sql }))
+    }
+
+    /// Sets aside the rows for which the condition is false or null.
+    pub(crate) fn narrow(&self, columns: Vec<ArrayRef>, selected: &mut [bool]) -> Result<()> {
+        let options = RecordBatchOptions::new().with_row_count(Some(selected.len()));
+        let rows = RecordBatch::try_new_with_options(self.schema.clone(), columns, &options);
+        let passed = self.test.evaluate(&rows.map_err(Error::internal)?);
+        let passed = passed.and_then(|passed| passed.into_array(selected.len()));
+        let passed = passed.map_err(|cause| unusable(&self.sql, &cause))?;
+        for (selected, passed) in selected.iter_mut().zip(passed.as_boolean()) {
+            *selected &= passed == Some(true);
+        }
+        Ok(())
+    }
+}
+
+fn unusable(sql: &str, cause: &DataFusionError) -> Error {
+    invalid!(
+        "cannot use the condition '{sql}' ({}); write SQL like 'mag < 20'",
+        cause.strip_backtrace()
+    )
+}

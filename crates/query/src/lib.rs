@@ -1,0 +1,20 @@
+//! Queries, their plans, and the bounded units that answer them.
+//!
+//! A [`Query`] is bound to its catalogs' columns as a [`Task`]. A [`Plan`] divides the task into
+//! [`Unit`]s, each of which names every segment that it must read. Wherever those segments are,
+//! [`Task::answer`] turns a unit into a [`Piece`] of the answer, and [`schedule`] sees to it that
+//! every unit is answered once.
+
+mod answer;
+mod filter;
+mod plan;
+mod query;
+mod schedule;
+mod task;
+mod unit;
+
+pub use plan::Plan;
+pub use query::{Condition, Find, Join, Keep, Query, Side, Source};
+pub use schedule::schedule;
+pub use task::{Binding, Task};
+pub use unit::{Piece, Segments, Slice, Unit};

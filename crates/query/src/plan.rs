@@ -1,0 +1,95 @@
+//! Dividing a task into units, so that each pair belongs to the home cell of its left row.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use skyweave_ledger::{Segment, SegmentIndex, Version};
+use skyweave_sky::{Angle, Cell, EVERY_KEY, Key, Overlap, Tiling};
+
+use crate::{Find, Keep, Side, Slice, Task, Unit};
+
+/// A task, and the snapshot that it is to be answered from.
+pub struct Plan {
+    /// What to do.
+    pub task: Arc<Task>,
+    /// Segments that are newer than this do not exist.
+    pub version: Version,
+    /// A tiling at least as fine as the cells of all the segments.
+    pub tiling: Tiling,
+    /// The segments of each of the query's sources.
+    pub sources: Vec<SegmentIndex>,
+}
+
+impl Plan {
+    /// The cells that may have left rows in the region.
+    pub fn cells(&self) -> Vec<Cell> {
+        let region = self.task.binding().query.region.as_ref();
+        let is_wanted = |cell| {
+            region.is_none_or(|region| region.overlap(cell) != Overlap::None)
+                && self.sources[Side::Left as usize].overlapping(cell).next().is_some()
+        };
+        self.tiling.cells(is_wanted).collect()
+    }
+
+    /// The units for the left rows that are at home in `cell`.
+    pub fn units(&self, cell: Cell) -> Vec<Unit> {
+        // Left is home rows only. Their copies in other cells' margins own no pairs.
+        let with_home_rows = self.sources[Side::Left as usize]
+            .containing(cell)
+            .filter(|(_, segment)| segment.home_rows > 0);
+        let left = self.slices(with_home_rows, |_| cell.keys());
+        let (mut right, mut rivals, mut kinds) = (Vec::new(), Vec::new(), &[false][..]);
+        if let Some(join) = &self.task.binding().query.join {
+            let radius = join.radius.angle();
+            right = self.within(radius, cell, Side::Right);
+            if join.find == Find::Mutual {
+                rivals = self.within(radius + radius, cell, Side::Left);
+            }
+            kinds = match (join.find, join.keep) {
+                (_, Keep::Matched) if right.is_empty() => &[],
+                (Find::All, Keep::Left) => &[false, true],
+                (Find::All, Keep::Unmatched) => &[true],
+                _ => &[false],
+            };
+        }
+        let unit = |left: &Slice, is_for_unmatched| Unit {
+            left: left.clone(),
+            right: right.clone(),
+            rivals: rivals.clone(),
+            is_for_unmatched,
+        };
+        left.iter().flat_map(|left| kinds.iter().map(|&kind| unit(left, kind))).collect()
+    }
+
+    /// Slices that hold every row of a side within `distance` of `cell`, and no row twice.
+    fn within(&self, distance: Angle, cell: Cell, side: Side) -> Vec<Slice> {
+        let index = &self.sources[side as usize];
+        if distance <= self.task.layout(side).margin.angle() {
+            return self.slices(index.containing(cell), |_| EVERY_KEY);
+        }
+        // The margins are too thin, so they are ignored: each row is read at its home instead.
+        let mut segments: Vec<_> = (cell
+            .surroundings(distance)
+            .flat_map(|around| index.overlapping(around)))
+        .filter(|(_, segment)| segment.home_rows > 0 && segment.cell.may_be_within(distance, cell))
+        .collect();
+        // The cell's own segments go first, for they have most of the nearest neighbours.
+        segments.sort_unstable_by_key(|(_, segment)| (!segment.cell.contains(cell), segment.id));
+        segments.dedup_by_key(|(_, segment)| segment.id);
+        self.slices(segments.into_iter(), |segment| segment.cell.keys())
+    }
+
+    fn slices<'a>(
+        &self,
+        segments: impl Iterator<Item = (Version, &'a Segment)>,
+        keys: impl Fn(&Segment) -> Range<Key>,
+    ) -> Vec<Slice> {
+        let slice = |(version, segment): (Version, &Segment)| Slice {
+            segment: segment.id,
+            version,
+            keys: keys(segment),
+            rows: 0..segment.home_rows + segment.margin_rows,
+        };
+        segments.filter(|(version, _)| *version <= self.version).map(slice).collect()
+    }
+}

@@ -1,0 +1,121 @@
+//! What a caller asks. Everything here changes the answer; nothing here tunes speed.
+
+use std::fmt;
+use std::num::NonZeroU16;
+
+use serde::{Deserialize, Serialize};
+use skyweave_ledger::Version;
+use skyweave_sky::{Radius, Region};
+
+/// A search of one table or, with a [`Join`], a match of two.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Query {
+    /// The rows that are searched or matched.
+    pub left: Source,
+    /// What they are matched with, if anything.
+    pub join: Option<Join>,
+    /// Selects left rows only.
+    pub region: Option<Region>,
+    /// For a search, the columns to return; all if none is named.
+    ///
+    /// For a match, the columns to add after `left_id`, `right_id` and `sep_arcsec`: `left_mag`,
+    /// `right_mag`, or `mag` for each side that has one. `*` stands for every column.
+    pub columns: Vec<String>,
+    /// Rows take part only if they meet all of these.
+    pub conditions: Vec<Condition>,
+    /// The snapshot to ask; the latest if none.
+    pub at: Option<Version>,
+}
+
+impl Query {
+    /// Every row and column of `left`.
+    pub fn search(left: Source) -> Self {
+        Self {
+            left,
+            join: None,
+            region: None,
+            columns: Vec::new(),
+            conditions: Vec::new(),
+            at: None,
+        }
+    }
+
+    /// Every pair of a `left` row and a `right` row within `radius`.
+    pub fn all_pairs(left: Source, right: Source, radius: Radius) -> Self {
+        let join = Join { right, radius, find: Find::All, keep: Keep::Matched };
+        Self { join: Some(join), ..Self::search(left) }
+    }
+
+    /// The left source, and then the right one if there is one.
+    pub fn sources(&self) -> impl Iterator<Item = &Source> {
+        std::iter::once(&self.left).chain(self.join.as_ref().map(|join| &join.right))
+    }
+}
+
+/// Where rows come from. A match with the same source on both sides is a self-match.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    /// A stored catalog.
+    Catalog(String),
+    /// One of the tables that come with the query and are not stored, counted from 0.
+    Upload(usize),
+}
+
+/// The right side of a match, and which pairs are wanted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Join {
+    /// The rows that left rows are matched with.
+    pub right: Source,
+    /// The greatest separation of a pair, inclusive.
+    pub radius: Radius,
+    /// Which of a left row's partners count.
+    pub find: Find,
+    /// Which left rows appear.
+    pub keep: Keep,
+}
+
+/// Which of a left row's partners count. A row is never its own partner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Find {
+    /// All. In a self-match each pair comes once, with the smaller id on the left.
+    All,
+    /// This many of the nearest. Ties go to the smaller id, and then to the earlier row.
+    Nearest(NonZeroU16),
+    /// The nearest, if the left row is also its nearest, among left rows in the region or out.
+    Mutual,
+}
+
+/// Which left rows appear. One with no partner has nulls on the right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Keep {
+    /// Those with a partner.
+    Matched,
+    /// Those with a partner and those without.
+    Left,
+    /// Those without.
+    Unmatched,
+}
+
+/// One of the two sides of a match.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Side {
+    /// The side whose rows own their pairs.
+    Left,
+    /// The other.
+    Right,
+}
+
+impl fmt::Display for Side {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(if *self == Self::Left { "left" } else { "right" })
+    }
+}
+
+/// A SQL condition that filters rows before they are matched, such as `mag < 20`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Condition {
+    /// The condition. A column is called `mag`, or `left_mag` or `right_mag` to pick a side.
+    pub sql: String,
+    /// The side to filter. If none, each `AND` term filters every side that has its columns.
+    pub side: Option<Side>,
+}

@@ -1,0 +1,140 @@
+//! A query bound to the columns of its sources: all that a node needs, besides a unit.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::{Layout, Version};
+
+use crate::filter::Filter;
+use crate::{Query, Side};
+
+/// A query and the facts that fix its meaning. The same binding gives the same task everywhere.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Binding {
+    /// What was asked.
+    pub query: Query,
+    /// The layout of each of [`Query::sources`].
+    pub layouts: Vec<Arc<Layout>>,
+    /// No left row is older than this. A receipt, whose left rows are one batch, gives its version.
+    pub left_since: Version,
+    /// Whether only the number of rows is wanted.
+    pub is_count: bool,
+}
+
+/// A checked query, ready to answer units.
+#[derive(Debug)]
+pub struct Task {
+    binding: Binding,
+    filters: Vec<(Side, Filter)>,
+    pub(crate) outputs: Vec<Output>,
+    schema: SchemaRef,
+}
+
+/// Where a column of the answer comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Output {
+    Column(Side, usize),
+    Separation,
+}
+
+impl Task {
+    /// Checks the query's columns and conditions against the layouts.
+    pub fn new(binding: Binding) -> Result<Self> {
+        let Binding { query, layouts, .. } = &binding;
+        if layouts.len() != query.sources().count() {
+            return Err(Error::internal("a source has no layout"));
+        }
+        let sides: Vec<_> =
+            [Side::Left, Side::Right].into_iter().zip(layouts.iter().map(AsRef::as_ref)).collect();
+        let mut filters = Vec::new();
+        for condition in &query.conditions {
+            filters.extend(Filter::compile(condition, &sides)?);
+        }
+        let (outputs, fields): (Vec<_>, Vec<_>) =
+            choose_columns(query, &sides)?.into_iter().unzip();
+        Ok(Self { binding, filters, outputs, schema: Arc::new(Schema::new(fields)) })
+    }
+
+    /// What the task was made from.
+    pub fn binding(&self) -> &Binding {
+        &self.binding
+    }
+
+    /// The columns of the answer.
+    pub fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    pub(crate) fn layout(&self, side: Side) -> &Layout {
+        &self.binding.layouts[side as usize]
+    }
+
+    pub(crate) fn filters(&self, side: Side) -> impl Iterator<Item = &Filter> {
+        self.filters.iter().filter(move |(filtered, _)| *filtered == side).map(|(_, filter)| filter)
+    }
+
+    pub(crate) fn is_self_match(&self) -> bool {
+        self.binding.query.join.as_ref().is_some_and(|join| join.right == self.binding.query.left)
+    }
+}
+
+fn choose_columns(query: &Query, sides: &[(Side, &Layout)]) -> Result<Vec<(Output, Field)>> {
+    let mut chosen = Vec::new();
+    let mut choose = |output: Output, field: Field| {
+        match chosen.iter().find(|(_, other): &&(Output, Field)| other.name() == field.name()) {
+            None => chosen.push((output, field)),
+            Some((other, _)) if *other == output => {}
+            // A column called "id" that is not the catalog's id would otherwise be a second "left_id".
+            Some(_) => {
+                let field = field.clone().with_name(format!("{}_", field.name()));
+                if !chosen.contains(&(output, field.clone())) {
+                    chosen.push((output, field));
+                }
+            }
+        }
+    };
+    if query.join.is_some() {
+        for &(side, layout) in sides {
+            let id = layout.schema.field(layout.id).clone();
+            choose(Output::Column(side, layout.id), id.with_name(format!("{side}_id")));
+        }
+        choose(Output::Separation, Field::new("sep_arcsec", DataType::Float64, true));
+    }
+    let everything = ["*".to_owned()];
+    let is_bare_search = query.join.is_none() && query.columns.is_empty();
+    for name in if is_bare_search { &everything[..] } else { &query.columns } {
+        let columns = columns_called(name, sides);
+        if columns.is_empty() {
+            let known: Vec<_> = sides.iter().map(|(_, layout)| layout.column_names()).collect();
+            return Err(invalid!(
+                "there is no column '{name}'; choose from {}",
+                known.join(" on the left, or ")
+            ));
+        }
+        for (side, column, field) in columns {
+            let name = if query.join.is_some() {
+                format!("{side}_{}", field.name())
+            } else {
+                field.name().clone()
+            };
+            choose(Output::Column(side, column), field.clone().with_name(name));
+        }
+    }
+    Ok(chosen)
+}
+
+/// The columns that a name stands for: `mag`, `left_mag`, `left.mag`, or any of those with `*`.
+fn columns_called<'a>(name: &str, sides: &[(Side, &'a Layout)]) -> Vec<(Side, usize, &'a Field)> {
+    let mut found = Vec::new();
+    for &(side, layout) in sides {
+        let unprefixed =
+            name.strip_prefix(&side.to_string()).and_then(|rest| rest.strip_prefix(['_', '.']));
+        let bare = unprefixed.filter(|_| layout.schema.index_of(name).is_err()).unwrap_or(name);
+        let fields = layout.schema.fields().iter().enumerate();
+        let called = fields.filter(|(_, field)| bare == "*" || field.name() == bare);
+        found.extend(called.map(|(column, field)| (side, column, field.as_ref())));
+    }
+    found
+}

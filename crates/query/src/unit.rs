@@ -1,0 +1,62 @@
+//! Units: the bounded shares of a task, which name every segment that they read.
+
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use serde::{Deserialize, Serialize};
+use skyweave_error::Result;
+use skyweave_ledger::Version;
+use skyweave_sky::Key;
+use skyweave_store::SegmentId;
+
+/// The rows of a segment that are in a range of keys and also in a range of rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slice {
+    /// The segment.
+    pub segment: SegmentId,
+    /// The version that committed it. With a row's place in its batch, this is the row's identity.
+    pub version: Version,
+    /// A cell's keys, to take its home rows only; or every key, to take the margin too.
+    pub keys: Range<Key>,
+    /// Divides what keys cannot, such as a pile at one position.
+    pub rows: Range<u32>,
+}
+
+/// Some left rows, all at home in one cell, and everything that they may match.
+///
+/// Units share no pair, so the answer is their pieces one after another, in any order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unit {
+    /// The left rows.
+    pub left: Slice,
+    /// The right rows within the radius of the cell, each once, and perhaps more.
+    pub right: Vec<Slice>,
+    /// For a mutual match, the left rows within twice the radius.
+    pub rivals: Vec<Slice>,
+    /// When all pairs and the rows without any are both wanted, the latter are units of their own.
+    pub is_for_unmatched: bool,
+}
+
+impl Unit {
+    /// Every slice that the unit reads.
+    pub fn slices(&self) -> impl Iterator<Item = &Slice> {
+        std::iter::once(&self.left).chain(&self.right).chain(&self.rivals)
+    }
+}
+
+/// What one unit came to. It is whole or it does not exist, so it is its own end mark.
+#[derive(Debug, Default)]
+pub struct Piece {
+    /// The rows, unless they were only counted.
+    pub batches: Vec<RecordBatch>,
+    /// How many rows.
+    pub rows: u64,
+    /// The part of the unit that did not fit in one piece.
+    pub rest: Vec<Unit>,
+}
+
+/// Wherever a unit's segments are read from.
+pub trait Segments {
+    /// The chosen columns of a whole segment, or an error. Never other rows, and never fewer.
+    fn read(&self, segment: SegmentId, columns: &[usize]) -> Result<Vec<ArrayRef>>;
+}
