@@ -1,0 +1,115 @@
+//! Splits text into records and fields.
+//!
+//! The usual parsers take a quote after `, ` for an ordinary character, and can't say where a
+//! record ends without parsing all that comes before it, field by field, on one thread.
+
+use std::borrow::Cow;
+
+use memchr::{memchr, memchr2, memrchr};
+
+/// The records of some text that starts at the start of one.
+pub(super) struct Records<'text> {
+    text: &'text str,
+    delimiter: u8,
+    /// The first byte that has not been read.
+    pub(super) position: usize,
+    /// Where the record that was last asked for starts.
+    pub(super) record_start: usize,
+}
+
+impl<'text> Records<'text> {
+    pub(super) fn new(text: &'text str, delimiter: u8) -> Self {
+        Self { text, delimiter, position: 0, record_start: 0 }
+    }
+
+    /// Puts the next record in `fields`, or returns false at the end of the text.
+    pub(super) fn next_into(&mut self, fields: &mut Vec<Cow<'text, str>>) -> Result<bool, Flaw> {
+        fields.clear();
+        loop {
+            self.record_start = self.position;
+            match self.skip_padding() {
+                None => return Ok(false),
+                Some(b'\n') => self.position += 1,
+                Some(_) => break,
+            }
+        }
+        loop {
+            let quoted = self.skip_padding() == Some(b'"');
+            fields.push(if quoted { self.quoted()? } else { self.bare().into() });
+            let Some(end) = self.skip_padding() else { return Ok(true) };
+            self.position += 1;
+            if end == b'\n' {
+                return Ok(true);
+            } else if end != self.delimiter {
+                return Err("has text after a closing quote; double the quotes inside a field");
+            }
+        }
+    }
+
+    fn skip_padding(&mut self) -> Option<u8> {
+        loop {
+            let byte = *self.text.as_bytes().get(self.position)?;
+            if !is_padding(byte) {
+                return Some(byte);
+            }
+            self.position += 1;
+        }
+    }
+
+    fn bare(&mut self) -> &'text str {
+        let rest = &self.text[self.position..];
+        let length = memchr2(self.delimiter, b'\n', rest.as_bytes()).unwrap_or(rest.len());
+        self.position += length;
+        let last = rest.as_bytes()[..length].iter().rposition(|&byte| !is_padding(byte));
+        &rest[..last.map_or(0, |last| last + 1)]
+    }
+
+    fn quoted(&mut self) -> Result<Cow<'text, str>, Flaw> {
+        let start = self.position + 1;
+        let end = closing_quote(self.text.as_bytes(), start).ok_or(UNCLOSED_QUOTE)?;
+        self.position = end + 1;
+        let field = &self.text[start..end];
+        Ok(if field.contains('"') { field.replace("\"\"", "\"").into() } else { field.into() })
+    }
+}
+
+/// What is wrong with a line, and the remedy.
+pub(super) type Flaw = &'static str;
+
+const UNCLOSED_QUOTE: Flaw =
+    "opens a quote that is never closed; close it, or copy the file again if it was cut short";
+
+fn is_padding(byte: u8) -> bool {
+    matches!(byte, b' ' | b'\r')
+}
+
+fn closing_quote(text: &[u8], mut position: usize) -> Option<usize> {
+    loop {
+        position += memchr(b'"', &text[position..])?;
+        if text.get(position + 1) != Some(&b'"') {
+            return Some(position);
+        }
+        position += 2;
+    }
+}
+
+/// How many bytes the whole records at the start of `text` take. Only quotes are looked at.
+pub(super) fn whole_records_bytes(text: &[u8], delimiter: u8) -> Option<usize> {
+    let (mut position, mut whole_bytes) = (0, None);
+    loop {
+        let quote = memchr(b'"', &text[position..]).map_or(text.len(), |found| position + found);
+        if let Some(found) = memrchr(b'\n', &text[position..quote]) {
+            whole_bytes = Some(position + found + 1);
+        }
+        if quote == text.len() {
+            return whole_bytes;
+        }
+        position = quote + 1;
+        // A quote inside a field, as in `12.5"`, is an ordinary character.
+        let before = text[..quote].iter().rfind(|&&byte| !is_padding(byte));
+        if before.is_none_or(|&byte| byte == delimiter || byte == b'\n') {
+            let Some(closing) = closing_quote(text, position) else { return whole_bytes };
+            position = closing + 1;
+        }
+    }
+}

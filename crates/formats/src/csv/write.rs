@@ -1,0 +1,89 @@
+//! Prints batches side by side, quoting whatever the reader would otherwise take differently.
+
+use std::io::{self, Write};
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::Schema;
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use skyweave_error::{Error, Result, invalid};
+
+use crate::batch::size_bytes;
+use crate::parallel::{Job, in_order};
+
+/// About how many bytes a batch and its text take together, for each byte of the batch.
+const GROWTH: usize = 4;
+
+pub(crate) fn write(
+    mut out: impl Write,
+    delimiter: u8,
+    schema: &Schema,
+    batches: impl Iterator<Item = Result<RecordBatch>>,
+    failed: impl Fn(io::Error) -> Error,
+) -> Result<()> {
+    let mut header = Lines::new(delimiter, schema.fields().len(), 0);
+    for (column, field) in schema.fields().iter().enumerate() {
+        header.push(column, field.name());
+    }
+    out.write_all(&header.text).map_err(&failed)?;
+    let jobs = batches.map(|batch| match batch {
+        Ok(batch) => Job::once(size_bytes(&batch) * GROWTH, move || print(&batch, delimiter)),
+        Err(error) => Job::failed(error),
+    });
+    for text in in_order(jobs) {
+        out.write_all(&text?).map_err(&failed)?;
+    }
+    out.flush().map_err(failed)
+}
+
+fn print(batch: &RecordBatch, delimiter: u8) -> Result<Vec<u8>> {
+    let unprintable = |column, cause| {
+        let name = batch.schema_ref().field(column).name();
+        invalid!("cannot write the column `{name}` as CSV ({cause}); write Parquet instead")
+    };
+    let options = FormatOptions::new().with_display_error(false);
+    let formatters = (batch.columns().iter().enumerate())
+        .map(|(column, array)| {
+            ArrayFormatter::try_new(array, &options).map_err(|cause| unprintable(column, cause))
+        })
+        .collect::<Result<Vec<_>>>()?;
+    let mut lines = Lines::new(delimiter, formatters.len(), size_bytes(batch) * (GROWTH - 1));
+    let mut field = String::new();
+    for row in 0..batch.num_rows() {
+        for (column, formatter) in formatters.iter().enumerate() {
+            field.clear();
+            formatter.value(row).write(&mut field).map_err(|cause| unprintable(column, cause))?;
+            lines.push(column, &field);
+        }
+    }
+    Ok(lines.text)
+}
+
+struct Lines {
+    text: Vec<u8>,
+    delimiter: u8,
+    columns: usize,
+}
+
+impl Lines {
+    fn new(delimiter: u8, columns: usize, capacity_bytes: usize) -> Self {
+        Self { text: Vec::with_capacity(capacity_bytes), delimiter, columns }
+    }
+
+    fn push(&mut self, column: usize, field: &str) {
+        let special = |&byte: &u8| byte == self.delimiter || matches!(byte, b'"' | b'\n' | b'\r');
+        let needs_quotes = match field.as_bytes() {
+            // Bare, this would be a blank line and not a row.
+            [] => self.columns == 1,
+            [b' ' | b'#', ..] | [.., b' '] => true,
+            bytes => bytes.iter().any(special),
+        };
+        if needs_quotes {
+            self.text.push(b'"');
+            self.text.extend(field.replace('"', "\"\"").as_bytes());
+            self.text.push(b'"');
+        } else {
+            self.text.extend(field.as_bytes());
+        }
+        self.text.push(if column + 1 == self.columns { b'\n' } else { self.delimiter });
+    }
+}

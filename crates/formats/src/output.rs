@@ -1,0 +1,80 @@
+//! Hands rows back: as a file that is whole or absent, or as text down a pipe.
+
+use std::fs::{File, Permissions};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use skyweave_error::{Error, Result};
+
+use crate::batch::bounded;
+use crate::csv;
+use crate::format::Format;
+use crate::source::conform;
+
+/// Writes a file in the format that its extension names, and returns the number of rows.
+///
+/// The file appears only once it is whole and synced. A failure, of the disk or of `batches`,
+/// leaves nothing behind and any older file untouched.
+pub fn write_file(
+    path: &Path,
+    schema: SchemaRef,
+    batches: impl Iterator<Item = Result<RecordBatch>>,
+) -> Result<u64> {
+    let format = Format::of(path)?;
+    let failed = |cause| Error::writing(path, &cause);
+    let folder = path.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
+    // The dot keeps what a killed process leaves out of any table that is opened on this folder.
+    let mut partial = tempfile::Builder::new()
+        .prefix(".skyweave-")
+        .suffix(".partial")
+        .permissions(Permissions::from_mode(0o666))
+        .tempfile_in(folder)
+        .map_err(failed)?;
+    let mut rows = 0;
+    format.write(partial.as_file_mut(), path, &schema, counted(&schema, batches, &mut rows))?;
+    partial.as_file().sync_all().map_err(failed)?;
+    partial.persist(path).map_err(|refusal| failed(refusal.error))?;
+    // Not every file system can sync a folder, and by now the older file cannot be brought back.
+    let _ = File::open(folder).and_then(|folder| folder.sync_all());
+    Ok(rows)
+}
+
+/// Writes CSV with a header, even for no rows, and returns the number of rows. Floats are written
+/// with the fewest digits that read back exactly.
+///
+/// If the reader of `out` goes away, as `head` does, the error satisfies [`is_closed_pipe`].
+pub fn write_csv(
+    out: impl Write,
+    schema: SchemaRef,
+    batches: impl Iterator<Item = Result<RecordBatch>>,
+) -> Result<u64> {
+    let mut rows = 0;
+    let batches = counted(&schema, batches, &mut rows);
+    csv::write(out, b',', &schema, batches, |cause| match cause.kind() {
+        ErrorKind::BrokenPipe => Error::Unavailable(CLOSED_PIPE.to_owned()),
+        _ => Error::writing(Path::new("the output"), &cause),
+    })?;
+    Ok(rows)
+}
+
+/// Whether [`write_csv`] stopped only because nobody was reading any more.
+pub fn is_closed_pipe(error: &Error) -> bool {
+    matches!(error, Error::Unavailable(message) if message.ends_with(CLOSED_PIPE))
+}
+
+const CLOSED_PIPE: &str = "the output was closed before its last row";
+
+fn counted(
+    schema: &SchemaRef,
+    batches: impl Iterator<Item = Result<RecordBatch>>,
+    rows: &mut u64,
+) -> impl Iterator<Item = Result<RecordBatch>> {
+    bounded(batches.map(move |batch| {
+        let batch = conform(&batch?, schema)?;
+        *rows += batch.num_rows() as u64;
+        Ok(batch)
+    }))
+}

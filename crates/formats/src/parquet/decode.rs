@@ -1,0 +1,163 @@
+//! Decodes row groups side by side, and the columns of large ones too.
+
+use std::iter;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::compute::cast;
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
+use parquet::basic::Type;
+use parquet::file::metadata::ColumnChunkMetaData;
+use skyweave_error::Result;
+
+use super::guard::{MISCOUNTED, damaged, guarded};
+use super::open::Part;
+use crate::batch::{BATCH_BYTES, BATCH_ROWS, Batches, assemble};
+use crate::parallel::{BUDGET_BYTES, Job, SMALL_JOB_BYTES, cores, in_order, side_by_side};
+use crate::source::Selection;
+
+pub(super) fn read(parts: &[Arc<Part>], selection: &Selection) -> Batches {
+    let selection = Arc::new(selection.clone());
+    let mut groups = Vec::new();
+    for part in parts {
+        let mut roots: Vec<_> = selection.columns.iter().map(|&c| part.positions[c]).collect();
+        roots.sort_unstable();
+        roots.dedup();
+        let roots: Arc<[usize]> = roots.into();
+        for index in 0..part.footer.metadata().num_row_groups() {
+            groups.push(RowGroup::new(part.clone(), index, roots.clone(), selection.clone()));
+        }
+    }
+    let total_bytes = groups.iter().map(|group| group.bytes).fold(0, usize::saturating_add);
+    let bytes_at_once = total_bytes.min(BUDGET_BYTES);
+    Box::new(in_order(groups.into_iter().map(move |group| group.into_job(bytes_at_once))))
+}
+
+struct RowGroup {
+    part: Arc<Part>,
+    index: usize,
+    /// The file's top-level columns to decode, in the file's order.
+    roots: Arc<[usize]>,
+    selection: Arc<Selection>,
+    rows: usize,
+    /// About how large those columns are once decoded.
+    bytes: usize,
+}
+
+impl RowGroup {
+    fn new(part: Arc<Part>, index: usize, roots: Arc<[usize]>, selection: Arc<Selection>) -> Self {
+        let (group, schema) =
+            (part.footer.metadata().row_group(index), part.footer.parquet_schema());
+        let bytes = (group.columns().iter().zip(0..schema.num_columns()))
+            .filter(|&(_, leaf)| roots.binary_search(&schema.get_column_root_idx(leaf)).is_ok())
+            .map(|(chunk, _)| decoded_bytes(chunk))
+            .fold(1, usize::saturating_add);
+        let rows = group.num_rows() as usize;
+        Self { part, index, roots, selection, rows, bytes }
+    }
+
+    fn row_bytes(&self) -> usize {
+        self.bytes.div_ceil(self.rows.max(1))
+    }
+
+    fn batch_rows(&self) -> usize {
+        (BATCH_BYTES / self.row_bytes()).clamp(1, BATCH_ROWS)
+    }
+
+    fn into_job(self, bytes_at_once: usize) -> Job<RecordBatch> {
+        // The fewer row groups there are to decode at once, the more threads each of them gets.
+        let lanes = match self.bytes {
+            ..SMALL_JOB_BYTES => 1,
+            bytes => cores() * bytes.min(bytes_at_once) / bytes_at_once,
+        };
+        // A row group that can't be held whole leaves most of the budget to its decoders' pages.
+        let ahead_bytes = if self.bytes > BUDGET_BYTES { BUDGET_BYTES / 4 } else { BUDGET_BYTES };
+        let batches_ahead = (ahead_bytes / (self.batch_rows() * self.row_bytes()))
+            .min(self.rows.div_ceil(self.batch_rows()));
+        let (mut readers, mut rows_left, mut ended) = (Vec::new(), self.rows, false);
+        let bytes = self.bytes;
+        let mut advance = move || {
+            if readers.is_empty() {
+                readers = self.readers(lanes)?;
+            }
+            self.next_batch(&mut readers, &mut rows_left)
+        };
+        let batches = iter::from_fn(move || {
+            let next = if ended { None } else { advance().transpose() };
+            ended = !matches!(next, Some(Ok(_)));
+            next
+        });
+        Job::new(bytes, batches_ahead, batches)
+    }
+
+    /// Up to `lanes` readers, each of a run of the columns.
+    fn readers(&self, lanes: usize) -> Result<Vec<ParquetRecordBatchReader>> {
+        let Part { file, footer, .. } = &*self.part;
+        let columns = self.roots.len();
+        let lanes = lanes.min(columns).max(1);
+        let reader = |lane: usize| {
+            let roots = &self.roots[lane * columns / lanes..(lane + 1) * columns / lanes];
+            // Opened anew, because readers of one descriptor would move each other's position.
+            let opened = file.open()?;
+            guarded(file, || {
+                ParquetRecordBatchReaderBuilder::new_with_metadata(opened, footer.clone())
+                    .with_row_groups(vec![self.index])
+                    .with_projection(ProjectionMask::roots(footer.parquet_schema(), roots.to_vec()))
+                    .with_batch_size(self.batch_rows())
+                    .build()
+            })
+        };
+        (0..lanes).map(reader).collect()
+    }
+
+    fn next_batch(
+        &self,
+        readers: &mut [ParquetRecordBatchReader],
+        rows_left: &mut usize,
+    ) -> Result<Option<RecordBatch>> {
+        let Part { file, positions, .. } = &*self.part;
+        let pieces = side_by_side(readers, |reader| guarded(file, || reader.next().transpose()))?;
+        let rows = self.batch_rows().min(*rows_left);
+        if pieces.iter().any(|piece| piece.as_ref().map_or(0, RecordBatch::num_rows) != rows) {
+            return Err(damaged(file, MISCOUNTED));
+        }
+        if rows == 0 {
+            return Ok(None);
+        }
+        *rows_left -= rows;
+
+        let decoded: Vec<_> = pieces.iter().flatten().flat_map(RecordBatch::columns).collect();
+        let Selection { columns, schema } = &*self.selection;
+        let columns = guarded(file, || {
+            let wanted = columns.iter().zip(schema.fields()).map(|(&column, field)| {
+                let array = decoded[self.roots.partition_point(|&root| root < positions[column])];
+                // The types differ at most in the nullability and names of their children.
+                cast(array, field.data_type())
+            });
+            wanted.collect()
+        })?;
+        assemble(schema, columns, rows).map(Some).map_err(|cause| damaged(file, cause))
+    }
+}
+
+/// The footer's own size of a chunk is before dictionaries and runs are expanded.
+fn decoded_bytes(chunk: &ColumnChunkMetaData) -> usize {
+    let values = chunk.num_values();
+    let expanded = match chunk.column_type() {
+        Type::BOOLEAN => values,
+        Type::INT32 | Type::FLOAT => values.saturating_mul(4),
+        Type::INT64 | Type::INT96 | Type::DOUBLE => values.saturating_mul(8),
+        Type::FIXED_LEN_BYTE_ARRAY => {
+            values.saturating_mul(chunk.column_descr().type_length().into())
+        }
+        Type::BYTE_ARRAY => {
+            // Older writers leave the total out, and then the greatest value stands for the rest.
+            let sample = chunk.statistics().and_then(|statistics| statistics.max_bytes_opt());
+            let guess = values.saturating_mul(sample.map_or(32, <[u8]>::len) as i64);
+            let text = chunk.unencoded_byte_array_data_bytes().unwrap_or(guess);
+            text.saturating_add(values.saturating_mul(4))
+        }
+    };
+    usize::try_from(expanded.max(chunk.uncompressed_size())).unwrap_or(0)
+}

@@ -1,0 +1,9 @@
+//! Parquet files, with a row group as the unit of parallel work.
+
+mod decode;
+mod guard;
+mod open;
+mod write;
+
+pub(crate) use open::Files;
+pub(crate) use write::write;

@@ -1,0 +1,117 @@
+//! What a table needs from the place where its rows are, and the two places that aren't files.
+
+use std::fmt;
+
+use arrow::array::{RecordBatch, RecordBatchReader};
+use arrow::datatypes::SchemaRef;
+use parking_lot::Mutex;
+use skyweave_error::{Result, invalid};
+
+use crate::batch::{Batches, assemble};
+
+pub(crate) trait Source: Send + Sync {
+    fn schema(&self) -> SchemaRef;
+
+    fn rows(&self) -> Option<u64>;
+
+    /// The rows of the selected columns, in batches of any size.
+    fn read(&self, selection: Selection) -> Result<Batches>;
+
+    /// Where a row is, if there is more to say than its ordinal.
+    fn locate(&self, _row: u64) -> Option<String> {
+        None
+    }
+
+    fn is_repeatable(&self) -> bool {
+        true
+    }
+}
+
+/// Some of a source's columns, in the order wanted.
+#[derive(Clone)]
+pub(crate) struct Selection {
+    pub(crate) columns: Vec<usize>,
+    pub(crate) schema: SchemaRef,
+}
+
+impl Selection {
+    /// Selects from a batch that a caller claims has the schema `whole`.
+    pub(crate) fn take(&self, batch: &RecordBatch, whole: &SchemaRef) -> Result<RecordBatch> {
+        let batch = conform(batch, whole)?;
+        let columns = self.columns.iter().map(|&column| batch.column(column).clone());
+        assemble(&self.schema, columns.collect(), batch.num_rows())
+    }
+}
+
+/// Checks a caller's batch against its schema, by name too: `ra` and `dec` have the same type.
+pub(crate) fn conform(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    let mut fields = batch.schema_ref().fields().iter().zip(schema.fields());
+    if let Some((found, wanted)) = fields.find(|(found, wanted)| found.name() != wanted.name()) {
+        return Err(invalid!(
+            "a batch has the column `{}` where its table has `{}`; \
+             give every batch the table's schema",
+            found.name(),
+            wanted.name()
+        ));
+    }
+    assemble(schema, batch.columns().to_vec(), batch.num_rows())
+}
+
+impl fmt::Debug for Selection {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_list().entries(self.schema.fields().iter().map(|f| f.name())).finish()
+    }
+}
+
+pub(crate) struct Memory {
+    pub(crate) schema: SchemaRef,
+    pub(crate) batches: Vec<RecordBatch>,
+}
+
+impl Source for Memory {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn rows(&self) -> Option<u64> {
+        Some(self.batches.iter().map(|batch| batch.num_rows() as u64).sum())
+    }
+
+    fn read(&self, selection: Selection) -> Result<Batches> {
+        let (schema, batches) = (self.schema(), self.batches.clone());
+        Ok(Box::new(batches.into_iter().map(move |batch| selection.take(&batch, &schema))))
+    }
+}
+
+pub(crate) struct Stream {
+    pub(crate) schema: SchemaRef,
+    pub(crate) reader: Mutex<Option<Box<dyn RecordBatchReader + Send>>>,
+}
+
+impl Source for Stream {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn rows(&self) -> Option<u64> {
+        None
+    }
+
+    fn read(&self, selection: Selection) -> Result<Batches> {
+        let reader = self.reader.lock().take().ok_or_else(|| {
+            invalid!(
+                "this stream was already read, and a stream can be read only once; \
+                 pass a new stream, a table or a file"
+            )
+        })?;
+        let schema = self.schema();
+        Ok(Box::new(reader.map(move |batch| match batch {
+            Ok(batch) => selection.take(&batch, &schema),
+            Err(cause) => Err(invalid!("the stream failed ({cause}); mend it and send it again")),
+        })))
+    }
+
+    fn is_repeatable(&self) -> bool {
+        false
+    }
+}

@@ -1,0 +1,103 @@
+//! Rows that a caller hands over, whether in files, in memory or in a stream.
+
+use std::fmt;
+use std::path::Path;
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchReader};
+use arrow::datatypes::SchemaRef;
+use parking_lot::Mutex;
+use skyweave_error::{Error, Result, invalid};
+
+use crate::batch::{Batches, bounded};
+use crate::source::{Memory, Selection, Source, Stream};
+use crate::{files, spool};
+
+/// Rows that a caller hands over: files, batches in memory, or a stream. Cheap to clone.
+#[derive(Clone)]
+pub struct Table {
+    source: Arc<dyn Source>,
+    selection: Selection,
+}
+
+impl Table {
+    /// A file, or the files under a folder in the order of their paths. Names that start with `.`
+    /// or `_` and files of unknown kinds are skipped. Columns are matched by name.
+    ///
+    /// This reads the footers of Parquet files, and the whole of CSV files to find their types.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        let (format, files) = files::find(path.as_ref())?;
+        Ok(Self::whole(format.open(files)?))
+    }
+
+    /// Batches in memory. One that doesn't fit `schema` is an error when it is read.
+    pub fn from_batches(schema: SchemaRef, batches: Vec<RecordBatch>) -> Self {
+        Self::whole(Arc::new(Memory { schema, batches }))
+    }
+
+    /// A stream, which this table and its clones can read only once between them.
+    pub fn from_stream(reader: Box<dyn RecordBatchReader + Send>) -> Self {
+        Self::whole(Arc::new(Stream { schema: reader.schema(), reader: Mutex::new(Some(reader)) }))
+    }
+
+    fn whole(source: Arc<dyn Source>) -> Self {
+        let schema = source.schema();
+        let columns = (0..schema.fields().len()).collect();
+        Self { source, selection: Selection { columns, schema } }
+    }
+
+    /// A table that can be read any number of times: this one, or else a copy of its stream, in
+    /// memory up to 64 MiB and beyond that in an unlinked temporary file.
+    pub fn repeatable(self) -> Result<Self> {
+        if self.source.is_repeatable() {
+            return Ok(self);
+        }
+        Ok(Self::whole(spool::keep(self.schema(), self.read()?)?))
+    }
+
+    /// Only these columns, in this order. The others are never decoded.
+    pub fn select(&self, columns: &[&str]) -> Result<Self> {
+        let Selection { columns: present, schema } = &self.selection;
+        let find = |name: &&str| {
+            schema.index_of(name).map_err(|_| {
+                let names: Vec<_> = schema.fields().iter().map(|f| f.name().as_str()).collect();
+                invalid!("there is no column `{name}`; choose from {}", names.join(", "))
+            })
+        };
+        let chosen = columns.iter().map(find).collect::<Result<Vec<_>>>()?;
+        let selection = Selection {
+            columns: chosen.iter().map(|&position| present[position]).collect(),
+            schema: Arc::new(schema.project(&chosen).map_err(Error::internal)?),
+        };
+        Ok(Self { source: self.source.clone(), selection })
+    }
+
+    /// The schema of every batch that [`read`](Self::read) yields.
+    pub fn schema(&self) -> SchemaRef {
+        self.selection.schema.clone()
+    }
+
+    /// The exact number of rows, unless this is a stream.
+    pub fn rows(&self) -> Option<u64> {
+        self.source.rows()
+    }
+
+    /// The rows in order, in batches of 1 to 65,536 rows and at most 8 MiB, unless one row is
+    /// larger. Files are decoded ahead on threads that end when the iterator is dropped.
+    pub fn read(&self) -> Result<Batches> {
+        Ok(Box::new(bounded(self.source.read(self.selection.clone())?)))
+    }
+
+    /// Where a row is, for an error message: `row 17 of part-03.parquet`, `line 19 of a.csv` or
+    /// just `row 17`. Rows count from 0 and lines from 1. This may read part of a file again.
+    pub fn locate(&self, row: u64) -> String {
+        self.source.locate(row).unwrap_or_else(|| format!("row {row}"))
+    }
+}
+
+impl fmt::Debug for Table {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut table = formatter.debug_struct("Table");
+        table.field("columns", &self.selection).field("rows", &self.rows()).finish()
+    }
+}
