@@ -116,8 +116,7 @@ impl Cone {
     /// Whether a circle overlaps this one. It may err towards yes.
     pub(crate) fn touches(&self, centre: Position, radius_deg: f64) -> bool {
         let reach_deg = (self.radius_deg + radius_deg).min(180.0);
-        (centre.dec_deg - self.centre.dec_deg).abs() <= reach_deg
-            && dot(centre.vector(), self.axis) >= cos(reach_deg.to_radians()) - 1e-14
+        dot(centre.vector(), self.axis) >= cos(reach_deg.to_radians()) - 1e-14
     }
 
     /// A position drawn evenly from inside.

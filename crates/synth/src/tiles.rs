@@ -57,7 +57,9 @@ pub(crate) struct Square {
 impl Square {
     /// Errs towards yes: a corner is at most 0.71 sides from the centre, as on the equator.
     pub(crate) fn touches(self, cone: &Cone) -> bool {
-        cone.touches(self.centre, 0.71 * self.side_deg)
+        let north_deg = cone.centre_deg().1 - self.centre.dec_deg;
+        north_deg.abs() <= cone.radius_deg() + self.side_deg / 2.0
+            && cone.touches(self.centre, 0.71 * self.side_deg)
     }
 
     fn divide(self, clusters: &[Cluster], tiles: &mut Vec<Tile>) {

@@ -112,7 +112,7 @@ fn a_night_confined_to_a_patch_detects_that_patch() {
 fn the_bits_of_a_visit_never_change() {
     assert_eq!(
         fingerprint(&night(1, 0.01, 2).visits().unwrap()[500].detections()),
-        13741784452042497759
+        4459711424295892216
     );
 }
 

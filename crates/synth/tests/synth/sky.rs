@@ -126,7 +126,7 @@ fn a_thinner_sky_has_some_of_the_same_rows_and_another_seed_none() {
 fn the_bits_of_a_sky_never_change() {
     let sky = Sky::new(1, 1e-5).unwrap();
     let first = |catalog| fingerprint(&sky.whole(catalog).batches().next().unwrap());
-    assert_eq!([first(Optical), first(Infrared)], [6582094142105900217, 8941119237174853413]);
+    assert_eq!([first(Optical), first(Infrared)], [17149373723085734419, 3464185033951518545]);
 }
 
 #[test]
