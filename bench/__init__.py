@@ -1,0 +1,1 @@
+"""Benchmarks of Skyweave: against other tools (`peers`) and against its own size (`scale`)."""
