@@ -4,11 +4,13 @@ use std::fmt::Display;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
+use serde::{Deserialize, Serialize};
+
 /// The result of anything that can fail in Skyweave.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Why a call failed. A message names what was wrong and then the remedy.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
     /// The request or its data is wrong, and nothing was applied. Mend it and send it again.
     #[error("{0}")]
@@ -55,6 +57,28 @@ impl Error {
     /// A failure that no input should be able to cause.
     pub fn internal(cause: impl Display) -> Self {
         Self::Unavailable(format!("internal error: {cause}; please report this"))
+    }
+
+    /// The same error, marked as being about `row` of the `table`th table that came with a call.
+    #[must_use]
+    pub fn at_row(self, table: usize, row: u64) -> Self {
+        self.within(format_args!("row {row} of table {table}"))
+    }
+
+    /// Rewords the mark of [`Error::at_row`]. Only the caller knows which file that row was in.
+    #[must_use]
+    pub fn locate_row(self, locate: impl FnOnce(usize, u64) -> Option<String>) -> Self {
+        let reworded = |message: &str| {
+            let (mark, problem) = message.strip_prefix("row ")?.split_once(": ")?;
+            let (row, table) = mark.split_once(" of table ")?;
+            Some(format!("{}: {problem}", locate(table.parse().ok()?, row.parse().ok()?)?))
+        };
+        match self {
+            Self::InvalidInput(message) => {
+                Self::InvalidInput(reworded(&message).unwrap_or(message))
+            }
+            other => other,
+        }
     }
 
     /// The same kind of error, with `context` in front of its message.

@@ -1,21 +1,46 @@
 //! The entries of the log, and the conditions under which each may be appended.
 
+use std::iter::Sum;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
-use skyweave_sky::Radius;
+use skyweave_sky::{Cell, Radius};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Layout, Proposal, Segment, Version};
+use crate::{Layout, Member, Proposal, Segment, Version};
 
 const FORMAT: u8 = 1;
 
 /// Something that happened.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Entry {
-    /// A batch became visible. Nothing else makes one so.
+    /// A batch became visible.
     Commit(Arc<Commit>),
+    /// One part of a bulk load is staged, but not yet visible.
+    Stage(Part, Arc<Commit>),
+    /// All the parts of a bulk load became visible, as one batch.
+    Publish {
+        /// The catalog's name.
+        catalog: String,
+        /// The load's key.
+        key: String,
+        /// Which catalog of that name the parts were cut for.
+        target: Target,
+    },
+    /// These nodes joined, or came back at another address or with another disk.
+    Join(Vec<Member>),
+    /// These cells are about to get this many rows, and need nodes if they have none yet.
+    Place(Vec<(Cell, u64)>),
+}
+
+/// One of the parts of a bulk load, which different machines may send at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// Which part this is, from 0.
+    pub index: u32,
+    /// How many parts the load has.
+    pub count: u32,
 }
 
 /// A batch whose segments, margins included, are all safely staged.
@@ -23,7 +48,7 @@ pub enum Entry {
 pub struct Commit {
     /// The catalog's name.
     pub catalog: String,
-    /// Which catalog of that name the batch was cut for.
+    /// Which catalog of that name the batch was cut for or, for a part, which load it belongs to.
     pub target: Target,
     /// The sender's name for the batch, unique in its catalog.
     pub key: String,
@@ -35,10 +60,10 @@ pub struct Commit {
     pub matches: Vec<(String, Radius)>,
 }
 
-/// The catalog that a commit adds to.
+/// The catalog or the load that an entry adds to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Target {
-    /// One that this commit creates.
+    /// One that this entry creates.
     New(Arc<Layout>),
     /// The one that was created at this version.
     Existing(Version),
@@ -53,25 +78,37 @@ pub struct Fingerprint {
     pub hash: u64,
 }
 
+impl Sum for Fingerprint {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |sum, part| Self {
+            rows: sum.rows + part.rows,
+            hash: sum.hash.wrapping_add(part.hash),
+        })
+    }
+}
+
 impl Entry {
     pub(crate) fn proposal(&self) -> Result<Proposal> {
-        let mut proposal =
-            Proposal { entry: self.encode()?, expects: Vec::new(), sets: Vec::new() };
-        let mut claim = |register: String| {
-            proposal.expects.push((register.clone(), None));
-            proposal.sets.push(register);
+        // A batch claims its key, and adds to a parent that it either claims or expects unchanged.
+        let batch = |key: String, parent: String, target: &Target| match *target {
+            Target::New(_) => vec![(key, None), (parent, None)],
+            Target::Existing(created) => vec![(key, None), (parent, Some(created))],
         };
-        match self {
-            Self::Commit(commit) => {
-                let catalog = format!("catalog/{}", commit.catalog);
-                claim(format!("key/{}/{}", commit.catalog, commit.key));
-                match commit.target {
-                    Target::New(_) => claim(catalog),
-                    Target::Existing(created) => proposal.expects.push((catalog, Some(created))),
-                }
+        let in_catalog = |catalog, key, target| {
+            batch(format!("key/{catalog}/{key}"), format!("catalog/{catalog}"), target)
+        };
+        let expects = match self {
+            Self::Commit(commit) => in_catalog(&commit.catalog, &commit.key, &commit.target),
+            Self::Publish { catalog, key, target } => in_catalog(catalog, key, target),
+            Self::Stage(Part { index, .. }, commit) => {
+                let load = format!("{}/{}", commit.catalog, commit.key);
+                batch(format!("part/{index}/{load}"), format!("load/{load}"), &commit.target)
             }
-        }
-        Ok(proposal)
+            Self::Join(_) | Self::Place(_) => Vec::new(),
+        };
+        let unset = expects.iter().filter(|(_, version)| version.is_none());
+        let sets = unset.map(|(register, _)| register.clone()).collect();
+        Ok(Proposal { entry: self.encode()?, expects, sets })
     }
 
     fn encode(&self) -> Result<Vec<u8>> {

@@ -26,6 +26,11 @@ impl Ledger {
         self.log.append(entry.proposal()?).await
     }
 
+    /// The state as far as it has been read, which may be behind the log.
+    pub fn known(&self) -> State {
+        self.state.read().clone()
+    }
+
     /// A state that has every entry acknowledged before this call began.
     pub async fn latest(&self) -> Result<State> {
         let known = self.state.read().version;
@@ -42,7 +47,7 @@ impl Ledger {
     pub async fn through(&self, version: Version) -> Result<State> {
         if self.state.read().version < version {
             let _alone = self.reading.lock().await;
-            let mut state = self.state.read().clone();
+            let mut state = self.known();
             if state.version < version {
                 for (version, entry) in self.log.read(state.version, version).await? {
                     state.apply(version, Entry::decode(version, &entry)?)?;
@@ -51,6 +56,6 @@ impl Ledger {
                 *self.state.write() = state;
             }
         }
-        Ok(self.state.read().clone())
+        Ok(self.known())
     }
 }

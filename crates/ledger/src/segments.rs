@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_sky::Cell;
 use skyweave_store::SegmentId;
 
-use crate::Version;
+use crate::{Holders, Version};
 
 /// The rows of one batch for one cell. A crowded cell has several segments, which share no row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +20,8 @@ pub struct Segment {
     pub home_rows: u32,
     /// How many are copies of rows that are at home nearby.
     pub margin_rows: u32,
+    /// The disks that had confirmed it when it was committed.
+    pub holders: Holders,
 }
 
 /// Segments with the versions that committed them. Cloning is cheap.

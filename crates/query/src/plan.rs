@@ -8,6 +8,12 @@ use skyweave_sky::{Angle, Cell, EVERY_KEY, Key, Overlap, Tiling};
 
 use crate::{Find, Keep, Side, Slice, Task, Unit};
 
+/// This many left rows are a few milliseconds of work, which dwarfs the cost of a request.
+const ROWS_PER_BUNDLE: usize = 100_000;
+
+/// Naming and opening a slice costs about as much as matching this many rows.
+const ROWS_PER_SLICE: usize = 50;
+
 /// A task, and the snapshot that it is to be answered from.
 pub struct Plan {
     /// What to do.
@@ -29,6 +35,24 @@ impl Plan {
                 && self.sources[Side::Left as usize].overlapping(cell).next().is_some()
         };
         self.tiling.cells(is_wanted).collect()
+    }
+
+    /// The units of `cell` in bundles, so that the many small ones of a night share a request.
+    pub fn bundles(&self, cell: Cell) -> Vec<Vec<Unit>> {
+        let mut bundles: Vec<Vec<Unit>> = Vec::new();
+        let mut room = 0;
+        for unit in self.units(cell) {
+            let size = unit.left.rows.len() + ROWS_PER_SLICE * unit.slices().count();
+            match bundles.last_mut() {
+                Some(bundle) if size <= room => bundle.push(unit),
+                _ => {
+                    bundles.push(vec![unit]);
+                    room = ROWS_PER_BUNDLE;
+                }
+            }
+            room = room.saturating_sub(size);
+        }
+        bundles
     }
 
     /// The units for the left rows that are at home in `cell`.
@@ -89,6 +113,7 @@ impl Plan {
             version,
             keys: keys(segment),
             rows: 0..segment.home_rows + segment.margin_rows,
+            holders: segment.holders.clone(),
         };
         segments.filter(|(version, _)| *version <= self.version).map(slice).collect()
     }

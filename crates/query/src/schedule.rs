@@ -5,28 +5,29 @@ use skyweave_error::Result;
 
 use crate::{Piece, Unit};
 
-/// The pieces of `units` and of whatever they leave over, as they finish.
+/// The pieces of `bundles` and of whatever they leave over, as they finish.
 ///
 /// At most `width` are under way or waiting to be read. The stream ends after the last piece or
 /// after the first error, so an answer that ends without an error is complete.
 pub fn schedule<Answered: Future<Output = Result<Piece>>>(
-    units: impl Iterator<Item = Unit>,
+    bundles: impl Iterator<Item = Vec<Unit>>,
     width: usize,
-    answer: impl FnMut(Unit) -> Answered,
+    answer: impl FnMut(Vec<Unit>) -> Answered,
 ) -> impl Stream<Item = Result<Piece>> {
-    let start = (units.fuse(), answer, Vec::new(), FuturesUnordered::new());
+    let start = (bundles.fuse(), answer, Vec::new(), FuturesUnordered::new());
     stream::try_unfold(
         start,
-        move |(mut units, mut answer, mut left_over, mut running)| async move {
+        move |(mut bundles, mut answer, mut left_over, mut running)| async move {
             // Taking the newest left-overs first keeps their number near the depth of their division.
             while running.len() < width
-                && let Some(unit) = left_over.pop().or_else(|| units.next())
+                && let Some(bundle) =
+                    left_over.pop().map(|unit| vec![unit]).or_else(|| bundles.next())
             {
-                running.push(answer(unit));
+                running.push(answer(bundle));
             }
             let Some(mut piece) = running.next().await.transpose()? else { return Ok(None) };
             left_over.append(&mut piece.rest);
-            Ok(Some((piece, (units, answer, left_over, running))))
+            Ok(Some((piece, (bundles, answer, left_over, running))))
         },
     )
 }

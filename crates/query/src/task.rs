@@ -67,6 +67,27 @@ impl Task {
         &self.schema
     }
 
+    /// The columns of a side's segments that answering may read, in order.
+    pub fn columns_read(&self, side: Side) -> Vec<usize> {
+        let layout = self.layout(side);
+        // In a self-match, the two sides are the same segments.
+        let is_ours = |other: Side| other == side || self.is_self_match();
+        let mut columns = vec![layout.id, layout.ra, layout.dec, layout.key(), layout.place()];
+        columns.extend(
+            self.filters
+                .iter()
+                .filter(|(of, _)| is_ours(*of))
+                .flat_map(|(_, filter)| &filter.columns),
+        );
+        columns.extend(self.outputs.iter().filter_map(|output| match *output {
+            Output::Column(of, column) if is_ours(of) => Some(column),
+            _ => None,
+        }));
+        columns.sort_unstable();
+        columns.dedup();
+        columns
+    }
+
     pub(crate) fn layout(&self, side: Side) -> &Layout {
         &self.binding.layouts[side as usize]
     }

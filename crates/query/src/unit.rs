@@ -5,9 +5,11 @@ use std::ops::Range;
 use arrow::array::{ArrayRef, RecordBatch};
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
-use skyweave_ledger::Version;
+use skyweave_ledger::{Holders, Version};
 use skyweave_sky::Key;
 use skyweave_store::SegmentId;
+
+use crate::Side;
 
 /// The rows of a segment that are in a range of keys and also in a range of rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +22,8 @@ pub struct Slice {
     pub keys: Range<Key>,
     /// Divides what keys cannot, such as a pile at one position.
     pub rows: Range<u32>,
+    /// Where the segment is. An upload's is nowhere, and travels with the unit.
+    pub holders: Holders,
 }
 
 /// Some left rows, all at home in one cell, and everything that they may match.
@@ -38,20 +42,21 @@ pub struct Unit {
 }
 
 impl Unit {
-    /// Every slice that the unit reads.
-    pub fn slices(&self) -> impl Iterator<Item = &Slice> {
-        std::iter::once(&self.left).chain(&self.right).chain(&self.rivals)
+    /// Every slice that the unit reads, with the side whose source it is from.
+    pub fn slices(&self) -> impl Iterator<Item = (Side, &Slice)> {
+        let left = std::iter::once(&self.left).chain(&self.rivals).map(|slice| (Side::Left, slice));
+        left.chain(self.right.iter().map(|slice| (Side::Right, slice)))
     }
 }
 
-/// What one unit came to. It is whole or it does not exist, so it is its own end mark.
+/// What some units came to. It is whole or it does not exist, so it is its own end mark.
 #[derive(Debug, Default)]
 pub struct Piece {
     /// The rows, unless they were only counted.
     pub batches: Vec<RecordBatch>,
     /// How many rows.
     pub rows: u64,
-    /// The part of the unit that did not fit in one piece.
+    /// The part of the units that did not fit in one piece.
     pub rest: Vec<Unit>,
 }
 

@@ -64,13 +64,16 @@ impl Tiling {
 pub struct TilingPolicy {
     /// A cell with more rows than this, over all catalogs, splits.
     pub rows_per_cell: u64,
+    /// A cell of a lower order splits as soon as it has any rows, so that the sparse sky, where a
+    /// telescope may well be busy, is shared by many nodes.
+    pub shallowest_order: u8,
     /// The margin of a new catalog.
     pub margin: Radius,
 }
 
 impl Default for TilingPolicy {
     fn default() -> Self {
-        Self { rows_per_cell: 500_000, margin: Radius::USUAL_MARGIN }
+        Self { rows_per_cell: 500_000, shallowest_order: 0, margin: Radius::USUAL_MARGIN }
     }
 }
 
@@ -93,9 +96,8 @@ impl TilingPolicy {
         let mut refined = tiling.clone();
         let mut pending: Vec<Cell> = tiling.cells(|cell| new_rows(cell) > 0).collect();
         while let Some(cell) = pending.pop() {
-            if cell.order() < deepest_order
-                && new_rows(cell) + stored_rows(cell) > self.rows_per_cell
-            {
+            let is_full = || new_rows(cell) + stored_rows(cell) > self.rows_per_cell;
+            if cell.order() < deepest_order && (cell.order() < self.shallowest_order || is_full()) {
                 refined.split.insert(cell);
                 pending.extend(cell.children().filter(|&child| new_rows(child) > 0));
             }

@@ -1,10 +1,14 @@
-//! The names of segments, which are the same on every disk that holds them.
+//! The names of disks, and of segments, which are the same on every disk that holds them.
 
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
+
+/// A store's identity. A folder that is wiped comes back as another disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskId(pub Uuid);
 
 /// One attempt to store a batch. A second attempt has another id, so the two never mix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -7,8 +7,10 @@ mod id;
 mod mapped;
 mod pack;
 mod scratch;
+mod size;
 mod store;
 
-pub use id::{SegmentId, StagingId};
+pub use id::{DiskId, SegmentId, StagingId};
 pub use scratch::Scratch;
+pub use size::{array_bytes, batch_bytes};
 pub use store::{Store, create_folder};

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use arrow::array::RecordBatch;
 use skyweave_error::{Error, Result};
 
-use crate::mapped;
+use crate::{batch_bytes, mapped};
 
 /// One user's share of the scratch space. Dropping it gives its part of the budget back.
 pub struct Scratch {
@@ -36,7 +36,7 @@ impl Scratch {
 
     /// The same rows, either where they were or in a file that has no name and goes when they do.
     pub fn keep(&self, rows: RecordBatch) -> Result<RecordBatch> {
-        let bytes = rows.get_array_memory_size();
+        let bytes = batch_bytes(&rows);
         if self
             .space
             .free_bytes

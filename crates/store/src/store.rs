@@ -1,9 +1,9 @@
 //! The folder of packs, and the index that finds a segment's pack.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::FileExt;
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ use skyweave_error::{Error, Result};
 use uuid::Uuid;
 
 use crate::pack::{self, Pack};
-use crate::{SegmentId, StagingId};
+use crate::{DiskId, SegmentId, StagingId};
 
 /// Each open pack is a mapping, of which Linux allows a process 65,530.
 const MOST_OPEN_PACKS: usize = 16_384;
@@ -41,6 +41,7 @@ impl PackName {
 /// The segments in one folder. Several processes may use it at once.
 pub struct Store {
     folder: PathBuf,
+    disk: DiskId,
     names: RwLock<BTreeSet<PackName>>,
     open: Cache<PackName, Arc<Pack>>,
     highest_version: Mutex<File>,
@@ -55,6 +56,7 @@ impl Store {
             File::options().read(true).write(true).create(true).truncate(false).open(&path);
         let store = Self {
             folder: folder.to_owned(),
+            disk: identify(folder).map_err(|cause| Error::writing(folder, &cause))?,
             names: RwLock::default(),
             open: Cache::new(MOST_OPEN_PACKS),
             highest_version: Mutex::new(
@@ -63,6 +65,11 @@ impl Store {
         };
         store.list()?;
         Ok(store)
+    }
+
+    /// Which disk this is.
+    pub fn disk(&self) -> DiskId {
+        self.disk
     }
 
     /// Stores numbered segments. When this returns, they survive a loss of power.
@@ -166,6 +173,22 @@ impl Store {
         self.names.write().extend(names);
         Ok(())
     }
+}
+
+/// Reads the disk's id, after giving it one if it is new.
+fn identify(folder: &Path) -> io::Result<DiskId> {
+    let path = folder.join("disk-id");
+    if !path.exists() {
+        let mut new = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(0o666))
+            .tempfile_in(folder)?;
+        write!(new, "{}", Uuid::new_v4())?;
+        new.as_file().sync_all()?;
+        // If another process got there first, its id is the one.
+        let _ = new.persist_noclobber(&path);
+        File::open(folder)?.sync_all()?;
+    }
+    fs::read_to_string(path)?.parse().map(DiskId).map_err(io::Error::other)
 }
 
 /// Makes `folder` and its parents, so that they survive a loss of power.

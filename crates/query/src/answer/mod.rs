@@ -1,4 +1,4 @@
-//! Answering one unit. The same unit and segments give the same piece on any node.
+//! Answering units. The same units and segments give the same piece on any node.
 
 mod nearest;
 mod pairs;
@@ -8,9 +8,10 @@ mod run;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
-use arrow::compute::filter_record_batch;
+use arrow::compute::{concat_batches, filter_record_batch};
 use skyweave_error::{Error, Result};
 use skyweave_sky::Angle;
+use skyweave_store::batch_bytes;
 
 use crate::task::Output;
 use crate::{Find, Keep, Piece, Segments, Side, Slice, Task, Unit};
@@ -23,8 +24,29 @@ const PIECE_BYTES: usize = 16 << 20;
 const BYTES_PER_PAIR: usize = 16;
 
 impl Task {
-    /// Answers as much of `unit` as fits in one piece.
-    pub fn answer(&self, unit: &Unit, segments: &dyn Segments) -> Result<Piece> {
+    /// Answers as much of `units` as fits in one piece.
+    pub fn answer(&self, units: &[Unit], segments: &dyn Segments) -> Result<Piece> {
+        let mut whole = Piece::default();
+        let mut bytes = 0;
+        for unit in units {
+            if bytes >= PIECE_BYTES || !whole.rest.is_empty() {
+                whole.rest.push(unit.clone());
+                continue;
+            }
+            let piece = self.answer_one(unit, segments)?;
+            bytes += piece.batches.iter().map(batch_bytes).sum::<usize>();
+            whole.rows += piece.rows;
+            whole.batches.extend(piece.batches);
+            whole.rest = piece.rest;
+        }
+        if whole.batches.len() > 1 {
+            whole.batches =
+                vec![concat_batches(self.schema(), &whole.batches).map_err(Error::internal)?];
+        }
+        Ok(whole)
+    }
+
+    fn answer_one(&self, unit: &Unit, segments: &dyn Segments) -> Result<Piece> {
         let mut left = Run::load(self, Side::Left, &unit.left, segments)?;
         if let Some(region) = &self.binding().query.region {
             left = left.within(region);

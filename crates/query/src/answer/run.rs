@@ -7,6 +7,7 @@ use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, Float64Type, UInt64Type};
 use skyweave_error::{Error, Result};
 use skyweave_sky::{Key, Points, Region, rows_in};
+use skyweave_store::array_bytes;
 
 use super::rank::Ranks;
 use crate::task::Output;
@@ -123,11 +124,7 @@ impl<'a> Run<'a> {
                 Output::Column(side, column)
                     if side == self.side && !self.task.binding().is_count =>
                 {
-                    bytes += self
-                        .whole_column(column)?
-                        .to_data()
-                        .get_slice_memory_size()
-                        .map_err(Error::internal)?;
+                    bytes += array_bytes(&self.whole_column(column)?);
                 }
                 _ => {}
             }

@@ -1,0 +1,136 @@
+//! The nodes of a cluster, and the rule for where enough copies stand.
+
+use serde::{Deserialize, Serialize};
+use skyweave_store::DiskId;
+use smallvec::SmallVec;
+
+/// A node's number, given in the order of joining.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u32);
+
+/// A few nodes, usually three.
+pub type Nodes = SmallVec<[NodeId; 4]>;
+
+/// A disk that confirmed a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// The node that had the disk.
+    pub node: NodeId,
+    /// How many other disks that node had had before it.
+    pub generation: u32,
+}
+
+/// The disks that confirmed a segment.
+pub type Holders = SmallVec<[Holder; 3]>;
+
+/// A node, as it describes itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its name, which it keeps when its address or its disk changes.
+    pub name: String,
+    /// The nodes of a rack may all fail at once.
+    pub rack: String,
+    /// Where gateways and other nodes reach it.
+    pub address: String,
+    /// The disk that it has now.
+    pub disk: DiskId,
+}
+
+#[derive(Clone, Debug)]
+struct Node {
+    member: Member,
+    generation: u32,
+    rack: usize,
+}
+
+/// Every node that has joined.
+#[derive(Clone, Debug, Default)]
+pub struct Members {
+    nodes: Vec<Node>,
+    nodes_in_rack: Vec<usize>,
+}
+
+impl Members {
+    /// Every node.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (NodeId, &Member)> {
+        self.nodes.iter().enumerate().map(|(index, node)| (NodeId(index as u32), &node.member))
+    }
+
+    /// The node with this number.
+    pub fn get(&self, node: NodeId) -> &Member {
+        &self.nodes[node.0 as usize].member
+    }
+
+    /// The disk that `node` has now.
+    pub fn holder(&self, node: NodeId) -> Holder {
+        Holder { node, generation: self.nodes[node.0 as usize].generation }
+    }
+
+    /// How many racks there are.
+    pub fn racks(&self) -> usize {
+        self.nodes_in_rack.len()
+    }
+
+    /// Whether losing any one rack and any one more node leaves one of these distinct `copies`.
+    ///
+    /// A cluster too small for that is held to the most that it can do.
+    pub fn is_safe(&self, copies: &[NodeId]) -> bool {
+        let survives_without = |rack: usize| {
+            let elsewhere = copies.len() - self.copies_in(rack, copies);
+            elsewhere >= 2.min(self.nodes.len() - self.nodes_in_rack[rack])
+        };
+        copies.len() >= self.nodes.len().clamp(1, 3)
+            && copies.iter().all(|&node| survives_without(self.rack(node)))
+    }
+
+    /// Adds nodes to `copies` until they are safe, and says whether that was possible. It takes the
+    /// cheapest of the least used racks, and never a node that has no `cost`.
+    pub fn make_safe<Cost: Ord>(
+        &self,
+        copies: &mut Nodes,
+        cost: impl Fn(NodeId) -> Option<Cost>,
+    ) -> bool {
+        while !self.is_safe(copies) {
+            // A third copy in a rack adds nothing, unless that rack is nearly the whole cluster.
+            let is_useful = |node| copies.len() < 3 || self.copies_in(self.rack(node), copies) < 2;
+            let others = self
+                .iter()
+                .map(|(node, _)| node)
+                .filter(|&node| !copies.contains(&node) && is_useful(node));
+            let offers = others.filter_map(|node| {
+                Some((self.copies_in(self.rack(node), copies), cost(node)?, node))
+            });
+            let Some((_, _, node)) = offers.min() else { return false };
+            copies.push(node);
+        }
+        true
+    }
+
+    fn rack(&self, node: NodeId) -> usize {
+        self.nodes[node.0 as usize].rack
+    }
+
+    fn copies_in(&self, rack: usize, copies: &[NodeId]) -> usize {
+        copies.iter().filter(|&&node| self.rack(node) == rack).count()
+    }
+
+    pub(crate) fn join(&mut self, members: Vec<Member>) {
+        for member in members {
+            match self.nodes.iter_mut().find(|node| node.member.name == member.name) {
+                Some(node) => {
+                    node.generation += u32::from(node.member.disk != member.disk);
+                    node.member = member;
+                }
+                None => self.nodes.push(Node { member, generation: 0, rack: 0 }),
+            }
+        }
+        let mut racks: Vec<String> =
+            self.nodes.iter().map(|node| node.member.rack.clone()).collect();
+        racks.sort_unstable();
+        self.nodes_in_rack = racks.chunk_by(PartialEq::eq).map(<[_]>::len).collect();
+        racks.dedup();
+        for node in &mut self.nodes {
+            node.rack = racks.partition_point(|rack| *rack < node.member.rack);
+        }
+    }
+}
