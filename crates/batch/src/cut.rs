@@ -1,0 +1,146 @@
+//! Cutting sorted runs into one segment for each cell, margins included.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use arrow::array::{AsArray, RecordBatch, UInt32Array};
+use arrow::compute::{concat, take_record_batch};
+use arrow::datatypes::UInt64Type;
+use skyweave_error::{Error, Result};
+use skyweave_sky::{Cell, Radius, Tiling, margin_copies, rows_in};
+use skyweave_store::{Scratch, batch_bytes};
+
+use crate::{Run, sort};
+
+/// However wide its rows are, a segment stays near this size, for it is sorted in memory.
+const LARGEST_SEGMENT_BYTES: usize = 96 << 20;
+
+/// Which of a run's rows go to which cells.
+pub struct Sharing {
+    run: RecordBatch,
+    homes: Vec<(Cell, Range<usize>)>,
+    /// The margin copies, by cell and then by key.
+    copies: RecordBatch,
+    margins: Vec<(Cell, Range<usize>)>,
+}
+
+impl Sharing {
+    /// Shares out `run` among the cells of `tiling`.
+    pub fn new(run: &Run, tiling: &Tiling, margin: Radius, scratch: &Scratch) -> Result<Self> {
+        let mut homes: Vec<(Cell, Range<usize>)> = Vec::new();
+        while let Some(&key) = run.keys.get(homes.last().map_or(0, |(_, rows)| rows.end)) {
+            let home = tiling.home(key);
+            homes.push((home, rows_in(&run.keys, home.keys())));
+        }
+        let copied = margin_copies(&run.keys, tiling, margin);
+        let mut margins: Vec<(Cell, Range<usize>)> = Vec::new();
+        for of_cell in copied.chunk_by(|a, b| a.0 == b.0) {
+            let start = margins.last().map_or(0, |(_, rows)| rows.end);
+            margins.push((of_cell[0].0, start..start + of_cell.len()));
+        }
+        let rows = UInt32Array::from_iter_values(copied.iter().map(|&(_, row)| row as u32));
+        let copies = scratch.keep(take_record_batch(&run.rows, &rows).map_err(Error::internal)?)?;
+        Ok(Self { run: run.rows.clone(), homes, copies, margins })
+    }
+}
+
+/// The recipe for one segment.
+pub struct Cut {
+    /// The segment's cell.
+    pub cell: Cell,
+    /// How many of its rows are at home there.
+    pub home_rows: u32,
+    /// How many are margin copies.
+    pub margin_rows: u32,
+    /// About how large it is.
+    pub bytes: usize,
+    /// Which rows of which of [`Cuts::sources`] it has.
+    pieces: Vec<(u32, Range<u32>)>,
+}
+
+/// The recipes for all the segments of a batch.
+pub struct Cuts {
+    /// The recipes in order of cell. A segment's number is its place here.
+    pub cuts: Vec<Cut>,
+    sources: Vec<RecordBatch>,
+}
+
+impl Cuts {
+    /// Plans a segment for each cell that has rows, or several where it has over `most_rows`.
+    pub fn new(sharings: Vec<Sharing>, most_rows: usize) -> Self {
+        let mut cells: BTreeMap<Cell, Vec<Cut>> = BTreeMap::new();
+        let mut sources = Vec::new();
+        for Sharing { run, homes, copies, margins } in sharings {
+            let row_bytes = batch_bytes(&run).div_ceil(run.num_rows().max(1)).max(1);
+            for (source, shares, is_home) in [(run, homes, true), (copies, margins, false)] {
+                for (cell, mut rows) in shares {
+                    let cuts = cells.entry(cell).or_default();
+                    while !rows.is_empty() {
+                        let room = |cut: &Cut| {
+                            let by_bytes =
+                                LARGEST_SEGMENT_BYTES.saturating_sub(cut.bytes).div_ceil(row_bytes);
+                            by_bytes
+                                .min(most_rows.max(1) - (cut.home_rows + cut.margin_rows) as usize)
+                        };
+                        let mut cut =
+                            cuts.pop_if(|cut| room(cut) > 0).unwrap_or_else(|| Cut::empty(cell));
+                        let taken = rows.len().min(room(&cut));
+                        cut.pieces.push((
+                            sources.len() as u32,
+                            rows.start as u32..(rows.start + taken) as u32,
+                        ));
+                        *if is_home { &mut cut.home_rows } else { &mut cut.margin_rows } +=
+                            taken as u32;
+                        cut.bytes += taken * row_bytes;
+                        cuts.push(cut);
+                        rows.start += taken;
+                    }
+                }
+                sources.push(source);
+            }
+        }
+        Self { cuts: cells.into_values().flatten().collect(), sources }
+    }
+
+    /// The segments' numbers, in consecutive groups of about `bytes`.
+    pub fn groups(&self, bytes: usize) -> Vec<Range<usize>> {
+        let mut groups = Vec::new();
+        let (mut start, mut size) = (0, 0);
+        for (number, cut) in self.cuts.iter().enumerate() {
+            size += cut.bytes;
+            if size >= bytes || number + 1 == self.cuts.len() {
+                groups.push(start..number + 1);
+                (start, size) = (number + 1, 0);
+            }
+        }
+        groups
+    }
+
+    /// The rows of the segment with this `number`, in order of key.
+    pub fn segment(&self, number: usize) -> Result<RecordBatch> {
+        let slice = |(source, rows): &(u32, Range<u32>)| {
+            self.sources[*source as usize].slice(rows.start as usize, rows.len())
+        };
+        let pieces: Vec<_> = self.cuts[number].pieces.iter().map(slice).collect();
+        if let [only] = &pieces[..] {
+            return Ok(only.clone());
+        }
+        // One column at a time is gathered and arranged, which keeps it in the processor's cache.
+        let gather = |column: usize| {
+            concat(&pieces.iter().map(|piece| piece.column(column).as_ref()).collect::<Vec<_>>())
+                .map_err(Error::internal)
+        };
+        let schema = pieces[0].schema();
+        let order =
+            sort::order(gather(schema.fields().len() - 2)?.as_primitive::<UInt64Type>().values());
+        let columns =
+            (0..schema.fields().len()).map(|column| sort::arrange(&gather(column)?, &order));
+        RecordBatch::try_new(schema, columns.collect::<Result<_>>()?).map_err(Error::internal)
+    }
+}
+
+impl Cut {
+    fn empty(cell: Cell) -> Self {
+        Self { cell, home_rows: 0, margin_rows: 0, bytes: 0, pieces: Vec::new() }
+    }
+}

@@ -1,0 +1,67 @@
+//! Hashing a batch by its values and their order, however it was chunked.
+//!
+//! Each row is hashed with its place as the seed, and the hashes are added up. Fingerprints are
+//! kept in the ledger, so this must never change.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::datatypes::DataType;
+use skyweave_ledger::Fingerprint;
+use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
+
+/// The fingerprint of rows that have stored types, of which the first is at `first_place`.
+pub(crate) fn of(columns: &[ArrayRef], first_place: u64) -> Fingerprint {
+    let rows = columns.first().map_or(0, |column| column.len());
+    let mut hashes: Vec<u64> = (first_place..).take(rows).collect();
+    columns.iter().for_each(|column| mix(column, &mut hashes));
+    Fingerprint { rows: rows as u64, hash: hashes.into_iter().fold(0, u64::wrapping_add) }
+}
+
+/// Mixes each row's value into its hash. Whatever bytes lie under a null count for nothing.
+fn mix(column: &dyn Array, hashes: &mut [u64]) {
+    let before = column.nulls().map(|nulls| (nulls, hashes.to_vec()));
+    match column.data_type() {
+        DataType::Boolean => mix_bytes(hashes, |row| [u8::from(column.as_boolean().value(row))]),
+        DataType::Utf8 => mix_bytes(hashes, |row| column.as_string::<i32>().value(row)),
+        DataType::Binary => mix_bytes(hashes, |row| column.as_binary::<i32>().value(row)),
+        DataType::FixedSizeBinary(_) => {
+            mix_bytes(hashes, |row| column.as_fixed_size_binary().value(row))
+        }
+        DataType::List(_) => mix_lists(hashes, |row| column.as_list::<i32>().value(row)),
+        DataType::FixedSizeList(..) => {
+            mix_lists(hashes, |row| column.as_fixed_size_list().value(row))
+        }
+        DataType::Map(..) => mix_lists(hashes, |row| Arc::new(column.as_map().value(row))),
+        DataType::Struct(_) => {
+            column.as_struct().columns().iter().for_each(|field| mix(field, hashes))
+        }
+        other => {
+            // What is left is of fixed width, or has only nulls.
+            let (Some(width), data) = (other.primitive_width(), column.to_data()) else { return };
+            let values = &data.buffers()[0][data.offset() * width..];
+            match width {
+                4 => mix_bytes(hashes, |row| values.as_chunks::<4>().0[row]),
+                8 => mix_bytes(hashes, |row| values.as_chunks::<8>().0[row]),
+                _ => mix_bytes(hashes, |row| &values[row * width..][..width]),
+            }
+        }
+    }
+    if let Some((nulls, before)) = before {
+        for row in (0..hashes.len()).filter(|&row| nulls.is_null(row)) {
+            hashes[row] = hash(&[], !before[row]);
+        }
+    }
+}
+
+#[inline]
+fn mix_bytes<Bytes: AsRef<[u8]>>(hashes: &mut [u64], value: impl Fn(usize) -> Bytes) {
+    for (row, so_far) in hashes.iter_mut().enumerate() {
+        // Scrambling the seed first keeps a place and a value from cancelling, as in ids 0, 1, 2.
+        *so_far = hash(value(row).as_ref(), hash(&so_far.to_le_bytes(), 0));
+    }
+}
+
+fn mix_lists(hashes: &mut [u64], items: impl Fn(usize) -> ArrayRef) {
+    mix_bytes(hashes, |row| of(&[items(row)], 0).hash.to_le_bytes());
+}

@@ -1,0 +1,176 @@
+//! Taking in a sender's rows: converting them, checking each, and sorting them.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, Int64Array, RecordBatch, UInt64Array};
+use arrow::compute::{CastOptions, cast, cast_with_options, concat};
+use arrow::datatypes::{DataType, Field, Float64Type, Schema};
+use arrow::error::ArrowError;
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::{Fingerprint, Layout};
+use skyweave_sky::{Position, Radius};
+
+use crate::layout::{check_fits, new_layout, not_degrees};
+use crate::types::stored_type;
+use crate::{ColumnNames, Run, fingerprint, sort};
+
+/// What a table is taken in for.
+#[derive(Clone, Copy)]
+pub enum Purpose<'a> {
+    /// To create a catalog with this margin.
+    Create(Radius),
+    /// To add to the catalog that has this layout.
+    Append(&'a Arc<Layout>),
+    /// To be matched with this margin, and not stored. If it has no ids, its rows are numbered.
+    Upload(Radius),
+}
+
+/// Consecutive rows of a table.
+pub struct Chunk {
+    /// The rows.
+    pub batches: Vec<RecordBatch>,
+    /// Which of the call's tables they are from.
+    pub table: usize,
+    /// How many rows of that table came before them.
+    pub first_row: u64,
+    /// The place in its batch of the table's first row, which is 0 unless the table is a part.
+    pub first_place: u64,
+}
+
+/// How the columns of one table become those of a catalog.
+pub struct Intake {
+    /// The catalog's columns.
+    pub layout: Arc<Layout>,
+    /// The table's column for each of them, or none for row numbers.
+    sources: Vec<Option<usize>>,
+    given: Schema,
+}
+
+impl Intake {
+    /// Checks a table's columns.
+    pub fn new(given: &Schema, names: &ColumnNames, purpose: Purpose<'_>) -> Result<Self> {
+        let fields = given.fields().iter().enumerate();
+        if let Some((_, twice)) =
+            fields.clone().find(|(index, field)| given.index_of(field.name()).ok() != Some(*index))
+        {
+            return Err(invalid!(
+                "the table has two columns called '{}'; rename one",
+                twice.name()
+            ));
+        }
+        let layout = match purpose {
+            Purpose::Create(margin) => Arc::new(new_layout(given, names, margin, false)?),
+            Purpose::Upload(margin) => Arc::new(new_layout(given, names, margin, true)?),
+            Purpose::Append(layout) => {
+                check_fits(given, names, layout)?;
+                layout.clone()
+            }
+        };
+        let sources =
+            layout.schema.fields().iter().map(|field| given.index_of(field.name()).ok()).collect();
+        Ok(Self { layout, sources, given: given.clone() })
+    }
+
+    /// Checks every row of `chunk`, and sorts them by key.
+    pub fn sort(&self, chunk: Chunk) -> Result<(Run, Fingerprint)> {
+        let first_place = chunk.first_place + chunk.first_row;
+        let mut columns = self.check(chunk)?;
+        let fingerprint = fingerprint::of(&columns, first_place);
+        let [ra, dec] = [self.layout.ra, self.layout.dec]
+            .map(|column| columns[column].as_primitive::<Float64Type>());
+        let key = |(&ra, &dec)| Position::new(ra, dec).map_or(0, Position::key);
+        let keys = UInt64Array::from_iter_values(ra.values().iter().zip(dec.values()).map(key));
+        let order = sort::order(keys.values());
+        columns.push(Arc::new(keys));
+        let mut columns = columns
+            .into_iter()
+            .map(|column| sort::arrange(&column, &order))
+            .collect::<Result<Vec<_>>>()?;
+        columns.push(Arc::new(UInt64Array::from_iter_values(
+            order.values().iter().map(|&row| first_place + u64::from(row)),
+        )));
+        let rows =
+            RecordBatch::try_new(self.layout.segment_schema(), columns).map_err(Error::internal)?;
+        Ok((Run::new(rows), fingerprint))
+    }
+
+    /// Checks every row of `chunk`, and only takes their fingerprint.
+    pub fn fingerprint(&self, chunk: Chunk) -> Result<Fingerprint> {
+        let first_place = chunk.first_place + chunk.first_row;
+        Ok(fingerprint::of(&self.check(chunk)?, first_place))
+    }
+
+    /// The last check, after every chunk has passed. Positions in text get this far so that, if one
+    /// bad value made the column text, the error names its row.
+    pub fn finish(&self) -> Result<()> {
+        let is_text = |field: &&Field| stored_type(field.data_type()) == Some(DataType::Utf8);
+        let given = [self.layout.ra, self.layout.dec]
+            .map(|column| Some(self.given.field(self.sources[column]?)));
+        given.into_iter().flatten().find(is_text).map_or(Ok(()), |field| Err(not_degrees(field)))
+    }
+
+    /// The chunk's values in the catalog's columns and types, with each RA taken modulo 360.
+    fn check(&self, chunk: Chunk) -> Result<Vec<ArrayRef>> {
+        let mut columns = (0..self.sources.len())
+            .map(|column| self.convert(&chunk, column))
+            .collect::<Result<Vec<_>>>()?;
+        let layout = &self.layout;
+        let blame = |error: Error, column: usize, row: usize| {
+            let error =
+                error.within(format_args!("column '{}'", layout.schema.field(column).name()));
+            error.at_row(chunk.table, chunk.first_row + row as u64)
+        };
+        for (column, problem) in [
+            (layout.id, "the id is null, or too large for the catalog's ids; give every row an id"),
+            (layout.ra, "RA is null or not a number; give degrees, or leave the row out"),
+            (layout.dec, "declination is null or not a number; give degrees, or leave the row out"),
+        ] {
+            if let Some(row) = columns[column]
+                .nulls()
+                .and_then(|nulls| nulls.iter().position(|is_valid| !is_valid))
+            {
+                return Err(blame(invalid!("{problem}"), column, row));
+            }
+        }
+        let [ra, dec] = [layout.ra, layout.dec]
+            .map(|column| columns[column].as_primitive::<Float64Type>().values());
+        let (mut checked_ra, mut checked_dec) =
+            (Vec::with_capacity(ra.len()), Vec::with_capacity(ra.len()));
+        for (row, (&ra, &dec)) in ra.iter().zip(dec).enumerate() {
+            let at_fault = if ra.is_finite() { layout.dec } else { layout.ra };
+            let position = Position::new(ra, dec).map_err(|error| blame(error, at_fault, row))?;
+            checked_ra.push(position.ra_deg());
+            checked_dec.push(position.dec_deg());
+        }
+        columns[layout.ra] = Arc::new(Float64Array::from(checked_ra));
+        columns[layout.dec] = Arc::new(Float64Array::from(checked_dec));
+        Ok(columns)
+    }
+
+    fn convert(&self, chunk: &Chunk, column: usize) -> Result<ArrayRef> {
+        let field = self.layout.schema.field(column);
+        let Some(source) = self.sources[column] else {
+            let rows: usize = chunk.batches.iter().map(RecordBatch::num_rows).sum();
+            return Ok(Arc::new(Int64Array::from_iter_values(
+                (chunk.first_row as i64..).take(rows),
+            )));
+        };
+        // An id or a position that cannot be converted becomes null, and is then refused by row.
+        let has_role = [self.layout.id, self.layout.ra, self.layout.dec].contains(&column);
+        let convert = |batch: &RecordBatch| match batch.columns().get(source) {
+            Some(values) if has_role => cast(values, field.data_type()),
+            Some(values) => cast_with_options(
+                values,
+                field.data_type(),
+                &CastOptions { safe: false, ..CastOptions::default() },
+            ),
+            None => Err(ArrowError::SchemaError("a batch lacks it".into())),
+        };
+        let parts = chunk.batches.iter().map(convert).collect::<Result<Vec<_>, _>>();
+        let whole =
+            parts.and_then(|parts| concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>()));
+        whole.map_err(|cause| {
+            invalid!("cannot store column '{}' ({cause}); convert it or leave it out", field.name())
+        })
+    }
+}

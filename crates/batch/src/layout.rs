@@ -1,0 +1,116 @@
+//! Which columns a table gives a new catalog, and whether a later table has the same.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::Layout;
+use skyweave_sky::Radius;
+
+use crate::ColumnNames;
+use crate::names::Role;
+use crate::types::{id_type, stored_type};
+
+/// The column that stands in for the ids of an upload that has none.
+const ROW_NUMBER: &str = "row_number";
+
+/// The layout of a catalog whose first batch is `given`.
+pub(crate) fn new_layout(
+    given: &Schema,
+    names: &ColumnNames,
+    margin: Radius,
+    may_number: bool,
+) -> Result<Layout> {
+    let find = |role: Role| {
+        let name = role.given(names);
+        name.map_or_else(|| role.guess(given), |name| given.index_of(name).ok())
+            .ok_or_else(|| role.missing(name, given))
+    };
+    let (ra, dec) = (find(Role::Ra)?, find(Role::Dec)?);
+    let mut fields: Vec<Field> =
+        given.fields().iter().map(|field| field.as_ref().clone()).collect();
+    let id = match find(Role::Id) {
+        Err(_) if may_number && names.id.is_none() => {
+            given.index_of(ROW_NUMBER).unwrap_or_else(|_| {
+                fields.push(Field::new(ROW_NUMBER, DataType::Int64, true));
+                fields.len() - 1
+            })
+        }
+        found => found?,
+    };
+    if id == ra || id == dec || ra == dec {
+        return Err(invalid!(
+            "one column is named for two of id, ra and dec; name three different columns"
+        ));
+    }
+    for (column, field) in fields.iter_mut().enumerate() {
+        let stored = column_type(field, column == id, column == ra || column == dec)?;
+        *field = Field::new(field.name(), stored, true).with_metadata(field.metadata().clone());
+    }
+    Ok(Layout { schema: Arc::new(Schema::new(fields)), id, ra, dec, margin })
+}
+
+/// Checks that `given` has a catalog's columns and no others, in any order.
+pub(crate) fn check_fits(given: &Schema, names: &ColumnNames, layout: &Layout) -> Result<()> {
+    for (role, column) in [(Role::Id, layout.id), (Role::Ra, layout.ra), (Role::Dec, layout.dec)] {
+        let (argument, known) = (role.argument(), layout.schema.field(column).name());
+        if let Some(name) = role.given(names).filter(|name| name != known) {
+            return Err(invalid!(
+                "{argument} is '{name}', but the catalog has it in '{known}'; use that column"
+            ));
+        }
+    }
+    let remedy =
+        format!("send the catalog's columns ({}), or use a new catalog", layout.column_names());
+    if let Some(extra) =
+        given.fields().iter().find(|field| layout.schema.index_of(field.name()).is_err())
+    {
+        return Err(invalid!("the catalog has no column '{}'; {remedy}", extra.name()));
+    }
+    for (column, known) in layout.schema.fields().iter().enumerate() {
+        let (name, known) = (known.name(), known.data_type());
+        let field = given
+            .field_with_name(name)
+            .map_err(|_| invalid!("the table has no column '{name}'; {remedy}"))?;
+        if field.data_type().is_null() {
+            continue;
+        }
+        let new =
+            column_type(field, column == layout.id, column == layout.ra || column == layout.dec)?;
+        if new != *known && !(column == layout.id && new.is_integer() && known.is_integer()) {
+            return Err(invalid!(
+                "column '{name}' is {new}, but the catalog's is {known}; convert it, or use a new catalog"
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn column_type(field: &Field, is_id: bool, is_position: bool) -> Result<DataType> {
+    let (name, given) = (field.name(), field.data_type());
+    if is_id {
+        return id_type(given).ok_or_else(|| {
+            invalid!("column '{name}' is {given}; ids must be integers or strings")
+        });
+    }
+    match stored_type(given) {
+        Some(stored) if !is_position => Ok(stored),
+        Some(stored)
+            if stored.is_numeric() || matches!(stored, DataType::Utf8 | DataType::Null) =>
+        {
+            Ok(DataType::Float64)
+        }
+        Some(_) => Err(not_degrees(field)),
+        None => Err(invalid!(
+            "column '{name}' is {given}, which cannot be stored; convert it or leave it out"
+        )),
+    }
+}
+
+pub(crate) fn not_degrees(field: &Field) -> Error {
+    invalid!(
+        "column '{}' is {}; positions must be numbers, in degrees",
+        field.name(),
+        field.data_type()
+    )
+}

@@ -1,0 +1,19 @@
+//! Checking a batch, sorting it by key and cutting it into segments, a bounded chunk at a time.
+//!
+//! An [`Intake`] turns each chunk of a sender's rows into a sorted [`Run`]. When all are in, their
+//! counts choose the tiling, and [`Cuts`] gathers each cell's rows from all the runs. Every step is
+//! a plain function, so that the caller decides what runs where and how much at once.
+
+mod cut;
+mod fingerprint;
+mod intake;
+mod layout;
+mod names;
+mod run;
+mod sort;
+mod types;
+
+pub use cut::{Cut, Cuts, Sharing};
+pub use intake::{Chunk, Intake, Purpose};
+pub use names::ColumnNames;
+pub use run::Run;

@@ -1,0 +1,41 @@
+//! The one type in which each kind of value is stored, whichever library wrote it.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, FieldRef};
+
+/// The type that a column of `given` type is stored as, if it can be stored.
+///
+/// pandas, Polars and Parquet each have their own flavour of text, lists and categories. Storing
+/// one flavour lets batches from all of them join one catalog, and gives them one fingerprint.
+pub(crate) fn stored_type(given: &DataType) -> Option<DataType> {
+    use DataType as T;
+    let item = |field: &FieldRef| {
+        Some(Arc::new(Field::new_list_field(stored_type(field.data_type())?, true)))
+    };
+    let named = |field: &FieldRef| {
+        Some(Field::new(field.name(), stored_type(field.data_type())?, field.is_nullable()))
+    };
+    Some(match given {
+        T::Utf8 | T::LargeUtf8 | T::Utf8View => T::Utf8,
+        T::Binary | T::LargeBinary | T::BinaryView => T::Binary,
+        T::Dictionary(_, values) => stored_type(values)?,
+        T::RunEndEncoded(_, values) => stored_type(values.data_type())?,
+        T::List(field) | T::LargeList(field) | T::ListView(field) | T::LargeListView(field) => {
+            T::List(item(field)?)
+        }
+        T::FixedSizeList(field, length) => T::FixedSizeList(item(field)?, *length),
+        T::Struct(fields) => T::Struct(fields.iter().map(named).collect::<Option<_>>()?),
+        T::Map(entries, is_sorted) => T::Map(Arc::new(named(entries)?), *is_sorted),
+        T::Union(..) => return None,
+        plain => plain.clone(),
+    })
+}
+
+/// The type that ids of `given` type are stored as, if they are integers or text.
+pub(crate) fn id_type(given: &DataType) -> Option<DataType> {
+    match stored_type(given)? {
+        kept @ (DataType::Utf8 | DataType::UInt64) => Some(kept),
+        other => other.is_integer().then_some(DataType::Int64),
+    }
+}
