@@ -89,20 +89,32 @@ impl Sum for Fingerprint {
 
 impl Entry {
     pub(crate) fn proposal(&self) -> Result<Proposal> {
-        // A batch claims its key, and adds to a parent that it either claims or expects unchanged.
-        let batch = |key: String, parent: String, target: &Target| match *target {
-            Target::New(_) => vec![(key, None), (parent, None)],
-            Target::Existing(created) => vec![(key, None), (parent, Some(created))],
-        };
-        let in_catalog = |catalog, key, target| {
-            batch(format!("key/{catalog}/{key}"), format!("catalog/{catalog}"), target)
+        let claim = |register: String| (register, None);
+        let add_to = |register: String, target: &Target| match *target {
+            Target::New(_) => claim(register),
+            Target::Existing(created) => (register, Some(created)),
         };
         let expects = match self {
-            Self::Commit(commit) => in_catalog(&commit.catalog, &commit.key, &commit.target),
-            Self::Publish { catalog, key, target } => in_catalog(catalog, key, target),
+            Self::Commit(commit) => {
+                let Commit { catalog, key, target, .. } = &**commit;
+                vec![
+                    claim(format!("key/{catalog}/{key}")),
+                    add_to(format!("catalog/{catalog}"), target),
+                ]
+            }
+            // A load's first part claims its key, so no ordinary batch can take that meanwhile.
             Self::Stage(Part { index, .. }, commit) => {
-                let load = format!("{}/{}", commit.catalog, commit.key);
-                batch(format!("part/{index}/{load}"), format!("load/{load}"), &commit.target)
+                let Commit { catalog, key, target, .. } = &**commit;
+                vec![
+                    claim(format!("part/{index}/{catalog}/{key}")),
+                    add_to(format!("key/{catalog}/{key}"), target),
+                ]
+            }
+            Self::Publish { catalog, key, target } => {
+                vec![
+                    claim(format!("published/{catalog}/{key}")),
+                    add_to(format!("catalog/{catalog}"), target),
+                ]
             }
             Self::Join(_) | Self::Place(_) => Vec::new(),
         };

@@ -6,6 +6,8 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 use skyweave_sky::Radius;
 
+use crate::schema_bytes;
+
 /// The columns of a catalog, fixed by its first batch.
 ///
 /// A segment has these columns and then two more: each row's key, and its place in its batch.
@@ -50,23 +52,5 @@ impl Layout {
             .map(|field| field.name().as_str())
             .collect::<Vec<_>>()
             .join(", ")
-    }
-}
-
-/// A schema is kept in Arrow's own stable encoding.
-mod schema_bytes {
-    use arrow::datatypes::SchemaRef;
-    use arrow::ipc::reader::StreamReader;
-    use arrow::ipc::writer::StreamWriter;
-    use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
-
-    pub(super) fn serialize<S: Serializer>(schema: &SchemaRef, out: S) -> Result<S::Ok, S::Error> {
-        let bytes = StreamWriter::try_new(Vec::new(), schema).and_then(StreamWriter::into_inner);
-        bytes.map_err(ser::Error::custom)?.serialize(out)
-    }
-
-    pub(super) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<SchemaRef, D::Error> {
-        let bytes = Vec::<u8>::deserialize(from)?;
-        Ok(StreamReader::try_new(&bytes[..], None).map_err(de::Error::custom)?.schema())
     }
 }

@@ -10,6 +10,7 @@ mod ledger;
 mod log;
 mod members;
 mod placement;
+pub mod schema_bytes;
 mod segments;
 mod state;
 mod version;

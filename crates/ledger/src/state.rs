@@ -19,7 +19,7 @@ pub struct State {
     pub tiling: Tiling,
     /// The catalogs by name.
     pub catalogs: OrdMap<String, Catalog>,
-    /// The bulk loads that are not yet visible, by catalog and key.
+    /// The bulk loads, by catalog and key. One is visible once it is also a batch of its catalog.
     pub loads: OrdMap<(String, String), Load>,
     /// The nodes.
     pub members: Arc<Members>,
@@ -53,6 +53,13 @@ pub struct Catalog {
     pub segments: SegmentIndex,
 }
 
+impl Load {
+    /// How many parts are still to come.
+    pub fn parts_awaited(&self) -> u32 {
+        self.count - self.parts.len() as u32
+    }
+}
+
 impl State {
     /// The catalog called `name`, which must have existed at version `at`.
     pub fn catalog(&self, name: &str, at: Version) -> Result<&Catalog> {
@@ -79,6 +86,11 @@ impl State {
         self.catalogs.get(catalog)?.batches.get(key)
     }
 
+    /// The bulk load of `catalog` that has `key`.
+    pub fn load(&self, catalog: &str, key: &str) -> Option<&Load> {
+        self.loads.get(&(catalog.to_owned(), key.to_owned()))
+    }
+
     /// About how many rows of all catalogs are at home in `cell`.
     pub fn estimate_rows(&self, cell: Cell) -> u64 {
         self.catalogs.values().map(|catalog| catalog.segments.estimate_rows(cell)).sum()
@@ -100,10 +112,7 @@ impl State {
             Entry::Commit(commit) => self.commit(version, commit)?,
             Entry::Stage(part, commit) => self.stage(version, part, commit)?,
             Entry::Publish { catalog, key, target } => {
-                let load = self
-                    .loads
-                    .remove(&(catalog.clone(), key.clone()))
-                    .ok_or_else(|| orphan(version))?;
+                let load = self.load(&catalog, &key).ok_or_else(|| orphan(version))?;
                 let parts = || load.parts.values().map(|(_, part)| part);
                 let fingerprint = parts().map(|part| part.fingerprint).sum();
                 let segments = parts().flat_map(|part| part.segments.clone()).collect();

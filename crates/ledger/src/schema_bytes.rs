@@ -1,0 +1,18 @@
+//! A schema in Arrow's own stable encoding, for `#[serde(with = "schema_bytes")]`.
+
+use arrow::datatypes::SchemaRef;
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+/// Writes a schema.
+pub fn serialize<S: Serializer>(schema: &SchemaRef, out: S) -> Result<S::Ok, S::Error> {
+    let bytes = StreamWriter::try_new(Vec::new(), schema).and_then(StreamWriter::into_inner);
+    bytes.map_err(ser::Error::custom)?.serialize(out)
+}
+
+/// Reads a schema.
+pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<SchemaRef, D::Error> {
+    let bytes = Vec::<u8>::deserialize(from)?;
+    Ok(StreamReader::try_new(&bytes[..], None).map_err(de::Error::custom)?.schema())
+}

@@ -1,0 +1,14 @@
+//! What clients ask of gateways, and gateways of nodes.
+//!
+//! Each contract is a trait. In an embedded store the calls are direct; in a cluster the same calls
+//! cross the wire, and neither side can tell.
+
+mod node;
+mod service;
+mod timings;
+
+pub use node::{Connect, Greeting, Node, Stage, Work};
+pub use service::{
+    CatalogSummary, Heading, Ingest, Matches, Prepared, Receipt, Reply, Rows, Run, Service, Want,
+};
+pub use timings::{Stopwatch, Timings};

@@ -1,0 +1,171 @@
+//! What a client asks of a gateway.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use async_trait::async_trait;
+use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
+use skyweave_batch::ColumnNames;
+use skyweave_error::Result;
+use skyweave_ledger::{Layout, Part, Version, schema_bytes};
+use skyweave_query::Query;
+use skyweave_sky::{Key, Radius};
+
+use crate::Timings;
+
+/// A gateway, near or far.
+#[async_trait]
+pub trait Service: Send + Sync {
+    /// Stores a batch atomically, durably and once for its key, and matches it.
+    async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Receipt>;
+
+    /// The receipt of the batch that has `key`, if it has been committed so far.
+    async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>>;
+
+    /// Every catalog, at the latest version.
+    async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>>;
+
+    /// Checks a query and pins its version, without reading a row.
+    async fn prepare(self: Arc<Self>, query: Query, uploads: Vec<Heading>) -> Result<Prepared>;
+
+    /// Answers a query. The answer is complete if, and only if, the stream ends without an error.
+    async fn run(
+        self: Arc<Self>,
+        run: Run,
+        uploads: Vec<Rows>,
+    ) -> Result<BoxStream<'static, Result<Reply>>>;
+}
+
+/// A table's columns, and which of them hold ids and positions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heading {
+    /// The columns.
+    #[serde(with = "schema_bytes")]
+    pub schema: SchemaRef,
+    /// Their roles.
+    pub names: ColumnNames,
+}
+
+/// A table on its way in.
+pub struct Rows {
+    /// Its columns.
+    pub heading: Heading,
+    /// Its rows. It is whole if, and only if, this ends without an error.
+    pub batches: BoxStream<'static, Result<RecordBatch>>,
+}
+
+/// Where a batch goes, and what it is matched with.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ingest {
+    /// The catalog, which its first batch creates.
+    pub catalog: String,
+    /// The batch's name. Sending it again with the same rows adds nothing.
+    pub key: String,
+    /// The catalogs to match it with, and at what radius.
+    pub matches: Vec<(String, Radius)>,
+    /// Set if these rows are only one part of the batch, which is visible once all parts are in.
+    pub part: Option<Part>,
+    /// After this long, the gateway gives up and says whether the batch can still commit.
+    pub timeout: Option<Duration>,
+}
+
+/// Proof that a batch is stored, with its matches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The batch's key.
+    pub key: String,
+    /// The first version that has the batch or, while parts are awaited, that has this part.
+    pub version: Version,
+    /// How many rows the batch has or, while parts are awaited, this part.
+    pub rows: u64,
+    /// How many parts of a bulk load are still to come. The batch is visible if this is 0.
+    pub parts_awaited: u32,
+    /// Its pairs with everything that was committed before it, by catalog.
+    pub matches: Vec<Matches>,
+    /// Where the gateway's time went.
+    pub timings: Timings,
+}
+
+/// A batch's pairs with one catalog.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Matches {
+    /// The catalog on the right.
+    pub catalog: String,
+    /// `left_id`, `right_id` and `sep_arcsec`.
+    #[serde(with = "schema_bytes")]
+    pub schema: SchemaRef,
+    /// The pairs.
+    #[serde(skip)]
+    pub batches: Vec<RecordBatch>,
+}
+
+/// What a catalog holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CatalogSummary {
+    /// Its name.
+    pub name: String,
+    /// Its columns and margin.
+    pub layout: Arc<Layout>,
+    /// The version of its newest batch.
+    pub version: Version,
+    /// How many batches it has.
+    pub batches: u64,
+    /// How many rows it has.
+    pub rows: u64,
+    /// How many more are copies in margins.
+    pub margin_rows: u64,
+    /// How many cells it has segments for.
+    pub cells: u64,
+}
+
+/// A query that is known to make sense.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prepared {
+    /// The snapshot to run it at.
+    pub version: Version,
+    /// The columns of its answer.
+    #[serde(with = "schema_bytes")]
+    pub schema: SchemaRef,
+    /// The only columns of each upload that need be sent.
+    pub upload_columns: Vec<Vec<String>>,
+}
+
+/// One run of a query.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Run {
+    /// The query.
+    pub query: Query,
+    /// What is wanted of it.
+    pub want: Want,
+    /// Left rows in these cells, which a survey found to be unanswerable, are left out.
+    pub missing: Vec<Range<Key>>,
+}
+
+/// What is wanted of a query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Want {
+    /// Its rows.
+    Rows,
+    /// Only how many they are.
+    Count,
+    /// Only the cells that depend on unreachable data.
+    Survey,
+}
+
+/// The next part of an answer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Reply {
+    /// More rows, if rows are wanted.
+    #[serde(skip)]
+    pub batches: Vec<RecordBatch>,
+    /// How many more rows.
+    pub rows: u64,
+    /// For a survey, the cells that cannot be answered, in order.
+    pub missing: Vec<Range<Key>>,
+    /// About how much of the query is done, from 0 to 1.
+    pub progress: f64,
+}

@@ -1,0 +1,38 @@
+//! Where a request's time went.
+
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+/// The phases of a request, in order, and how long each took.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Timings(pub Vec<(String, Duration)>);
+
+impl fmt::Display for Timings {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let phases =
+            self.0.iter().map(|(phase, took)| format!("{phase}={:.1}ms", took.as_secs_f64() * 1e3));
+        out.write_str(&phases.collect::<Vec<_>>().join(" "))
+    }
+}
+
+/// Measures one phase after another.
+pub struct Stopwatch {
+    phase_began: Instant,
+    /// The phases that have ended.
+    pub timings: Timings,
+}
+
+impl Stopwatch {
+    /// Begins the first phase.
+    pub fn start() -> Self {
+        Self { phase_began: Instant::now(), timings: Timings::default() }
+    }
+
+    /// Ends the phase that was under way, and begins the next.
+    pub fn lap(&mut self, phase: &str) {
+        let began = std::mem::replace(&mut self.phase_began, Instant::now());
+        self.timings.0.push((phase.to_owned(), self.phase_began - began));
+    }
+}
