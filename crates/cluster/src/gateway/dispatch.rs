@@ -1,0 +1,118 @@
+//! Sending each bundle of units to the node that has its segments, or failing that to another.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use arrow::array::RecordBatch;
+use futures::stream::{BoxStream, StreamExt, TryStreamExt};
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{Members, NodeId, Placement, State};
+use skyweave_protocol::{Node, Reply, Work};
+use skyweave_query::{Piece, Plan, Unit, schedule};
+use skyweave_sky::Cell;
+use skyweave_store::{Scratch, SegmentId};
+
+use super::Gateway;
+use crate::peers::race;
+use crate::shelf::Shelf;
+use crate::workers::start;
+
+/// Any node can fetch what it lacks, so if this many fail, the data is what is unreachable.
+const MOST_ATTEMPTS: usize = 4;
+
+/// Pieces of rows that wait for a slow reader are held in memory, at up to 16 MiB each.
+const MOST_PIECES_OF_ROWS: usize = 48;
+
+/// A plan, with what it takes to carry it out.
+pub(super) struct Job {
+    pub(super) plan: Plan,
+    pub(super) members: Arc<Members>,
+    pub(super) uploads: HashMap<SegmentId, RecordBatch>,
+    /// The room that the uploads take.
+    pub(super) scratch: Vec<Arc<Scratch>>,
+}
+
+impl Job {
+    pub(super) fn new(plan: Plan, state: &State) -> Self {
+        Self { plan, members: state.members.clone(), uploads: HashMap::new(), scratch: Vec::new() }
+    }
+}
+
+impl Gateway {
+    /// The answer for the left rows of `cells`.
+    pub(super) fn dispatch(
+        self: &Arc<Self>,
+        job: Job,
+        cells: Vec<Cell>,
+    ) -> BoxStream<'static, Result<Reply>> {
+        let mut width = 2 * self.workers.cores().max(job.members.iter().len());
+        if !job.plan.task.binding().is_count {
+            width = width.min(MOST_PIECES_OF_ROWS);
+        }
+        let (gateway, job) = (self.clone(), Arc::new(job));
+        let (total, begun) = (cells.len(), Arc::new(AtomicUsize::new(0)));
+        let (planned, counted) = (job.clone(), begun.clone());
+        let bundles = cells.into_iter().flat_map(move |cell| {
+            counted.fetch_add(1, Relaxed);
+            planned.plan.bundles(cell)
+        });
+        let pieces = schedule(bundles, width, move |units| {
+            start(gateway.clone().answer(job.clone(), units))
+        });
+        let reply = move |piece: Piece| {
+            let progress = begun.load(Relaxed) as f64 / total as f64;
+            Reply { batches: piece.batches, rows: piece.rows, missing: Vec::new(), progress }
+        };
+        pieces.map_ok(reply).boxed()
+    }
+
+    async fn answer(self: Arc<Self>, job: Arc<Job>, units: Vec<Unit>) -> Result<Piece> {
+        let mut carried = HashMap::new();
+        let mut rows_held: BTreeMap<NodeId, usize> = BTreeMap::new();
+        for (_, slice) in units.iter().flat_map(Unit::slices) {
+            carried
+                .extend(job.uploads.get(&slice.segment).map(|rows| (slice.segment, rows.clone())));
+            for &holder in &slice.holders {
+                let is_same_disk = job.members.holder(holder.node) == holder;
+                *rows_held.entry(holder.node).or_default() +=
+                    if is_same_disk { slice.rows.len() } else { 0 };
+            }
+        }
+        let task = job.plan.task.clone();
+        if rows_held.is_empty() {
+            return self
+                .workers
+                .compute(move || task.answer(&units, &Shelf { carried, ..Shelf::default() }))
+                .await;
+        }
+
+        let sky = units.first().map_or(0..0, |unit| unit.left.keys.clone());
+        let mut ranked = Vec::new();
+        for (node, rows) in rows_held {
+            let peer = self.peers.get(&job.members.get(node).address)?;
+            let affinity =
+                Placement::affinity(Cell::containing(sky.start, Cell::DEEPEST_ORDER), node);
+            ranked.push(((peer.is_suspect(), Reverse(rows), peer.calls(), affinity), node, peer));
+        }
+        ranked.sort_unstable_by_key(|(rank, ..)| *rank);
+        let addresses = ranked
+            .iter()
+            .map(|(_, node, _)| (*node, job.members.get(*node).address.clone()))
+            .collect();
+        let work = Work { task, units, carried, addresses };
+        let peers = ranked.into_iter().take(MOST_ATTEMPTS).map(|(_, _, peer)| peer).collect();
+        let call = |node: Arc<dyn Node>| {
+            let work = work.clone();
+            async move { node.answer(work).await }
+        };
+        race(peers, call).await.map_err(|error| match error {
+            Error::Unavailable(_) => error.within(format_args!(
+                "the sky at keys [{}, {}) is unreachable",
+                sky.start, sky.end
+            )),
+            other => other,
+        })
+    }
+}

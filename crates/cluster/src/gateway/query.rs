@@ -1,0 +1,210 @@
+//! The path of a query: pin a version, bind it to its columns, take in its uploads, and plan.
+
+use std::sync::Arc;
+
+use futures::future::ready;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use skyweave_batch::{Intake, Purpose};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::{Holders, Segment, SegmentIndex, State, Version};
+use skyweave_protocol::{Heading, Prepared, Reply, Rows, Run, Want};
+use skyweave_query::{Binding, Find, Plan, Query, Side, Source, Task};
+use skyweave_sky::Radius;
+use skyweave_store::StagingId;
+
+use super::Gateway;
+use super::dispatch::Job;
+use super::sorting::Incoming;
+use crate::workers::start;
+
+impl Gateway {
+    pub(super) async fn prepare_query(
+        &self,
+        query: Query,
+        uploads: &[Heading],
+    ) -> Result<Prepared> {
+        let (state, version) = self.pin(query.at).await?;
+        let (task, intakes) = self.bind(query, uploads, &state, version, Want::Rows)?;
+        let columns = |(number, heading): (usize, &Heading)| {
+            let sides = [Side::Left, Side::Right].into_iter().zip(task.binding().query.sources());
+            let ours = sides.filter(|(_, source)| **source == Source::Upload(number));
+            let read: Vec<usize> = ours.flat_map(|(side, _)| task.columns_read(side)).collect();
+            let is_read = |name: &String| {
+                intakes[number]
+                    .layout
+                    .schema
+                    .index_of(name)
+                    .is_ok_and(|column| read.contains(&column))
+            };
+            heading
+                .schema
+                .fields()
+                .iter()
+                .map(|field| field.name().clone())
+                .filter(is_read)
+                .collect()
+        };
+        Ok(Prepared {
+            version,
+            schema: task.schema().clone(),
+            upload_columns: uploads.iter().enumerate().map(columns).collect(),
+        })
+    }
+
+    pub(super) async fn run_query(
+        self: &Arc<Self>,
+        run: Run,
+        uploads: Vec<Rows>,
+    ) -> Result<BoxStream<'static, Result<Reply>>> {
+        let (state, version) = self.pin(run.query.at).await?;
+        let headings: Vec<_> = uploads.iter().map(|rows| rows.heading.clone()).collect();
+        let (task, intakes) = self.bind(run.query, &headings, &state, version, run.want)?;
+        let plan = Plan {
+            task: Arc::new(task),
+            version,
+            tiling: state.tiling.clone(),
+            sources: Vec::new(),
+        };
+        let mut job = Job::new(plan, &state);
+        let mut uploaded = Vec::new();
+        for (table, (rows, intake)) in uploads.into_iter().zip(intakes).enumerate() {
+            let incoming = Incoming { intake, batches: rows.batches, table, first_place: 0 };
+            uploaded.push(self.upload(incoming, &state, &mut job).await?);
+        }
+        for source in job.plan.task.binding().query.sources() {
+            job.plan.sources.push(match source {
+                Source::Catalog(name) => state.catalog(name, version)?.segments.clone(),
+                Source::Upload(number) => uploaded[*number].clone(),
+            });
+        }
+        let mut cells = job.plan.cells();
+        if run.want == Want::Survey {
+            let missing = self.survey(&job, cells).await?;
+            return Ok(stream::once(ready(Ok(Reply {
+                missing,
+                progress: 1.0,
+                ..Reply::default()
+            })))
+            .boxed());
+        }
+        cells.retain(|cell| {
+            let next =
+                run.missing.get(run.missing.partition_point(|keys| keys.end <= cell.keys().start));
+            next.is_none_or(|keys| !keys.contains(&cell.keys().start))
+        });
+        metrics::counter!("skyweave_queries_total").increment(1);
+        Ok(self.dispatch(job, cells))
+    }
+
+    /// The version to answer at, and a state that reaches it. An old one needs no word from the ledger.
+    async fn pin(&self, at: Option<Version>) -> Result<(State, Version)> {
+        let known = self.ledger.known();
+        let state =
+            if at.is_some_and(|at| at <= known.version) { known } else { self.latest().await? };
+        match at.unwrap_or(state.version) {
+            version if version <= state.version => Ok((state, version)),
+            version => Err(Error::NotFound(format!(
+                "there is no version {version} yet; the latest is {}",
+                state.version
+            ))),
+        }
+    }
+
+    fn bind(
+        &self,
+        query: Query,
+        uploads: &[Heading],
+        state: &State,
+        version: Version,
+        want: Want,
+    ) -> Result<(Task, Vec<Arc<Intake>>)> {
+        let intake = |(number, heading): (usize, &Heading)| {
+            let purpose = Purpose::Upload(self.upload_margin(&query, number)?);
+            Intake::new(&heading.schema, &heading.names, purpose).map(Arc::new)
+        };
+        let intakes = uploads.iter().enumerate().map(intake).collect::<Result<Vec<_>>>()?;
+        let layout = |source: &Source| match source {
+            Source::Catalog(name) => Ok(state.catalog(name, version)?.layout.clone()),
+            Source::Upload(number) => match intakes.get(*number) {
+                Some(intake) => Ok(intake.layout.clone()),
+                None => Err(invalid!(
+                    "the query names table {number}, which did not come with it; send it"
+                )),
+            },
+        };
+        let layouts = query.sources().map(layout).collect::<Result<_>>()?;
+        let binding = Binding {
+            query,
+            layouts,
+            left_since: Version::default(),
+            is_count: want != Want::Rows,
+        };
+        Ok((Task::new(binding)?, intakes))
+    }
+
+    /// An upload is cut for one query, so its margin need be no wider than that query reaches.
+    fn upload_margin(&self, query: &Query, number: usize) -> Result<Radius> {
+        let radii = match &query.join {
+            Some(join) if join.find == Find::Mutual && query.left == Source::Upload(number) => 2.0,
+            Some(join) if join.right == Source::Upload(number) => 1.0,
+            _ => 0.0,
+        };
+        let reach_arcsec =
+            radii * query.join.as_ref().map_or(0.0, |join| join.radius.angle().arcsec());
+        Radius::from_arcsec(if reach_arcsec <= self.settings.tiling.margin.angle().arcsec() {
+            reach_arcsec
+        } else {
+            0.0
+        })
+    }
+
+    /// Cuts an upload into segments that the job carries, and refines the job's tiling to fit them.
+    async fn upload(
+        &self,
+        incoming: Incoming,
+        state: &State,
+        job: &mut Job,
+    ) -> Result<SegmentIndex> {
+        let sorted = self.sort(incoming).await?;
+        let cuts = self.cut(&sorted, state, &job.plan.tiling).await?;
+        let scratch = Arc::new(self.scratch.share());
+        let begin = |group: std::ops::Range<usize>| {
+            let (cuts, scratch, workers) = (cuts.clone(), scratch.clone(), self.workers.clone());
+            async move {
+                let memory = workers
+                    .reserve(cuts.cuts[group.clone()].iter().map(|cut| cut.bytes).sum())
+                    .await?;
+                let build = move || {
+                    group
+                        .map(|number| scratch.keep(cuts.segment(number)?))
+                        .collect::<Result<Vec<_>>>()
+                        .inspect(|_| drop(memory))
+                };
+                Ok::<_, Error>(start(async move { workers.compute(build).await }))
+            }
+        };
+        let built: Vec<_> = stream::iter(cuts.groups(8 << 20))
+            .then(begin)
+            .try_buffered(usize::MAX)
+            .try_concat()
+            .await?;
+        let (staging, mut index) = (StagingId::fresh(), SegmentIndex::default());
+        for ((number, cut), rows) in (0..).zip(&cuts.cuts).zip(built) {
+            let (id, holders) = (staging.segment(number), Holders::new());
+            index.insert(
+                Version::default(),
+                Segment {
+                    id,
+                    cell: cut.cell,
+                    home_rows: cut.home_rows,
+                    margin_rows: cut.margin_rows,
+                    holders,
+                },
+            );
+            job.plan.tiling.refine_to(cut.cell);
+            job.uploads.insert(id, rows);
+        }
+        job.scratch.push(scratch);
+        Ok(index)
+    }
+}

@@ -1,0 +1,146 @@
+//! Sorting and cutting a table of any size, on all cores and in bounded memory.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::future::{ready, try_join_all};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use skyweave_batch::{Chunk, Cuts, Intake, Run, Sharing};
+use skyweave_error::Result;
+use skyweave_ledger::{Fingerprint, State};
+use skyweave_sky::{Radius, Tiling, TilingPolicy};
+use skyweave_store::{Scratch, batch_bytes};
+
+use super::Gateway;
+use crate::workers::start;
+
+/// Chunks grow with the table: small ones put every core to work at once, and large ones keep the
+/// number of runs that each cell gathers from in the hundreds.
+const CHUNK_BYTES: std::ops::RangeInclusive<usize> = (256 << 10)..=(32 << 20);
+
+/// At its peak, sorting a chunk holds about this many copies of it.
+const COPIES_WHILE_SORTING: usize = 3;
+
+/// With fewer cells than this for each node, they cannot be spread evenly.
+const CELLS_PER_NODE: usize = 32;
+
+/// A table on its way in, and where it stands in its call and its batch.
+pub(super) struct Incoming {
+    pub(super) intake: Arc<Intake>,
+    pub(super) batches: BoxStream<'static, Result<RecordBatch>>,
+    pub(super) table: usize,
+    pub(super) first_place: u64,
+}
+
+/// A whole table as sorted runs.
+pub(super) struct Sorted {
+    runs: Vec<Run>,
+    pub(super) fingerprint: Fingerprint,
+    margin: Radius,
+    scratch: Arc<Scratch>,
+}
+
+impl Gateway {
+    /// Checks and sorts every row.
+    pub(super) async fn sort(&self, incoming: Incoming) -> Result<Sorted> {
+        let (margin, scratch) = (incoming.intake.layout.margin, Arc::new(self.scratch.share()));
+        let share = scratch.clone();
+        let sort = move |intake: &Intake, chunk| {
+            let (run, fingerprint) = intake.sort(chunk)?;
+            Ok((run.kept_in(&share)?, fingerprint))
+        };
+        let (runs, fingerprints): (Vec<_>, Vec<_>) =
+            self.each_chunk(incoming, sort).await?.into_iter().unzip();
+        Ok(Sorted { runs, fingerprint: fingerprints.into_iter().sum(), margin, scratch })
+    }
+
+    /// Checks every row, and keeps only the fingerprint.
+    pub(super) async fn fingerprint(&self, incoming: Incoming) -> Result<Fingerprint> {
+        Ok(self.each_chunk(incoming, Intake::fingerprint).await?.into_iter().sum())
+    }
+
+    /// Refines `tiling` for the table's rows, and plans its segments.
+    pub(super) async fn cut(
+        &self,
+        sorted: &Sorted,
+        state: &State,
+        tiling: &Tiling,
+    ) -> Result<Arc<Cuts>> {
+        let (policy, runs) = (self.tiling_policy(state), sorted.runs.clone());
+        let (state, tiling) = (state.clone(), tiling.clone());
+        let refine = move || {
+            let new_rows = |cell| runs.iter().map(|run| run.rows_in(cell)).sum();
+            Ok(policy.refine(&tiling, new_rows, |cell| state.estimate_rows(cell)))
+        };
+        let tiling = self.workers.compute(refine).await?;
+        let share = |run: &Run| {
+            let (run, tiling, margin, scratch) =
+                (run.clone(), tiling.clone(), sorted.margin, sorted.scratch.clone());
+            self.workers.compute(move || Sharing::new(&run, &tiling, margin, &scratch))
+        };
+        let sharings = try_join_all(sorted.runs.iter().map(share)).await?;
+        // A cell that is just full enough not to split still fits in one segment, margin and all.
+        let most_rows = (policy.rows_per_cell + policy.rows_per_cell / 2) as usize;
+        self.workers.compute(move || Ok(Arc::new(Cuts::new(sharings, most_rows)))).await
+    }
+
+    fn tiling_policy(&self, state: &State) -> TilingPolicy {
+        let mut policy = self.settings.tiling;
+        let nodes = state.members.iter().len();
+        while nodes > 1 && 12 << (2 * policy.shallowest_order) < CELLS_PER_NODE * nodes {
+            policy.shallowest_order += 1;
+        }
+        policy
+    }
+
+    /// The results of `work` on each chunk, in order, so that an error is about the first bad chunk.
+    async fn each_chunk<T: Send + 'static>(
+        &self,
+        incoming: Incoming,
+        work: impl Fn(&Intake, Chunk) -> Result<T> + Clone + Send + Sync + 'static,
+    ) -> Result<Vec<T>> {
+        let intake = incoming.intake.clone();
+        let begin = |(chunk, bytes): (Chunk, usize)| {
+            let (intake, work, workers) = (intake.clone(), work.clone(), self.workers.clone());
+            async move {
+                let memory = workers.reserve(COPIES_WHILE_SORTING * bytes).await?;
+                let work = move || work(&intake, chunk).inspect(|_| drop(memory));
+                Ok(start(async move { workers.compute(work).await }))
+            }
+        };
+        let results = chunks(incoming)
+            .and_then(begin)
+            .try_buffered(2 * self.workers.cores())
+            .try_collect()
+            .await?;
+        intake.finish().map(|()| results)
+    }
+}
+
+/// The table in chunks, each with its size.
+fn chunks(incoming: Incoming) -> BoxStream<'static, Result<(Chunk, usize)>> {
+    let Incoming { batches, table, first_place, .. } = incoming;
+    let next = move |(mut batches, first_row, bytes_before): (
+        stream::Fuse<BoxStream<'static, _>>,
+        u64,
+        usize,
+    )| async move {
+        let enough = (bytes_before / 8).clamp(*CHUNK_BYTES.start(), *CHUNK_BYTES.end());
+        let mut chunk = Chunk { batches: Vec::new(), table, first_row, first_place };
+        let (mut rows, mut bytes) = (0, 0);
+        while bytes < enough
+            && let Some(batch) = batches.try_next().await?
+        {
+            rows += RecordBatch::num_rows(&batch) as u64;
+            bytes += batch_bytes(&batch);
+            chunk.batches.push(batch);
+        }
+        Ok((rows > 0)
+            .then_some(((chunk, bytes), (batches, first_row + rows, bytes_before + bytes))))
+    };
+    stream::try_unfold(
+        (batches.try_filter(|batch| ready(batch.num_rows() > 0)).boxed().fuse(), 0, 0),
+        next,
+    )
+    .boxed()
+}

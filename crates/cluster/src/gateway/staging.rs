@@ -1,0 +1,257 @@
+//! Putting a batch's segments on enough disks before it is committed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use skyweave_batch::{Cut, Cuts};
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{Members, NodeId, Nodes, Placement, Segment, State, Version};
+use skyweave_protocol::Stage;
+use skyweave_sky::Cell;
+use skyweave_store::{StagingId, batch_bytes};
+use tokio::task::JoinHandle;
+
+use super::Gateway;
+use crate::peers::Peer;
+use crate::workers::start;
+
+/// Segments are built and sent this many bytes at a time. A visit is one group, and so costs each
+/// of its nodes one request and one sync.
+const GROUP_BYTES: usize = 32 << 20;
+
+/// A node that answers greetings is slow only after a second, plus this long for each megabyte:
+/// during a bulk load, it shares its link among many loaders.
+const PATIENCE_PER_MEGABYTE: Duration = Duration::from_secs(2);
+
+/// One attempt to store a batch. Unless a commit may name them, its segments go when it does.
+pub(super) struct Staging {
+    id: StagingId,
+    peers: Mutex<BTreeMap<NodeId, Arc<Peer>>>,
+    fate: Mutex<Fate>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Fate {
+    /// No commit has been sent, or every one that was has certainly failed.
+    Garbage,
+    /// A commit has been sent. Age proves nothing, so the segments stay.
+    InDoubt,
+    Committed(Version),
+}
+
+impl Staging {
+    pub(super) fn new() -> Arc<Self> {
+        Arc::new(Self {
+            id: StagingId::fresh(),
+            peers: Mutex::default(),
+            fate: Mutex::new(Fate::Garbage),
+        })
+    }
+
+    pub(super) fn meet(&self, fate: Fate) {
+        *self.fate.lock() = fate;
+    }
+}
+
+impl Drop for Staging {
+    fn drop(&mut self) {
+        let version = match *self.fate.get_mut() {
+            Fate::Garbage => None,
+            Fate::InDoubt => return,
+            Fate::Committed(version) => Some(version),
+        };
+        self.peers.get_mut().values().for_each(|peer| peer.node.settle(self.id, version));
+    }
+}
+
+/// Where the copies of one segment stand.
+#[derive(Default)]
+struct Copies {
+    confirmed: Nodes,
+    /// Asked, and neither failed nor overdue.
+    expected: Nodes,
+    asked: Nodes,
+}
+
+impl Copies {
+    /// Whom else to ask, so that the copies will be safe: the cell's own nodes while they answer,
+    /// then stand-ins, and only if all that falls short, nodes that have been silent.
+    fn next(
+        &self,
+        cell: Cell,
+        own: &[NodeId],
+        members: &Members,
+        is_suspect: impl Fn(NodeId) -> bool,
+    ) -> Nodes {
+        let mut planned: Nodes = self.confirmed.iter().chain(&self.expected).copied().collect();
+        let counted = planned.len();
+        if members.is_safe(&planned) {
+            return Nodes::new();
+        }
+        planned.extend(
+            own.iter().copied().filter(|&node| !self.asked.contains(&node) && !is_suspect(node)),
+        );
+        for asks_suspects in [false, true] {
+            let is_open =
+                |node| !self.asked.contains(&node) && (asks_suspects || !is_suspect(node));
+            let cost = |node| {
+                is_open(node).then(|| (!own.contains(&node), Placement::affinity(cell, node)))
+            };
+            members.make_safe(&mut planned, cost);
+        }
+        planned[counted..].into()
+    }
+}
+
+/// News of a request to one node for some of a group's segments.
+struct News {
+    node: NodeId,
+    segments: Vec<usize>,
+    /// None if the request is only overdue.
+    outcome: Option<Result<()>>,
+}
+
+impl Gateway {
+    /// Stages every segment of `cuts`, whose cells `state` has placed, and says where each is.
+    pub(super) async fn stage(
+        self: &Arc<Self>,
+        staging: &Arc<Staging>,
+        cuts: &Arc<Cuts>,
+        state: &State,
+    ) -> Result<Vec<Segment>> {
+        let begin = |group: Range<usize>| {
+            let (gateway, staging, cuts, state) =
+                (self.clone(), staging.clone(), cuts.clone(), state.clone());
+            async move {
+                let bytes: usize = cuts.cuts[group.clone()].iter().map(|cut| cut.bytes).sum();
+                let memory = gateway.workers.reserve(bytes + bytes / 4).await?;
+                Ok(start(async move {
+                    gateway
+                        .stage_group(&staging, cuts, group, &state)
+                        .await
+                        .inspect(|_| drop(memory))
+                }))
+            }
+        };
+        let groups = stream::iter(cuts.groups(GROUP_BYTES)).then(begin);
+        groups.try_buffer_unordered(usize::MAX).try_concat().await
+    }
+
+    async fn stage_group(
+        &self,
+        staging: &Arc<Staging>,
+        cuts: Arc<Cuts>,
+        group: Range<usize>,
+        state: &State,
+    ) -> Result<Vec<Segment>> {
+        let (built, numbers) = (cuts.clone(), group.clone());
+        let build =
+            move || numbers.map(|number| Ok((number as u32, built.segment(number)?))).collect();
+        let rows: Vec<(u32, RecordBatch)> = self.workers.compute(build).await?;
+        let (cuts, members) = (&cuts.cuts[group], &state.members);
+        let is_suspect = |node| {
+            self.peers.get(&members.get(node).address).map_or(true, |peer| peer.is_suspect())
+        };
+
+        let mut copies: Vec<Copies> = cuts.iter().map(|_| Copies::default()).collect();
+        let mut requests = stream::SelectAll::new();
+        let mut unsettled: BTreeSet<usize> = (0..cuts.len()).collect();
+        let mut changed: Vec<usize> = (0..cuts.len()).collect();
+        let mut failure = None;
+        while !unsettled.is_empty() {
+            let mut asks: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
+            for segment in changed {
+                let cell = cuts[segment].cell;
+                let own = state
+                    .placement
+                    .nodes(cell)
+                    .ok_or_else(|| Error::internal("a cell was not placed"))?;
+                for node in copies[segment].next(cell, own, members, is_suspect) {
+                    metrics::counter!("skyweave_stand_ins_total")
+                        .increment((!own.contains(&node)).into());
+                    copies[segment].asked.push(node);
+                    copies[segment].expected.push(node);
+                    asks.entry(node).or_default().push(segment);
+                }
+            }
+            for (node, segments) in asks {
+                let stage = Stage {
+                    disk: members.get(node).disk,
+                    staging: staging.id,
+                    segments: segments.iter().map(|&segment| rows[segment].clone()).collect(),
+                };
+                requests.push(ask(
+                    staging,
+                    node,
+                    self.peers.get(&members.get(node).address)?,
+                    stage,
+                    segments,
+                ));
+            }
+            let Some(News { node, segments, outcome }) = requests.next().await else {
+                let failure = failure
+                    .unwrap_or_else(|| Error::Unavailable("too few nodes have joined".into()));
+                return Err(
+                    failure.within("nothing was applied, for the batch could not be stored safely")
+                );
+            };
+            for &segment in &segments {
+                copies[segment].expected.retain(|expected| *expected != node);
+                if outcome == Some(Ok(())) {
+                    copies[segment].confirmed.push(node);
+                    if members.is_safe(&copies[segment].confirmed) {
+                        unsettled.remove(&segment);
+                    }
+                }
+            }
+            failure = failure.or(outcome.and_then(Result::err));
+            changed = segments;
+        }
+        let segment =
+            |((cut, (number, _)), copies): ((&Cut, (u32, RecordBatch)), Copies)| Segment {
+                id: staging.id.segment(number),
+                cell: cut.cell,
+                home_rows: cut.home_rows,
+                margin_rows: cut.margin_rows,
+                holders: copies.confirmed.iter().map(|&node| members.holder(node)).collect(),
+            };
+        Ok(cuts.iter().zip(rows).zip(copies).map(segment).collect())
+    }
+}
+
+/// Sends one request. Its news is its outcome and, before that, perhaps that it is overdue.
+fn ask(
+    staging: &Arc<Staging>,
+    node: NodeId,
+    peer: Arc<Peer>,
+    stage: Stage,
+    segments: Vec<usize>,
+) -> BoxStream<'static, News> {
+    staging.peers.lock().insert(node, peer.clone());
+    let megabytes =
+        stage.segments.iter().map(|(_, rows)| batch_bytes(rows)).sum::<usize>() as f64 / 1e6;
+    let patience = Duration::from_secs(1) + PATIENCE_PER_MEGABYTE.mul_f64(megabytes);
+    // The request outlives its caller and holds the staging, so that garbage is discarded after it.
+    let (staging, called) = (staging.clone(), peer.clone());
+    let request = tokio::spawn(async move {
+        called.watch(called.node.stage(stage)).await.inspect(|()| drop(staging))
+    });
+    let next = move |(request, is_overdue): (Option<JoinHandle<Result<()>>>, bool)| {
+        let (peer, segments) = (peer.clone(), segments.clone());
+        async move {
+            let mut request = request?;
+            let outcome = tokio::select! {
+                joined = &mut request => Some(joined.map_err(Error::internal).flatten()),
+                () = peer.overdue(patience), if !is_overdue => None,
+            };
+            let rest = outcome.is_none().then_some(request);
+            Some((News { node, segments, outcome }, (rest, true)))
+        }
+    };
+    stream::unfold((Some(request), false), next).boxed()
+}

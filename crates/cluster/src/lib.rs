@@ -1,0 +1,16 @@
+//! The node and the gateway, apart or in one process.
+//!
+//! A [`StorageNode`] keeps segments and answers units. A [`Gateway`] keeps nothing: it follows the
+//! ledger, stages and commits batches, and plans queries. An embedded store is one of each.
+
+mod embedded;
+mod gateway;
+mod node;
+mod peers;
+mod shelf;
+mod workers;
+
+pub use embedded::open_embedded;
+pub use gateway::{Gateway, Health, NodeHealth, Settings};
+pub use node::StorageNode;
+pub use workers::Workers;
