@@ -1,0 +1,75 @@
+//! How long a call may take, and who watches it.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+/// What a call has done so far.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    /// How many rows of the call's tables have been read.
+    pub rows_sent: u64,
+    /// How many there are, if that is known.
+    pub rows_to_send: Option<u64>,
+    /// How many rows of the answer have come.
+    pub rows_answered: u64,
+    /// About how much of the answer that is, from 0 to 1.
+    pub share_answered: f64,
+}
+
+type Watcher = Box<dyn FnMut(Progress) -> ControlFlow<()> + Send>;
+
+/// The limits of one call. By default it has none.
+#[derive(Default)]
+pub struct Call {
+    deadline: Option<Instant>,
+    watcher: Option<Watcher>,
+    last_watched: Option<Instant>,
+    pub(crate) progress: Progress,
+    pub(crate) rows_sent: Arc<AtomicU64>,
+}
+
+impl Call {
+    /// How often a watcher is called.
+    pub(crate) const WATCH_EVERY: Duration = Duration::from_millis(100);
+
+    /// Fails the call if it has not finished `timeout` from now.
+    #[must_use]
+    pub fn within(self, timeout: Option<Duration>) -> Self {
+        Self { deadline: timeout.and_then(|timeout| Instant::now().checked_add(timeout)), ..self }
+    }
+
+    /// Shows `watcher` the progress ten times a second, on the thread that waits for the call.
+    /// If it breaks, the call is abandoned, and fails as it would by timing out.
+    #[must_use]
+    pub fn watched_by(
+        self,
+        watcher: impl FnMut(Progress) -> ControlFlow<()> + Send + 'static,
+    ) -> Self {
+        Self { watcher: Some(Box::new(watcher)), last_watched: Some(Instant::now()), ..self }
+    }
+
+    pub(crate) fn time_left(&self) -> Option<Duration> {
+        self.deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()))
+    }
+
+    /// Moves the deadline back, to leave the gateway time to say how the call ended.
+    pub(crate) fn extend(&mut self, grace: Duration) {
+        self.deadline = self.deadline.and_then(|deadline| deadline.checked_add(grace));
+    }
+
+    /// Why the call should stop, if it should.
+    pub(crate) fn interruption(&mut self) -> Option<&'static str> {
+        if self.time_left() == Some(Duration::ZERO) {
+            return Some("timed out");
+        }
+        let watcher = self
+            .watcher
+            .as_mut()
+            .filter(|_| self.last_watched.is_some_and(|at| at.elapsed() >= Self::WATCH_EVERY))?;
+        self.last_watched = Some(Instant::now());
+        self.progress.rows_sent = self.rows_sent.load(Relaxed);
+        watcher(self.progress).is_break().then_some("was interrupted")
+    }
+}

@@ -1,0 +1,85 @@
+//! Tables as a caller hands them over.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::stream::{self, StreamExt, TryStreamExt};
+use skyweave_batch::ColumnNames;
+use skyweave_error::{Error, Result};
+use skyweave_formats::{Batches, Table};
+use skyweave_ledger::Part;
+use skyweave_protocol::{Heading, Rows};
+use skyweave_sky::Radius;
+
+use crate::Call;
+
+/// A table, and which of its columns hold ids and positions.
+#[derive(Clone, Debug)]
+pub struct Input {
+    /// The rows.
+    pub table: Table,
+    /// Any names that are not the usual ones.
+    pub names: ColumnNames,
+}
+
+impl From<Table> for Input {
+    fn from(table: Table) -> Self {
+        Self { table, names: ColumnNames::default() }
+    }
+}
+
+impl Input {
+    pub(crate) fn heading(&self) -> Heading {
+        Heading { schema: self.table.schema(), names: self.names.clone() }
+    }
+
+    /// The rows as a stream, which reads nothing until it is polled.
+    pub(crate) fn rows(&self, call: &Call) -> Rows {
+        let (table, rows_sent) = (self.table.clone(), call.rows_sent.clone());
+        let next = move |batches: Option<Batches>| {
+            let table = table.clone();
+            let read = tokio::task::spawn_blocking(move || {
+                let mut batches = batches.map_or_else(|| table.read(), Ok)?;
+                Ok(batches.next().transpose()?.map(|batch| (batch, Some(batches))))
+            });
+            async { read.await.map_err(Error::internal)? }
+        };
+        let batches = stream::try_unfold(None, next).inspect_ok(move |batch| {
+            rows_sent.fetch_add(batch.num_rows() as u64, Relaxed);
+        });
+        Rows { heading: self.heading(), batches: batches.boxed() }
+    }
+}
+
+/// Puts the file and row, or the line, into an error about a row of one of `inputs`.
+pub(crate) fn locate<T>(result: Result<T>, inputs: &[Input]) -> Result<T> {
+    result
+        .map_err(|error| error.locate_row(|table, row| Some(inputs.get(table)?.table.locate(row))))
+}
+
+/// Rows to store in a catalog, all or none.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    /// The catalog, which its first batch creates.
+    pub catalog: String,
+    /// The rows.
+    pub input: Input,
+    /// Sending the same rows with the same key again adds nothing. If none is given, one is made.
+    pub key: Option<String>,
+    /// The catalogs to match the rows with, and at what radius.
+    pub matches: Vec<(String, Radius)>,
+    /// Set if these rows are one part of a bulk load, all of whose parts have the same key.
+    pub part: Option<Part>,
+}
+
+impl Batch {
+    /// A whole batch with no key and no matches.
+    pub fn new(catalog: &str, input: impl Into<Input>) -> Self {
+        Self {
+            catalog: catalog.to_owned(),
+            input: input.into(),
+            key: None,
+            matches: Vec::new(),
+            part: None,
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! The Rust client: the same calls on an embedded store and on a cluster.
+//!
+//! ```
+//! use std::sync::Arc;
+//!
+//! use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
+//! use skyweave_client::{Batch, Call, Query, Radius, Sky, Source, Table};
+//!
+//! let stars = RecordBatch::try_from_iter([
+//!     ("id", Arc::new(Int64Array::from(vec![1, 2, 3])) as ArrayRef),
+//!     ("ra", Arc::new(Float64Array::from(vec![359.9999, 0.0001, 180.0]))),
+//!     ("dec", Arc::new(Float64Array::from(vec![0.0, 0.0, 45.0]))),
+//! ])?;
+//! let folder = tempfile::tempdir()?;
+//! let sky = Sky::open(folder.path())?;
+//! let table = Table::from_batches(stars.schema(), vec![stars]);
+//! sky.ingest(Batch::new("stars", table), Call::default())?;
+//!
+//! let stars = Source::Catalog("stars".into());
+//! let doubles = Query::all_pairs(stars.clone(), stars, Radius::from_arcsec(1.0)?);
+//! assert_eq!(sky.query(doubles, Vec::new(), Call::default())?.count(Call::default())?, 1);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod answer;
+mod call;
+mod input;
+mod runtime;
+mod sky;
+
+pub use answer::{Answer, Rows};
+pub use call::{Call, Progress};
+pub use input::{Batch, Input};
+pub use sky::Sky;
+pub use skyweave_batch::ColumnNames;
+pub use skyweave_error::{Error, Result};
+pub use skyweave_formats::Table;
+pub use skyweave_ledger::{Layout, Part, Version};
+pub use skyweave_protocol::{CatalogSummary, Matches, Receipt, Timings};
+pub use skyweave_query::{Condition, Find, Join, Keep, Query, Side, Source};
+pub use skyweave_sky::{Angle, Cell, Key, Position, Radius, Region, TilingPolicy};

@@ -1,0 +1,78 @@
+//! The threads behind a client, and waiting on them from an ordinary thread.
+
+use std::pin::pin;
+
+use skyweave_error::{Error, Result};
+use tokio::runtime::{Builder, Handle};
+
+use crate::Call;
+
+/// A runtime that belongs to one client in one process.
+pub(crate) struct Runtime {
+    threads: Option<tokio::runtime::Runtime>,
+    handle: Handle,
+    process: u32,
+}
+
+impl Runtime {
+    pub(crate) fn new() -> Result<Self> {
+        let workers = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
+        let threads = Builder::new_multi_thread()
+            .worker_threads(workers)
+            .thread_name("skyweave")
+            .enable_all()
+            .build();
+        let threads = threads.map_err(|cause| {
+            Error::Unavailable(format!("cannot start threads ({cause}); raise the limits"))
+        })?;
+        Ok(Self {
+            handle: threads.handle().clone(),
+            threads: Some(threads),
+            process: std::process::id(),
+        })
+    }
+
+    /// Waits for `work`, unless the call must stop first. Then `stopped` makes the error.
+    pub(crate) fn wait<T>(
+        &self,
+        call: &mut Call,
+        stopped: fn(&str) -> Error,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        if std::process::id() != self.process {
+            return Err(Error::Unavailable(
+                "this was opened before the process forked; open it again here".into(),
+            ));
+        }
+        let mut work = pin!(work);
+        loop {
+            if let Some(reason) = call.interruption() {
+                return Err(stopped(reason));
+            }
+            // The watcher runs outside the runtime, so that it may make calls of its own.
+            let slice =
+                call.time_left().map_or(Call::WATCH_EVERY, |left| left.min(Call::WATCH_EVERY));
+            if let Ok(result) =
+                self.handle.block_on(async { tokio::time::timeout(slice, &mut work).await })
+            {
+                return result;
+            }
+        }
+    }
+}
+
+impl Drop for Runtime {
+    fn drop(&mut self) {
+        // Nothing waits for the threads: one may be reading a caller's stream, and after a fork
+        // they do not exist.
+        match self.threads.take() {
+            Some(threads) if std::process::id() == self.process => threads.shutdown_background(),
+            threads => std::mem::forget(threads),
+        }
+    }
+}
+
+/// The error of a query that was stopped.
+pub(crate) fn query_stopped(reason: &str) -> Error {
+    Error::Unavailable(format!("the query {reason}; ask again, allowing it longer"))
+}
