@@ -1,0 +1,37 @@
+//! The names in a secrets folder and in its certificates, shared by its maker and its readers.
+
+use std::path::{Path, PathBuf};
+
+/// A name in the ledger's certificate, so that members can be verified at any address.
+pub const LEDGER_NAME: &str = "ledger.skyweave.internal";
+pub(crate) const NODE_NAME: &str = "node.skyweave.internal";
+pub(crate) const GATEWAY_NAME: &str = "gateway.skyweave.internal";
+
+pub(crate) const CLIENTS_AUTHORITY: &str = "authority.pem";
+pub(crate) const TOKEN_KEY: &str = "gateway/tokens.key";
+pub(crate) const TOKEN_KEY_BYTES: usize = 32;
+pub(crate) const REVOKED: &str = "gateway/revoked";
+
+pub(crate) const NODE: Holder = Holder("node/node");
+pub(crate) const LEDGER: Holder = Holder("ledger/ledger");
+pub(crate) const GATEWAY_TO_CLIENTS: Holder = Holder("gateway/to-clients");
+pub(crate) const GATEWAY_TO_NODES: Holder = Holder("gateway/to-nodes");
+pub(crate) const GATEWAY_TO_LEDGER: Holder = Holder("gateway/to-ledger");
+
+/// The stem of three files: a certificate, its key, and the authority that signed it.
+#[derive(Clone, Copy)]
+pub(crate) struct Holder(&'static str);
+
+impl Holder {
+    pub(crate) fn authority(self, dir: &Path) -> PathBuf {
+        dir.join(format!("{}-authority.pem", self.0))
+    }
+
+    pub(crate) fn certificate(self, dir: &Path) -> PathBuf {
+        dir.join(format!("{}.pem", self.0))
+    }
+
+    pub(crate) fn key(self, dir: &Path) -> PathBuf {
+        dir.join(format!("{}.key", self.0))
+    }
+}

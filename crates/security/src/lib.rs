@@ -1,0 +1,18 @@
+//! Who may talk to whom: a cluster's certificates, and its clients' tokens.
+//!
+//! [`create_secrets`] makes one folder, and each process loads its role's part of it.
+//! `docs/security.md` says what that protects, and from whom.
+
+mod create;
+mod exposure;
+mod layout;
+mod role;
+mod secrets;
+mod tokens;
+
+pub use create::create_secrets;
+pub use exposure::check_exposure;
+pub use layout::LEDGER_NAME;
+pub use role::Role;
+pub use secrets::{Credentials, GatewaySecrets, LedgerSecrets, NodeSecrets, client_tls};
+pub use tokens::{Caller, Right, Tokens};

@@ -1,0 +1,174 @@
+//! Loads one role's part of a secrets folder, and turns it into TLS settings.
+
+use std::path::{Path, PathBuf};
+use std::{fmt, fs};
+
+use rustls_pki_types::pem::PemObject;
+use rustls_pki_types::{CertificateDer, PrivateKeyDer};
+use skyweave_error::{Error, Result, invalid};
+use tonic::transport::{Certificate, ClientTlsConfig, Identity, ServerTlsConfig};
+
+use crate::Tokens;
+use crate::layout::{
+    GATEWAY_TO_CLIENTS, GATEWAY_TO_LEDGER, GATEWAY_TO_NODES, Holder, LEDGER, NODE, NODE_NAME,
+    REVOKED, TOKEN_KEY, TOKEN_KEY_BYTES,
+};
+
+/// One end of a mutual TLS connection.
+#[derive(Clone)]
+pub struct Credentials {
+    /// The authority of both ends.
+    pub authority_pem: Vec<u8>,
+    /// This end's certificate.
+    pub certificate_pem: Vec<u8>,
+    /// This end's private key.
+    pub key_pem: Vec<u8>,
+}
+
+impl Credentials {
+    fn load(dir: &Path, holder: Holder) -> Result<Self> {
+        Ok(Self {
+            authority_pem: read(&holder.authority(dir), holds::<CertificateDer>)?,
+            certificate_pem: read(&holder.certificate(dir), holds::<CertificateDer>)?,
+            key_pem: read(&holder.key(dir), holds::<PrivateKeyDer>)?,
+        })
+    }
+
+    fn authority(&self) -> Certificate {
+        Certificate::from_pem(&self.authority_pem)
+    }
+
+    fn identity(&self) -> Identity {
+        Identity::from_pem(&self.certificate_pem, &self.key_pem)
+    }
+
+    /// Verifies a fixed name and not the address, so that a new machine needs no new certificate.
+    fn to_nodes(&self) -> ClientTlsConfig {
+        ClientTlsConfig::new()
+            .ca_certificate(self.authority())
+            .identity(self.identity())
+            .domain_name(NODE_NAME)
+    }
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Credentials").finish_non_exhaustive()
+    }
+}
+
+/// What a node holds.
+#[derive(Clone, Debug)]
+pub struct NodeSecrets(Credentials);
+
+impl NodeSecrets {
+    /// Reads `node/` in the secrets folder `dir`.
+    pub fn load(dir: &Path) -> Result<Self> {
+        Credentials::load(dir, NODE).map(Self)
+    }
+
+    /// For a listener that admits only this cluster's nodes and gateways.
+    pub fn server_tls(&self) -> ServerTlsConfig {
+        ServerTlsConfig::new().identity(self.0.identity()).client_ca_root(self.0.authority())
+    }
+
+    /// For calling other nodes. Never log the result: tonic's `Debug` prints its key.
+    pub fn to_nodes(&self) -> ClientTlsConfig {
+        self.0.to_nodes()
+    }
+}
+
+/// What a gateway holds.
+#[derive(Clone, Debug)]
+pub struct GatewaySecrets {
+    to_clients: Credentials,
+    to_nodes: Credentials,
+    to_ledger: Credentials,
+    tokens: Tokens,
+}
+
+impl GatewaySecrets {
+    /// Reads `gateway/` in the secrets folder `dir`.
+    pub fn load(dir: &Path) -> Result<Self> {
+        let token_key = read(&dir.join(TOKEN_KEY), |key| key.len() == TOKEN_KEY_BYTES)?;
+        Ok(Self {
+            to_clients: Credentials::load(dir, GATEWAY_TO_CLIENTS)?,
+            to_nodes: Credentials::load(dir, GATEWAY_TO_NODES)?,
+            to_ledger: Credentials::load(dir, GATEWAY_TO_LEDGER)?,
+            tokens: Tokens::new(&token_key, dir.join(REVOKED)),
+        })
+    }
+
+    /// For the listener that clients call. They show tokens, not certificates.
+    pub fn server_tls(&self) -> ServerTlsConfig {
+        ServerTlsConfig::new().identity(self.to_clients.identity())
+    }
+
+    /// The certificate and the key of [`Self::server_tls`], for an HTTPS listener.
+    pub fn server_pem(&self) -> (Vec<u8>, Vec<u8>) {
+        (self.to_clients.certificate_pem.clone(), self.to_clients.key_pem.clone())
+    }
+
+    /// For calling nodes. Never log the result: tonic's `Debug` prints its key.
+    pub fn to_nodes(&self) -> ClientTlsConfig {
+        self.to_nodes.to_nodes()
+    }
+
+    /// For calling the ledger.
+    pub fn ledger(&self) -> Credentials {
+        self.to_ledger.clone()
+    }
+
+    /// Issues and checks this cluster's tokens.
+    pub fn tokens(&self) -> Tokens {
+        self.tokens.clone()
+    }
+}
+
+/// What a member of the ledger holds, as paths for etcd's flags.
+#[derive(Clone, Debug)]
+pub struct LedgerSecrets {
+    /// The authority of the members and of the gateways that call them.
+    pub authority: PathBuf,
+    /// One certificate that is good as server, peer and client.
+    pub certificate: PathBuf,
+    /// Its private key.
+    pub key: PathBuf,
+}
+
+impl LedgerSecrets {
+    /// Checks `ledger/` in the secrets folder `dir`.
+    pub fn load(dir: &Path) -> Result<Self> {
+        Credentials::load(dir, LEDGER)?;
+        Ok(Self {
+            authority: LEDGER.authority(dir),
+            certificate: LEDGER.certificate(dir),
+            key: LEDGER.key(dir),
+        })
+    }
+}
+
+/// For a client of a gateway: trusts `authority` alone, or else the system's roots.
+pub fn client_tls(authority: Option<&Path>) -> Result<ClientTlsConfig> {
+    let Some(path) = authority else {
+        return Ok(ClientTlsConfig::new().with_native_roots());
+    };
+    let pem = read(path, holds::<CertificateDer>)?;
+    Ok(ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)))
+}
+
+fn holds<T: PemObject>(pem: &[u8]) -> bool {
+    T::from_pem_slice(pem).is_ok()
+}
+
+fn read(path: &Path, is_sound: fn(&[u8]) -> bool) -> Result<Vec<u8>> {
+    let refusal = |cause: &dyn fmt::Display| -> Error {
+        let path = path.display();
+        invalid!(
+            "cannot use {path} ({cause}); copy it from the folder that `skyweave secrets` made, \
+             and let this user read it"
+        )
+    };
+    let bytes = fs::read(path).map_err(|cause| refusal(&cause))?;
+    if is_sound(&bytes) { Ok(bytes) } else { Err(refusal(&"it is damaged")) }
+}

@@ -1,0 +1,179 @@
+//! Who can connect to whom, over real TLS on loopback.
+#![cfg(test)]
+
+use std::fs;
+use std::sync::mpsc;
+
+use skyweave_security::{
+    GatewaySecrets, LEDGER_NAME, NodeSecrets, Role, check_exposure, client_tls, create_secrets,
+};
+use tempfile::TempDir;
+use tonic::service::interceptor::InterceptedService;
+use tonic::transport::server::TcpIncoming;
+use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity, Server, ServerTlsConfig};
+use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};
+use tonic_health::server::health_reporter;
+
+const HOST: &str = "sky.example.org";
+const NODE_NAME: &str = "node.skyweave.internal";
+
+struct Cluster {
+    dir: TempDir,
+    node: NodeSecrets,
+    gateway: GatewaySecrets,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let dir = TempDir::new().unwrap();
+        // Even the nodes' own name among the hosts must not blur the roles.
+        create_secrets(dir.path(), &[HOST, "192.0.2.7", NODE_NAME].map(String::from)).unwrap();
+        let node = NodeSecrets::load(dir.path()).unwrap();
+        let gateway = GatewaySecrets::load(dir.path()).unwrap();
+        Self { dir, node, gateway }
+    }
+
+    fn file(&self, name: &str) -> Vec<u8> {
+        fs::read(self.dir.path().join(name)).unwrap()
+    }
+
+    fn identity(&self, stem: &str) -> Identity {
+        Identity::from_pem(self.file(&format!("{stem}.pem")), self.file(&format!("{stem}.key")))
+    }
+
+    fn client(&self) -> ClientTlsConfig {
+        client_tls(Some(&self.dir.path().join("authority.pem"))).unwrap()
+    }
+
+    fn trusting(&self, authority: &str, name: &str) -> ClientTlsConfig {
+        let authority = Certificate::from_pem(self.file(authority));
+        ClientTlsConfig::new().ca_certificate(authority).domain_name(name)
+    }
+}
+
+#[derive(Debug, PartialEq)]
+enum Outcome {
+    Refused,
+    Served(Option<Role>),
+}
+use Outcome::{Refused, Served};
+
+/// Makes one call, in plaintext if `client` is `None`, and says what the server made of it.
+async fn call(server: ServerTlsConfig, client: impl Into<Option<ClientTlsConfig>>) -> Outcome {
+    let (sender, roles) = mpsc::channel();
+    let service = InterceptedService::new(health_reporter().1, move |request| {
+        sender.send(Role::of(&request)).unwrap();
+        Ok(request)
+    });
+    let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = incoming.local_addr().unwrap();
+    let router = Server::builder().tls_config(server).unwrap().add_service(service);
+    tokio::spawn(router.serve_with_incoming(incoming));
+
+    let endpoint = |scheme| Endpoint::from_shared(format!("{scheme}://{address}")).unwrap();
+    let endpoint = match client.into() {
+        Some(tls) => endpoint("https").tls_config(tls).unwrap(),
+        None => endpoint("http"),
+    };
+    let answer =
+        HealthClient::new(endpoint.connect_lazy()).check(HealthCheckRequest::default()).await;
+    let outcome = roles.try_recv().map_or(Refused, Served);
+    assert_eq!(answer.is_err(), outcome == Refused);
+    outcome
+}
+
+#[tokio::test]
+async fn a_node_tells_gateways_from_nodes() {
+    let Cluster { node, gateway, .. } = Cluster::new();
+    assert_eq!(call(node.server_tls(), gateway.to_nodes()).await, Served(Some(Role::Gateway)));
+    assert_eq!(call(node.server_tls(), node.to_nodes()).await, Served(Some(Role::Node)));
+}
+
+#[tokio::test]
+async fn a_node_refuses_everyone_else() {
+    let ours = Cluster::new();
+    let nameless = || ours.trusting("node/node-authority.pem", NODE_NAME);
+    assert_eq!(call(ours.node.server_tls(), None).await, Refused);
+    assert_eq!(call(ours.node.server_tls(), nameless()).await, Refused);
+    for stranger in [
+        Cluster::new().identity("gateway/to-nodes"),
+        ours.identity("ledger/ledger"),
+        ours.identity("gateway/to-ledger"),
+    ] {
+        assert_eq!(call(ours.node.server_tls(), nameless().identity(stranger)).await, Refused);
+    }
+    let member = nameless().identity(ours.identity("node/node"));
+    assert_ne!(call(ours.node.server_tls(), member).await, Refused);
+}
+
+#[tokio::test]
+async fn a_node_that_appends_a_gateways_certificate_is_still_a_node() {
+    let ours = Cluster::new();
+    let chain = [ours.file("node/node.pem"), ours.file("gateway/to-nodes.pem")].concat();
+    let poser =
+        ours.node.to_nodes().identity(Identity::from_pem(chain, ours.file("node/node.key")));
+    assert_eq!(call(ours.node.server_tls(), poser).await, Served(Some(Role::Node)));
+}
+
+#[tokio::test]
+async fn only_a_node_can_answer_as_a_node() {
+    let ours = Cluster::new();
+    for stranger in [
+        Cluster::new().identity("node/node"),
+        ours.identity("ledger/ledger"),
+        ours.identity("gateway/to-clients"),
+        ours.identity("gateway/to-nodes"),
+    ] {
+        let server = ServerTlsConfig::new().identity(stranger);
+        assert_eq!(call(server, ours.gateway.to_nodes()).await, Refused);
+    }
+}
+
+#[tokio::test]
+async fn clients_reach_a_gateway_by_its_hosts_only_and_never_in_plaintext() {
+    let ours = Cluster::new();
+    let by = |name| call(ours.gateway.server_tls(), ours.client().domain_name(name));
+    for name in [HOST, "192.0.2.7", "localhost", "127.0.0.1", "::1"] {
+        assert_eq!(by(name).await, Served(None), "{name}");
+    }
+    assert_eq!(by("other.example.org").await, Refused);
+    assert_eq!(call(ours.gateway.server_tls(), None).await, Refused);
+}
+
+#[tokio::test]
+async fn only_a_gateway_can_answer_clients() {
+    let ours = Cluster::new();
+    for stranger in [
+        Cluster::new().identity("gateway/to-clients"),
+        ours.identity("node/node"),
+        ours.identity("ledger/ledger"),
+    ] {
+        let server = ServerTlsConfig::new().identity(stranger);
+        assert_eq!(call(server, ours.client().domain_name(NODE_NAME)).await, Refused);
+    }
+}
+
+#[tokio::test]
+async fn the_ledgers_authority_admits_gateways_and_members_but_no_node() {
+    let ours = Cluster::new();
+    let server = ServerTlsConfig::new()
+        .identity(ours.identity("ledger/ledger"))
+        .client_ca_root(Certificate::from_pem(ours.file("ledger/ledger-authority.pem")));
+    let client = ours.trusting("gateway/to-ledger-authority.pem", LEDGER_NAME);
+    let with = |identity| call(server.clone(), client.clone().identity(identity));
+    let gateway = ours.gateway.ledger();
+    assert_ne!(with(Identity::from_pem(gateway.certificate_pem, gateway.key_pem)).await, Refused);
+    assert_ne!(with(ours.identity("ledger/ledger")).await, Refused);
+    assert_eq!(with(ours.identity("node/node")).await, Refused);
+}
+
+#[test]
+fn only_loopback_may_be_unencrypted() {
+    for listen in ["127.0.0.1:1", "127.8.9.1:1", "[::1]:1", "[::ffff:127.0.0.1]:1"] {
+        check_exposure(listen.parse().unwrap(), false).unwrap();
+    }
+    for listen in ["0.0.0.0:1", "[::]:1", "10.0.0.1:1"] {
+        check_exposure(listen.parse().unwrap(), false).unwrap_err();
+        check_exposure(listen.parse().unwrap(), true).unwrap();
+    }
+}
