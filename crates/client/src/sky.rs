@@ -34,6 +34,18 @@ impl Sky {
         Self::open_with(folder, TilingPolicy::default())
     }
 
+    /// As [`Sky::open`], for a caller who only reads, and to whom a missing store is a mistake.
+    pub fn open_existing(folder: impl AsRef<Path>) -> Result<Self> {
+        let folder = folder.as_ref();
+        if skyweave_cluster::lacks_embedded(folder) {
+            return Err(Error::NotFound(format!(
+                "there is no store in {}; check the path, or ingest a catalog to make one",
+                folder.display()
+            )));
+        }
+        Self::open(folder)
+    }
+
     /// As [`Sky::open`], with another size of cell or width of margin. No answer depends on those.
     pub fn open_with(folder: impl AsRef<Path>, tiling: TilingPolicy) -> Result<Self> {
         let runtime = Runtime::new()?;

@@ -14,6 +14,12 @@ use skyweave_store::create_folder;
 use crate::{Gateway, Settings, StorageNode, Workers};
 
 const NODE: &str = "embedded";
+const LEDGER_FILE: &str = "ledger.sqlite";
+
+/// Whether `folder` certainly holds no store.
+pub fn lacks_embedded(folder: &Path) -> bool {
+    matches!(folder.join(LEDGER_FILE).try_exists(), Ok(false))
+}
 
 /// Opens the store in `folder`, which is made if need be. It is in use until the file is dropped.
 pub async fn open_embedded(folder: &Path, tiling: TilingPolicy) -> Result<(Arc<Gateway>, File)> {
@@ -30,7 +36,7 @@ pub async fn open_embedded(folder: &Path, tiling: TilingPolicy) -> Result<(Arc<G
     let workers = Workers::default();
     let node =
         Arc::new(StorageNode::open(NODE, NODE, &folder.join("segments"), workers.clone(), None)?);
-    let ledger = Ledger::new(Arc::new(EmbeddedLog::open(&folder.join("ledger.sqlite"))?));
+    let ledger = Ledger::new(Arc::new(EmbeddedLog::open(&folder.join(LEDGER_FILE))?));
     let highest_version = node.store().highest_version();
     let state = ledger.latest().await?;
     if state.version.0 < highest_version {

@@ -10,7 +10,7 @@ mod peers;
 mod shelf;
 mod workers;
 
-pub use embedded::open_embedded;
+pub use embedded::{lacks_embedded, open_embedded};
 pub use gateway::{Gateway, Health, NodeHealth, Settings};
 pub use node::StorageNode;
 pub use workers::Workers;
