@@ -1,0 +1,15 @@
+//! The options that several commands share, each group with what it means.
+
+mod columns;
+mod output;
+mod question;
+mod region;
+mod sides;
+mod store;
+pub(crate) mod values;
+
+pub(crate) use columns::ColumnOptions;
+pub(crate) use output::OutputOptions;
+pub(crate) use question::{Asked, QuestionOptions};
+pub(crate) use region::RegionOptions;
+pub(crate) use store::StoreOptions;

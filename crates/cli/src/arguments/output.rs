@@ -1,0 +1,65 @@
+//! Where the rows of an answer go.
+
+use std::io::{self, IsTerminal};
+use std::path::{Path, PathBuf};
+
+use skyweave_client::Answer;
+use skyweave_error::Result;
+use skyweave_formats::write_csv;
+
+use crate::watch::Watch;
+use crate::{signals, terminal};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Output")]
+pub(crate) struct OutputOptions {
+    /// Write a .parquet, .csv or .tsv file, instead of CSV on standard output
+    #[arg(short, long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// Print only the number of rows
+    #[arg(long, conflicts_with = "output")]
+    count: bool,
+    /// Leave out the sky whose data is unreachable, and list it on standard error
+    #[arg(long)]
+    allow_partial: bool,
+}
+
+impl OutputOptions {
+    pub(crate) fn file(&self) -> Option<&Path> {
+        self.output.as_deref()
+    }
+
+    /// Computes `answer` while a bar says `doing`, and describes what became of it.
+    pub(crate) fn deliver(
+        &self,
+        mut answer: Answer,
+        doing: &'static str,
+        watch: &Watch,
+    ) -> Result<String> {
+        if self.allow_partial {
+            answer = answer.allow_partial(watch.call())?;
+        }
+        for keys in answer.missing() {
+            terminal::note(format_args!("missing: order-29 cells [{}, {})", keys.start, keys.end));
+        }
+        if let Some(path) = &self.output {
+            signals::defer();
+            let rows = answer.write(path, watch.call_with_bar(doing))?;
+            return Ok(format!("wrote {} to {}", terminal::rows(rows), path.display()));
+        }
+        if self.count {
+            let rows = answer.count(watch.call_with_bar(doing))?;
+            terminal::print(rows)?;
+            return Ok(format!("counted {}", terminal::rows(rows)));
+        }
+        // A bar would be drawn among the rows.
+        let call =
+            if io::stdout().is_terminal() { watch.call() } else { watch.call_with_bar(doing) };
+        let mut batches = answer.rows(call);
+        // Bad input fails before the first batch, and should not leave a header that looks whole.
+        let first = batches.next().transpose()?;
+        let batches = first.into_iter().map(Ok).chain(batches);
+        let rows = write_csv(io::stdout().lock(), answer.schema(), batches)?;
+        Ok(format!("wrote {}", terminal::rows(rows)))
+    }
+}

@@ -1,0 +1,124 @@
+//! What a match asks: all that decides which pairs are in its answer.
+
+use std::num::NonZeroU16;
+use std::path::Path;
+
+use skyweave_client::{Answer, Condition, Find, Join, Keep, Query, Radius, Side, Version};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_formats::Format;
+
+use super::sides::{SideOptions, Sides};
+use super::{RegionOptions, StoreOptions, values};
+use crate::watch::Watch;
+
+#[derive(clap::Args)]
+pub(crate) struct QuestionOptions {
+    /// The greatest separation, in arcseconds or with a unit: 500mas, 2arcmin, 0.1deg
+    #[arg(short, long, value_parser = values::radius, allow_hyphen_values = true)]
+    radius: Radius,
+    /// Which of a left row's partners count [default: all, or nearest with -k]
+    #[arg(long)]
+    find: Option<FindChoice>,
+    /// How many of the nearest [default: 1]
+    #[arg(short, long)]
+    k: Option<NonZeroU16>,
+    /// Which left rows appear
+    #[arg(long, default_value = "matched")]
+    keep: KeepChoice,
+    /// Filter each side that has these columns before matching, as in 'mag < 20'
+    #[arg(long = "where", value_name = "SQL", allow_hyphen_values = true)]
+    either_where: Vec<String>,
+    /// Filter LEFT before matching
+    #[arg(long, value_name = "SQL", allow_hyphen_values = true)]
+    left_where: Vec<String>,
+    /// Filter RIGHT before matching
+    #[arg(long, value_name = "SQL", allow_hyphen_values = true)]
+    right_where: Vec<String>,
+    /// Ask the store as it was at this version
+    #[arg(long, value_name = "VERSION")]
+    at: Option<u64>,
+    #[command(flatten)]
+    sides: SideOptions,
+    #[command(flatten)]
+    pub(crate) region: RegionOptions,
+    #[command(flatten)]
+    pub(crate) store: StoreOptions,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum FindChoice {
+    All,
+    Nearest,
+    Mutual,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum KeepChoice {
+    Matched,
+    Left,
+    Unmatched,
+}
+
+/// A match that has been checked and pinned to a version, but not yet computed.
+pub(crate) struct Asked {
+    pub(crate) answer: Answer,
+    pub(crate) join: Join,
+    pub(crate) sides: Sides,
+}
+
+impl QuestionOptions {
+    /// Asks for the pairs with these extra `columns`, to be written to `output`.
+    pub(crate) fn ask(
+        &self,
+        columns: Vec<String>,
+        output: Option<&Path>,
+        watch: &Watch,
+    ) -> Result<Asked> {
+        // These fail in no time, whereas opening a CSV file reads all of it.
+        let (find, region) = (self.find()?, self.region.for_engine()?);
+        output.map(Format::of).transpose()?;
+
+        let sides = self.sides.open(&self.store, output, watch)?;
+        let [left, right] = sides.sources.clone();
+        let keep = match self.keep {
+            KeepChoice::Matched => Keep::Matched,
+            KeepChoice::Left => Keep::Left,
+            KeepChoice::Unmatched => Keep::Unmatched,
+        };
+        let join = Join { right, radius: self.radius, find, keep };
+        let (conditions, at) = (self.conditions(), self.at.map(Version));
+        let query = Query { left, join: Some(join.clone()), region, columns, conditions, at };
+        let uploads = sides.files.iter().map(|file| file.input.clone()).collect();
+        Ok(Asked { answer: sides.sky.query(query, uploads, watch.call())?, join, sides })
+    }
+
+    pub(crate) fn conditions(&self) -> Vec<Condition> {
+        let given = [
+            (None, &self.either_where),
+            (Some(Side::Left), &self.left_where),
+            (Some(Side::Right), &self.right_where),
+        ];
+        let conditions = given.into_iter().flat_map(|(side, terms)| {
+            terms.iter().map(move |sql| Condition { sql: sql.clone(), side })
+        });
+        conditions.collect()
+    }
+
+    fn find(&self) -> Result<Find> {
+        match (self.find, self.k) {
+            (None | Some(FindChoice::All), None) => Ok(Find::All),
+            (Some(FindChoice::Mutual), None) => Ok(Find::Mutual),
+            (None | Some(FindChoice::Nearest), k) => {
+                Ok(Find::Nearest(k.unwrap_or(NonZeroU16::MIN)))
+            }
+            _ => Err(invalid!("-k counts nearest partners; use --find nearest, or leave -k out")),
+        }
+    }
+}
+
+impl Asked {
+    /// Names the file that an error of the answer is about, if it is about one.
+    pub(crate) fn blame(&self, error: Error) -> Error {
+        self.sides.files.iter().fold(error, |error, file| file.blame(error))
+    }
+}

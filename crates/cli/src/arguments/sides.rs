@@ -1,0 +1,137 @@
+//! The two sides of a match: which are files and which are catalogs, and the store that they need.
+
+use std::env;
+use std::path::{Path, PathBuf};
+
+use skyweave_batch::Purpose;
+use skyweave_client::{Input, Radius, Side, Sky, Source, Table};
+use skyweave_error::{Result, invalid};
+use skyweave_formats::Format;
+
+use super::{ColumnOptions, StoreOptions};
+use crate::input::InputFile;
+use crate::signals::TemporaryFolder;
+use crate::watch::Watch;
+
+#[derive(clap::Args)]
+pub(crate) struct SideOptions {
+    /// A Parquet or CSV file, a folder of them, or a catalog of the store
+    #[arg(help_heading = None)]
+    left: PathBuf,
+    /// Likewise. The same as LEFT makes a self-match, which pairs no row with itself
+    #[arg(help_heading = None)]
+    right: PathBuf,
+    #[command(flatten)]
+    both: ColumnOptions,
+    /// As --id, for LEFT only
+    #[arg(long, value_name = "COLUMN")]
+    left_id: Option<String>,
+    /// As --ra, for LEFT only
+    #[arg(long, value_name = "COLUMN")]
+    left_ra: Option<String>,
+    /// As --dec, for LEFT only
+    #[arg(long, value_name = "COLUMN")]
+    left_dec: Option<String>,
+    /// As --id, for RIGHT only
+    #[arg(long, value_name = "COLUMN")]
+    right_id: Option<String>,
+    /// As --ra, for RIGHT only
+    #[arg(long, value_name = "COLUMN")]
+    right_ra: Option<String>,
+    /// As --dec, for RIGHT only
+    #[arg(long, value_name = "COLUMN")]
+    right_dec: Option<String>,
+}
+
+/// Both sides, opened.
+pub(crate) struct Sides {
+    pub(crate) sky: Sky,
+    pub(crate) sources: [Source; 2],
+    /// What each [`Source::Upload`] refers to.
+    pub(crate) files: Vec<InputFile>,
+    /// Last, so that the store in it is closed before it goes.
+    _folder: Option<TemporaryFolder>,
+}
+
+impl SideOptions {
+    /// Two files need no store of the user's, and get a temporary one near `output`.
+    pub(crate) fn open(
+        &self,
+        store: &StoreOptions,
+        output: Option<&Path>,
+        watch: &Watch,
+    ) -> Result<Sides> {
+        let may_be_stored = store.is_given() && (is_bare(&self.left) || is_bare(&self.right));
+        let sky = may_be_stored.then(|| store.open()).transpose()?;
+        let mut files = Vec::new();
+        let mut source = |side| self.source(side, sky.as_ref(), &mut files, watch);
+        let sources = [source(Side::Left)?, source(Side::Right)?];
+        files.iter().for_each(InputFile::announce);
+        let (sky, _folder) = match sky {
+            Some(sky) => (sky, None),
+            None => TemporaryFolder::create(&scratch_parent(output), |folder| Sky::open(folder))
+                .map(|(sky, folder)| (sky, Some(folder)))?,
+        };
+        Ok(Sides { sky, sources, files, _folder })
+    }
+
+    fn source(
+        &self,
+        side: Side,
+        sky: Option<&Sky>,
+        files: &mut Vec<InputFile>,
+        watch: &Watch,
+    ) -> Result<Source> {
+        let (path, own) = match side {
+            Side::Left => (&self.left, [&self.left_id, &self.left_ra, &self.left_dec]),
+            Side::Right => (&self.right, [&self.right_id, &self.right_ra, &self.right_dec]),
+        };
+        if let Some(name) = catalog_name(path, sky, watch)? {
+            if own.iter().any(|column| column.is_some()) {
+                return Err(invalid!(
+                    "'{name}' is a catalog, whose id, ra and dec are fixed; \
+                     leave out --{side}-id, --{side}-ra and --{side}-dec"
+                ));
+            }
+            return Ok(Source::Catalog(name));
+        }
+        let twin = files.first().filter(|left| is_same_file(&left.path, path));
+        let table = twin.map_or_else(|| Table::open(path), |twin| Ok(twin.input.table.clone()))?;
+        let input = Input { table, names: self.both.names(own) };
+        let file = InputFile::new(path, input, Purpose::Upload(Radius::USUAL_MARGIN))?;
+        let (id, position) = file.columns();
+        // One file with two sets of positions is two tables.
+        match twin.map(InputFile::columns).filter(|&(_, twin)| twin == position) {
+            Some((twin_id, _)) if twin_id == id => Ok(Source::Upload(0)),
+            Some(_) => Err(invalid!("a self-match has one column of ids; name it with --id")),
+            None => {
+                files.push(file);
+                Ok(Source::Upload(files.len() - 1))
+            }
+        }
+    }
+}
+
+/// A bare word means a catalog, unless the store lacks it and there is a folder of that name.
+fn catalog_name(path: &Path, sky: Option<&Sky>, watch: &Watch) -> Result<Option<String>> {
+    let Some(sky) = sky.filter(|_| is_bare(path)) else { return Ok(None) };
+    let name = path.to_string_lossy().into_owned();
+    let is_catalog =
+        !path.exists() || sky.catalogs(watch.call())?.iter().any(|catalog| catalog.name == name);
+    Ok(is_catalog.then_some(name))
+}
+
+fn is_bare(path: &Path) -> bool {
+    !path.to_string_lossy().contains('/') && Format::of(path).is_err()
+}
+
+fn is_same_file(one: &Path, other: &Path) -> bool {
+    matches!((one.canonicalize(), other.canonicalize()), (Ok(one), Ok(other)) if one == other)
+}
+
+/// A large match spills to its store, and the system's temporary folder is often memory.
+fn scratch_parent(output: Option<&Path>) -> PathBuf {
+    let chosen = env::var_os("TMPDIR").filter(|folder| !folder.is_empty()).map(PathBuf::from);
+    let beside = output.and_then(Path::parent).map(|folder| Path::new(".").join(folder));
+    chosen.or(beside).unwrap_or_else(env::temp_dir)
+}

@@ -1,0 +1,52 @@
+//! Parsers for the values of options.
+
+use std::time::Duration;
+
+use skyweave_client::{Part, Radius};
+use skyweave_error::{Result, invalid};
+
+/// `1.5`, in arcseconds, or `500mas`, `1.5arcsec`, `2arcmin` or `0.1deg`.
+pub(crate) fn radius(text: &str) -> Result<Radius> {
+    let number = text.trim_end_matches(char::is_alphabetic);
+    Radius::from_arcsec(match (number.trim().parse::<f64>(), &text[number.len()..]) {
+        (Ok(mas), "mas") => mas / 1000.0,
+        (Ok(arcsec), "" | "arcsec") => arcsec,
+        (Ok(arcmin), "arcmin") => arcmin * 60.0,
+        (Ok(degrees), "deg") => degrees * 3600.0,
+        _ => return Err(invalid!("give a number, alone or with mas, arcsec, arcmin or deg")),
+    })
+}
+
+pub(crate) fn seconds(text: &str) -> Result<Duration> {
+    let duration = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    duration.ok_or_else(|| invalid!("give a number of seconds, such as 30 or 0.5"))
+}
+
+/// `2/8`, counted from 0.
+pub(crate) fn part(text: &str) -> Result<Part> {
+    let part = text.split_once('/').and_then(|(index, count)| {
+        Some(Part { index: index.parse().ok()?, count: count.parse().ok()? })
+    });
+    part.filter(|part| part.index < part.count)
+        .ok_or_else(|| invalid!("number the parts from 0, as in 0/8 to 7/8"))
+}
+
+/// Exactly `N` numbers, separated by commas.
+pub(crate) fn degrees<const N: usize>(text: &str) -> Result<[f64; N]> {
+    numbers(text)?.try_into().map_err(|_| invalid!("give {N} numbers, separated by commas"))
+}
+
+/// Pairs of RA and declination, all separated by commas.
+pub(crate) fn vertices(text: &str) -> Result<Box<[[f64; 2]]>> {
+    match numbers(text)?.as_chunks() {
+        (vertices, []) => Ok(vertices.into()),
+        _ => Err(invalid!("give an RA and a declination for each vertex")),
+    }
+}
+
+fn numbers(text: &str) -> Result<Vec<f64>> {
+    let parse = |number: &str| {
+        number.trim().parse().map_err(|_| invalid!("'{number}' is not a number; give degrees"))
+    };
+    text.split(',').map(parse).collect()
+}

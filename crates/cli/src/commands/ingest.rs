@@ -1,0 +1,125 @@
+//! `skyweave ingest`: storing a batch, and its receipt.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde_json::{Map, Value, json};
+use skyweave_batch::Purpose;
+use skyweave_client::{Batch, Input, Matches, Part, Radius, Receipt, Table};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_formats::write_file;
+
+use crate::arguments::{ColumnOptions, StoreOptions, values};
+use crate::input::InputFile;
+use crate::{signals, terminal};
+
+const EXAMPLES: &str = "\
+The receipt goes to standard output as one line of JSON.
+
+Examples:
+  skyweave ingest optical data/optical --store sky
+  skyweave ingest detections visit-0042.parquet --store sky --key visit-42 \\
+      --match optical --match infrared=2 --radius 1 -o matches";
+
+/// Store rows in a catalog, all or none, and match them as they arrive
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Ingest {
+    /// The catalog, which its first batch creates
+    catalog: String,
+    /// A Parquet or CSV file, or a folder of them
+    path: PathBuf,
+    /// A name for the batch. Sending the same rows with the same key again adds nothing
+    #[arg(long)]
+    key: Option<String>,
+    /// Match the rows with this catalog; may be repeated
+    #[arg(long = "match", value_name = "CATALOG[=RADIUS]")]
+    matches: Vec<String>,
+    /// The radius of each match that has none, in arcseconds or with a unit
+    #[arg(short, long, requires = "matches")]
+    #[arg(value_parser = values::radius, allow_hyphen_values = true)]
+    radius: Option<Radius>,
+    /// Write the pairs of each match to FOLDER/CATALOG.parquet
+    #[arg(short, long, value_name = "FOLDER", requires = "matches")]
+    output: Option<PathBuf>,
+    /// PATH is part I, from 0, of a load that appears once all N parts are in
+    #[arg(long, value_name = "I/N", value_parser = values::part, requires = "key")]
+    part: Option<Part>,
+    #[command(flatten)]
+    columns: ColumnOptions,
+    #[command(flatten)]
+    store: StoreOptions,
+}
+
+impl Ingest {
+    pub(crate) fn run(self) -> Result<()> {
+        let watch = self.store.watch();
+        let matches = self.matches.iter().map(|text| self.match_of(text)).collect::<Result<_>>()?;
+        let input =
+            Input { table: Table::open(&self.path)?, names: self.columns.names([&None; 3]) };
+        let sky = self.store.open_or_create()?;
+        let catalogs = sky.catalogs(watch.call())?;
+        let purpose = match catalogs.iter().find(|catalog| catalog.name == self.catalog) {
+            Some(catalog) => Purpose::Append(&catalog.layout),
+            None => Purpose::Create(Radius::USUAL_MARGIN),
+        };
+        let file = InputFile::new(&self.path, input, purpose)?;
+        file.announce();
+
+        // An interrupted ingest must live to say which key would settle it.
+        signals::defer();
+        let whole = Batch::new(&self.catalog, file.input.clone());
+        let batch = Batch { key: self.key, matches, part: self.part, ..whole };
+        let receipt = sky.ingest(batch, watch.call_with_bar("storing"));
+        let receipt = receipt.map_err(|error| file.blame(error))?;
+
+        let written = self.output.map_or(Ok(()), |folder| write_matches(&folder, &receipt.matches));
+        let printed = terminal::print(to_json(&self.catalog, &receipt));
+        let (rows, catalog, version) =
+            (terminal::rows(receipt.rows), self.catalog, receipt.version);
+        written.and(printed).map_err(|error| {
+            // Any other kind of error would claim that nothing was applied.
+            let key = &receipt.key;
+            Error::OutcomeUnknown(format!("the rows are stored, but {error}, with --key {key}"))
+        })?;
+        watch.summarize(match receipt.parts_awaited {
+            0 => format!("stored {rows} in '{catalog}' at version {version}"),
+            parts => {
+                format!("staged {rows} for '{catalog}', which awaits {parts} more of its parts,")
+            }
+        });
+        Ok(())
+    }
+
+    fn match_of(&self, text: &str) -> Result<(String, Radius)> {
+        let (catalog, radius) = match text.split_once('=') {
+            Some((catalog, radius)) => (catalog, values::radius(radius)),
+            None => (text, self.radius.ok_or_else(|| invalid!("add =RADIUS, or give --radius"))),
+        };
+        let radius = radius.map_err(|error| error.within(format_args!("--match {text}")))?;
+        Ok((catalog.to_owned(), radius))
+    }
+}
+
+fn write_matches(folder: &Path, matches: &[Matches]) -> Result<()> {
+    fs::create_dir_all(folder).map_err(|cause| Error::writing(folder, &cause))?;
+    matches.iter().try_for_each(|Matches { catalog, schema, batches }| {
+        let path = folder.join(format!("{catalog}.parquet"));
+        write_file(&path, schema.clone(), batches.iter().cloned().map(Ok)).map(drop)
+    })
+}
+
+fn to_json(catalog: &str, receipt: &Receipt) -> Value {
+    let pairs = receipt.matches.iter().map(|matches| {
+        let pairs: usize = matches.batches.iter().map(|batch| batch.num_rows()).sum();
+        (matches.catalog.clone(), pairs.into())
+    });
+    json!({
+        "catalog": catalog,
+        "key": receipt.key,
+        "version": receipt.version.0,
+        "rows": receipt.rows,
+        "parts_awaited": receipt.parts_awaited,
+        "matches": pairs.collect::<Map<_, _>>(),
+    })
+}

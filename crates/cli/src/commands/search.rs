@@ -1,0 +1,52 @@
+//! `skyweave search`: the rows of one catalog.
+
+use skyweave_client::{Condition, Query, Source, Version};
+use skyweave_error::Result;
+
+use crate::arguments::{OutputOptions, RegionOptions, StoreOptions};
+
+const EXAMPLES: &str = "\
+Example:
+  skyweave search optical --store sky --cone 266.4,-28.9,0.1 --where 'mag < 20' -o bright.csv";
+
+/// Get the rows of a catalog, or of a region of it
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Search {
+    /// The catalog
+    catalog: String,
+    /// Only these columns
+    #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
+    columns: Vec<String>,
+    /// Only the rows that meet this condition, such as 'mag < 20'
+    #[arg(long = "where", value_name = "SQL", allow_hyphen_values = true)]
+    conditions: Vec<String>,
+    /// Ask the store as it was at this version
+    #[arg(long, value_name = "VERSION")]
+    at: Option<u64>,
+    #[command(flatten)]
+    region: RegionOptions,
+    #[command(flatten)]
+    store: StoreOptions,
+    #[command(flatten)]
+    output: OutputOptions,
+}
+
+impl Search {
+    pub(crate) fn run(self) -> Result<()> {
+        let watch = self.store.watch();
+        let conditions = self.conditions.into_iter().map(|sql| Condition { sql, side: None });
+        let query = Query {
+            region: self.region.for_engine()?,
+            columns: self.columns,
+            conditions: conditions.collect(),
+            at: self.at.map(Version),
+            ..Query::search(Source::Catalog(self.catalog))
+        };
+        let answer = self.store.open()?.query(query, Vec::new(), watch.call())?;
+        let version = answer.version();
+        let done = self.output.deliver(answer, "searching", &watch)?;
+        watch.summarize(format_args!("{done} at version {version}"));
+        Ok(())
+    }
+}

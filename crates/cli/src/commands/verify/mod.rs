@@ -1,0 +1,87 @@
+//! `skyweave verify`: judging an answer by a reference that shares no geometry with the engine.
+
+mod rows;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use skyweave_client::{Find, Join, Keep};
+use skyweave_error::{Result, invalid};
+use skyweave_reference::{self as reference, Question};
+
+use crate::arguments::QuestionOptions;
+use crate::{exit, terminal};
+
+const EXAMPLES: &str = "\
+The reference holds both sides in memory. It cannot check a --moc or a --where.
+The exit code is 1 if any pair is missing, extra, repeated or at the wrong separation.
+
+Examples:
+  skyweave verify gaia.parquet targets.csv pairs.parquet --radius 1
+  skyweave verify optical infrared --store sky --radius 1 --find mutual";
+
+/// Check a match against an independent reference
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES, mut_args = hide_if_refused)]
+pub(crate) struct Verify {
+    #[command(flatten)]
+    question: QuestionOptions,
+    /// A file with left_id, right_id and perhaps sep_arcsec [default: the engine's own answer]
+    #[arg(help_heading = None)]
+    pairs: Option<PathBuf>,
+}
+
+/// These are parsed only so that a command copied from `match` is refused with a reason.
+fn hide_if_refused(option: clap::Arg) -> clap::Arg {
+    let is_refused = option.get_long().is_some_and(|name| name == "moc" || name.ends_with("where"));
+    option.hide(is_refused)
+}
+
+impl Verify {
+    pub(crate) fn run(self) -> Result<ExitCode> {
+        let watch = self.question.store.watch();
+        let region = self.question.region.for_reference()?;
+        if !self.question.conditions().is_empty() {
+            return Err(invalid!(
+                "the reference has no SQL, so it cannot check a --where; \
+                 filter the rows into a file, and verify that"
+            ));
+        }
+        let asked = self.question.ask(Vec::new(), None, &watch)?;
+        let claims = match &self.pairs {
+            Some(path) => rows::claims_in_file(path, &asked.answer.schema())?,
+            None => rows::claims(
+                asked.answer.rows(watch.call_with_bar("matching")),
+                &asked.answer.schema(),
+            )
+            .map_err(|error| asked.blame(error))?,
+        };
+        let [left, right] = &asked.sides.sources;
+        let right = (left != right).then(|| rows::sources(right, &asked, &watch)).transpose()?;
+        let left = rows::sources(left, &asked, &watch)?;
+        let selected = region.map(|region| region.select(&left));
+        let question = Question {
+            right: right.as_deref(),
+            selected: selected.as_deref(),
+            ..translate(&asked.join, &left)
+        };
+        let report = question.check(&claims);
+        terminal::print(&report)?;
+        watch.summarize(format_args!("checked {}", terminal::rows(claims.len() as u64)));
+        Ok(if report.is_correct() { ExitCode::SUCCESS } else { exit::WRONG_ANSWER.into() })
+    }
+}
+
+fn translate<'a>(join: &Join, left: &'a [reference::Source]) -> Question<'a> {
+    let find = match join.find {
+        Find::All => reference::Find::All,
+        Find::Nearest(k) => reference::Find::Nearest(k.get().into()),
+        Find::Mutual => reference::Find::Mutual,
+    };
+    let keep = match join.keep {
+        Keep::Matched => reference::Keep::Matched,
+        Keep::Left => reference::Keep::Left,
+        Keep::Unmatched => reference::Keep::Unmatched,
+    };
+    Question { find, keep, ..Question::within(left, join.radius.angle().arcsec()) }
+}

@@ -1,0 +1,134 @@
+//! Reading rows as the reference's plain values, past the engine's checks and geometry.
+
+use std::path::Path;
+
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch};
+use arrow::compute::{CastOptions, cast, cast_with_options};
+use arrow::datatypes::{DataType, Float64Type, Int64Type, Schema, UInt64Type};
+use skyweave_client::{Query, Source, Table};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_reference::{self as reference, Claim, Id};
+
+use crate::arguments::Asked;
+use crate::input::{InputFile, role_names};
+use crate::watch::Watch;
+
+/// Every row of one side of a match.
+pub(super) fn sources(
+    side: &Source,
+    asked: &Asked,
+    watch: &Watch,
+) -> Result<Vec<reference::Source>> {
+    let name = match side {
+        Source::Upload(index) => return sources_in_file(&asked.sides.files[*index]),
+        Source::Catalog(name) => name,
+    };
+    let catalogs = asked.sides.sky.catalogs(watch.call())?;
+    let catalog = catalogs.iter().find(|catalog| catalog.name == *name).ok_or_else(|| {
+        Error::NotFound(format!("the catalog '{name}' has just been dropped; name another"))
+    })?;
+    let columns = role_names(&catalog.layout).map(String::from).into();
+    let whole = Query { columns, at: Some(asked.answer.version()), ..Query::search(side.clone()) };
+    let answer = asked.sides.sky.query(whole, Vec::new(), watch.call())?;
+    let [id, ra, dec] = role_names(&catalog.layout);
+    let id = Some((id, catalog.layout.schema.field(catalog.layout.id).data_type()));
+    let locate = |row| format!("row {row} of '{name}'");
+    read_sources(answer.rows(watch.call_with_bar("searching")), id, [ra, dec], locate)
+}
+
+fn sources_in_file(file: &InputFile) -> Result<Vec<reference::Source>> {
+    let (layout, (id, position)) = (file.layout(), file.columns());
+    let table = file.input.table.select(&id.into_iter().chain(position).collect::<Vec<_>>())?;
+    let id = id.map(|id| (id, layout.schema.field(layout.id).data_type()));
+    read_sources(table.read()?, id, position, |row| table.locate(row))
+}
+
+/// Rows that have no column of ids are numbered from 0.
+fn read_sources(
+    batches: impl Iterator<Item = Result<RecordBatch>>,
+    id: Option<(&str, &DataType)>,
+    [ra, dec]: [&str; 2],
+    locate: impl Fn(u64) -> String,
+) -> Result<Vec<reference::Source>> {
+    let mut sources = Vec::new();
+    for batch in batches {
+        let batch = batch?;
+        let ids = match id {
+            Some((name, kind)) => ids(&batch, name, kind)?,
+            None => (sources.len() as u64..)
+                .map(|row| Some(row.into()))
+                .take(batch.num_rows())
+                .collect(),
+        };
+        let (ras, decs) = (numbers(&batch, ra)?, numbers(&batch, dec)?);
+        for row in ids.into_iter().zip(ras.iter().zip(&decs)) {
+            sources.push(match row {
+                (Some(id), (Some(ra), Some(dec))) if ra.is_finite() && dec.abs() <= 90.0 => {
+                    reference::Source::new(id, ra, dec)
+                }
+                _ => {
+                    let place = locate(sources.len() as u64);
+                    return Err(invalid!("{place}: the id or position is not valid; mend the row"));
+                }
+            });
+        }
+    }
+    Ok(sources)
+}
+
+pub(super) fn claims_in_file(path: &Path, answer: &Schema) -> Result<Vec<Claim>> {
+    let table = Table::open(path)?;
+    let mut columns = vec!["left_id", "right_id"];
+    columns.extend(table.schema().index_of("sep_arcsec").map(|_| "sep_arcsec"));
+    let read = table.select(&columns).and_then(|table| claims(table.read()?, answer));
+    read.map_err(|error| error.within(path.display()))
+}
+
+/// Ids are given the types that they have in `answer`, since CSV loses those.
+pub(super) fn claims(
+    batches: impl Iterator<Item = Result<RecordBatch>>,
+    answer: &Schema,
+) -> Result<Vec<Claim>> {
+    let mut claims = Vec::new();
+    for batch in batches {
+        let batch = batch?;
+        let ids_in = |name| {
+            ids(&batch, name, answer.field_with_name(name).map_err(Error::internal)?.data_type())
+        };
+        let separations = match batch.column_by_name("sep_arcsec") {
+            Some(_) => numbers(&batch, "sep_arcsec")?,
+            None => Float64Array::new_null(batch.num_rows()),
+        };
+        let pairs = ids_in("left_id")?.into_iter().zip(ids_in("right_id")?);
+        for ((left_id, right_id), sep_arcsec) in pairs.zip(&separations) {
+            let left_id = left_id
+                .ok_or_else(|| invalid!("row {} has no left_id; give it one", claims.len()))?;
+            claims.push(Claim { left_id, right_id, sep_arcsec });
+        }
+    }
+    Ok(claims)
+}
+
+fn ids(batch: &RecordBatch, name: &str, kind: &DataType) -> Result<Vec<Option<Id>>> {
+    fn all<T: Into<Id>>(ids: impl IntoIterator<Item = Option<T>>) -> Vec<Option<Id>> {
+        ids.into_iter().map(|id| id.map(T::into)).collect()
+    }
+    let strictly = CastOptions { safe: false, ..CastOptions::default() };
+    let ids = cast_with_options(column(batch, name)?, kind, &strictly)
+        .map_err(|cause| invalid!("column '{name}' should hold {kind} ids ({cause})"))?;
+    Ok(match kind {
+        DataType::Int64 => all(ids.as_primitive::<Int64Type>()),
+        DataType::UInt64 => all(ids.as_primitive::<UInt64Type>()),
+        _ => all(ids.as_string_opt::<i32>().ok_or_else(|| Error::internal(ids.data_type()))?),
+    })
+}
+
+fn numbers(batch: &RecordBatch, name: &str) -> Result<Float64Array> {
+    let numbers = cast(column(batch, name)?, &DataType::Float64)
+        .map_err(|cause| invalid!("column '{name}' should hold numbers ({cause})"))?;
+    Ok(numbers.as_primitive::<Float64Type>().clone())
+}
+
+fn column<'a>(batch: &'a RecordBatch, name: &str) -> Result<&'a ArrayRef> {
+    batch.column_by_name(name).ok_or_else(|| Error::internal(format_args!("'{name}' is missing")))
+}

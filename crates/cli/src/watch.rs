@@ -1,0 +1,81 @@
+//! Watching over a command: its progress bar, its deadline and Ctrl-C.
+
+use std::fmt::Display;
+use std::ops::ControlFlow;
+use std::time::{Duration, Instant};
+
+use indicatif::{ProgressBar, ProgressStyle};
+use skyweave_client::{Call, Progress};
+
+use crate::{signals, terminal};
+
+const BAR_STEPS: u64 = 1000;
+
+/// The clock of one command, all of whose calls share one timeout.
+pub(crate) struct Watch {
+    started: Instant,
+    timeout: Option<Duration>,
+}
+
+impl Watch {
+    pub(crate) fn start(timeout: Option<Duration>) -> Self {
+        Self { started: Instant::now(), timeout }
+    }
+
+    /// A call that shows nothing.
+    pub(crate) fn call(&self) -> Call {
+        self.watched(|_| ())
+    }
+
+    /// A call that shows its tables being read, and then `doing`. Its bar goes when it does.
+    pub(crate) fn call_with_bar(&self, doing: &'static str) -> Call {
+        let bar = Bar::new();
+        self.watched(move |progress| match progress.rows_to_send {
+            Some(rows) if progress.rows_sent < rows => {
+                bar.show("reading", progress.rows_sent as f64 / rows as f64, progress.rows_sent);
+            }
+            Some(rows) if progress.share_answered == 0.0 => bar.show("arranging", 1.0, rows),
+            _ => bar.show(doing, progress.share_answered, progress.rows_answered),
+        })
+    }
+
+    fn watched(&self, show: impl Fn(Progress) + Send + 'static) -> Call {
+        let time_left = self.timeout.map(|timeout| timeout.saturating_sub(self.started.elapsed()));
+        Call::default().within(time_left).watched_by(move |progress| {
+            show(progress);
+            if signals::is_interrupted() {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
+        })
+    }
+
+    /// Ends the command with a line that says what it did, and how long that took.
+    pub(crate) fn summarize(&self, done: impl Display) {
+        terminal::note(format_args!("{done} in {:.2} s", self.started.elapsed().as_secs_f64()));
+    }
+}
+
+/// A bar on standard error, if that is a terminal. It is wiped when it is dropped.
+pub(crate) struct Bar(ProgressBar);
+
+impl Bar {
+    pub(crate) fn new() -> Self {
+        let style = ProgressStyle::with_template(
+            "{prefix:>9.bold} [{bar:30.cyan}] {percent:>3}% {elapsed:>3}  {wide_msg}",
+        );
+        let style = style.unwrap_or_else(|_| ProgressStyle::default_bar());
+        Self(ProgressBar::new(BAR_STEPS).with_style(style.progress_chars("=> ")))
+    }
+
+    pub(crate) fn show(&self, doing: &'static str, share: f64, rows: u64) {
+        self.0.set_prefix(doing);
+        self.0.set_position((share * BAR_STEPS as f64) as u64);
+        self.0.set_message(terminal::rows(rows));
+    }
+
+    pub(crate) fn wipe(&self) {
+        self.0.finish_and_clear();
+    }
+}
