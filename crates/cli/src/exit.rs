@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use skyweave_error::Error;
 
-use crate::terminal;
+use crate::{signals, terminal};
 
 pub(crate) const HELP: &str = "\
 Example:
@@ -27,7 +27,10 @@ pub(crate) fn report(error: Error) -> ExitCode {
     if skyweave_formats::is_closed_pipe(&error) {
         return ExitCode::SUCCESS;
     }
-    terminal::note(format_args!("error: {error}"));
+    match &error {
+        Error::Unavailable(_) if signals::is_interrupted() => terminal::note("interrupted"),
+        error => terminal::note(format_args!("error: {error}")),
+    }
     ExitCode::from(match error {
         Error::InvalidInput(_) => 2,
         Error::NotFound(_) => 3,
