@@ -1,0 +1,79 @@
+//! `ingest`, and `search`, `catalogs` and `match` on what it stored.
+
+use serde_json::json;
+use skyweave_formats::Table;
+
+use crate::Folder;
+
+#[test]
+fn a_receipt_has_the_matches_and_comes_again_for_the_same_key() {
+    let folder = Folder::with_store();
+    let ingest = "ingest visits left.csv --store sky --key v1 --match right --match left=0 -r 0.8";
+    let receipt = folder.succeed(&format!("{ingest} -o found")).json();
+    assert_eq!((&receipt["key"], &receipt["rows"]), (&json!("v1"), &json!(4)));
+    assert_eq!(receipt["matches"], json!({"right": 4, "left": 4}));
+    assert_eq!(folder.list("found"), ["left.parquet", "right.parquet"]);
+    folder.succeed("verify left.csv right.csv found/right.parquet -r 0.8");
+    folder.succeed("verify left.csv left found/left.parquet -r 0 --store sky");
+
+    assert_eq!(folder.succeed(ingest).json(), receipt);
+    assert_eq!(folder.succeed("search visits --store sky --count").out, "4\n");
+}
+
+#[test]
+fn a_load_appears_only_with_its_last_part() {
+    let folder = Folder::new();
+    let part =
+        |part| folder.succeed(&format!("ingest all left.csv --store sky --key k --part {part}"));
+    assert_eq!(part("1/2").json()["parts_awaited"], 1);
+    folder.fail("search all --store sky", 3, &["all"]);
+    assert_eq!(part("0/2").json()["parts_awaited"], 0);
+    assert_eq!(folder.succeed("search all --store sky --count").out, "8\n");
+}
+
+#[test]
+fn a_search_selects_rows_columns_and_a_version() {
+    let folder = Folder::new();
+    let version = folder.succeed("ingest left left.csv --store sky").json()["version"].clone();
+    folder.succeed("ingest left left.csv --store sky");
+    let search = "search left --store sky --cone 10,-30,1 --where 'mag > 19' --columns mag,id";
+    assert_eq!(folder.succeed(search).rows(), ["21.5,3", "21.5,3"]);
+    assert_eq!(folder.succeed(&format!("{search} --at {version}")).out, "mag,id\n21.5,3\n");
+
+    folder.succeed("search left --store sky -o all.parquet");
+    assert_eq!(Table::open(folder.path("all.parquet")).unwrap().rows(), Some(8));
+    let old =
+        folder.succeed(&format!("match all.parquet left -r 0 --store sky --count --at {version}"));
+    assert_eq!(old.out, "8\n");
+}
+
+#[test]
+fn catalogs_match_as_their_files_do_even_beside_a_folder_of_the_same_name() {
+    let folder = Folder::with_store();
+    let expected = folder.succeed("match left.csv right.csv -r 1").rows();
+    for name in ["right", "unstored"] {
+        std::fs::create_dir(folder.path(name)).unwrap();
+    }
+    folder.write("right/other.csv", "id,ra,dec\n1,1,1\n");
+    folder.write("unstored/rows.csv", crate::RIGHT);
+    for sides in ["left right", "left.csv right", "left right.csv", "left unstored"] {
+        let outcome = folder.run_after("export SKYWEAVE_STORE=sky", &format!("match {sides} -r 1"));
+        assert_eq!(outcome.rows(), expected, "{sides}: {}", outcome.errors);
+    }
+}
+
+#[test]
+fn catalogs_are_listed_as_a_table_or_as_json() {
+    let folder = Folder::with_store();
+    folder.succeed("ingest left left.csv --store sky");
+    let table = folder.succeed("catalogs --store sky").out;
+    let lines: Vec<Vec<_>> = table.lines().map(|line| line.split_whitespace().collect()).collect();
+    assert_eq!(lines[0], ["NAME", "ROWS", "BATCHES", "CELLS", "MARGINS", "COLUMNS"]);
+    assert_eq!(lines[1][..3], ["left", "8", "2"]);
+    assert!(table.ends_with("%  source_id, RAJ2000, DEJ2000, mag\n"));
+
+    let right = &folder.succeed("catalogs --store sky --json").json()[1];
+    assert_eq!((&right["name"], &right["rows"]), (&json!("right"), &json!(4)));
+    assert_eq!(right["margin_percent"], right["margin_rows"].as_f64().unwrap() * 25.0);
+    assert_eq!(right["columns"][1], json!({"name": "RAJ2000", "type": "Float64"}));
+}
