@@ -5,6 +5,7 @@
 
 mod embedded;
 mod entry;
+mod etcd;
 mod layout;
 mod ledger;
 mod log;
@@ -17,6 +18,7 @@ mod version;
 
 pub use embedded::EmbeddedLog;
 pub use entry::{Commit, Entry, Fingerprint, Part, Target};
+pub use etcd::{EtcdAccess, EtcdLog, EtcdTls};
 pub use layout::Layout;
 pub use ledger::Ledger;
 pub use log::{Log, Proposal};

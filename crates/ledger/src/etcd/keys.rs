@@ -1,0 +1,58 @@
+//! How the log is laid out in etcd's keys, so that a read need not scan it.
+//!
+//! An entry cannot be named by its version, which is not known until it commits. It is filed on a
+//! *shelf* instead: the version of the newest entry that its appender had heard of. Every append
+//! rewrites the key `head`, and commits only if
+//!
+//! ```text
+//! shelf <= version of head < shelf + SLACK
+//! ```
+//!
+//! So an entry's shelf is below its own version, and less than [`SLACK`] below the version of any
+//! earlier entry. Appends that race all pass this test, as they would not pass a test for equality.
+//!
+//! Only `head`, `pin` and registers are ever rewritten, and no old revision is ever read, so
+//! compaction takes nothing that the log needs.
+
+use uuid::Uuid;
+
+/// How many revisions an appender may be behind before it has to try again. A read passes over at
+/// most this many entries that it does not want.
+pub(super) const SLACK: u64 = 128;
+
+/// The names of one log's keys.
+pub(super) struct Keys {
+    prefix: String,
+}
+
+impl Keys {
+    pub(super) fn under(prefix: &str) -> Self {
+        Self { prefix: prefix.trim_end_matches('/').to_owned() }
+    }
+
+    pub(super) fn head(&self) -> String {
+        format!("{}/head", self.prefix)
+    }
+
+    pub(super) fn pin(&self) -> String {
+        format!("{}/pin", self.prefix)
+    }
+
+    pub(super) fn register(&self, name: &str) -> String {
+        format!("{}/registers/{name}", self.prefix)
+    }
+
+    /// Sorts after the entries of all lower shelves, and before those of this one.
+    pub(super) fn shelf(&self, shelf: u64) -> String {
+        format!("{}/entries/{shelf:016x}/", self.prefix)
+    }
+
+    pub(super) fn entry(&self, shelf: u64, append: Uuid) -> String {
+        format!("{}{}", self.shelf(shelf), append.simple())
+    }
+
+    pub(super) fn chunk(&self, hash: &[u8]) -> String {
+        let digits: String = hash.iter().map(|byte| format!("{byte:02x}")).collect();
+        format!("{}/chunks/{digits}", self.prefix)
+    }
+}

@@ -1,0 +1,183 @@
+//! The log on etcd while members die, freeze and fall silent.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use futures::future::join_all;
+use skyweave_error::Error;
+use skyweave_ledger::{Log, Proposal, Version};
+use tokio::time::sleep;
+
+use crate::etcd_members::{Etcd, free_addresses, log_at};
+use crate::plain;
+use crate::relay::Relay;
+
+/// Injures the leader three times while writers append and a follower reads. No call may fail, and
+/// the log must be exactly what was acknowledged.
+async fn outlast_leaders(injure: fn(&mut Etcd, usize), heal: fn(&mut Etcd, usize)) {
+    let mut etcd = Etcd::start(5).await;
+    let mut logs = Vec::new();
+    for first in 0..5 {
+        logs.push(
+            log_at(&[&etcd.endpoints[first..], &etcd.endpoints[..first]].concat(), "sky").await,
+        );
+    }
+    let (acknowledged, done) = (RefCell::new(Vec::new()), Cell::new(false));
+    let write = async |writer: usize| {
+        let (mut held, mut number) = (None, 0);
+        while !done.get() {
+            number += 1;
+            let mut proposal = plain(format!("{writer} {number}"));
+            if writer.is_multiple_of(2) {
+                proposal.expects.push((writer.to_string(), held));
+                proposal.sets.push(writer.to_string());
+            }
+            held = logs[writer % 5].append(proposal.clone()).await.unwrap();
+            acknowledged.borrow_mut().push((held.expect("it has no rival"), proposal.entry));
+        }
+    };
+    let follow = async {
+        let (mut followed, mut through) = (Vec::new(), Version(0));
+        while !done.get() {
+            let promised = acknowledged.borrow().last().map_or(Version(0), |entry| entry.0);
+            let pinned = logs[0].pin().await.unwrap();
+            assert!(pinned >= promised.max(through));
+            followed.extend(logs[3].read(through, pinned).await.unwrap());
+            through = pinned;
+        }
+        (followed, through)
+    };
+    let progress = async || {
+        let goal = acknowledged.borrow().len() + 300;
+        while acknowledged.borrow().len() < goal {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let faults = async {
+        for _ in 0..3 {
+            progress().await;
+            let leader = etcd.leader().await;
+            injure(&mut etcd, leader);
+            progress().await;
+            heal(&mut etcd, leader);
+        }
+        progress().await;
+        done.set(true);
+    };
+    let (_, (mut followed, through), ()) =
+        tokio::join!(join_all((0..20).map(write)), follow, faults);
+
+    let mut acknowledged = acknowledged.into_inner();
+    acknowledged.sort();
+    let last = logs[0].pin().await.unwrap();
+    followed.extend(logs[3].read(through, last).await.unwrap());
+    assert!(followed == acknowledged);
+    assert!(logs[1].read(Version(0), last).await.unwrap() == acknowledged);
+}
+
+#[tokio::test]
+async fn the_log_is_what_was_acknowledged_when_leaders_are_killed() {
+    outlast_leaders(Etcd::kill, Etcd::restart).await;
+}
+
+#[tokio::test]
+async fn the_log_is_what_was_acknowledged_when_leaders_are_paused() {
+    outlast_leaders(
+        |etcd, member| etcd.signal(member, "STOP"),
+        |etcd, member| etcd.signal(member, "CONT"),
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn an_append_whose_answer_is_lost_learns_its_version() {
+    let etcd = Etcd::start(1).await;
+    let claim =
+        Proposal { expects: vec![("key".into(), None)], sets: vec!["key".into()], ..plain("b") };
+    let mut appended = Vec::new();
+    for proposal in [plain("a"), claim] {
+        let relay = Relay::to(&etcd.endpoints[0]).await;
+        let log = log_at(&[relay.address.clone(), etcd.endpoints[0].clone()], "sky").await;
+        log.pin().await.unwrap();
+        relay.pass_answers.send_replace(false);
+        appended.push((log.append(proposal.clone()).await.unwrap().unwrap(), proposal.entry));
+    }
+    let log = etcd.log().await;
+    assert_eq!(log.read(Version(0), log.pin().await.unwrap()).await.unwrap(), appended);
+}
+
+#[tokio::test]
+async fn a_copy_that_arrives_after_its_append_returned_does_nothing() {
+    let etcd = Etcd::start(1).await;
+    let relay = Relay::to(&etcd.endpoints[0]).await;
+    let log = log_at(&[relay.address.clone(), etcd.endpoints[0].clone()], "sky").await;
+    log.pin().await.unwrap();
+    // The delayed copy is sent to a shelf that has gone stale, and its retry to another.
+    let rival = etcd.log().await;
+    join_all((0..200).map(|_| rival.append(plain("rival")))).await;
+    let before = rival.pin().await.unwrap();
+    relay.pass_requests.send_replace(false);
+    let version = log.append(plain("once")).await.unwrap().unwrap();
+    relay.pass_requests.send_replace(true);
+    sleep(Duration::from_secs(1)).await;
+    let read = log.read(before, log.pin().await.unwrap()).await.unwrap();
+    assert_eq!(read, [(version, b"once".to_vec())]);
+}
+
+#[tokio::test]
+async fn a_read_waits_for_its_last_version() {
+    let etcd = Etcd::start(1).await;
+    let log = etcd.log().await;
+    let first = log.append(plain("a")).await.unwrap().unwrap();
+    let late = async {
+        sleep(Duration::from_millis(300)).await;
+        log.append(plain("b")).await.unwrap().unwrap()
+    };
+    let (read, second) = tokio::join!(log.read(first, Version(first.0 + 1)), late);
+    assert_eq!(read.unwrap(), [(second, b"b".to_vec())]);
+}
+
+#[tokio::test]
+async fn without_a_quorum_calls_fail_and_tell_the_truth() {
+    let mut etcd = Etcd::start(5).await;
+    let log = etcd.log().await;
+    let before = log.append(plain("before")).await.unwrap().unwrap();
+    let leader = etcd.leader().await;
+    let lost = [1, 2, 3].map(|step| (leader + step) % 5);
+    lost.iter().for_each(|member| etcd.kill(*member));
+
+    // The leader has not noticed yet, and takes this one into its own log.
+    let at_leader = log_at(&etcd.endpoints[leader..=leader], "sky").await;
+    let (doubtful, pin) = tokio::join!(at_leader.append(plain("doubtful")), log.pin());
+    assert!(matches!(pin, Err(Error::Unavailable(why)) if why.contains("quorum")));
+    let refused = log.append(plain("refused")).await;
+    assert!(matches!(refused, Err(Error::Unavailable(_))), "{refused:?}");
+
+    lost.iter().for_each(|member| etcd.restart(*member));
+    etcd.leader().await;
+    let after = log.append(plain("after")).await.unwrap().unwrap();
+    let mut read = log.read(Version(0), log.pin().await.unwrap()).await.unwrap();
+    match doubtful {
+        Err(Error::OutcomeUnknown(_)) => read.retain(|entry| entry.1 != b"doubtful"),
+        other => assert!(matches!(other, Err(Error::Unavailable(_)))),
+    }
+    assert_eq!(read, [(before, b"before".to_vec()), (after, b"after".to_vec())]);
+}
+
+#[tokio::test]
+async fn an_append_that_was_sent_and_never_answered_is_of_unknown_outcome() {
+    let etcd = Etcd::start(1).await;
+    let relay = Relay::to(&etcd.endpoints[0]).await;
+    let log = log_at(std::slice::from_ref(&relay.address), "sky").await;
+    log.pin().await.unwrap();
+    relay.pass_answers.send_replace(false);
+    assert!(matches!(log.append(plain("a")).await, Err(Error::OutcomeUnknown(_))));
+    let direct = etcd.log().await;
+    assert_eq!(direct.read(Version(0), direct.pin().await.unwrap()).await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn connecting_needs_no_member() {
+    let log = log_at(&free_addresses(3), "sky").await;
+    assert!(matches!(log.append(plain("a")).await, Err(Error::Unavailable(_))));
+}

@@ -1,0 +1,50 @@
+//! The log on an etcd that is somebody else's too.
+
+use futures::future::join_all;
+use skyweave_error::Error;
+use skyweave_ledger::{Log, Version};
+
+use crate::etcd_members::{Etcd, log_at};
+use crate::plain;
+
+#[tokio::test]
+async fn other_keys_and_compaction_do_not_disturb_the_log() {
+    let etcd = Etcd::start(1).await;
+    let (log, neighbour) = (etcd.log().await, log_at(&etcd.endpoints, "sky2").await);
+    let mut appended = Vec::new();
+    for gap in [0, 200, 1, 3000, 0] {
+        join_all((0..gap).map(|_| neighbour.append(plain("theirs")))).await;
+        appended.push((log.append(plain("ours")).await.unwrap().unwrap(), b"ours".to_vec()));
+    }
+    let last = log.pin().await.unwrap();
+    etcd.client(0).await.compact(last.0 as i64, None).await.unwrap();
+    assert_eq!(log.read(Version(0), last).await.unwrap(), appended);
+    for (place, (version, _)) in appended.iter().enumerate() {
+        let read = etcd.log().await.read(Version(version.0 - 1), last).await.unwrap();
+        assert_eq!(read, appended[place..]);
+    }
+}
+
+#[tokio::test]
+async fn waiting_pins_share_one_write() {
+    let etcd = Etcd::start(1).await;
+    let log = etcd.log().await;
+    let revision =
+        async || etcd.client(0).await.status().await.unwrap().header().unwrap().revision();
+    let before = revision().await;
+    assert!(join_all((0..500).map(|_| log.pin())).await.iter().all(Result::is_ok));
+    let writes = revision().await - before;
+    assert!((2..50).contains(&writes), "{writes} writes");
+}
+
+#[tokio::test]
+async fn a_damaged_chunk_is_refused() {
+    let etcd = Etcd::start(1).await;
+    let (log, mut client) = (etcd.log().await, etcd.client(0).await);
+    let version = log.append(plain(vec![7; 100_000])).await.unwrap().unwrap();
+    let all = etcd_client::GetOptions::new().with_prefix();
+    let chunks = client.get("sky/chunks/", Some(all)).await.unwrap();
+    client.put(chunks.kvs()[0].key(), vec![8; 100_000], None).await.unwrap();
+    let read = log.read(Version(0), version).await;
+    assert!(matches!(read, Err(Error::Unavailable(why)) if why.contains("damaged")));
+}
