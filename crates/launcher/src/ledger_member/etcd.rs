@@ -1,0 +1,86 @@
+//! Finding etcd, and the arguments that it runs with.
+
+use std::env;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use skyweave_error::{Result, invalid};
+
+use super::disk::Disk;
+use super::{LedgerMember, Member, url};
+
+const SETTINGS: &[&str] = &[
+    // A lost leader costs 400 to 800 ms. Pre-vote keeps a starved follower from unseating a good one.
+    "--heartbeat-interval=50",
+    "--election-timeout=400",
+    "--pre-vote=true",
+    "--initial-election-tick-advance=false",
+    // Every pin leaves a revision behind, and the log never reads an old one.
+    "--auto-compaction-mode=periodic",
+    "--auto-compaction-retention=5m",
+    "--quota-backend-bytes=8589934592",
+    // This many entries stay in memory. The default is ten times more.
+    "--snapshot-count=10000",
+    // The strict check admits no learner while any member is down, so a rack could never return.
+    "--strict-reconfig-check=false",
+    "--client-cert-auth=true",
+    "--peer-client-cert-auth=true",
+    // The authority vouches for a peer. Its source address may be one that no certificate names.
+    "--experimental-peer-skip-client-san-verification=true",
+    "--enable-grpc-gateway=false",
+    "--enable-v2=false",
+    "--logger=zap",
+    "--log-outputs=stderr",
+    "--log-level=warn",
+];
+
+/// The etcd `given`, else the one in `SKYWEAVE_ETCD`, else beside this program, else on `PATH`.
+pub fn find_etcd(given: Option<&Path>) -> Result<PathBuf> {
+    let remedy = "run scripts/install-etcd.sh, and set SKYWEAVE_ETCD to what it installs";
+    if let Some(path) = given.map(PathBuf::from).or(env::var_os("SKYWEAVE_ETCD").map(PathBuf::from))
+    {
+        return path
+            .canonicalize()
+            .map_err(|_| invalid!("there is no etcd at {}; {remedy}", path.display()));
+    }
+    let beside = env::current_exe().ok().map(|program| program.with_file_name("etcd"));
+    let search_path = env::var_os("PATH").unwrap_or_default();
+    let on_path = env::split_paths(&search_path).map(|folder| folder.join("etcd"));
+    let found = beside.into_iter().chain(on_path).find(|path| path.is_file());
+    found.ok_or_else(|| invalid!("cannot find etcd; {remedy}"))
+}
+
+/// The command for this member, lacking only what [`join`] adds.
+pub(super) fn command(member: &LedgerMember, me: &Member, disk: &Disk) -> Result<Command> {
+    let mut etcd = Command::new(find_etcd(member.etcd.as_deref())?);
+    // etcd takes settings from these, and one of them opens a port to everybody.
+    for (name, _) in
+        env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"ETCD_"))
+    {
+        etcd.env_remove(name);
+    }
+    if cfg!(target_arch = "aarch64") {
+        etcd.env("ETCD_UNSUPPORTED_ARCH", "arm64");
+    }
+    etcd.args(SETTINGS).args(["--name", &me.name]).arg("--data-dir").arg(disk.data());
+    etcd.args(["--listen-client-urls", &url(member.listen)]);
+    etcd.args(["--advertise-client-urls", &url(&me.client_address)]);
+    etcd.args(["--listen-peer-urls", &url(member.peer_listen)]);
+    etcd.args(["--initial-advertise-peer-urls", &url(&me.peer_address)]);
+    for port in ["", "peer-"] {
+        etcd.arg(format!("--{port}trusted-ca-file")).arg(&member.tls.authority);
+        etcd.arg(format!("--{port}cert-file")).arg(&member.tls.certificate);
+        etcd.arg(format!("--{port}key-file")).arg(&member.tls.key);
+    }
+    Ok(etcd)
+}
+
+/// Says whether the ledger is `new` or `existing`, and gives its members' names and peer URLs.
+pub(super) fn join(
+    etcd: &mut Command,
+    state: &str,
+    members: impl IntoIterator<Item = (String, String)>,
+) {
+    let members: Vec<_> = members.into_iter().map(|(name, url)| format!("{name}={url}")).collect();
+    etcd.args(["--initial-cluster-state", state, "--initial-cluster", &members.join(",")]);
+}

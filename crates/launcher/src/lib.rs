@@ -1,0 +1,3 @@
+//! Starting the processes of a cluster.
+
+pub mod ledger_member;

@@ -1,0 +1,196 @@
+//! Real members of a ledger lose nothing acknowledged, whatever their disks come back with.
+
+#![allow(clippy::unwrap_used, clippy::expect_used)]
+
+mod certificates;
+mod members;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use skyweave_ledger::Log;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
+
+use crate::members::{ALL, Members};
+
+#[tokio::test]
+async fn a_restarted_wiped_or_rolled_back_member_returns_as_a_new_one() {
+    let mut members = Members::founded().await;
+    assert!(ALL.iter().all(|member| members.is_etcd(*member)));
+    let before = members.until_voting(&ALL).await;
+    let mut roll_back = Some(members.back_up(2));
+    for member in 0..3 {
+        members.append().await;
+        members.kill(&[member]);
+        match member {
+            1 => members.wipe(member),
+            2 => roll_back.take().unwrap()(),
+            _ => {}
+        }
+        members.start(&[member], false);
+        assert!(!before.contains(&members.until_voting(&[member]).await[0]));
+    }
+    members.kill(&[3, 4]);
+    members.check().await;
+}
+
+#[tokio::test]
+async fn a_member_returns_while_another_stays_down() {
+    let mut members = Members::founded().await;
+    members.kill(&[0, 1]);
+    members.wipe(0);
+    members.start(&[0], false);
+    members.append().await;
+    members.until_voting(&[0]).await;
+    members.kill(&[2]);
+    members.check().await;
+}
+
+#[tokio::test]
+async fn two_wiped_members_return_at_once_even_if_told_to_found() {
+    let mut members = Members::founded().await;
+    members.kill(&[0, 1]);
+    members.wipe(0);
+    members.wipe(1);
+    members.start(&[0, 1], true);
+    members.append().await;
+    members.until_voting(&ALL).await;
+    members.kill(&[2, 3]);
+    members.check().await;
+}
+
+#[tokio::test]
+async fn a_member_that_dies_as_a_learner_does_not_block_the_next() {
+    let mut members = Members::founded().await;
+    members.kill(&[0, 1]);
+    members.settings[0].etcd = Some("/bin/false".into());
+    members.command(0, false).output().unwrap();
+    members.start(&[1], false);
+    members.until_voting(&[1]).await;
+    members.settings[0].etcd = members.settings[1].etcd.clone();
+    members.start(&[0], false);
+    members.until_voting(&ALL).await;
+    members.kill(&[2, 3]);
+    members.check().await;
+}
+
+#[tokio::test]
+async fn all_start_cold_with_no_one_or_two_disks_wiped() {
+    let mut members = Members::founded().await;
+    for wiped in [&[][..], &[4], &[2, 3]] {
+        members.kill(&ALL);
+        wiped.iter().for_each(|member| members.wipe(*member));
+        members.start(&ALL, false);
+        members.until_voting(&ALL).await;
+        members.check().await;
+    }
+}
+
+#[tokio::test]
+async fn three_start_cold_when_two_never_return() {
+    let mut members = Members::founded().await;
+    members.kill(&ALL);
+    members.start(&[0, 2, 4], false);
+    members.until_voting(&[0, 2, 4]).await;
+    members.check().await;
+}
+
+#[tokio::test]
+async fn a_member_that_missed_two_rejoins_can_complete_a_cold_quorum() {
+    let mut members = Members::founded().await;
+    members.kill(&[4]);
+    for member in [0, 1] {
+        members.kill(&[member]);
+        members.start(&[member], false);
+        members.until_voting(&[member]).await;
+    }
+    members.append().await;
+    members.kill(&ALL);
+    members.start(&[0, 1, 4], false);
+    members.until_voting(&[0, 1, 4]).await;
+    members.check().await;
+}
+
+#[tokio::test]
+async fn an_old_disk_and_two_laggards_cannot_erase_a_write_in_a_cold_start() {
+    let mut members = Members::founded().await;
+    let roll_back = members.back_up(2);
+    members.kill(&[3, 4]);
+    members.append().await;
+    members.kill(&ALL);
+    roll_back();
+    members.start(&[2, 3, 4], false);
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    members.start(&[0, 1], false);
+    members.until_voting(&ALL).await;
+    members.check().await;
+}
+
+#[tokio::test]
+async fn a_wiped_majority_founds_nothing_beside_the_old_ledger() {
+    let mut members = Members::founded().await;
+    members.kill(&[0, 1, 2]);
+    (0..3).for_each(|member| members.wipe(member));
+    members.start(&[0, 1, 2], true);
+    assert!(members.log.pin().await.is_err());
+    assert!((0..3).all(|member| !members.is_etcd(member)));
+}
+
+#[tokio::test]
+async fn empty_members_found_nothing_unless_told_to() {
+    let mut members = Members::unstarted().await;
+    members.start(&ALL, false);
+    assert!(members.log.pin().await.is_err());
+    assert!(ALL.iter().all(|member| !members.is_etcd(*member)));
+}
+
+#[tokio::test]
+async fn starting_a_running_member_again_is_refused_and_harms_nothing() {
+    let mut members = Members::founded().await;
+    let before = members.until_voting(&ALL).await;
+    let second = members.command(0, false).output().unwrap();
+    assert!(String::from_utf8_lossy(&second.stderr).contains("running already"));
+    assert_eq!(members.until_voting(&ALL).await, before);
+    members.check().await;
+}
+
+#[tokio::test]
+async fn no_port_serves_a_caller_without_a_certificate() {
+    let running = Members::founded().await;
+    let mut waiting = Members::unstarted().await;
+    waiting.start(&[0], false);
+    while TcpStream::connect(waiting.settings[0].peer_listen).await.is_err() {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    for (members, address) in [
+        (&running, running.settings[0].listen),
+        (&running, running.settings[0].peer_listen),
+        (&waiting, waiting.settings[0].peer_listen),
+    ] {
+        let mut roots = RootCertStore::empty();
+        roots
+            .add(CertificateDer::from_pem_slice(members.tls.authority_pem.as_bytes()).unwrap())
+            .unwrap();
+        #[allow(deprecated, reason = "it lacks post-quantum key exchange, and so does etcd 3.4")]
+        let anonymous =
+            ClientConfig::builder_with_provider(Arc::new(crypto::ring::default_provider()))
+                .with_safe_default_protocol_versions()
+                .unwrap()
+                .with_root_certificates(roots)
+                .with_no_client_auth();
+        let socket = TcpStream::connect(address).await.unwrap();
+        let mut reply = Vec::new();
+        let ask = async {
+            let connector = TlsConnector::from(Arc::new(anonymous));
+            let mut stream = connector.connect("localhost".try_into().unwrap(), socket).await?;
+            stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await?;
+            stream.read_to_end(&mut reply).await
+        };
+        assert!(ask.await.is_err() && reply.is_empty(), "{address}");
+    }
+}

@@ -1,0 +1,188 @@
+//! Five launched members on loopback, and a record of what they acknowledged.
+
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::process::{Child, Command};
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::time::Duration;
+
+use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
+use skyweave_launcher::ledger_member::{LedgerMember, Member, find_etcd};
+use skyweave_ledger::{EtcdAccess, EtcdLog, EtcdTls, Log, Proposal, Version};
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+use crate::certificates;
+
+pub(crate) const ALL: [usize; 5] = [0, 1, 2, 3, 4];
+
+pub(crate) struct Members {
+    pub(crate) settings: Vec<LedgerMember>,
+    pub(crate) log: EtcdLog,
+    pub(crate) tls: EtcdTls,
+    processes: [Option<Child>; 5],
+    acknowledged: Vec<(Version, Vec<u8>)>,
+    folder: TempDir,
+}
+
+impl Members {
+    /// Five voters, and a log with something in it.
+    pub(crate) async fn founded() -> Self {
+        let mut members = Self::unstarted().await;
+        members.start(&ALL, true);
+        members.until_voting(&ALL).await;
+        members.append().await;
+        members
+    }
+
+    pub(crate) async fn unstarted() -> Self {
+        // A loopback host of their own, so that nobody takes a port while its member is down.
+        static CLUSTERS: AtomicU8 = AtomicU8::new(2);
+        let [.., high, low] = std::process::id().to_be_bytes();
+        let host = format!("127.{high}.{low}.{}", CLUSTERS.fetch_add(1, Ordering::Relaxed));
+        let held = [(); 10].map(|()| TcpListener::bind((&*host, 0)).unwrap());
+        let addresses = held.map(|listener| listener.local_addr().unwrap());
+
+        let folder = TempDir::new().unwrap();
+        let files = certificates::make(folder.path(), &host);
+        let members = ALL.map(|member| Member {
+            name: format!("m{member}"),
+            client_address: addresses[member].to_string(),
+            peer_address: addresses[5 + member].to_string(),
+        });
+        let settings = ALL.map(|member| LedgerMember {
+            name: members[member].name.clone(),
+            dir: folder.path().join(&members[member].name),
+            listen: addresses[member],
+            peer_listen: addresses[5 + member],
+            members: members.to_vec(),
+            tls: files.clone(),
+            etcd: Some(find_etcd(None).unwrap()),
+            found: false,
+        });
+        let tls = EtcdTls {
+            authority_pem: fs::read_to_string(files.authority).unwrap(),
+            certificate_pem: fs::read_to_string(files.certificate).unwrap(),
+            key_pem: fs::read_to_string(files.key).unwrap(),
+            server_name: Some("localhost".into()),
+        };
+        let endpoints = members.map(|member| member.client_address).to_vec();
+        let access = EtcdAccess { endpoints, prefix: "sky".into(), tls: Some(tls.clone()) };
+        let log = EtcdLog::connect(access).await.unwrap();
+        Self {
+            settings: settings.into(),
+            log,
+            tls,
+            processes: Default::default(),
+            acknowledged: Vec::new(),
+            folder,
+        }
+    }
+
+    pub(crate) fn command(&self, member: usize, found: bool) -> Command {
+        let settings = LedgerMember { found, ..self.settings[member].clone() };
+        let mut command = Command::new(env!("CARGO_BIN_EXE_ledger-member"));
+        command.arg(serde_json::to_string(&settings).unwrap());
+        command
+    }
+
+    pub(crate) fn start(&mut self, members: &[usize], found: bool) {
+        for &member in members {
+            let output = self.folder.path().join(format!("{member}.log"));
+            let output = File::options().create(true).append(true).open(output).unwrap();
+            self.processes[member] =
+                Some(self.command(member, found).stderr(output).spawn().unwrap());
+        }
+    }
+
+    pub(crate) fn kill(&mut self, members: &[usize]) {
+        let mut dying: Vec<_> =
+            members.iter().filter_map(|member| self.processes[*member].take()).collect();
+        dying.iter_mut().for_each(|process| process.kill().unwrap());
+        dying.iter_mut().for_each(|process| drop(process.wait()));
+    }
+
+    pub(crate) fn is_etcd(&self, member: usize) -> bool {
+        let process = self.processes[member].as_ref().unwrap().id();
+        fs::read_link(format!("/proc/{process}/exe")).ok() == self.settings[member].etcd
+    }
+
+    pub(crate) fn wipe(&self, member: usize) {
+        fs::remove_dir_all(&self.settings[member].dir).unwrap();
+    }
+
+    /// Copies the member's disk as it is now. Calling the result puts the copy back.
+    pub(crate) fn back_up(&self, member: usize) -> impl FnOnce() + use<> {
+        let disk = self.settings[member].dir.clone();
+        let copy = disk.with_extension("copy");
+        let signal = |signal: &str| {
+            let kill = format!("kill -{signal} {}", self.processes[member].as_ref().unwrap().id());
+            assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+        };
+        signal("STOP");
+        assert!(Command::new("cp").arg("-r").args([&disk, &copy]).status().unwrap().success());
+        signal("CONT");
+        move || {
+            fs::remove_dir_all(&disk).unwrap();
+            fs::rename(copy, disk).unwrap();
+        }
+    }
+
+    /// The member's id, if it is running with a vote and a leader.
+    async fn voting_id(&self, member: usize) -> Option<u64> {
+        let tls = TlsOptions::new()
+            .ca_certificate(Certificate::from_pem(&self.tls.authority_pem))
+            .identity(Identity::from_pem(&self.tls.certificate_pem, &self.tls.key_pem));
+        let options = ConnectOptions::new().with_tls(tls);
+        let address = self.settings[member].listen.to_string();
+        let mut client = Client::connect([address], Some(options)).await.unwrap();
+        let status = timeout(Duration::from_secs(1), client.status()).await.ok()?.ok()?;
+        let marked = self.settings[member].dir.join("learner").exists();
+        (!status.is_learner() && !marked && status.leader() != 0)
+            .then_some(status.header()?.member_id())
+    }
+
+    /// Waits until these members vote, and returns their ids.
+    pub(crate) async fn until_voting(&self, members: &[usize]) -> Vec<u64> {
+        let mut ids = Vec::new();
+        let wait = async {
+            while let Some(&member) = members.get(ids.len()) {
+                match self.voting_id(member).await {
+                    Some(id) => ids.push(id),
+                    None => sleep(Duration::from_millis(20)).await,
+                }
+            }
+        };
+        timeout(Duration::from_secs(90), wait).await.expect("a member never got its vote");
+        ids
+    }
+
+    pub(crate) async fn append(&mut self) {
+        for _ in 0..20 {
+            let entry = self.acknowledged.len().to_string().into_bytes();
+            let proposal = Proposal { entry: entry.clone(), expects: Vec::new(), sets: Vec::new() };
+            self.acknowledged.push((self.log.append(proposal).await.unwrap().unwrap(), entry));
+        }
+    }
+
+    /// Checks that the log takes more entries, and holds exactly those acknowledged.
+    pub(crate) async fn check(&mut self) {
+        self.append().await;
+        let read = self.log.read(Version(0), self.log.pin().await.unwrap()).await;
+        assert_eq!(read.unwrap(), self.acknowledged);
+    }
+}
+
+impl Drop for Members {
+    fn drop(&mut self) {
+        self.kill(&ALL);
+        if std::thread::panicking() {
+            for member in ALL {
+                let output = fs::read_to_string(self.folder.path().join(format!("{member}.log")));
+                let output = output.unwrap_or_default();
+                let lines = output.lines().filter(|line| !line.starts_with(r#"{"level":"warn""#));
+                lines.for_each(|line| eprintln!("{line}"));
+            }
+        }
+    }
+}
