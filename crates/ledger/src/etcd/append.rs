@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering;
 use etcd_client::CompareOp::{Equal, Greater, Less};
 use etcd_client::{Compare, GetOptions, Txn, TxnOp};
 use skyweave_error::{Error, Result};
+use tokio::time::Instant;
 use uuid::Uuid;
 
 use super::keys::SLACK;
@@ -23,12 +24,13 @@ impl EtcdLog {
             return Ok(None);
         }
         let body = self.pack(&proposal.entry).await?;
-        let (append, deadline) = (Uuid::new_v4(), deadline());
-        loop {
+        let (append, last_try) = (Uuid::new_v4(), deadline());
+        // Each shelf gets the full time, so that giving up on a busy ledger leaves no doubt.
+        while Instant::now() < last_try {
             let shelf = self.head.load(Ordering::Relaxed);
             let transaction = self.transaction(&proposal, &body, shelf, append);
             let response =
-                self.members.transact(&transaction, deadline).await.map_err(unsettled)?;
+                self.members.transact(&transaction, deadline()).await.map_err(unsettled)?;
             let committed = if response.succeeded() {
                 let header = response.header().ok_or_else(|| {
                     Error::OutcomeUnknown(
@@ -55,6 +57,7 @@ impl EtcdLog {
                 return Ok(None);
             }
         }
+        Err(Error::Unavailable("other appends kept overtaking this one; try again".into()))
     }
 
     /// A register could yet rise to a version in the future, and a failed test then pass.

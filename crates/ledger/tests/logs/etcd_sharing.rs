@@ -48,3 +48,14 @@ async fn a_damaged_chunk_is_refused() {
     let read = log.read(Version(0), version).await;
     assert!(matches!(read, Err(Error::Unavailable(why)) if why.contains("damaged")));
 }
+
+#[tokio::test]
+async fn a_ledger_that_has_gone_back_takes_no_entry() {
+    let etcd = Etcd::start(1).await;
+    let log = etcd.log().await;
+    log.append(plain("lost")).await.unwrap();
+    let all = etcd_client::DeleteOptions::new().with_prefix();
+    etcd.client(0).await.delete("sky/", Some(all)).await.unwrap();
+    assert!(log.append(plain("next")).await.unwrap_err().to_string().contains("gone back"));
+    assert_eq!(log.pin().await, Ok(Version(0)));
+}
