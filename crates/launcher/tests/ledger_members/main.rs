@@ -138,7 +138,11 @@ async fn a_wiped_majority_founds_nothing_beside_the_old_ledger() {
     (0..3).for_each(|member| members.wipe(member));
     members.start(&[0, 1, 2], true);
     assert!(members.log.pin().await.is_err());
-    assert!((0..3).all(|member| !members.is_etcd(member)));
+    assert!((0..3).all(|member| !members.settings[member].dir.join("etcd").exists()));
+    // Nor when those who remember the ledger are not there to object.
+    members.kill(&ALL);
+    members.start(&[0, 1, 2], true);
+    assert!(members.log.pin().await.is_err());
 }
 
 #[tokio::test]

@@ -100,7 +100,10 @@ async fn an_append_whose_answer_is_lost_learns_its_version() {
         let log = log_at(&[relay.address.clone(), etcd.endpoints[0].clone()], "sky").await;
         log.pin().await.unwrap();
         relay.pass_answers.send_replace(false);
-        appended.push((log.append(proposal.clone()).await.unwrap().unwrap(), proposal.entry));
+        let before = etcd.client(0).await.status().await.unwrap().header().unwrap().revision();
+        let version = log.append(proposal.clone()).await.unwrap().unwrap();
+        assert_eq!(version.0, before as u64 + 1, "a later copy committed too");
+        appended.push((version, proposal.entry));
     }
     let log = etcd.log().await;
     assert_eq!(log.read(Version(0), log.pin().await.unwrap()).await.unwrap(), appended);
