@@ -2,7 +2,6 @@
 
 #![allow(clippy::unwrap_used, clippy::expect_used)]
 
-mod certificates;
 mod members;
 
 use std::sync::Arc;
@@ -178,7 +177,7 @@ async fn no_port_serves_a_caller_without_a_certificate() {
     ] {
         let mut roots = RootCertStore::empty();
         roots
-            .add(CertificateDer::from_pem_slice(members.tls.authority_pem.as_bytes()).unwrap())
+            .add(CertificateDer::from_pem_slice(members.tls.authority_pem.as_slice()).unwrap())
             .unwrap();
         #[allow(deprecated, reason = "it lacks post-quantum key exchange, and so does etcd 3.4")]
         let anonymous =

@@ -7,12 +7,11 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
-use skyweave_launcher::ledger_member::{LedgerMember, Member, find_etcd};
+use skyweave_launcher::ledger_member::{LedgerMember, Member, TlsFiles, find_etcd};
 use skyweave_ledger::{EtcdAccess, EtcdLog, EtcdTls, Log, Proposal, Version};
+use skyweave_security::{Credentials, GatewaySecrets, LedgerSecrets, create_secrets};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
-
-use crate::certificates;
 
 pub(crate) const ALL: [usize; 5] = [0, 1, 2, 3, 4];
 
@@ -44,7 +43,10 @@ impl Members {
         let addresses = held.map(|listener| listener.local_addr().unwrap());
 
         let folder = TempDir::new().unwrap();
-        let files = certificates::make(folder.path(), &host);
+        let secrets = folder.path().join("secrets");
+        create_secrets(&secrets, &[host]).unwrap();
+        let LedgerSecrets { authority, certificate, key } = LedgerSecrets::load(&secrets).unwrap();
+        let files = TlsFiles { authority, certificate, key };
         let members = ALL.map(|member| Member {
             name: format!("m{member}"),
             client_address: addresses[member].to_string(),
@@ -60,10 +62,12 @@ impl Members {
             etcd: Some(find_etcd(None).unwrap()),
             found: false,
         });
+        let Credentials { authority_pem, certificate_pem, key_pem } =
+            GatewaySecrets::load(&secrets).unwrap().ledger();
         let tls = EtcdTls {
-            authority_pem: fs::read_to_string(files.authority).unwrap(),
-            certificate_pem: fs::read_to_string(files.certificate).unwrap(),
-            key_pem: fs::read_to_string(files.key).unwrap(),
+            authority_pem,
+            certificate_pem,
+            key_pem,
             server_name: Some("localhost".into()),
         };
         let endpoints = members.map(|member| member.client_address).to_vec();

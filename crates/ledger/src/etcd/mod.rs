@@ -33,11 +33,11 @@ pub struct EtcdAccess {
 #[derive(Clone)]
 pub struct EtcdTls {
     /// The authority that signed the members' certificates.
-    pub authority_pem: String,
+    pub authority_pem: Vec<u8>,
     /// The certificate to show them.
-    pub certificate_pem: String,
+    pub certificate_pem: Vec<u8>,
     /// That certificate's private key.
-    pub key_pem: String,
+    pub key_pem: Vec<u8>,
     /// The name to expect in their certificates, if not each endpoint's host.
     pub server_name: Option<String>,
 }
