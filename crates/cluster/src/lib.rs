@@ -8,9 +8,10 @@ mod gateway;
 mod node;
 mod peers;
 mod shelf;
+pub mod telemetry;
 mod workers;
 
 pub use embedded::{lacks_embedded, open_embedded};
-pub use gateway::{Gateway, Health, NodeHealth, Settings};
+pub use gateway::{Gateway, Settings};
 pub use node::StorageNode;
 pub use workers::Workers;

@@ -11,14 +11,14 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
-use skyweave_protocol::{Connect, Greeting, Node, Stage, Work};
+use skyweave_protocol::{Connect, Greeting, Node, Ping, Stage, Work, race};
 use skyweave_query::{Piece, Slice};
 use skyweave_store::{Scratch, SegmentId, StagingId, Store, batch_bytes};
 
-use crate::Workers;
-use crate::peers::{Peers, race};
+use crate::peers::{PATIENCE, Peers};
 use crate::shelf::{Fetched, Shelf};
 use crate::workers::blocking;
+use crate::{Workers, telemetry};
 
 /// Other nodes' segments are kept on disk up to this size, since neighbouring units want the same.
 const FETCHED_BYTES: u64 = 1 << 30;
@@ -111,9 +111,10 @@ impl StorageNode {
             .iter()
             .filter(|(node, _)| slice.holders.iter().any(|holder| holder.node == *node));
         let peers = holders.map(|(_, address)| peers.get(address)).collect::<Result<_>>()?;
-        let arrays =
-            race(peers, |node| async move { node.read(slice.segment, columns.to_vec()).await })
-                .await?;
+        let arrays = race(peers, PATIENCE, |peer| async move {
+            peer.far.read(slice.segment, columns.to_vec()).await
+        })
+        .await?;
         let rows = RecordBatch::try_from_iter(arrays.into_iter().map(|array| ("", array)))
             .map_err(Error::internal)?;
         metrics::counter!("skyweave_rows_fetched_total").increment(rows.num_rows() as u64);
@@ -129,6 +130,13 @@ impl StorageNode {
             Shelf { store: Some(self.store.clone()), carried: work.carried.clone(), fetched };
         let (task, units) = (work.task.clone(), work.units.clone());
         self.workers.compute(move || task.answer(&units, &shelf)).await
+    }
+}
+
+#[async_trait]
+impl Ping for StorageNode {
+    async fn ping(&self) -> Result<()> {
+        Ok(())
     }
 }
 
@@ -176,6 +184,10 @@ impl Node for StorageNode {
     async fn read(&self, segment: SegmentId, columns: Vec<usize>) -> Result<Vec<ArrayRef>> {
         let store = self.store.clone();
         blocking(move || store.read(segment, &columns)).await
+    }
+
+    async fn metrics(&self) -> Result<String> {
+        Ok(telemetry::render())
     }
 
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>> {

@@ -59,6 +59,11 @@ impl Error {
         Self::Unavailable(format!("internal error: {cause}; please report this"))
     }
 
+    /// Whether the very same call may succeed later, or elsewhere.
+    pub fn may_pass(&self) -> bool {
+        matches!(self, Self::Unavailable(_) | Self::OutcomeUnknown(_))
+    }
+
     /// The same error, marked as being about `row` of the `table`th table that came with a call.
     #[must_use]
     pub fn at_row(self, table: usize, row: u64) -> Self {

@@ -3,11 +3,15 @@
 //! Each contract is a trait. In an embedded store the calls are direct; in a cluster the same calls
 //! cross the wire, and neither side can tell.
 
+mod health;
 mod node;
+mod peer;
 mod service;
 mod timings;
 
+pub use health::{Health, Metrics, NodeHealth};
 pub use node::{Connect, Greeting, Node, Stage, Work};
+pub use peer::{Peer, Ping, race};
 pub use service::{
     CatalogSummary, Heading, Ingest, Matches, Prepared, Receipt, Reply, Rows, Run, Service, Want,
 };

@@ -11,9 +11,11 @@ use skyweave_ledger::{NodeId, Version};
 use skyweave_query::{Piece, Task, Unit};
 use skyweave_store::{DiskId, SegmentId, StagingId};
 
+use crate::Ping;
+
 /// A node, near or far. It knows nothing of the ledger or of other nodes but what a call tells it.
 #[async_trait]
-pub trait Node: Send + Sync {
+pub trait Node: Ping {
     /// Tells the node a version that the ledger has reached, and asks who it is.
     async fn greet(&self, version: Version) -> Result<Greeting>;
 
@@ -32,6 +34,9 @@ pub trait Node: Send + Sync {
 
     /// For each segment, whether its chosen columns are on this node's disk and sound.
     async fn holds(&self, segments: Vec<(SegmentId, Vec<usize>)>) -> Result<Vec<bool>>;
+
+    /// Its process's metrics, in Prometheus's text format.
+    async fn metrics(&self) -> Result<String>;
 }
 
 /// Gives the node at an address, without waiting to reach it.

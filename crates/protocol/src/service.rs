@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -15,11 +14,11 @@ use skyweave_ledger::{Layout, Part, Version, schema_bytes};
 use skyweave_query::Query;
 use skyweave_sky::{Key, Radius};
 
-use crate::Timings;
+use crate::{Health, Metrics, Ping, Timings};
 
 /// A gateway, near or far.
 #[async_trait]
-pub trait Service: Send + Sync {
+pub trait Service: Ping {
     /// Stores a batch atomically, durably and once for its key, and matches it.
     async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Receipt>;
 
@@ -28,6 +27,12 @@ pub trait Service: Send + Sync {
 
     /// Every catalog, at the latest version.
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>>;
+
+    /// Which nodes answer, and whether every segment is safe. It fails until batches can be taken.
+    async fn health(self: Arc<Self>) -> Result<Health>;
+
+    /// The gateway's own metrics and, if asked, those of every node that answers.
+    async fn metrics(self: Arc<Self>, with_nodes: bool) -> Result<Vec<Metrics>>;
 
     /// Checks a query and pins its version, without reading a row.
     async fn prepare(self: Arc<Self>, query: Query, uploads: Vec<Heading>) -> Result<Prepared>;
@@ -69,8 +74,6 @@ pub struct Ingest {
     pub matches: Vec<(String, Radius)>,
     /// Set if these rows are only one part of the batch, which is visible once all parts are in.
     pub part: Option<Part>,
-    /// After this long, the gateway gives up and says whether the batch can still commit.
-    pub timeout: Option<Duration>,
 }
 
 /// Proof that a batch is stored, with its matches.

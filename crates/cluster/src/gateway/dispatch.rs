@@ -9,13 +9,13 @@ use arrow::array::RecordBatch;
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Members, NodeId, Placement, State};
-use skyweave_protocol::{Node, Reply, Work};
+use skyweave_protocol::{Reply, Work, race};
 use skyweave_query::{Piece, Plan, Unit, schedule};
 use skyweave_sky::Cell;
 use skyweave_store::{Scratch, SegmentId};
 
 use super::Gateway;
-use crate::peers::race;
+use crate::peers::{NodePeer, PATIENCE};
 use crate::shelf::Shelf;
 use crate::workers::start;
 
@@ -103,11 +103,11 @@ impl Gateway {
             .collect();
         let work = Work { task, units, carried, addresses };
         let peers = ranked.into_iter().take(MOST_ATTEMPTS).map(|(_, _, peer)| peer).collect();
-        let call = |node: Arc<dyn Node>| {
+        let call = |peer: NodePeer| {
             let work = work.clone();
-            async move { node.answer(work).await }
+            async move { peer.far.answer(work).await }
         };
-        race(peers, call).await.map_err(|error| match error {
+        race(peers, PATIENCE, call).await.map_err(|error| match error {
             Error::Unavailable(_) => error.within(format_args!(
                 "the sky at keys [{}, {}) is unreachable",
                 sky.start, sky.end

@@ -6,7 +6,6 @@ use skyweave_batch::{Cuts, Intake, Purpose};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Entry, State};
 use skyweave_protocol::{Ingest, Receipt, Rows, Stopwatch};
-use tokio::time::{Instant, timeout_at};
 
 use super::Gateway;
 use super::commit::{Staged, conflict, earlier};
@@ -27,25 +26,11 @@ impl Gateway {
         ingest: &Ingest,
         rows: Rows,
     ) -> Result<Receipt> {
-        let deadline = ingest.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
         let mut stopwatch = Stopwatch::start();
-        let too_late = || {
-            Error::Unavailable(
-                "the ingest timed out, and nothing was applied; allow it longer".into(),
-            )
-        };
-        let staged =
-            before(deadline, too_late, self.stage_batch(ingest, rows, &mut stopwatch)).await?;
-
-        let in_doubt = || {
-            Error::OutcomeUnknown(
-                "the ingest timed out as it committed; send the same key again".into(),
-            )
-        };
-        let state = before(deadline, in_doubt, self.commit(ingest, staged)).await?;
+        let staged = self.stage_batch(ingest, rows, &mut stopwatch).await?;
+        let state = self.commit(ingest, staged).await?;
         stopwatch.lap("commit");
-
-        let receipt = before(deadline, in_doubt, self.receipt_of(ingest, &state)).await;
+        let receipt = self.receipt_of(ingest, &state).await;
         stopwatch.lap("match");
         let receipt = receipt.map_err(|error| {
             Error::OutcomeUnknown(format!(
@@ -165,16 +150,5 @@ fn check(ingest: &Ingest) -> Result<()> {
             Err(invalid!("a part has no matches; match the catalog when it is whole"))
         }
         _ => Ok(()),
-    }
-}
-
-async fn before<T>(
-    deadline: Option<Instant>,
-    late: impl Fn() -> Error,
-    work: impl Future<Output = Result<T>>,
-) -> Result<T> {
-    match deadline {
-        Some(deadline) => timeout_at(deadline, work).await.map_err(|_| late())?,
-        None => work.await,
     }
 }

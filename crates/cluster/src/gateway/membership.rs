@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Entry, Holder, Member, Nodes, State};
+use skyweave_protocol::{Health, Metrics, NodeHealth};
 
 use super::Gateway;
 
@@ -16,26 +16,6 @@ const GREET_EVERY: Duration = Duration::from_secs(1);
 
 /// With fewer, some rack has two of the ledger's five members, and one more makes a majority.
 const RACKS_FOR_THE_FULL_PROMISE: usize = 5;
-
-/// How a cluster is, as one gateway sees it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Health {
-    /// Every node that has joined.
-    pub nodes: Vec<NodeHealth>,
-    /// How many segments lack the copies, on disks that answer, to survive a rack and a node.
-    pub endangered_segments: u64,
-}
-
-/// How one node is.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NodeHealth {
-    /// Who it is.
-    pub member: Member,
-    /// Whether it answered just now, with that disk.
-    pub is_answering: bool,
-    /// How many rows its disk holds, margins included.
-    pub rows: u64,
-}
 
 impl Gateway {
     /// Keeps greeting the nodes and following the ledger, for as long as the process lives.
@@ -53,8 +33,21 @@ impl Gateway {
         }
     }
 
-    /// Which nodes answer, and whether every segment is safe. It fails until batches can be taken.
-    pub async fn health(&self) -> Result<Health> {
+    /// The metrics of every node that answers.
+    pub(super) async fn node_metrics(&self) -> Vec<Metrics> {
+        let ask = |member: Member| async move {
+            let peer = self.peers.get(&member.address).ok()?;
+            Some(Metrics {
+                node: Some(member.name),
+                text: peer.check(peer.far.metrics()).await.ok()?,
+            })
+        };
+        let members: Vec<_> =
+            self.ledger.known().members.iter().map(|(_, member)| member.clone()).collect();
+        join_all(members.into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    pub(super) async fn assess(&self) -> Result<Health> {
         self.enrol().await?;
         let answering = self.greet_all().await;
         let state = self.latest().await?;
@@ -114,7 +107,8 @@ impl Gateway {
         let greet = |address: &String| {
             let address = address.clone();
             async move {
-                let greeting = self.peers.get(&address).ok()?.greet(state.version).await.ok()?;
+                let peer = self.peers.get(&address).ok()?;
+                let greeting = peer.check(peer.far.greet(state.version)).await.ok()?;
                 let mut highest_version = self.highest_version.lock();
                 *highest_version = greeting.highest_version.max(*highest_version);
                 Some(Member {

@@ -19,16 +19,16 @@ use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Catalog, Ledger, State, Version};
 use skyweave_protocol::{
-    CatalogSummary, Connect, Heading, Ingest, Prepared, Receipt, Reply, Rows, Run, Service,
+    CatalogSummary, Connect, Heading, Health, Ingest, Metrics, Ping, Prepared, Receipt, Reply,
+    Rows, Run, Service,
 };
 use skyweave_query::Query;
 use skyweave_sky::TilingPolicy;
 use skyweave_store::Scratch;
 use tokio::sync::OnceCell;
 
-use crate::Workers;
 use crate::peers::Peers;
-pub use membership::{Health, NodeHealth};
+use crate::{Workers, telemetry};
 
 /// Sorted rows beyond this, over all requests, wait on disk.
 const SCRATCH_MEMORY_BYTES: usize = 1 << 30;
@@ -92,6 +92,13 @@ impl Gateway {
 }
 
 #[async_trait]
+impl Ping for Gateway {
+    async fn ping(&self) -> Result<()> {
+        Ok(())
+    }
+}
+
+#[async_trait]
 impl Service for Gateway {
     async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Receipt> {
         self.take_batch(&ingest, rows).await
@@ -111,6 +118,16 @@ impl Service for Gateway {
             .iter()
             .map(|(name, catalog)| summarise(name, catalog))
             .collect())
+    }
+
+    async fn health(self: Arc<Self>) -> Result<Health> {
+        self.assess().await
+    }
+
+    async fn metrics(self: Arc<Self>, with_nodes: bool) -> Result<Vec<Metrics>> {
+        let mut metrics = if with_nodes { self.node_metrics().await } else { Vec::new() };
+        metrics.push(Metrics { node: None, text: telemetry::render() });
+        Ok(metrics)
     }
 
     async fn prepare(self: Arc<Self>, query: Query, uploads: Vec<Heading>) -> Result<Prepared> {

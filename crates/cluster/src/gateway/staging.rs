@@ -17,7 +17,7 @@ use skyweave_store::{StagingId, batch_bytes};
 use tokio::task::JoinHandle;
 
 use super::Gateway;
-use crate::peers::Peer;
+use crate::peers::NodePeer;
 use crate::workers::start;
 
 /// Segments are built and sent this many bytes at a time. A visit is one group, and so costs each
@@ -31,7 +31,7 @@ const PATIENCE_PER_MEGABYTE: Duration = Duration::from_secs(2);
 /// One attempt to store a batch. Unless a commit may name them, its segments go when it does.
 pub(super) struct Staging {
     id: StagingId,
-    peers: Mutex<BTreeMap<NodeId, Arc<Peer>>>,
+    peers: Mutex<BTreeMap<NodeId, NodePeer>>,
     fate: Mutex<Fate>,
 }
 
@@ -65,7 +65,7 @@ impl Drop for Staging {
             Fate::InDoubt => return,
             Fate::Committed(version) => Some(version),
         };
-        self.peers.get_mut().values().for_each(|peer| peer.node.settle(self.id, version));
+        self.peers.get_mut().values().for_each(|peer| peer.far.settle(self.id, version));
     }
 }
 
@@ -228,7 +228,7 @@ impl Gateway {
 fn ask(
     staging: &Arc<Staging>,
     node: NodeId,
-    peer: Arc<Peer>,
+    peer: NodePeer,
     stage: Stage,
     segments: Vec<usize>,
 ) -> BoxStream<'static, News> {
@@ -239,7 +239,7 @@ fn ask(
     // The request outlives its caller and holds the staging, so that garbage is discarded after it.
     let (staging, called) = (staging.clone(), peer.clone());
     let request = tokio::spawn(async move {
-        called.watch(called.node.stage(stage)).await.inspect(|()| drop(staging))
+        called.watch(called.far.stage(stage)).await.inspect(|()| drop(staging))
     });
     let next = move |(request, is_overdue): (Option<JoinHandle<Result<()>>>, bool)| {
         let (peer, segments) = (peer.clone(), segments.clone());

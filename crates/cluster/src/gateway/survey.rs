@@ -33,7 +33,7 @@ impl Gateway {
         let ask = |(node, wanted): (NodeId, HashMap<SegmentId, Vec<usize>>)| async move {
             let wanted: Vec<_> = wanted.into_iter().collect();
             let peer = self.peers.get(&job.members.get(node).address)?;
-            let held = peer.watch(peer.node.holds(wanted.clone())).await?;
+            let held = peer.watch(peer.far.holds(wanted.clone())).await?;
             Result::Ok(
                 wanted
                     .into_iter()

@@ -1,0 +1,185 @@
+//! A process that this one calls: whether it is answering, and failing over when it is not.
+//!
+//! A long call proves nothing: it may just be a lot of work. So while a call waits, its peer is
+//! pinged, and only silence to that counts. Being wrong either way costs time and nothing else.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::stream::{FuturesUnordered, StreamExt};
+use skyweave_error::{Error, Result};
+use tokio::time::{sleep, timeout};
+
+/// Silence is counted in these, not read off a clock, so a process that was paused blames nobody.
+const TICK: Duration = Duration::from_millis(100);
+
+/// After this many silent ticks, another peer is asked as well.
+const TICKS_TO_SUSPECT: u32 = 4;
+
+/// After this many, the call fails.
+const TICKS_TO_GIVE_UP: u32 = 50;
+
+const PING_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Something that can be asked whether it is there.
+#[async_trait]
+pub trait Ping: Send + Sync + 'static {
+    /// Succeeds if it answers at all. This must not queue behind other calls.
+    async fn ping(&self) -> Result<()>;
+}
+
+/// A node or a gateway, as seen from here.
+pub struct Peer<Far: ?Sized> {
+    /// The node or the gateway itself.
+    pub far: Arc<Far>,
+    address: String,
+    replies: AtomicU64,
+    calls: AtomicUsize,
+    is_suspect: AtomicBool,
+    is_being_probed: AtomicBool,
+}
+
+impl<Far: Ping + ?Sized> Peer<Far> {
+    /// A peer that is trusted until it fails to answer.
+    pub fn new(address: &str, far: Arc<Far>) -> Arc<Self> {
+        let (replies, calls, is_suspect, is_being_probed) = Default::default();
+        Arc::new(Self {
+            far,
+            address: address.to_owned(),
+            replies,
+            calls,
+            is_suspect,
+            is_being_probed,
+        })
+    }
+
+    /// Whether it failed to answer, and has not answered since.
+    pub fn is_suspect(&self) -> bool {
+        self.is_suspect.load(Relaxed)
+    }
+
+    /// How many of our calls it is working on.
+    pub fn calls(&self) -> usize {
+        self.calls.load(Relaxed)
+    }
+
+    /// The result of a call that costs the peer nothing, and so also tells whether it is answering.
+    pub async fn check<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        let result = timeout(PING_TIMEOUT, call).await.unwrap_or_else(|_| Err(self.silence()));
+        self.note(result.is_ok());
+        result
+    }
+
+    /// The result of a call to this peer, or an error once the peer has long been silent.
+    pub async fn watch<T>(self: &Arc<Self>, call: impl Future<Output = Result<T>>) -> Result<T> {
+        let _counted = Counted::new(&self.calls);
+        let result = tokio::select! {
+            result = call => result,
+            () = self.silent_for(TICKS_TO_GIVE_UP) => Err(self.silence()),
+        };
+        match &result {
+            Ok(_) => self.note(true),
+            Err(_) => self.probe(),
+        }
+        result
+    }
+
+    /// Ends when a call that should take less than `usual` is no longer worth waiting for alone.
+    pub async fn overdue(self: &Arc<Self>, usual: Duration) {
+        tokio::select! {
+            () = sleep(usual) => {}
+            () = self.silent_for(TICKS_TO_SUSPECT) => self.note(false),
+        }
+    }
+
+    async fn silent_for(self: &Arc<Self>, ticks: u32) {
+        let (mut silent_ticks, mut replies) = (0, self.replies.load(Relaxed));
+        while silent_ticks < ticks {
+            sleep(TICK).await;
+            let before = std::mem::replace(&mut replies, self.replies.load(Relaxed));
+            silent_ticks = if replies == before { silent_ticks + 1 } else { 0 };
+            if silent_ticks > 0 {
+                self.probe();
+            }
+        }
+    }
+
+    /// Pings it in the background, unless that is being done already.
+    pub fn probe(self: &Arc<Self>) {
+        if !self.is_being_probed.swap(true, Relaxed) {
+            let peer = self.clone();
+            tokio::spawn(async move {
+                let _ = peer.check(peer.far.ping()).await;
+                peer.is_being_probed.store(false, Relaxed);
+            });
+        }
+    }
+
+    fn note(&self, has_replied: bool) {
+        self.replies.fetch_add(has_replied.into(), Relaxed);
+        if self.is_suspect.swap(!has_replied, Relaxed) == has_replied {
+            tracing::warn!(
+                peer = self.address,
+                is_answering = has_replied,
+                "a peer's health changed"
+            );
+        }
+    }
+
+    fn silence(&self) -> Error {
+        Error::Unavailable(format!("{} does not answer", self.address))
+    }
+}
+
+struct Counted<'a>(&'a AtomicUsize);
+
+impl<'a> Counted<'a> {
+    fn new(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, Relaxed);
+        Self(count)
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+/// Makes a repeatable call on one peer after another, moving on when one fails or is overdue, and
+/// gives the first success. Exactly one result is used, so racing never repeats a row.
+///
+/// A call is overdue when its peer falls silent, or in any case after `patience`.
+pub async fn race<Far: Ping + ?Sized, T, Call: Future<Output = Result<T>>>(
+    peers: Vec<Arc<Peer<Far>>>,
+    patience: Duration,
+    call: impl Fn(Arc<Peer<Far>>) -> Call,
+) -> Result<T> {
+    let mut untried = peers.iter();
+    let mut running = FuturesUnordered::new();
+    let mut failure = None;
+    loop {
+        let newest = untried.next();
+        if let Some(peer) = newest {
+            metrics::counter!("skyweave_failovers_total")
+                .increment((untried.len() + 1 < peers.len()).into());
+            running.push(peer.watch(call(peer.clone())));
+        }
+        let overdue = async {
+            match newest {
+                Some(peer) if untried.len() > 0 => peer.overdue(patience).await,
+                _ => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            ended = running.next() => match ended {
+                Some(Err(error)) if error.may_pass() => failure = failure.or(Some(error)),
+                Some(result) => return result,
+                None => return Err(failure.unwrap_or_else(|| Error::Unavailable("there is nobody to ask".into()))),
+            },
+            () = overdue => {}
+        }
+    }
+}
