@@ -1,0 +1,189 @@
+//! Both ends of a Flight exchange: parcels go in, and parcels come back.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow_flight::flight_service_client::FlightServiceClient;
+use arrow_flight::flight_service_server::{FlightService, FlightServiceServer};
+use arrow_flight::{
+    Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightInfo,
+    HandshakeRequest, HandshakeResponse, PollInfo, PutResult, SchemaResult, Ticket,
+};
+use async_trait::async_trait;
+use futures::future::{BoxFuture, ready};
+use futures::stream::{self, BoxStream, StreamExt};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use skyweave_error::{Error, Result};
+use tonic::transport::Channel;
+use tonic::{Code, Request, Response, Status, Streaming};
+
+use crate::parcel::{open, or_error, pack};
+
+/// Far above the largest parcel that is ever made: a group of segments, or a piece of an answer.
+const LARGEST_PARCEL_BYTES: usize = 1 << 30;
+
+/// Parcels on their way out. An error is sent as a parcel too.
+pub(crate) type Outbox = BoxStream<'static, Result<FlightData>>;
+
+/// An outbox of one parcel.
+pub(crate) fn single(note: &impl Serialize, batches: &[RecordBatch]) -> Outbox {
+    stream::once(ready(pack(note, batches))).boxed()
+}
+
+/// Parcels on their way in. Their reader always knows whether more are due, so the end of the
+/// stream is never taken for the end of the data.
+pub(crate) struct Inbox {
+    from: String,
+    parcels: Streaming<FlightData>,
+    /// The error for a link that breaks.
+    broken: fn(String) -> Error,
+}
+
+impl Inbox {
+    pub(crate) async fn parcel<Note: DeserializeOwned>(
+        &mut self,
+    ) -> Result<(Note, Vec<RecordBatch>)> {
+        match self.parcels.message().await {
+            Ok(Some(parcel)) => open(parcel).map_err(self.broken)?,
+            Ok(None) => Err((self.broken)(format!(
+                "{} stopped in the middle of a call; try again",
+                self.from
+            ))),
+            Err(status) => Err(failure(&self.from, &status, self.broken)),
+        }
+    }
+
+    pub(crate) async fn note<Note: DeserializeOwned>(&mut self) -> Result<Note> {
+        Ok(self.parcel().await?.0)
+    }
+}
+
+/// Begins an exchange. If the link breaks, now or later, `broken` makes the error.
+pub(crate) async fn call(
+    channel: &Channel,
+    to: &str,
+    token: Option<&str>,
+    outbox: Outbox,
+    broken: fn(String) -> Error,
+) -> Result<Inbox> {
+    let mut request = Request::new(outbox.map(or_error).boxed());
+    if let Some(token) = token {
+        let bearer = format!("Bearer {token}").parse();
+        let bearer = bearer.map_err(|_| {
+            Error::Denied("the token has characters that no token has; copy it again".into())
+        })?;
+        request.metadata_mut().insert("authorization", bearer);
+    }
+    let mut client =
+        FlightServiceClient::new(channel.clone()).max_decoding_message_size(LARGEST_PARCEL_BYTES);
+    let exchange: BoxFuture<'_, _> = Box::pin(client.do_exchange(request));
+    let response = exchange.await.map_err(|status| failure(to, &status, broken))?;
+    Ok(Inbox { from: to.to_owned(), parcels: response.into_inner(), broken })
+}
+
+fn failure(peer: &str, status: &Status, broken: fn(String) -> Error) -> Error {
+    if status.code() == Code::Unauthenticated {
+        return Error::Denied(status.message().to_owned());
+    }
+    let causes = std::iter::successors(std::error::Error::source(status), |cause| cause.source());
+    let cause = causes.last().map_or_else(|| status.message().to_owned(), ToString::to_string);
+    broken(format!("the link to {peer} failed ({cause}); try again"))
+}
+
+/// The serving end of exchanges.
+#[async_trait]
+pub(crate) trait Handler: Send + Sync + 'static {
+    /// Who is calling.
+    type Caller: Send;
+
+    /// Identifies the caller, before a byte of its parcels is read.
+    fn admit(&self, request: &Request<Streaming<FlightData>>) -> Result<Self::Caller>;
+
+    async fn handle(&self, caller: Self::Caller, inbox: Inbox) -> Result<Outbox>;
+}
+
+pub(crate) struct Exchanges<H>(Arc<H>);
+
+pub(crate) fn service<H: Handler>(handler: H) -> FlightServiceServer<Exchanges<H>> {
+    FlightServiceServer::new(Exchanges(Arc::new(handler)))
+        .max_decoding_message_size(LARGEST_PARCEL_BYTES)
+}
+
+type Reply<T> = Result<Response<T>, Status>;
+type Replies<T> = BoxStream<'static, Result<T, Status>>;
+
+fn only_exchanges<T>() -> Reply<T> {
+    Err(Status::unimplemented("this port takes only Skyweave's own exchanges"))
+}
+
+#[async_trait]
+impl<H: Handler> FlightService for Exchanges<H> {
+    type DoExchangeStream = Replies<FlightData>;
+    type DoGetStream = Replies<FlightData>;
+    type DoPutStream = Replies<PutResult>;
+    type DoActionStream = Replies<arrow_flight::Result>;
+    type HandshakeStream = Replies<HandshakeResponse>;
+    type ListActionsStream = Replies<ActionType>;
+    type ListFlightsStream = Replies<FlightInfo>;
+
+    async fn do_exchange(
+        &self,
+        request: Request<Streaming<FlightData>>,
+    ) -> Reply<Self::DoExchangeStream> {
+        let caller = self.0.admit(&request).map_err(|error| match error {
+            Error::Denied(reason) => Status::unauthenticated(reason),
+            other => Status::unavailable(other.to_string()),
+        })?;
+        let inbox = Inbox {
+            from: "the caller".into(),
+            parcels: request.into_inner(),
+            broken: Error::Unavailable,
+        };
+        let outbox = self
+            .0
+            .handle(caller, inbox)
+            .await
+            .unwrap_or_else(|error| stream::once(ready(Err(error))).boxed());
+        Ok(Response::new(outbox.map(or_error).map(Ok).boxed()))
+    }
+
+    async fn do_get(&self, _: Request<Ticket>) -> Reply<Self::DoGetStream> {
+        only_exchanges()
+    }
+
+    async fn do_put(&self, _: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
+        only_exchanges()
+    }
+
+    async fn do_action(&self, _: Request<Action>) -> Reply<Self::DoActionStream> {
+        only_exchanges()
+    }
+
+    async fn handshake(
+        &self,
+        _: Request<Streaming<HandshakeRequest>>,
+    ) -> Reply<Self::HandshakeStream> {
+        only_exchanges()
+    }
+
+    async fn list_actions(&self, _: Request<Empty>) -> Reply<Self::ListActionsStream> {
+        only_exchanges()
+    }
+
+    async fn list_flights(&self, _: Request<Criteria>) -> Reply<Self::ListFlightsStream> {
+        only_exchanges()
+    }
+
+    async fn get_flight_info(&self, _: Request<FlightDescriptor>) -> Reply<FlightInfo> {
+        only_exchanges()
+    }
+
+    async fn poll_flight_info(&self, _: Request<FlightDescriptor>) -> Reply<PollInfo> {
+        only_exchanges()
+    }
+
+    async fn get_schema(&self, _: Request<FlightDescriptor>) -> Reply<SchemaResult> {
+        only_exchanges()
+    }
+}

@@ -1,0 +1,117 @@
+//! A gateway that is elsewhere.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use skyweave_error::{Error, Result};
+use skyweave_protocol::{
+    CatalogSummary, Heading, Health, Ingest, Metrics, Ping, Prepared, Receipt, Reply, Rows, Run,
+    Service,
+};
+use skyweave_query::Query;
+use tokio::sync::Mutex;
+use tonic::transport::ClientTlsConfig;
+
+use super::{Request, receive_series, send_series};
+use crate::exchange::{Inbox, call, single};
+use crate::link::Link;
+
+/// One gateway of a cluster, which is reached when it is first called.
+pub struct RemoteGateway {
+    link: Link,
+    token: Option<String>,
+}
+
+impl RemoteGateway {
+    /// The gateway at `address`, which is `host:port`. This must be called inside a runtime.
+    pub fn new(address: &str, tls: Option<&ClientTlsConfig>, token: Option<&str>) -> Result<Self> {
+        Ok(Self { link: Link::new(address, tls)?, token: token.map(str::to_owned) })
+    }
+
+    async fn ask(&self, request: Request, tables: Vec<Rows>) -> Result<Inbox> {
+        let Link { address, data, pings } = &self.link;
+        let channel = if matches!(request, Request::Ping) { pings } else { data };
+        // When the link breaks, only the gateway knows how far an ingest had come.
+        let broken = if matches!(request, Request::Ingest(..)) {
+            Error::OutcomeUnknown
+        } else {
+            Error::Unavailable
+        };
+        let tables = stream::iter(tables)
+            .flat_map(|rows| send_series(rows.batches.map_ok(|batch| ((), vec![batch]))));
+        call(
+            channel,
+            address,
+            self.token.as_deref(),
+            single(&request, &[]).chain(tables).boxed(),
+            broken,
+        )
+        .await
+    }
+}
+
+/// A receipt, and then the batches of its matches, each with the number of its catalog.
+async fn receive_receipt(mut inbox: Inbox) -> Result<Option<Receipt>> {
+    let Some(mut receipt) = inbox.note::<Option<Receipt>>().await? else { return Ok(None) };
+    let mut series = receive_series::<usize>(Arc::new(Mutex::new(inbox)));
+    while let Some((number, batches)) = series.try_next().await? {
+        receipt
+            .matches
+            .get_mut(number)
+            .ok_or_else(|| Error::internal("matches of no catalog"))?
+            .batches
+            .extend(batches);
+    }
+    Ok(Some(receipt))
+}
+
+#[async_trait]
+impl Ping for RemoteGateway {
+    async fn ping(&self) -> Result<()> {
+        match async { self.ask(Request::Ping, Vec::new()).await?.note().await }.await {
+            Err(Error::Denied(_)) => Ok(()),
+            answered => answered,
+        }
+    }
+}
+
+#[async_trait]
+impl Service for RemoteGateway {
+    async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Receipt> {
+        let inbox = self.ask(Request::Ingest(ingest, rows.heading.clone()), vec![rows]).await?;
+        receive_receipt(inbox).await?.ok_or_else(|| Error::internal("an ingest has no receipt"))
+    }
+
+    async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>> {
+        receive_receipt(self.ask(Request::Receipt { catalog, key }, Vec::new()).await?).await
+    }
+
+    async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {
+        self.ask(Request::Catalogs, Vec::new()).await?.note().await
+    }
+
+    async fn health(self: Arc<Self>) -> Result<Health> {
+        self.ask(Request::Health, Vec::new()).await?.note().await
+    }
+
+    async fn metrics(self: Arc<Self>, with_nodes: bool) -> Result<Vec<Metrics>> {
+        self.ask(Request::Metrics { with_nodes }, Vec::new()).await?.note().await
+    }
+
+    async fn prepare(self: Arc<Self>, query: Query, uploads: Vec<Heading>) -> Result<Prepared> {
+        self.ask(Request::Prepare(query, uploads), Vec::new()).await?.note().await
+    }
+
+    async fn run(
+        self: Arc<Self>,
+        run: Run,
+        uploads: Vec<Rows>,
+    ) -> Result<BoxStream<'static, Result<Reply>>> {
+        let headings = uploads.iter().map(|rows| rows.heading.clone()).collect();
+        let inbox = self.ask(Request::Run(run, headings), uploads).await?;
+        Ok(receive_series(Arc::new(Mutex::new(inbox)))
+            .map_ok(|(reply, batches)| Reply { batches, ..reply })
+            .boxed())
+    }
+}

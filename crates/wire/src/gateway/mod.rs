@@ -1,0 +1,56 @@
+//! Calls to a gateway.
+//!
+//! A call is a request, and then each of its tables. A table, a receipt's matches and an answer are
+//! all sent the same way: as parcels whose notes are `Some`, closed by one whose note is `None`.
+
+mod client;
+mod server;
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::stream::{self, BoxStream, Stream, StreamExt};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use skyweave_error::Result;
+use skyweave_protocol::{Heading, Ingest, Run};
+use skyweave_query::Query;
+use tokio::sync::Mutex;
+
+pub use client::RemoteGateway;
+pub use server::serve_gateway;
+
+use crate::exchange::{Inbox, Outbox, single};
+use crate::parcel::pack;
+
+/// The note of a call's first parcel.
+#[derive(Serialize, Deserialize)]
+enum Request {
+    Ping,
+    Ingest(Ingest, Heading),
+    Receipt { catalog: String, key: String },
+    Catalogs,
+    Health,
+    Metrics { with_nodes: bool },
+    Prepare(Query, Vec<Heading>),
+    Run(Run, Vec<Heading>),
+}
+
+type Item<Note> = Result<(Note, Vec<RecordBatch>)>;
+
+/// Sends `items` and then the closing parcel. The other end stops at an error, if there is one.
+fn send_series<Note: Serialize>(items: impl Stream<Item = Item<Note>> + Send + 'static) -> Outbox {
+    let parcels = items.map(|item| item.and_then(|(note, batches)| pack(&Some(note), &batches)));
+    parcels.chain(single(&None::<()>, &[])).boxed()
+}
+
+/// Receives one series. Several that share an inbox must be read in the order of sending.
+fn receive_series<Note: DeserializeOwned + Send + 'static>(
+    inbox: Arc<Mutex<Inbox>>,
+) -> BoxStream<'static, Item<Note>> {
+    let next = |inbox: Arc<Mutex<Inbox>>| async move {
+        let (note, batches): (Option<Note>, _) = inbox.lock().await.parcel().await?;
+        Ok(note.map(|note| ((note, batches), inbox)))
+    };
+    stream::try_unfold(inbox, next).boxed()
+}

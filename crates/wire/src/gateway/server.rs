@@ -1,0 +1,120 @@
+//! A gateway's port. Every call needs a token, and the right that goes with what it asks.
+
+use std::sync::Arc;
+
+use arrow_flight::FlightData;
+use async_trait::async_trait;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use skyweave_error::{Error, Result};
+use skyweave_protocol::{Heading, Receipt, Rows, Service};
+use skyweave_security::{Right, Tokens, check_exposure};
+use tokio::net::TcpListener;
+use tokio::sync::Mutex;
+use tonic::Streaming;
+use tonic::transport::ServerTlsConfig;
+use tracing::Instrument;
+
+use super::{Request, receive_series, send_series};
+use crate::exchange::{self, Handler, Inbox, Outbox, single};
+use crate::link;
+
+/// Serves `gateway` until the listener fails. Without `tls`, the listener must be on loopback.
+pub async fn serve_gateway(
+    listener: TcpListener,
+    gateway: Arc<dyn Service>,
+    tokens: Tokens,
+    tls: Option<ServerTlsConfig>,
+) -> Result<()> {
+    check_exposure(listener.local_addr().map_err(Error::internal)?, tls.is_some())?;
+    let port = exchange::service(Port { gateway, tokens });
+    link::server(tls)?
+        .add_service(port)
+        .serve_with_incoming(link::counted(listener))
+        .await
+        .map_err(Error::internal)
+}
+
+struct Port {
+    gateway: Arc<dyn Service>,
+    tokens: Tokens,
+}
+
+#[async_trait]
+impl Handler for Port {
+    /// The user's name and token.
+    type Caller = (String, String);
+
+    fn admit(&self, request: &tonic::Request<Streaming<FlightData>>) -> Result<Self::Caller> {
+        let header =
+            request.metadata().get("authorization").and_then(|header| header.to_str().ok());
+        let token = header.and_then(|header| header.strip_prefix("Bearer "));
+        Ok((self.tokens.identify(token)?.user, token.unwrap_or_default().to_owned()))
+    }
+
+    async fn handle(&self, (user, token): Self::Caller, mut inbox: Inbox) -> Result<Outbox> {
+        let request = inbox.note().await?;
+        for &right in rights_for(&request) {
+            self.tokens.check(Some(&token), right)?;
+        }
+        let served = self
+            .serve(request, Arc::new(Mutex::new(inbox)))
+            .instrument(tracing::info_span!("call", user))
+            .await;
+        served.inspect_err(|error| tracing::info!(user, %error, "refused"))
+    }
+}
+
+fn rights_for(request: &Request) -> &'static [Right] {
+    match request {
+        Request::Ping => &[],
+        // A receipt's matches are rows of other catalogs.
+        Request::Ingest(ingest, _) if !ingest.matches.is_empty() => &[Right::Ingest, Right::Read],
+        Request::Ingest(..) => &[Right::Ingest],
+        Request::Receipt { .. }
+        | Request::Catalogs
+        | Request::Prepare(..)
+        | Request::Run(..)
+        | Request::Metrics { .. } => &[Right::Read],
+        Request::Health => &[Right::Admin],
+    }
+}
+
+impl Port {
+    async fn serve(&self, request: Request, inbox: Arc<Mutex<Inbox>>) -> Result<Outbox> {
+        let gateway = self.gateway.clone();
+        let rows = |heading: Heading| {
+            let batches =
+                receive_series(inbox.clone()).map_ok(|((), batches)| stream::iter(batches).map(Ok));
+            Rows { heading, batches: batches.try_flatten().boxed() }
+        };
+        Ok(match request {
+            Request::Ping => single(&(), &[]),
+            Request::Ingest(ingest, heading) => {
+                send_receipt(Some(gateway.ingest(ingest, rows(heading)).await?))
+            }
+            Request::Receipt { catalog, key } => send_receipt(gateway.receipt(catalog, key).await?),
+            Request::Catalogs => single(&gateway.catalogs().await?, &[]),
+            Request::Health => single(&gateway.health().await?, &[]),
+            Request::Metrics { with_nodes } => single(&gateway.metrics(with_nodes).await?, &[]),
+            Request::Prepare(query, headings) => {
+                single(&gateway.prepare(query, headings).await?, &[])
+            }
+            Request::Run(run, headings) => {
+                let replies = gateway.run(run, headings.into_iter().map(rows).collect()).await?;
+                send_series(replies.map_ok(|mut reply| {
+                    let batches = std::mem::take(&mut reply.batches);
+                    (reply, batches)
+                }))
+            }
+        })
+    }
+}
+
+fn send_receipt(receipt: Option<Receipt>) -> Outbox {
+    let head = single(&receipt, &[]);
+    let matches = receipt.into_iter().flat_map(|receipt| receipt.matches).enumerate();
+    let batches = matches.flat_map(|(number, matches)| {
+        matches.batches.into_iter().map(move |batch| Ok((number, vec![batch])))
+    });
+    head.chain(send_series(stream::iter(batches))).boxed()
+}

@@ -1,0 +1,15 @@
+//! The protocol's calls on the wire.
+//!
+//! Every call is one Arrow Flight exchange of parcels, except that units travel as a DataFusion
+//! plan to the node's `datafusion-distributed` worker. Nothing here retries or decides anything:
+//! a failure of the link is an error like any other, and the caller knows what to do about it.
+
+mod exchange;
+mod gateway;
+mod link;
+mod node;
+mod parcel;
+
+pub use gateway::{RemoteGateway, serve_gateway};
+pub use link::listen;
+pub use node::{connect_to_nodes, serve_node};

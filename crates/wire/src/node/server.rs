@@ -1,0 +1,88 @@
+//! A node's port. Gateways may ask anything; other nodes may only read.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow_flight::FlightData;
+use async_trait::async_trait;
+use skyweave_error::{Error, Result};
+use skyweave_protocol::{Node, Stage};
+use skyweave_security::{NodeSecrets, Role};
+use tokio::net::TcpListener;
+use tonic::service::interceptor::InterceptedService;
+use tonic::{Status, Streaming};
+
+use super::{Request, worker};
+use crate::exchange::{self, Handler, Inbox, Outbox, single};
+use crate::link;
+
+const GATEWAYS_ONLY: &str = "a node takes plans and batches from gateways only";
+
+/// Serves `node` until the listener fails.
+pub async fn serve_node(
+    listener: TcpListener,
+    node: Arc<dyn Node>,
+    secrets: &NodeSecrets,
+) -> Result<()> {
+    // A worker runs any plan that it is sent.
+    let from_gateways = |request: tonic::Request<()>| match Role::of(&request) {
+        Some(Role::Gateway) => Ok(request),
+        _ => Err(Status::unauthenticated(GATEWAYS_ONLY)),
+    };
+    link::server(Some(secrets.server_tls()))?
+        .add_service(InterceptedService::new(
+            worker::new(node.clone()).into_worker_server(),
+            from_gateways,
+        ))
+        .add_service(exchange::service(Port(node)))
+        .serve_with_incoming(link::counted(listener))
+        .await
+        .map_err(Error::internal)
+}
+
+struct Port(Arc<dyn Node>);
+
+#[async_trait]
+impl Handler for Port {
+    type Caller = Role;
+
+    fn admit(&self, request: &tonic::Request<Streaming<FlightData>>) -> Result<Role> {
+        Role::of(request).ok_or_else(|| Error::Denied(GATEWAYS_ONLY.into()))
+    }
+
+    async fn handle(&self, role: Role, mut inbox: Inbox) -> Result<Outbox> {
+        let (request, batches) = inbox.parcel().await?;
+        Ok(match request {
+            Request::Ping => single(&(), &[]),
+            Request::Read(segment, columns) => {
+                let arrays =
+                    self.0.read(segment, columns).await?.into_iter().map(|array| ("", array, true));
+                single(
+                    &(),
+                    &[RecordBatch::try_from_iter_with_nullable(arrays).map_err(Error::internal)?],
+                )
+            }
+            _ if role != Role::Gateway => return Err(Error::Denied(GATEWAYS_ONLY.into())),
+            Request::Greet(version) => single(&self.0.greet(version).await?, &[]),
+            Request::Stage { numbers, .. } if numbers.len() != batches.len() => {
+                return Err(Error::internal("segments and their numbers do not tally"));
+            }
+            Request::Stage { disk, staging, numbers } => {
+                self.0
+                    .stage(Stage {
+                        disk,
+                        staging,
+                        segments: numbers.into_iter().zip(batches).collect(),
+                    })
+                    .await?;
+                single(&(), &[])
+            }
+            Request::Discard(staging) => {
+                self.0.settle(staging, None);
+                single(&(), &[])
+            }
+            Request::Holds(segments) => single(&self.0.holds(segments).await?, &[]),
+            Request::Metrics => single(&self.0.metrics().await?, &[]),
+        })
+    }
+}
