@@ -12,9 +12,12 @@ use skyweave_protocol::{Reply, Run, Want};
 use skyweave_query::Query;
 use skyweave_sky::Key;
 
+use crate::call::SharedProgress;
+use crate::gateways::GatewayPeer;
 use crate::input::locate;
-use crate::runtime::query_stopped;
 use crate::{Call, Input, Sky};
+
+type Replies = BoxStream<'static, Result<Reply>>;
 
 /// A query at a pinned version. Its rows come in no particular order.
 #[derive(Clone)]
@@ -34,12 +37,9 @@ impl Answer {
         uploads: Vec<Input>,
         mut call: Call,
     ) -> Result<Self> {
-        let work = sky
-            .0
-            .service
-            .clone()
-            .prepare(query.clone(), uploads.iter().map(Input::heading).collect());
-        let prepared = sky.0.runtime.wait(&mut call, query_stopped, work)?;
+        let headings = || uploads.iter().map(Input::heading).collect();
+        let prepared =
+            sky.ask(&mut call, |gateway| gateway.far.clone().prepare(query.clone(), headings()))?;
         let narrow = |(input, columns): (Input, &Vec<String>)| {
             let table =
                 input.table.select(&columns.iter().map(String::as_str).collect::<Vec<_>>())?;
@@ -54,10 +54,7 @@ impl Answer {
     /// Leaves out the cells that depend on data that is unreachable now, and lists them in
     /// [`Answer::missing`]. Without this, such an answer is an error.
     pub fn allow_partial(mut self, call: Call) -> Result<Self> {
-        let mut survey = self.run(Want::Survey, call);
-        while let Some(reply) = survey.next_reply()? {
-            self.missing.extend(reply.missing);
-        }
+        self.missing = self.whole(Want::Survey, call)?.missing;
         Ok(self)
     }
 
@@ -78,14 +75,17 @@ impl Answer {
 
     /// Counts the rows, without building or sending them.
     pub fn count(&self, call: Call) -> Result<u64> {
-        let mut replies = self.run(Want::Count, call);
-        while replies.next_reply()?.is_some() {}
-        Ok(replies.call.progress.rows_answered)
+        Ok(self.whole(Want::Count, call)?.rows)
     }
 
-    /// The rows, computed only as fast as they are read.
+    /// All the rows, in memory. If a gateway fails half-way, this begins again on another.
+    pub fn collect(&self, call: Call) -> Result<Vec<RecordBatch>> {
+        Ok(self.whole(Want::Rows, call)?.batches)
+    }
+
+    /// The rows, computed only as fast as they are read. Once some have come, a failure is final.
     pub fn rows(&self, call: Call) -> Rows {
-        self.run(Want::Rows, call)
+        Rows { flow: Flow::NotBegun, batches: Vec::new(), call, answer: self.clone() }
     }
 
     /// Writes the rows to a Parquet or CSV file, which appears only if it is whole, and counts them.
@@ -93,34 +93,62 @@ impl Answer {
         skyweave_formats::write_file(path, self.schema(), self.rows(call))
     }
 
-    fn run(&self, want: Want, mut call: Call) -> Rows {
-        call.progress.rows_to_send = self.uploads.iter().map(|input| input.table.rows()).sum();
+    /// All the replies to one run, as one.
+    fn whole(&self, want: Want, mut call: Call) -> Result<Reply> {
+        let progress = call.progress.clone();
+        let add = |mut whole: Reply, reply: Reply| async move {
+            whole.rows += reply.rows;
+            whole.batches.extend(reply.batches);
+            whole.missing.extend(reply.missing);
+            Ok(whole)
+        };
+        let whole = self.sky.ask(&mut call, |gateway| {
+            self.run(&gateway, want, &progress).try_fold(Reply::default(), add)
+        });
+        locate(whole, &self.uploads)
+    }
+
+    fn run(&self, gateway: &GatewayPeer, want: Want, progress: &SharedProgress) -> Replies {
+        progress.restart(&self.uploads);
         let run = Run { query: self.query.clone(), want, missing: self.missing.clone() };
-        let uploads = self.uploads.iter().map(|input| input.rows(&call)).collect();
-        let replies =
-            stream::once(self.sky.0.service.clone().run(run, uploads)).try_flatten().boxed();
-        Rows { replies: Some(replies), batches: Vec::new(), call, answer: self.clone() }
+        let uploads = self.uploads.iter().map(|input| input.rows(progress)).collect();
+        let progress = progress.clone();
+        let replies = stream::once(gateway.far.clone().run(run, uploads)).try_flatten();
+        replies.inspect_ok(move |reply| progress.answered(reply)).boxed()
     }
 }
 
 /// An answer's rows as they come. It is whole if, and only if, it ends without an error.
 pub struct Rows {
-    replies: Option<BoxStream<'static, Result<Reply>>>,
+    flow: Flow,
     batches: Vec<RecordBatch>,
     call: Call,
     answer: Answer,
 }
 
+enum Flow {
+    NotBegun,
+    From(GatewayPeer, Replies),
+    Over,
+}
+
 impl Rows {
     fn next_reply(&mut self) -> Result<Option<Reply>> {
-        let Some(mut replies) = self.replies.take() else { return Ok(None) };
-        let reply =
-            self.answer.sky.0.runtime.wait(&mut self.call, query_stopped, replies.try_next());
-        let reply = locate(reply, &self.answer.uploads)?;
-        if let Some(reply) = &reply {
-            self.call.progress.rows_answered += reply.rows;
-            self.call.progress.share_answered = reply.progress;
-            self.replies = Some(replies);
+        let (answer, progress) = (&self.answer, self.call.progress.clone());
+        let (reply, gateway, replies) = match std::mem::replace(&mut self.flow, Flow::Over) {
+            Flow::NotBegun => answer.sky.ask(&mut self.call, |gateway| {
+                let mut replies = answer.run(&gateway, Want::Rows, &progress);
+                async move { Ok((replies.try_next().await?, gateway, replies)) }
+            })?,
+            Flow::From(gateway, mut replies) => {
+                let reply =
+                    answer.sky.0.runtime.wait(&mut self.call, gateway.watch(replies.try_next()))?;
+                (reply, gateway, replies)
+            }
+            Flow::Over => return Ok(None),
+        };
+        if reply.is_some() {
+            self.flow = Flow::From(gateway, replies);
         }
         Ok(reply)
     }
@@ -131,7 +159,7 @@ impl Iterator for Rows {
 
     fn next(&mut self) -> Option<Self::Item> {
         while self.batches.is_empty() {
-            match self.next_reply().transpose()? {
+            match locate(self.next_reply(), &self.answer.uploads).transpose()? {
                 Ok(reply) => self.batches = reply.batches,
                 Err(error) => return Some(Err(error)),
             }

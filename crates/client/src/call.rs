@@ -2,8 +2,12 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use skyweave_protocol::Reply;
+
+use crate::Input;
 
 /// What a call has done so far.
 #[derive(Clone, Copy, Debug, Default)]
@@ -18,6 +22,28 @@ pub struct Progress {
     pub share_answered: f64,
 }
 
+/// A call's progress, which its streams add to wherever they are polled.
+#[derive(Clone, Default)]
+pub(crate) struct SharedProgress(Arc<Mutex<Progress>>);
+
+impl SharedProgress {
+    /// Begins an attempt that is to send `inputs`.
+    pub(crate) fn restart(&self, inputs: &[Input]) {
+        let rows_to_send = inputs.iter().map(|input| input.table.rows()).sum();
+        *self.0.lock() = Progress { rows_to_send, ..Progress::default() };
+    }
+
+    pub(crate) fn sent(&self, rows: usize) {
+        self.0.lock().rows_sent += rows as u64;
+    }
+
+    pub(crate) fn answered(&self, reply: &Reply) {
+        let mut progress = self.0.lock();
+        progress.rows_answered += reply.rows;
+        progress.share_answered = reply.progress;
+    }
+}
+
 type Watcher = Box<dyn FnMut(Progress) -> ControlFlow<()> + Send>;
 
 /// The limits of one call. By default it has none.
@@ -26,8 +52,7 @@ pub struct Call {
     deadline: Option<Instant>,
     watcher: Option<Watcher>,
     last_watched: Option<Instant>,
-    pub(crate) progress: Progress,
-    pub(crate) rows_sent: Arc<AtomicU64>,
+    pub(crate) progress: SharedProgress,
 }
 
 impl Call {
@@ -54,11 +79,6 @@ impl Call {
         self.deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()))
     }
 
-    /// Moves the deadline back, to leave the gateway time to say how the call ended.
-    pub(crate) fn extend(&mut self, grace: Duration) {
-        self.deadline = self.deadline.and_then(|deadline| deadline.checked_add(grace));
-    }
-
     /// Why the call should stop, if it should.
     pub(crate) fn interruption(&mut self) -> Option<&'static str> {
         if self.time_left() == Some(Duration::ZERO) {
@@ -69,7 +89,7 @@ impl Call {
             .as_mut()
             .filter(|_| self.last_watched.is_some_and(|at| at.elapsed() >= Self::WATCH_EVERY))?;
         self.last_watched = Some(Instant::now());
-        self.progress.rows_sent = self.rows_sent.load(Relaxed);
-        watcher(self.progress).is_break().then_some("was interrupted")
+        let progress = *self.progress.0.lock();
+        watcher(progress).is_break().then_some("was interrupted")
     }
 }

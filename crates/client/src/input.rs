@@ -1,7 +1,5 @@
 //! Tables as a caller hands them over.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_batch::ColumnNames;
 use skyweave_error::{Error, Result};
@@ -10,7 +8,7 @@ use skyweave_ledger::Part;
 use skyweave_protocol::{Heading, Rows};
 use skyweave_sky::Radius;
 
-use crate::Call;
+use crate::call::SharedProgress;
 
 /// A table, and which of its columns hold ids and positions.
 #[derive(Clone, Debug)]
@@ -33,8 +31,8 @@ impl Input {
     }
 
     /// The rows as a stream, which reads nothing until it is polled.
-    pub(crate) fn rows(&self, call: &Call) -> Rows {
-        let (table, rows_sent) = (self.table.clone(), call.rows_sent.clone());
+    pub(crate) fn rows(&self, progress: &SharedProgress) -> Rows {
+        let (table, progress) = (self.table.clone(), progress.clone());
         let next = move |batches: Option<Batches>| {
             let table = table.clone();
             let read = tokio::task::spawn_blocking(move || {
@@ -43,9 +41,8 @@ impl Input {
             });
             async { read.await.map_err(Error::internal)? }
         };
-        let batches = stream::try_unfold(None, next).inspect_ok(move |batch| {
-            rows_sent.fetch_add(batch.num_rows() as u64, Relaxed);
-        });
+        let batches =
+            stream::try_unfold(None, next).inspect_ok(move |batch| progress.sent(batch.num_rows()));
         Rows { heading: self.heading(), batches: batches.boxed() }
     }
 }

@@ -24,6 +24,8 @@
 
 mod answer;
 mod call;
+mod doubt;
+mod gateways;
 mod input;
 mod runtime;
 mod sky;
@@ -36,6 +38,8 @@ pub use skyweave_batch::ColumnNames;
 pub use skyweave_error::{Error, Result};
 pub use skyweave_formats::Table;
 pub use skyweave_ledger::{Layout, Part, Version};
-pub use skyweave_protocol::{CatalogSummary, Matches, Receipt, Timings};
+pub use skyweave_protocol::{
+    CatalogSummary, Health, Matches, Metrics, NodeHealth, Receipt, Timings,
+};
 pub use skyweave_query::{Condition, Find, Join, Keep, Query, Side, Source};
 pub use skyweave_sky::{Angle, Cell, Key, Position, Radius, Region, TilingPolicy};

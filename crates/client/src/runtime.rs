@@ -32,11 +32,10 @@ impl Runtime {
         })
     }
 
-    /// Waits for `work`, unless the call must stop first. Then `stopped` makes the error.
+    /// Waits for `work`, unless the call must stop first.
     pub(crate) fn wait<T>(
         &self,
         call: &mut Call,
-        stopped: fn(&str) -> Error,
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         if std::process::id() != self.process {
@@ -47,7 +46,9 @@ impl Runtime {
         let mut work = pin!(work);
         loop {
             if let Some(reason) = call.interruption() {
-                return Err(stopped(reason));
+                return Err(Error::Unavailable(format!(
+                    "the call {reason}; make it again, allowing it longer"
+                )));
             }
             // The watcher runs outside the runtime, so that it may make calls of its own.
             let slice =
@@ -70,9 +71,4 @@ impl Drop for Runtime {
             threads => std::mem::forget(threads),
         }
     }
-}
-
-/// The error of a query that was stopped.
-pub(crate) fn query_stopped(reason: &str) -> Error {
-    Error::Unavailable(format!("the query {reason}; ask again, allowing it longer"))
 }

@@ -5,24 +5,31 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_protocol::{CatalogSummary, Ingest, Receipt, Service};
+use skyweave_protocol::{CatalogSummary, Health, Ingest, Metrics, Peer, Receipt, Service};
 use skyweave_query::Query;
 use skyweave_sky::TilingPolicy;
+use skyweave_wire::RemoteGateway;
 
+use crate::doubt::Doubt;
+use crate::gateways::{GatewayPeer, Gateways, parse_url};
 use crate::input::locate;
-use crate::runtime::{Runtime, query_stopped};
+use crate::runtime::Runtime;
 use crate::{Answer, Batch, Call, Input};
 
-/// A gateway keeps to an ingest's timeout itself. This is for its verdict to arrive.
-const GRACE: Duration = Duration::from_millis(500);
+/// A refusal is tried again for this long, which outlasts an election or a gateway's restart.
+const QUERY_PERSISTENCE: Duration = Duration::from_secs(3);
+
+/// A visit is worth waiting for: it is tried until its timeout or, if it has none, for this long.
+const INGEST_PERSISTENCE: Duration = Duration::from_secs(30);
 
 /// An embedded store or a cluster. It is cheap to clone and safe to share between threads.
 #[derive(Clone)]
 pub struct Sky(pub(crate) Arc<Connection>);
 
 pub(crate) struct Connection {
-    pub(crate) service: Arc<dyn Service>,
+    pub(crate) gateways: Gateways,
     pub(crate) runtime: Runtime,
     /// Tells other processes that the embedded store is in use.
     _lock: Option<File>,
@@ -49,45 +56,102 @@ impl Sky {
     /// As [`Sky::open`], with another size of cell or width of margin. No answer depends on those.
     pub fn open_with(folder: impl AsRef<Path>, tiling: TilingPolicy) -> Result<Self> {
         let runtime = Runtime::new()?;
-        let open = skyweave_cluster::open_embedded(folder.as_ref(), tiling);
-        let (service, lock) = runtime.wait(&mut Call::default(), query_stopped, open)?;
-        Ok(Self(Arc::new(Connection { service, runtime, _lock: Some(lock) })))
+        let (gateway, lock) = runtime
+            .wait(&mut Call::default(), skyweave_cluster::open_embedded(folder.as_ref(), tiling))?;
+        let gateways = Gateways::Embedded(Peer::new("embedded", gateway));
+        Ok(Self(Arc::new(Connection { gateways, runtime, _lock: Some(lock) })))
+    }
+
+    /// A cluster, at a url such as `grpc://host:port,host:port`. Nothing is sent until the first call.
+    ///
+    /// With `grpc+tls://`, the gateways must be vouched for by `authority`, or else by the system's.
+    pub fn connect(url: &str, token: Option<&str>, authority: Option<&Path>) -> Result<Self> {
+        let (is_encrypted, addresses) = parse_url(url)?;
+        let tls = is_encrypted.then(|| skyweave_security::client_tls(authority)).transpose()?;
+        let runtime = Runtime::new()?;
+        let reach = |address: &&str| {
+            Ok(Peer::<dyn Service>::new(
+                address,
+                Arc::new(RemoteGateway::new(address, tls.as_ref(), token)?),
+            ))
+        };
+        let all =
+            runtime.wait(&mut Call::default(), async { addresses.iter().map(reach).collect() })?;
+        // Clients start at different gateways, so that those who make one call each are spread too.
+        let gateways = Gateways::Remote(all, (uuid::Uuid::new_v4().as_fields().0 as usize).into());
+        Ok(Self(Arc::new(Connection { gateways, runtime, _lock: None })))
     }
 
     /// Stores a batch atomically and durably, and matches it with all that was committed before it.
     pub fn ingest(&self, batch: Batch, mut call: Call) -> Result<Receipt> {
-        let Batch { catalog, input, key, matches, part } = batch;
+        let Batch { catalog, mut input, key, matches, part } = batch;
         if part.is_some() && key.is_none() {
             return Err(invalid!("a part has no key; give all the parts of a load the same one"));
         }
-        let key = key.unwrap_or_else(|| uuid::Uuid::new_v4().to_string());
-        let ingest = Ingest { catalog, key: key.clone(), matches, part, timeout: call.time_left() };
-        call.extend(GRACE);
-        call.progress.rows_to_send = input.table.rows();
-        let work = self.0.service.clone().ingest(ingest, input.rows(&call));
-        let stopped = |reason: &str| {
-            Error::OutcomeUnknown(format!("the ingest {reason}; send the same key again"))
+        if let Gateways::Remote(..) = self.0.gateways {
+            input.table = input.table.repeatable()?;
+        }
+        let ingest = Ingest {
+            catalog,
+            key: key.unwrap_or_else(|| uuid::Uuid::new_v4().to_string()),
+            matches,
+            part,
         };
-        locate(self.0.runtime.wait(&mut call, stopped, work), &[input]).map_err(|error| match error
-        {
-            Error::OutcomeUnknown(_) => error.within(format_args!("key '{key}'")),
-            other => other,
-        })
+        let (doubt, progress) = (Doubt::default(), call.progress.clone());
+        let attempt = |gateway: GatewayPeer| {
+            let (gateway, ingest) = (gateway.far.clone(), ingest.clone());
+            progress.restart(std::slice::from_ref(&input));
+            doubt.attempt(input.rows(&progress), move |rows| gateway.ingest(ingest, rows))
+        };
+        // The last round ends just before the timeout, so that the error can say what went wrong.
+        let persistence = call.time_left().map_or(INGEST_PERSISTENCE, |left| left.mul_f64(0.9));
+        let result = self.0.runtime.wait(&mut call, self.0.gateways.call(persistence, attempt));
+        locate(result, &[input]).map_err(|error| doubt.conclude(error, &ingest.key))
     }
 
     /// The receipt for `key`. None means "not so far": only sending the key again settles a doubt.
     pub fn receipt(&self, catalog: &str, key: &str, mut call: Call) -> Result<Option<Receipt>> {
-        let work = self.0.service.clone().receipt(catalog.to_owned(), key.to_owned());
-        self.0.runtime.wait(&mut call, query_stopped, work)
+        self.ask(&mut call, |gateway| {
+            gateway.far.clone().receipt(catalog.to_owned(), key.to_owned())
+        })
     }
 
     /// Every catalog, in order of name.
     pub fn catalogs(&self, mut call: Call) -> Result<Vec<CatalogSummary>> {
-        self.0.runtime.wait(&mut call, query_stopped, self.0.service.clone().catalogs())
+        self.ask(&mut call, |gateway| gateway.far.clone().catalogs())
     }
 
     /// Checks a query and pins its version. Its rows are computed when the answer is read.
     pub fn query(&self, query: Query, uploads: Vec<Input>, call: Call) -> Result<Answer> {
         Answer::prepare(self.clone(), query, uploads, call)
+    }
+
+    /// Which nodes answer, and whether every segment is safe. It fails until batches can be taken.
+    pub fn health(&self, mut call: Call) -> Result<Health> {
+        self.ask(&mut call, |gateway| gateway.far.clone().health())
+    }
+
+    /// The metrics of each node, and of each of the url's gateways, that answers.
+    pub fn metrics(&self, mut call: Call) -> Result<Vec<Metrics>> {
+        let mut all = self.ask(&mut call, |gateway| gateway.far.clone().metrics(true))?;
+        all.retain(|metrics| metrics.node.is_some());
+        let own = self
+            .0
+            .gateways
+            .all()
+            .iter()
+            .map(|gateway| gateway.check(gateway.far.clone().metrics(false)));
+        let own = self.0.runtime.wait(&mut call, async { Ok::<_, Error>(join_all(own).await) })?;
+        all.extend(own.into_iter().flatten().flatten());
+        Ok(all)
+    }
+
+    /// Makes a call that changes nothing, on whichever gateway will answer it.
+    pub(crate) fn ask<T, Asked: Future<Output = Result<T>>>(
+        &self,
+        call: &mut Call,
+        ask: impl Fn(GatewayPeer) -> Asked,
+    ) -> Result<T> {
+        self.0.runtime.wait(call, self.0.gateways.call(QUERY_PERSISTENCE, ask))
     }
 }

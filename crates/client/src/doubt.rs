@@ -1,0 +1,72 @@
+//! Knowing whether any attempt at an ingest may have committed.
+//!
+//! A gateway commits only a table that it has seen end. So an attempt is in doubt from the moment
+//! that the end is let through until the gateway gives a verdict, and at no other time.
+
+use std::sync::Arc;
+
+use futures::future::ready;
+use futures::stream::{self, StreamExt};
+use parking_lot::Mutex;
+use skyweave_error::{Error, Result};
+use skyweave_protocol::Rows;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Attempt {
+    Sending,
+    InDoubt,
+    /// It has been refused, or its table will never be let end.
+    Dead,
+}
+
+/// The attempts at one ingest.
+#[derive(Clone, Default)]
+pub(crate) struct Doubt(Arc<Mutex<Vec<Attempt>>>);
+
+impl Doubt {
+    /// Makes one attempt, by giving `rows` to `send`.
+    pub(crate) async fn attempt<T, Sent: Future<Output = Result<T>>>(
+        &self,
+        rows: Rows,
+        send: impl FnOnce(Rows) -> Sent,
+    ) -> Result<T> {
+        let number = {
+            let mut attempts = self.0.lock();
+            attempts.push(Attempt::Sending);
+            attempts.len() - 1
+        };
+        let attempts = self.0.clone();
+        let end = stream::once(ready(())).filter_map(move |()| {
+            let attempt = &mut attempts.lock()[number];
+            if *attempt == Attempt::Sending {
+                *attempt = Attempt::InDoubt;
+            }
+            ready(
+                (*attempt == Attempt::Dead)
+                    .then(|| Err(Error::Unavailable("the sender gave up".into()))),
+            )
+        });
+        let result = send(Rows { batches: rows.batches.chain(end).boxed(), ..rows }).await;
+        if !matches!(result, Ok(_) | Err(Error::OutcomeUnknown(_))) {
+            self.0.lock()[number] = Attempt::Dead;
+        }
+        result
+    }
+
+    /// Stops every attempt that can still be stopped, and gives the error that is then the truth.
+    pub(crate) fn conclude(&self, error: Error, key: &str) -> Error {
+        let mut attempts = self.0.lock();
+        attempts
+            .iter_mut()
+            .filter(|attempt| **attempt == Attempt::Sending)
+            .for_each(|attempt| *attempt = Attempt::Dead);
+        match error {
+            Error::Conflict(_) => error,
+            _ if attempts.contains(&Attempt::InDoubt) => Error::OutcomeUnknown(format!(
+                "the batch may have been committed ({error}); send it again with the key '{key}'"
+            )),
+            Error::OutcomeUnknown(problem) => Error::Unavailable(problem),
+            _ => error,
+        }
+    }
+}
