@@ -45,27 +45,33 @@ impl RemoteNode {
             .parcel()
             .await
     }
+
+    async fn note<Note: DeserializeOwned>(
+        &self,
+        request: Request,
+        batches: &[RecordBatch],
+    ) -> Result<Note> {
+        Ok(self.ask(request, batches).await?.0)
+    }
 }
 
 #[async_trait]
 impl Ping for RemoteNode {
     async fn ping(&self) -> Result<()> {
-        Ok(self.ask(Request::Ping, &[]).await?.0)
+        self.note(Request::Ping, &[]).await
     }
 }
 
 #[async_trait]
 impl Node for RemoteNode {
     async fn greet(&self, version: Version) -> Result<Greeting> {
-        Ok(self.ask(Request::Greet(version), &[]).await?.0)
+        self.note(Request::Greet(version), &[]).await
     }
 
     async fn stage(&self, stage: Stage) -> Result<()> {
         let (numbers, batches): (_, Vec<_>) = stage.segments.into_iter().unzip();
-        Ok(self
-            .ask(Request::Stage { disk: stage.disk, staging: stage.staging, numbers }, &batches)
-            .await?
-            .0)
+        self.note(Request::Stage { disk: stage.disk, staging: stage.staging, numbers }, &batches)
+            .await
     }
 
     /// A commit's version is not worth a call: the next greeting brings it.
@@ -92,10 +98,10 @@ impl Node for RemoteNode {
     }
 
     async fn holds(&self, segments: Vec<(SegmentId, Vec<usize>)>) -> Result<Vec<bool>> {
-        Ok(self.ask(Request::Holds(segments), &[]).await?.0)
+        self.note(Request::Holds(segments), &[]).await
     }
 
     async fn metrics(&self) -> Result<String> {
-        Ok(self.ask(Request::Metrics, &[]).await?.0)
+        self.note(Request::Metrics, &[]).await
     }
 }
