@@ -1,7 +1,6 @@
 """Skyweave's embedded store, untuned. It stores the catalogs and every visit durably."""
 
 import skyweave
-
 from bench.peers.files import CATALOGS
 from bench.peers.pairs import concatenate
 from bench.peers.runners import Peer

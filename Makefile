@@ -1,0 +1,48 @@
+# Each target installs what it needs. `make build` leaves .venv/bin/skyweave and the Python package.
+
+export PATH := $(PATH):$(HOME)/.cargo/bin
+
+PYTHON := .venv/bin/python
+RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
+
+# Every cargo command takes the whole workspace in one profile, so that DataFusion is built once.
+CARGO_FLAGS := --workspace --release --locked
+
+# Tests have assertions and overflow checks in our own crates, on the same builds of the others.
+CHECKED := $(foreach check,debug-assertions overflow-checks,\
+	--config 'profile.release.$(check)=true' --config 'profile.release.package."*".$(check)=false')
+
+.PHONY: build test lint demo clean tools
+.NOTPARALLEL:
+
+# Asking for examples turns on the features that the tests' dependencies need, as `cargo test` will.
+build: tools .venv/installed
+	cargo build $(CARGO_FLAGS) --lib --bins --examples
+	install $(RELEASE)/lib_native.so python/skyweave/_native.abi3.so
+	install $(RELEASE)/skyweave .venv/bin/skyweave
+
+test: lint build
+	cargo test $(CARGO_FLAGS) $(CHECKED)
+	$(PYTHON) -m pytest
+
+lint: tools .venv/installed
+	cargo fmt --all --check
+	.venv/bin/ruff check
+	.venv/bin/ruff format --check
+	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
+
+demo: build
+	$(PYTHON) examples/night.py
+
+clean:
+	rm -rf .venv target python/skyweave/_native.abi3.so .pytest_cache .ruff_cache
+
+tools:
+	@scripts/set-up.sh
+
+# The package is used in place, as an editable install would be.
+.venv/installed: requirements-dev.txt | tools
+	python3 -m venv .venv
+	$(PYTHON) -m pip install --quiet --disable-pip-version-check -r requirements-dev.txt
+	echo "$(CURDIR)/python" > "$$($(PYTHON) -c 'import site; print(site.getsitepackages()[0])')/skyweave.pth"
+	touch $@

@@ -1,0 +1,67 @@
+//! A query's lazy answer, and the ways of reading it.
+
+use std::path::PathBuf;
+
+use arrow::array::RecordBatch;
+use arrow_pyarrow::{PyArrowType, ToPyArrow};
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use skyweave_client::{self as client, Key};
+
+use crate::call::Waiter;
+use crate::table::export;
+
+/// A query at a pinned version.
+#[pyclass(frozen, module = "skyweave._native")]
+pub(crate) struct Answer(pub(crate) client::Answer);
+
+#[pymethods]
+impl Answer {
+    fn version(&self) -> u64 {
+        self.0.version().0
+    }
+
+    fn schema<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        self.0.schema().to_pyarrow(python)
+    }
+
+    fn missing(&self) -> Vec<(Key, Key)> {
+        self.0.missing().iter().map(|keys| (keys.start, keys.end)).collect()
+    }
+
+    fn count(&self, python: Python<'_>, waiter: Waiter) -> PyResult<u64> {
+        waiter.wait(python, || self.0.count(waiter.call()))
+    }
+
+    fn write(&self, python: Python<'_>, path: PathBuf, waiter: Waiter) -> PyResult<u64> {
+        waiter.wait(python, || self.0.write(&path, waiter.call()))
+    }
+
+    fn table<'py>(&self, python: Python<'py>, waiter: Waiter) -> PyResult<Bound<'py, PyAny>> {
+        let batches = waiter.wait(python, || self.0.rows(waiter.call()).collect())?;
+        export(python, self.0.schema(), batches)
+    }
+
+    fn rows(&self, waiter: Waiter) -> Rows {
+        Rows { rows: Mutex::new(self.0.rows(waiter.call())), waiter }
+    }
+}
+
+/// An iterator over an answer's batches.
+#[pyclass(frozen, module = "skyweave._native")]
+pub(crate) struct Rows {
+    rows: Mutex<client::Rows>,
+    waiter: Waiter,
+}
+
+#[pymethods]
+impl Rows {
+    fn __iter__(this: PyRef<'_, Self>) -> PyRef<'_, Self> {
+        this
+    }
+
+    fn __next__(&self, python: Python<'_>) -> PyResult<Option<PyArrowType<RecordBatch>>> {
+        let batch = self.waiter.wait(python, || self.rows.lock().next().transpose())?;
+        Ok(batch.map(PyArrowType))
+    }
+}

@@ -1,0 +1,27 @@
+//! `skyweave._native`: the Rust client, as the Python package calls it.
+//!
+//! The package checks and converts arguments, so only plain values and Arrow data arrive here.
+//! Nothing waits while it holds the GIL.
+
+mod answer;
+mod call;
+mod region;
+mod sky;
+mod table;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::{
+        answer::{Answer, Rows},
+        region::Region,
+        sky::Sky,
+        table::{Feed, Table, position_columns},
+    };
+
+    #[pymodule_export]
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+}

@@ -1,0 +1,51 @@
+//! Regions, which the engine checks as they are made.
+
+use pyo3::prelude::*;
+use skyweave_client::{self as client, Angle, Cell, Key, Position, Result};
+
+use crate::call::raise;
+
+/// A checked part of the sky. All angles are in degrees.
+#[pyclass(frozen, module = "skyweave._native")]
+pub(crate) struct Region(pub(crate) client::Region);
+
+impl Region {
+    fn checked(make: impl FnOnce() -> Result<client::Region>) -> PyResult<Self> {
+        make().map(Self).map_err(raise)
+    }
+}
+
+#[pymethods]
+impl Region {
+    #[staticmethod]
+    fn cone(ra: f64, dec: f64, radius: f64) -> PyResult<Self> {
+        Self::checked(|| client::Region::cone(Position::new(ra, dec)?, Angle::from_degrees(radius)))
+    }
+
+    #[staticmethod]
+    fn rectangle(ra_min: f64, ra_max: f64, dec_min: f64, dec_max: f64) -> PyResult<Self> {
+        Self::checked(|| client::Region::rectangle([ra_min, ra_max], [dec_min, dec_max]))
+    }
+
+    #[staticmethod]
+    fn polygon(vertices: Vec<(f64, f64)>) -> PyResult<Self> {
+        let vertices = vertices.into_iter().map(|(ra, dec)| Position::new(ra, dec));
+        Self::checked(|| client::Region::polygon(&vertices.collect::<Result<Vec<_>>>()?))
+    }
+
+    #[staticmethod]
+    fn moc_of_text(text: &str) -> PyResult<Self> {
+        Self::checked(|| client::Region::moc_from_text(text))
+    }
+
+    #[staticmethod]
+    fn moc_of_ranges(ranges: Vec<(Key, Key)>) -> PyResult<Self> {
+        Self::checked(|| client::Region::moc(ranges.into_iter().map(|(start, end)| start..end)))
+    }
+
+    #[staticmethod]
+    fn moc_of_cells(order: u8, cells: Vec<u64>) -> PyResult<Self> {
+        let ranges = cells.into_iter().map(|index| Ok(Cell::new(order, index)?.keys()));
+        Self::checked(|| client::Region::moc(ranges.collect::<Result<Vec<_>>>()?))
+    }
+}

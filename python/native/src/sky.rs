@@ -1,0 +1,203 @@
+//! The calls on a store, and their arguments in the client's own types.
+
+use std::num::NonZeroU16;
+use std::path::PathBuf;
+
+use arrow_pyarrow::ToPyArrow;
+use pyo3::prelude::*;
+use pyo3::types::PyDict;
+use skyweave_client::{
+    self as client, Batch, CatalogSummary, Condition, Find, Join, Keep, Part, Query, Radius,
+    Receipt, Side, Source, TilingPolicy, Version,
+};
+
+use crate::answer::Answer;
+use crate::call::{Waiter, raise};
+use crate::region::Region;
+use crate::table::{Table, export};
+
+/// An open store.
+#[pyclass(frozen, module = "skyweave._native")]
+pub(crate) struct Sky(client::Sky);
+
+#[pymethods]
+impl Sky {
+    #[staticmethod]
+    fn open(
+        python: Python<'_>,
+        folder: PathBuf,
+        rows_per_cell: Option<u64>,
+        margin_arcsec: Option<f64>,
+    ) -> PyResult<Self> {
+        let usual = TilingPolicy::default();
+        let tiling = TilingPolicy {
+            rows_per_cell: rows_per_cell.unwrap_or(usual.rows_per_cell),
+            margin: margin_arcsec.map_or(Ok(usual.margin), radius)?,
+            ..usual
+        };
+        python.detach(|| client::Sky::open_with(folder, tiling)).map(Self).map_err(raise)
+    }
+
+    fn ingest<'py>(
+        &self,
+        table: &Bound<'py, Table>,
+        catalog: String,
+        key: Option<String>,
+        matches: Vec<(String, f64)>,
+        part: Option<(u32, u32)>,
+        waiter: Waiter,
+    ) -> PyResult<Bound<'py, PyDict>> {
+        let matches = matches.into_iter().map(|(name, arcsec)| Ok((name, radius(arcsec)?)));
+        let batch = Batch {
+            catalog,
+            input: table.get().0.clone(),
+            key,
+            matches: matches.collect::<PyResult<_>>()?,
+            part: part.map(|(index, count)| Part { index, count }),
+        };
+        let python = table.py();
+        receipt_fields(python, waiter.wait(python, || self.0.ingest(batch, waiter.call()))?)
+    }
+
+    fn receipt<'py>(
+        &self,
+        python: Python<'py>,
+        catalog: &str,
+        key: &str,
+        waiter: Waiter,
+    ) -> PyResult<Option<Bound<'py, PyDict>>> {
+        let receipt = waiter.wait(python, || self.0.receipt(catalog, key, waiter.call()))?;
+        receipt.map(|receipt| receipt_fields(python, receipt)).transpose()
+    }
+
+    fn catalogs<'py>(
+        &self,
+        python: Python<'py>,
+        waiter: Waiter,
+    ) -> PyResult<Vec<Bound<'py, PyDict>>> {
+        let catalogs = waiter.wait(python, || self.0.catalogs(waiter.call()))?;
+        catalogs.into_iter().map(|catalog| catalog_fields(python, catalog)).collect()
+    }
+
+    fn query(
+        &self,
+        python: Python<'_>,
+        question: Question<'_>,
+        uploads: Vec<Bound<'_, Table>>,
+        allow_partial: bool,
+        waiter: Waiter,
+    ) -> PyResult<Answer> {
+        let query = question.into_query()?;
+        let uploads = uploads.iter().map(|table| table.get().0.clone()).collect();
+        let answer = waiter.wait(python, || {
+            let answer = self.0.query(query, uploads, waiter.call())?;
+            if allow_partial { answer.allow_partial(waiter.call()) } else { Ok(answer) }
+        });
+        answer.map(Answer)
+    }
+}
+
+/// From a `skyweave._question.Question`.
+#[derive(FromPyObject)]
+struct Question<'py> {
+    left: NameOrUpload,
+    pairing: Option<Pairing>,
+    region: Option<Bound<'py, Region>>,
+    columns: Vec<String>,
+    conditions: Vec<(Option<String>, String)>,
+    at: Option<u64>,
+}
+
+/// From a `skyweave._question.Pairing`.
+#[derive(FromPyObject)]
+struct Pairing {
+    right: NameOrUpload,
+    radius_arcsec: f64,
+    find: String,
+    k: NonZeroU16,
+    keep: String,
+}
+
+#[derive(FromPyObject)]
+enum NameOrUpload {
+    Name(String),
+    Upload(usize),
+}
+
+impl Question<'_> {
+    fn into_query(self) -> PyResult<Query> {
+        let side = |side: String| if side == "left" { Side::Left } else { Side::Right };
+        let condition = |(name, sql): (Option<String>, _)| Condition { sql, side: name.map(side) };
+        Ok(Query {
+            left: self.left.into(),
+            join: self.pairing.map(Pairing::into_join).transpose()?,
+            region: self.region.map(|region| region.get().0.clone()),
+            columns: self.columns,
+            conditions: self.conditions.into_iter().map(condition).collect(),
+            at: self.at.map(Version),
+        })
+    }
+}
+
+impl Pairing {
+    fn into_join(self) -> PyResult<Join> {
+        let find = match self.find.as_str() {
+            "nearest" => Find::Nearest(self.k),
+            "mutual" => Find::Mutual,
+            _ => Find::All,
+        };
+        let keep = match self.keep.as_str() {
+            "left" => Keep::Left,
+            "unmatched" => Keep::Unmatched,
+            _ => Keep::Matched,
+        };
+        Ok(Join { right: self.right.into(), radius: radius(self.radius_arcsec)?, find, keep })
+    }
+}
+
+impl From<NameOrUpload> for Source {
+    fn from(source: NameOrUpload) -> Self {
+        match source {
+            NameOrUpload::Name(name) => Self::Catalog(name),
+            NameOrUpload::Upload(index) => Self::Upload(index),
+        }
+    }
+}
+
+fn radius(arcsec: f64) -> PyResult<Radius> {
+    Radius::from_arcsec(arcsec).map_err(raise)
+}
+
+/// The fields of a `skyweave.Receipt`.
+fn receipt_fields(python: Python<'_>, receipt: Receipt) -> PyResult<Bound<'_, PyDict>> {
+    let [fields, matches, timings] = [(); 3].map(|()| PyDict::new(python));
+    for pairs in receipt.matches {
+        matches.set_item(pairs.catalog, export(python, pairs.schema, pairs.batches)?)?;
+    }
+    for (phase, took) in receipt.timings.0 {
+        timings.set_item(phase, took.as_secs_f64())?;
+    }
+    fields.set_item("key", receipt.key)?;
+    fields.set_item("version", receipt.version.0)?;
+    fields.set_item("rows", receipt.rows)?;
+    fields.set_item("parts_awaited", receipt.parts_awaited)?;
+    fields.set_item("matches", matches)?;
+    fields.set_item("timings", timings)?;
+    Ok(fields)
+}
+
+/// The fields of a `skyweave.Catalog`.
+fn catalog_fields(python: Python<'_>, catalog: CatalogSummary) -> PyResult<Bound<'_, PyDict>> {
+    let (fields, layout) = (PyDict::new(python), catalog.layout);
+    for (role, column) in [("id", layout.id), ("ra", layout.ra), ("dec", layout.dec)] {
+        fields.set_item(role, layout.schema.field(column).name())?;
+    }
+    fields.set_item("name", catalog.name)?;
+    fields.set_item("schema", layout.schema.to_pyarrow(python)?)?;
+    fields.set_item("version", catalog.version.0)?;
+    fields.set_item("batches", catalog.batches)?;
+    fields.set_item("rows", catalog.rows)?;
+    fields.set_item("margin_rows", catalog.margin_rows)?;
+    fields.set_item("cells", catalog.cells)?;
+    Ok(fields)
+}

@@ -1,0 +1,94 @@
+//! Tables on their way in and out. Their buffers cross without being copied.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
+
+use arrow::array::{RecordBatch, RecordBatchIterator, RecordBatchReader};
+use arrow::datatypes::{Schema, SchemaRef};
+use arrow::error::ArrowError;
+use arrow_pyarrow::{IntoPyArrow, PyArrowType};
+use pyo3::prelude::*;
+use skyweave_batch::{Intake, Purpose};
+use skyweave_client::{self as client, ColumnNames, Input, Radius};
+
+use crate::call::raise;
+
+/// The columns of ids, RA and declination, where the caller named them.
+#[derive(FromPyObject)]
+pub(crate) struct Names(Option<String>, Option<String>, Option<String>);
+
+impl From<Names> for ColumnNames {
+    fn from(Names(id, ra, dec): Names) -> Self {
+        Self { id, ra, dec }
+    }
+}
+
+/// Rows to send, and the roles of their columns.
+#[pyclass(frozen, module = "skyweave._native")]
+pub(crate) struct Table(pub(crate) Input);
+
+#[pymethods]
+impl Table {
+    #[staticmethod]
+    fn of_path(python: Python<'_>, path: PathBuf, names: Names) -> PyResult<Self> {
+        let table = python.detach(|| client::Table::open(path)).map_err(raise)?;
+        Ok(Self(Input { table, names: names.into() }))
+    }
+
+    #[staticmethod]
+    fn of_memory(table: PyArrowType<arrow_pyarrow::Table>, names: Names) -> Self {
+        let (batches, schema) = table.0.into_inner();
+        Self(Input { table: client::Table::from_batches(schema, batches), names: names.into() })
+    }
+
+    /// A stream of whatever is then sent to the feed.
+    #[staticmethod]
+    fn of_feed(schema: PyArrowType<Schema>, names: Names) -> (Self, Feed) {
+        let (sender, receiver) = sync_channel(1);
+        // A feed that is dropped before its end must not pass for a shorter table.
+        let broken = || Some(Err(ArrowError::ExternalError("it broke off".into())));
+        let batches = std::iter::from_fn(move || {
+            receiver.recv().map_or_else(|_| broken(), |batch: Option<_>| batch.map(Ok))
+        });
+        let reader = Box::new(RecordBatchIterator::new(batches, Arc::new(schema.0)));
+        let table = client::Table::from_stream(reader);
+        (Self(Input { table, names: names.into() }), Feed(Some(sender)))
+    }
+}
+
+/// Where a Python thread puts a stream's batches, so that the engine's threads never run Python.
+#[pyclass(module = "skyweave._native")]
+pub(crate) struct Feed(Option<SyncSender<Option<RecordBatch>>>);
+
+#[pymethods]
+impl Feed {
+    /// Waits to hand over a batch, or `None` for the end. False means that nobody is reading.
+    fn send(&self, python: Python<'_>, batch: Option<PyArrowType<RecordBatch>>) -> bool {
+        let batch = batch.map(|batch| batch.0);
+        python.detach(|| self.0.as_ref().is_some_and(|sender| sender.send(batch).is_ok()))
+    }
+
+    fn close(&mut self) {
+        self.0 = None;
+    }
+}
+
+/// The columns that a table with this schema would have its RA and declination read from.
+#[pyfunction]
+pub(crate) fn position_columns(schema: PyArrowType<Schema>, names: Names) -> PyResult<[String; 2]> {
+    let purpose = Purpose::Upload(Radius::USUAL_MARGIN);
+    let layout = Intake::new(&schema.0, &names.into(), purpose).map_err(raise)?.layout;
+    Ok([layout.ra, layout.dec].map(|column| layout.schema.field(column).name().clone()))
+}
+
+/// A `pyarrow.Table`.
+pub(crate) fn export(
+    python: Python<'_>,
+    schema: SchemaRef,
+    batches: Vec<RecordBatch>,
+) -> PyResult<Bound<'_, PyAny>> {
+    let reader: Box<dyn RecordBatchReader + Send> =
+        Box::new(RecordBatchIterator::new(batches.into_iter().map(Ok), schema));
+    reader.into_pyarrow(python)?.call_method0("read_all")
+}

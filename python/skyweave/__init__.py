@@ -1,0 +1,48 @@
+"""Skyweave stores sky catalogs and cross-matches them, exactly, anywhere on the sphere.
+
+>>> import skyweave
+>>> with skyweave.open(folder) as sky:
+...     stars = {"id": [1, 2], "ra": [359.9999, 180.0], "dec": [0.0, 45.0]}
+...     visit = {"id": [71, 72], "ra": [0.0001, 90.0], "dec": [0.0, 0.0]}
+...     stored = sky.ingest("stars", stars)
+...     receipt = sky.ingest("detections", visit, key="visit-42", match="stars", radius=1.0)
+>>> receipt.matches["stars"].select(["left_id", "right_id"]).to_pylist()
+[{'left_id': 71, 'right_id': 1}]
+"""
+
+from skyweave._native import VERSION
+from skyweave.errors import (
+    Conflict,
+    Denied,
+    Error,
+    InvalidInput,
+    NotFound,
+    OutcomeUnknown,
+    Unavailable,
+)
+from skyweave.records import Catalog, Receipt
+from skyweave.regions import MOC, Box, Cone, Polygon, Region
+from skyweave.result import Result
+from skyweave.sky import Sky, open
+
+__version__: str = VERSION
+
+__all__ = [
+    "MOC",
+    "Box",
+    "Catalog",
+    "Cone",
+    "Conflict",
+    "Denied",
+    "Error",
+    "InvalidInput",
+    "NotFound",
+    "OutcomeUnknown",
+    "Polygon",
+    "Receipt",
+    "Region",
+    "Result",
+    "Sky",
+    "Unavailable",
+    "open",
+]

@@ -1,0 +1,115 @@
+"""Checks of single arguments. Each returns a plain value, or names the argument and the remedy."""
+
+import math
+import numbers
+import os
+import reprlib
+import sys
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from typing import Any
+
+from skyweave.errors import InvalidInput
+
+
+def wrong(name: str, value: object, remedy: str) -> InvalidInput:
+    """The error for an argument that cannot have this value."""
+    return InvalidInput(f"{name} is {reprlib.repr(value)}; {remedy}")
+
+
+def is_instance(value: object, module: str, *kinds: str) -> bool:
+    """`isinstance` for an optional library. If nobody imported it, `value` is not from it."""
+    library = sys.modules.get(module)
+    return any(isinstance(value, getattr(library, kind, ())) for kind in kinds)
+
+
+def text(name: str, value: object) -> str:
+    """A string that UTF-8 can hold."""
+    if not isinstance(value, str) or any("\ud800" <= letter <= "\udfff" for letter in value):
+        raise wrong(name, value, "give a string")
+    return str.__str__(value)
+
+
+def items(name: str, value: object, remedy: str) -> list[Any]:
+    """The members of a list, or of anything like one."""
+    # A single quantity, like any array of no dimensions, claims to be iterable.
+    is_single = isinstance(value, str | bytes | Mapping) or getattr(value, "ndim", 1) == 0
+    if is_single or not isinstance(value, Iterable):
+        raise wrong(name, value, remedy)
+    return list(value)
+
+
+def pair(name: str, value: object, remedy: str) -> tuple[Any, Any]:
+    """Exactly two of anything."""
+    members = items(name, value, remedy)
+    if len(members) != 2:
+        raise wrong(name, value, remedy)
+    return members[0], members[1]
+
+
+def texts(name: str, value: object) -> list[str]:
+    """No string, one string or a list of them."""
+    if value is None:
+        return []
+    many = [value] if isinstance(value, str) else items(name, value, "give a name or a list")
+    return [text(f"an item of {name}", item) for item in many]
+
+
+def choice(name: str, value: object, *choices: str) -> str:
+    """One of a few words."""
+    if not isinstance(value, str) or value not in choices:
+        raise wrong(name, value, f"give one of {', '.join(map(repr, choices))}")
+    return value
+
+
+def flag(name: str, value: object) -> bool:
+    """A truth value, and not merely something that has one."""
+    if not isinstance(value, bool) and not is_instance(value, "numpy", "bool_"):
+        raise wrong(name, value, "give True or False")
+    return bool(value)
+
+
+def integer(name: str, value: object, lowest: int, highest: int) -> int:
+    """A whole number in an inclusive range."""
+    is_whole = isinstance(value, numbers.Integral) and not isinstance(value, bool)
+    if not is_whole or not lowest <= int(value) <= highest:
+        raise wrong(name, value, f"give a whole number from {lowest:,} to {highest:,}")
+    return int(value)
+
+
+def measure(
+    name: str, value: Any, unit: str, lowest: float = -math.inf, highest: float = math.inf
+) -> float:
+    """A bare number of `unit`, or an astropy quantity converted to it, in an inclusive range."""
+    number = value
+    if is_instance(value, "astropy.units", "Quantity") and value.isscalar:
+        number = value.to_value(unit) if value.unit.is_equivalent(unit) else None
+    if isinstance(number, numbers.Real) and not isinstance(number, bool):
+        with suppress(OverflowError):
+            if math.isfinite(number) and lowest <= float(number) <= highest:
+                return float(number)
+    bounds = f" from {lowest:g} to {highest:g}" if highest < math.inf else ""
+    raise wrong(name, value, f"give a finite number of {unit}{bounds}, or such a quantity")
+
+
+def radius_arcsec(name: str, value: object) -> float:
+    """A match's radius, or a margin's width."""
+    return measure(name, value, "arcsec", 0, 3600)
+
+
+def timeout_seconds(value: object) -> float | None:
+    """How long a call may take, or None for as long as it needs."""
+    if value is None or (isinstance(value, float) and value == math.inf):
+        return None
+    try:
+        return measure("timeout", value, "second", 0)
+    except InvalidInput:
+        raise wrong("timeout", value, "give a number of seconds from 0 up, or None") from None
+
+
+def path(name: str, value: object) -> str:
+    """An absolute path, so that a lazy result survives a change of directory."""
+    given = os.fsdecode(value) if isinstance(value, str | os.PathLike) else ""
+    if not given or "\0" in given:
+        raise wrong(name, value, "give a path")
+    return os.path.join(os.getcwd(), os.path.expanduser(given))

@@ -1,0 +1,84 @@
+"""A query's arguments, checked and in the form that the extension module takes."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from skyweave import _arguments, _native
+from skyweave._arguments import wrong
+from skyweave.regions import native_region
+
+
+class Pairing(NamedTuple):
+    """The right side of a match, and which pairs are wanted."""
+
+    right: str | int
+    radius_arcsec: float
+    find: str
+    k: int
+    keep: str
+
+    @classmethod
+    def checked(
+        cls, right: str | int, radius: object, find: object, k: object, keep: object
+    ) -> "Pairing":
+        """From the arguments of `Sky.match`."""
+        find = _arguments.choice("find", find, "all", "nearest", "mutual")
+        if k is not None and find != "nearest":
+            raise wrong("k", k, f"leave it out with find={find!r}, or set find='nearest'")
+        return cls(
+            right,
+            _arguments.radius_arcsec("radius", radius),
+            find,
+            1 if k is None else _arguments.integer("k", k, 1, 65_535),
+            _arguments.choice("keep", keep, "matched", "left", "unmatched"),
+        )
+
+
+class Question(NamedTuple):
+    """A search or, with a pairing, a match. A side is a catalog's name or an upload's index."""
+
+    left: str | int
+    pairing: Pairing | None
+    region: _native.Region | None
+    columns: list[str]
+    conditions: list[tuple[str | None, str]]
+    at: int | None
+
+    @classmethod
+    def checked(
+        cls,
+        left: str | int,
+        pairing: Pairing | None,
+        region: object,
+        columns: object,
+        where: object,
+        at: object,
+    ) -> "Question":
+        """From the arguments of `Sky.match` or `Sky.search`."""
+        sides = ("left", "right") if pairing else ("left",)
+        return cls(
+            left,
+            pairing,
+            None if region is None else native_region(region),
+            [
+                f"{side}.{name}" if side and pairing else name
+                for side, names in _by_side("columns", columns, sides)
+                for name in _arguments.texts("columns", names)
+            ],
+            [
+                (side, _arguments.text("where", sql))
+                for side, sql in _by_side("where", where, sides)
+            ],
+            None if at is None else _arguments.integer("at", at, 0, 2**64 - 1),
+        )
+
+
+def _by_side(name: str, value: object, sides: tuple[str, ...]) -> list[tuple[str | None, object]]:
+    """What was given for each side, or for no side in particular."""
+    if not isinstance(value, Mapping):
+        return [] if value is None else [(None, value)]
+    return [
+        (_arguments.choice(f"a key of {name}", side, *sides), given)
+        for side, given in value.items()
+        if given is not None
+    ]

@@ -1,0 +1,105 @@
+"""Whatever a caller gives as a table, in the form that the extension module takes."""
+
+import os
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from typing import Any, NamedTuple
+
+import pyarrow as pa
+
+from skyweave import _arguments, _native
+from skyweave._arguments import is_instance
+from skyweave._feeder import Feeder
+from skyweave.errors import Error, InvalidInput
+
+_EXTENSIONS = (".parquet", ".parq", ".pq", ".csv", ".tsv")
+
+
+class Names(NamedTuple):
+    """The columns that have these roles. One that is None is found among the usual names."""
+
+    id: str | None = None
+    ra: str | None = None
+    dec: str | None = None
+
+    @classmethod
+    def checked(cls, *given: object, prefix: str = "") -> "Names":
+        """From the arguments whose names are the roles after `prefix`."""
+        return cls._make(
+            None if column is None else _arguments.text(prefix + role, column)
+            for role, column in zip(cls._fields, given, strict=True)
+        )
+
+
+def is_catalog_name(source: object) -> bool:
+    """Whether one side of a match is a stored catalog, and not a table or its path."""
+    return (
+        isinstance(source, str)
+        and os.sep not in source
+        and not source.lower().endswith(_EXTENSIONS)
+    )
+
+
+@contextmanager
+def sending(
+    argument: str, table: object, names: Names, known_names: Callable[[], Names] = Names
+) -> Iterator[_native.Table]:
+    """`table`, for one call. `known_names` gives those of the catalog that it will join."""
+    if isinstance(table, str | os.PathLike):
+        yield _native.Table.of_path(_arguments.path(argument, table), names)
+        return
+    try:
+        rows = _to_arrow(argument, table, names, known_names)
+        if isinstance(rows, pa.Table):
+            native, feeder = _native.Table.of_memory(rows, names), None
+        else:
+            native, feed = _native.Table.of_feed(rows.schema, names)
+            feeder = Feeder(rows, feed)
+            feeder.start()
+    except (pa.ArrowException, TypeError, ValueError, OverflowError) as cause:
+        raise InvalidInput(f"{argument} cannot be read as Arrow ({cause}); mend it") from cause
+    try:
+        yield native
+    except InvalidInput:
+        if feeder is None or (failure := feeder.failure) is None:
+            raise
+        if isinstance(failure, Error) or not isinstance(failure, Exception):
+            raise failure from None
+        raise InvalidInput(
+            f"the stream given as {argument} failed ({failure!r}), and nothing was applied; "
+            "mend it and send it again"
+        ) from failure
+
+
+def _to_arrow(
+    argument: str, table: Any, names: Names, known_names: Callable[[], Names]
+) -> pa.Table | pa.RecordBatchReader:
+    if isinstance(table, pa.Table | pa.RecordBatchReader):
+        return table
+    if isinstance(table, pa.RecordBatch):
+        return pa.Table.from_batches([table])
+    if is_instance(table, "pandas", "DataFrame"):
+        named = [name for name in table.index.names if name is not None and name not in table]
+        return pa.Table.from_pandas(table.reset_index(named), preserve_index=False)
+    if is_instance(table, "polars", "DataFrame", "LazyFrame"):
+        return table.lazy().collect().to_arrow()
+    if is_instance(table, "pyarrow.dataset", "Dataset"):
+        return table.scanner().to_reader()
+    if is_instance(table, "pyarrow.dataset", "Scanner"):
+        return table.to_reader()
+    if is_instance(table, "astropy.table", "Table"):
+        table = dict(table.columns)
+    if is_instance(table, "numpy", "ndarray") and table.dtype.names:
+        table = {name: table[name] for name in table.dtype.names}
+    if isinstance(table, Mapping):
+        from skyweave._columns import table_of
+
+        return table_of(table, names, known_names)
+    if hasattr(table, "__arrow_c_stream__"):
+        return pa.RecordBatchReader.from_stream(table)
+    raise _arguments.wrong(
+        argument,
+        table,
+        "give a pyarrow, pandas, Polars or astropy table, an Arrow stream, a dict of columns, "
+        "or the path of a file or folder",
+    )

@@ -1,0 +1,64 @@
+"""What a store reports about its batches and catalogs."""
+
+from dataclasses import dataclass, field
+
+import pyarrow as pa
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """Proof that a batch is stored, with its matches.
+
+    Attributes:
+        key: The batch's key, which is made up if none was given.
+        version: The first version that has the batch or, while parts are awaited, this part.
+        rows: How many rows the batch has or, while parts are awaited, this part.
+        parts_awaited: How many parts of a bulk load are still to come. At 0 the batch is visible.
+        matches: By catalog, the batch's pairs with all that was committed before it, in no
+            particular order: `left_id` (the batch's), `right_id` and `sep_arcsec`.
+        timings: The seconds that each phase took.
+    """
+
+    key: str
+    version: int
+    rows: int
+    parts_awaited: int
+    matches: dict[str, pa.Table] = field(compare=False)
+    timings: dict[str, float] = field(compare=False)
+
+    def __repr__(self) -> str:
+        matches = "".join(
+            f", {pairs.num_rows:,} pairs with {name}" for name, pairs in self.matches.items()
+        )
+        awaited = f", {self.parts_awaited} parts awaited" if self.parts_awaited else ""
+        return (
+            f"<Receipt {self.key!r}: {self.rows:,} rows at version {self.version}"
+            f"{matches}{awaited}>"
+        )
+
+
+@dataclass(frozen=True)
+class Catalog:
+    """What a catalog holds.
+
+    Attributes:
+        name: Its name.
+        version: The version of its newest batch.
+        rows: How many rows it has.
+        batches: How many batches they came in.
+        margin_rows: How many more rows are copies in margins.
+        cells: How many cells it has segments for.
+        id, ra, dec: The columns that have these roles.
+        schema: All its columns.
+    """
+
+    name: str
+    version: int
+    rows: int
+    batches: int
+    margin_rows: int
+    cells: int
+    id: str
+    ra: str
+    dec: str
+    schema: pa.Schema = field(repr=False)

@@ -1,0 +1,103 @@
+"""The lazy answer to a match or a search."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterator
+from typing import TYPE_CHECKING
+
+import pyarrow as pa
+
+from skyweave import _arguments, _native
+from skyweave._call import Call
+
+if TYPE_CHECKING:
+    import astropy.table
+    import pandas
+
+
+class Result:
+    """Exactly the answer at one version, in no particular order.
+
+    Nothing is computed until it is read, and each reading computes it again. A method's `timeout`
+    is by default the one given to `match` or `search`, counted afresh.
+
+    >>> pairs = sky.match("optical", "infrared", radius=2.0)
+    >>> pairs.count()
+    2
+    >>> pairs.to_pandas().sort_values("left_id").round(2).to_dict("list")
+    {'left_id': [1, 2], 'right_id': [11, 12], 'sep_arcsec': [0.36, 1.44]}
+    >>> pairs.write(folder / "pairs.parquet")
+    2
+    """
+
+    def __init__(
+        self, answer: _native.Answer, label: str, timeout: float | None, progress: bool | None
+    ):
+        self._answer, self._label, self._timeout, self._progress = answer, label, timeout, progress
+
+    @property
+    def version(self) -> int:
+        """The snapshot that this is the answer for."""
+        return self._answer.version()
+
+    @property
+    def schema(self) -> pa.Schema:
+        """The answer's columns."""
+        return self._answer.schema()
+
+    @property
+    def missing(self) -> list[tuple[int, int]] | None:
+        """None if the answer is whole, or else half-open ranges of NESTED order-29 indices.
+
+        No left row inside them is answered, and every one outside them is.
+        """
+        return self._answer.missing() or None
+
+    def count(self, *, timeout: float | None = None) -> int:
+        """Counts the rows, without building them."""
+        with self._call(timeout) as call:
+            return self._answer.count(call)
+
+    def write(self, path: str | os.PathLike[str], *, timeout: float | None = None) -> int:
+        """Streams the rows to a Parquet or CSV file, which appears only whole, and counts them."""
+        with self._call(timeout) as call:
+            return self._answer.write(_arguments.path("path", path), call)
+
+    def batches(self, *, timeout: float | None = None) -> Iterator[pa.RecordBatch]:
+        """The rows, computed only as fast as they are read. A stream that breaks raises."""
+        return self._stream(self._call(timeout))
+
+    def to_arrow(self, *, timeout: float | None = None) -> pa.Table:
+        """All the rows, in memory."""
+        with self._call(timeout) as call:
+            return self._answer.table(call)
+
+    def to_pandas(self, *, timeout: float | None = None) -> pandas.DataFrame:
+        """All the rows. Integers with nulls take pandas' nullable types, and keep every digit."""
+        from skyweave._frames import to_pandas
+
+        return to_pandas(self.to_arrow(timeout=timeout))
+
+    def to_astropy(self, *, timeout: float | None = None) -> astropy.table.Table:
+        """All the rows, with nulls masked and `sep_arcsec` in its unit."""
+        from skyweave._frames import to_astropy
+
+        return to_astropy(self.to_arrow(timeout=timeout))
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        reader = pa.RecordBatchReader.from_batches(self.schema, self.batches())
+        return reader.__arrow_c_stream__(requested_schema)
+
+    def __repr__(self) -> str:
+        partial = f", {len(self.missing)} ranges missing" if self.missing else ""
+        columns = ", ".join(self.schema.names)
+        return f"<Result of {self._label} at version {self.version}{partial}: {columns}>"
+
+    def _call(self, timeout: float | None) -> Call:
+        seconds = self._timeout if timeout is None else _arguments.timeout_seconds(timeout)
+        return Call(self._label, seconds, self._progress)
+
+    def _stream(self, call: Call) -> Iterator[pa.RecordBatch]:
+        with call:
+            yield from self._answer.rows(call)

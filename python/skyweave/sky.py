@@ -1,0 +1,291 @@
+"""Opening a store, and everything that can be asked of it."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Mapping, Sequence
+from contextlib import ExitStack
+from typing import Any, Literal
+
+from skyweave import _arguments, _native
+from skyweave._arguments import flag, integer, radius_arcsec, text, timeout_seconds, wrong
+from skyweave._call import Call
+from skyweave._question import Pairing, Question
+from skyweave._tables import Names, is_catalog_name, sending
+from skyweave.errors import InvalidInput
+from skyweave.records import Catalog, Receipt
+from skyweave.regions import Region
+from skyweave.result import Result
+
+
+def open(
+    folder: str | os.PathLike[str],
+    *,
+    rows_per_cell: int | None = None,
+    margin: Any = None,
+    progress: bool | None = None,
+) -> Sky:
+    """Opens the embedded store in `folder`, which is made if need be. Other processes may too.
+
+    Args:
+        folder: Where the store is kept.
+        rows_per_cell: A cell with more rows splits. It tunes speed, and changes no answer.
+        margin: The margin of new catalogs, in arcseconds. It changes no answer either.
+        progress: Whether calls draw a bar on standard error. By default they do on a terminal,
+            once they have taken a second.
+    """
+    progress = None if progress is None else flag("progress", progress)
+    native = _native.Sky.open(
+        _arguments.path("folder", folder),
+        None if rows_per_cell is None else integer("rows_per_cell", rows_per_cell, 1, 2**32),
+        None if margin is None else radius_arcsec("margin", margin),
+    )
+    return Sky(native, os.fspath(folder), progress)
+
+
+class Sky:
+    """A store of catalogs. Threads may share one; a forked child opens its own.
+
+    A *table* is a pyarrow, pandas, Polars or astropy table, an Arrow stream, a dict of columns, or
+    the path of a Parquet or CSV file or of a folder of them. Its ids are integers or strings, and
+    its positions ICRS degrees. `id`, `ra` and `dec` name those columns, if the usual names don't.
+
+    A *radius* is inclusive: a number of arcseconds up to 3,600, or an astropy angle.
+
+    Every call takes a `timeout` in seconds, and stops on Ctrl-C.
+    """
+
+    def __init__(self, native: _native.Sky, place: str, progress: bool | None):
+        self._native: _native.Sky | None = native
+        self._place, self._progress = place, progress
+
+    def ingest(
+        self,
+        catalog: str,
+        table: Any,
+        *,
+        key: str | None = None,
+        id: str | None = None,
+        ra: str | None = None,
+        dec: str | None = None,
+        match: str | Sequence[str] | None = None,
+        radius: Any = None,
+        part: tuple[int, int] | None = None,
+        timeout: float | None = None,
+        progress: bool | None = None,
+    ) -> Receipt:
+        """Stores a table atomically and durably, and matches it with all committed before it.
+
+        Args:
+            catalog: The catalog to add to, which its first batch creates.
+            table: The rows. All their columns are kept.
+            key: The same key with the same values in the same order returns the same receipt,
+                and adds nothing. If none is given, one is made.
+            match: The catalogs whose pairs with these rows go in the receipt. With `catalog`
+                itself, those include the pairs inside the batch, once each.
+            radius: One radius, or a dict of one for each catalog, which makes `match` optional.
+            part: `(i, n)` makes this part i, from 0, of a bulk load. Its n parts share a key,
+                may be sent at once from anywhere, and become visible together.
+
+        Raises:
+            InvalidInput: Nothing was applied.
+            Conflict: The key was used with other data.
+            Unavailable: The batch did not and will not commit.
+            OutcomeUnknown: It may have, as after Ctrl-C. Send the same key again.
+
+        >>> visit = {"id": [101], "ra": [10.0], "dec": [20.0]}
+        >>> receipt = sky.ingest("night", visit, key="v1", radius={"optical": 1, "infrared": 0.1})
+        >>> receipt.rows, {name: len(pairs) for name, pairs in receipt.matches.items()}
+        (1, {'optical': 1, 'infrared': 0})
+        >>> sky.receipt("night", "v1") == receipt
+        True
+        """
+        catalog, names = text("catalog", catalog), Names.checked(id, ra, dec)
+        key = None if key is None else text("key", key)
+        matches, part = _matches(match, radius), None if part is None else _part(part)
+        with (
+            Call(f"ingest {catalog}", timeout_seconds(timeout), self._shows(progress)) as call,
+            sending("table", table, names, lambda: self._names_in(catalog, call)) as rows,
+        ):
+            return Receipt(**self._open().ingest(rows, catalog, key, matches, part, call))
+
+    def receipt(self, catalog: str, key: str, *, timeout: float | None = None) -> Receipt | None:
+        """The receipt of a batch. None means "not so far": only resending it settles a doubt."""
+        with Call("receipt", timeout_seconds(timeout), self._progress) as call:
+            fields = self._open().receipt(text("catalog", catalog), text("key", key), call)
+        return None if fields is None else Receipt(**fields)
+
+    def match(
+        self,
+        left: Any,
+        right: Any,
+        radius: Any = None,
+        *,
+        region: Region | None = None,
+        find: Literal["all", "nearest", "mutual"] = "all",
+        k: int | None = None,
+        keep: Literal["matched", "left", "unmatched"] = "matched",
+        columns: Sequence[str] | Mapping[str, Sequence[str]] | None = None,
+        where: str | Mapping[str, str] | None = None,
+        id: str | None = None,
+        ra: str | None = None,
+        dec: str | None = None,
+        right_id: str | None = None,
+        right_ra: str | None = None,
+        right_dec: str | None = None,
+        at: int | None = None,
+        allow_partial: bool = False,
+        timeout: float | None = None,
+        progress: bool | None = None,
+    ) -> Result:
+        """The pairs within `radius`, as `left_id`, `right_id` and `sep_arcsec`.
+
+        Args:
+            left, right: Each a catalog's name or a table, which is not stored. A string is a path
+                if it has a `/` or a table's extension. A table with no ids has its rows numbered.
+                With the same on both sides, no row is paired with itself.
+            region: Selects left rows only.
+            find: `"all"` (in a self-match, each pair once with the smaller id on the left), the
+                `k` `"nearest"` (ties go to the smaller id), or `"mutual"` nearest.
+            keep: Which left rows appear: the `"matched"`, every one (`"left"`), or the
+                `"unmatched"`. One with no partner has nulls on the right.
+            columns: More columns: `"left_mag"`, `"right_mag"`, `"mag"` for each side that has it,
+                `"*"` for all, or `{"left": [...], "right": [...]}`.
+            where: Filters rows before matching: SQL with columns named in the same way, or
+                `{"left": "...", "right": "..."}`.
+            id, ra, dec: The columns of a left table, and with `right_` those of a right one.
+            at: The version to ask; by default the latest.
+            allow_partial: Leave out what depends on unreachable data, and list it in `missing`.
+
+        >>> pairs = sky.match("optical", "infrared", 2 * u.arcsec, where="mag < 19", columns="mag")
+        >>> pairs.to_arrow().drop_columns("sep_arcsec").to_pylist()
+        [{'left_id': 1, 'right_id': 11, 'left_mag': 18.5}]
+        >>> sky.match("optical", "infrared", 2, keep="unmatched").to_arrow()["left_id"].to_pylist()
+        [3]
+        """
+        left_names = Names.checked(id, ra, dec)
+        right_names = Names.checked(right_id, right_ra, right_dec, prefix="right_")
+        uploads: list[tuple[str, Any, Names]] = []
+        left_source = right_source = _source("left", left, left_names, uploads)
+        if not _is_same(left, right) or right_names not in (Names(), left_names):
+            right_source = _source("right", right, right_names, uploads)
+        pairing = Pairing.checked(right_source, radius, find, k, keep)
+        question = Question.checked(left_source, pairing, region, columns, where, at)
+        sides = (side if isinstance(side, str) else "a table" for side in (left, right))
+        return self._ask(" x ".join(sides), question, uploads, allow_partial, timeout, progress)
+
+    def search(
+        self,
+        catalog: str,
+        region: Region | None = None,
+        *,
+        columns: Sequence[str] | None = None,
+        where: str | None = None,
+        at: int | None = None,
+        allow_partial: bool = False,
+        timeout: float | None = None,
+        progress: bool | None = None,
+    ) -> Result:
+        """A catalog's rows in `region` that meet the SQL `where`, with all or some `columns`.
+
+        >>> sky.search("optical", skyweave.Cone(10, 20, 0.5)).to_arrow().to_pylist()
+        [{'id': 1, 'ra': 10.0, 'dec': 20.0, 'mag': 18.5}]
+        """
+        question = Question.checked(text("catalog", catalog), None, region, columns, where, at)
+        return self._ask(catalog, question, [], allow_partial, timeout, progress)
+
+    def catalogs(self, *, timeout: float | None = None) -> list[Catalog]:
+        """Every catalog, in order of name.
+
+        >>> [(catalog.name, catalog.rows) for catalog in sky.catalogs()]
+        [('infrared', 2), ('optical', 3)]
+        """
+        with Call("catalogs", timeout_seconds(timeout), self._progress) as call:
+            return [Catalog(**fields) for fields in self._open().catalogs(call)]
+
+    def close(self) -> None:
+        """Lets go of the store. Calls under way, and results already made, go on working."""
+        self._native = None
+
+    def __enter__(self) -> Sky:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"<Sky {self._place!r}{', closed' if self._native is None else ''}>"
+
+    def _open(self) -> _native.Sky:
+        if (native := self._native) is None:
+            raise InvalidInput(f"{self._place} was closed; open it again")
+        return native
+
+    def _shows(self, progress: object) -> bool | None:
+        return self._progress if progress is None else flag("progress", progress)
+
+    def _names_in(self, name: str, call: Call) -> Names:
+        for catalog in self.catalogs(timeout=call.seconds_left()):
+            if catalog.name == name:
+                return Names(catalog.id, catalog.ra, catalog.dec)
+        return Names()
+
+    def _ask(
+        self,
+        label: str,
+        question: Question,
+        uploads: list[tuple[str, Any, Names]],
+        allow_partial: object,
+        timeout: object,
+        progress: object,
+    ) -> Result:
+        allow_partial = flag("allow_partial", allow_partial)
+        limits = (label, timeout_seconds(timeout), self._shows(progress))
+        with Call(*limits) as call, ExitStack() as stack:
+            tables = [stack.enter_context(sending(*upload)) for upload in uploads]
+            return Result(self._open().query(question, tables, allow_partial, call), *limits)
+
+
+def _source(
+    side: str, given: Any, names: Names, uploads: list[tuple[str, Any, Names]]
+) -> str | int:
+    """A catalog's name or, once a table has been added to `uploads`, its place there."""
+    if not is_catalog_name(given):
+        uploads.append((side, given, names))
+        return len(uploads) - 1
+    for role, column in names._asdict().items():
+        if column is not None:
+            argument = role if side == "left" else f"right_{role}"
+            raise wrong(argument, column, f"leave it out, for the {side} side is a stored catalog")
+    return text(side, given)
+
+
+def _is_same(left: Any, right: Any) -> bool:
+    if any(map(is_catalog_name, (left, right))):
+        return False
+    if isinstance(left, str | os.PathLike) and isinstance(right, str | os.PathLike):
+        left, right = _arguments.path("left", left), _arguments.path("right", right)
+        return os.path.realpath(left) == os.path.realpath(right)
+    return left is right
+
+
+def _matches(match: object, radius: object) -> list[tuple[str, float]]:
+    """The catalogs that a batch is matched with, and the radius for each."""
+    catalogs = _arguments.texts("match", match)
+    if not isinstance(radius, Mapping):
+        if match is None and radius is not None:
+            raise wrong("radius", radius, "name the catalogs in match, or leave it out")
+        return [(name, radius_arcsec("radius", radius)) for name in catalogs]
+    if match is None:
+        catalogs = [text("a key of radius", name) for name in radius]
+    if set(catalogs) != set(radius):
+        raise wrong(
+            "radius", radius, f"give one for each catalog of match, {catalogs}, and no more"
+        )
+    return [(name, radius_arcsec(f"radius[{name!r}]", radius[name])) for name in catalogs]
+
+
+def _part(part: object) -> tuple[int, int]:
+    index, count = _arguments.pair("part", part, "give (i, n) for part i, from 0, of n")
+    count = integer("the n of part", count, 1, 2**20)
+    return integer("the i of part", index, 0, count - 1), count
