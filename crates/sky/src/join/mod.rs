@@ -6,6 +6,7 @@
 
 mod nearest;
 mod pairs;
+pub mod rivals;
 mod sweep;
 mod tree;
 
