@@ -6,7 +6,6 @@
 
 mod nearest;
 mod pairs;
-pub mod rivals;
 mod sweep;
 mod tree;
 
