@@ -11,7 +11,7 @@ not carry a fan-out of 400. The library had been benchmarked only to 60 workers.
 ## The options
 
 All run the same leaf `ExecutionPlan`, over the same tonic channel with mutual TLS, interceptors and
-16 MiB windows. The code is `bench/fan-out` in commit `COMMIT`.
+16 MiB windows. The code is `bench/fan-out` in commit `fc835ac`.
 
 - **A stock:** datafusion-distributed 4.0.0's `Worker`, called through `WorkerChannel` with our
   codec. A call is two gRPC streams, one to set the plan and one to execute it, opened together.
