@@ -8,6 +8,9 @@ use crate::{Angle, Cell, Key, Radius};
 /// size with even rows copies a fifth of them; below it, work is divided by left rows instead.
 const SHORTEST_EDGE_IN_MARGINS: f64 = 20.0;
 
+/// Keys are rounded, so even a margin of 0 reaches about this far.
+const THINNEST_MARGIN_ARCSEC: f64 = 0.002;
+
 /// The side of a square with the area of a face: `sqrt(π/3)` radians.
 const FACE_EDGE: Angle = Angle::from_degrees(58.632);
 
@@ -80,7 +83,8 @@ impl Default for TilingPolicy {
 impl TilingPolicy {
     /// The order at which cells stop splitting, however dense a crowd is.
     pub fn deepest_order(&self) -> u8 {
-        let shortest_arcsec = SHORTEST_EDGE_IN_MARGINS * self.margin.angle().arcsec();
+        let margin_arcsec = self.margin.angle().arcsec().max(THINNEST_MARGIN_ARCSEC);
+        let shortest_arcsec = SHORTEST_EDGE_IN_MARGINS * margin_arcsec;
         let fits = |order: &u8| FACE_EDGE.arcsec() / f64::from(1_u32 << order) >= shortest_arcsec;
         (1..=Cell::DEEPEST_ORDER).take_while(fits).last().unwrap_or(0)
     }
