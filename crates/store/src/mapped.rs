@@ -22,8 +22,13 @@ pub(crate) fn encode(rows: &RecordBatch) -> io::Result<Vec<Buffer>> {
 
 /// The rows of a stream that [`encode`] made. Their arrays point into `stream`.
 pub(crate) fn decode(mut stream: Buffer) -> io::Result<RecordBatch> {
-    let rows = StreamDecoder::new().decode(&mut stream).map_err(io::Error::other)?;
-    rows.ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
+    let mut decoder = StreamDecoder::new();
+    let rows = match decoder.decode(&mut stream) {
+        // Rows that take no bytes, such as a column of only nulls, wait for the stream's end mark.
+        Ok(None) => decoder.decode(&mut Buffer::from([0; 4])),
+        decoded => decoded,
+    };
+    rows.map_err(io::Error::other)?.ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
 }
 
 /// The whole of a file that is finished and will never be written again.
