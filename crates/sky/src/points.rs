@@ -24,6 +24,12 @@ impl Points<'_> {
         Position { ra_deg: self.ra_deg[row], dec_deg: self.dec_deg[row] }
     }
 
+    /// One row alone.
+    pub(crate) fn only(&self, row: usize) -> Self {
+        let (ra_deg, dec_deg) = (&self.ra_deg[row..=row], &self.dec_deg[row..=row]);
+        Self { keys: &self.keys[row..=row], ra_deg, dec_deg, selected: None }
+    }
+
     /// Whether `row` takes part.
     #[inline]
     pub fn is_selected(&self, row: usize) -> bool {

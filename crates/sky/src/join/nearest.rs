@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use super::sweep::Sweep;
 use super::tree::{BUILD_COST_PER_ROW, Tree};
 use crate::reach::Reach;
-use crate::{Angle, Key, Points};
+use crate::{Angle, Key, Points, Position};
 
 /// A row of one of the runs that were searched.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -62,6 +62,7 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
         let few = 16 + 4 * self.k;
         let mut sweep = Sweep::new(searched.keys);
         let mut tree = None;
+        let mut pile: Option<(Position, Vec<Neighbour>)> = None;
         let mut waste_allowed = BUILD_COST_PER_ROW * searched.keys.len();
         let mut candidates = Vec::new();
         for row in probing.selected_rows() {
@@ -96,13 +97,44 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
             }
             let order = |a, b| (self.break_tie)(at(a), at(b));
             let tree = tree.get_or_insert_with(|| Tree::new(searched, order));
-            tree.search(probing.position(row), limit, |separation, pile| {
-                // A pile is in order, so after one row of it is refused, all the rest would be.
-                let mut others = pile.iter().map(|&other| other as usize).filter(is_eligible);
-                others.all(|other| self.offer(row, Neighbour { separation, at: at(other) }));
-                limit.min(self.limit(row))
-            });
+            let position = probing.position(row);
+            if row == 0 || probing.position(row - 1) != position {
+                self.descend(tree, run, row, limit, is_eligible);
+                continue;
+            }
+            // One search serves a whole pile. It finds one more than k, for a row may find itself.
+            let (_, shared) = match &mut pile {
+                Some(known) if known.0 == position => known,
+                unknown => {
+                    let mut one =
+                        Nearest::new(probing.only(row), self.radius, self.k + 1, &self.break_tie);
+                    one.descend(tree, run, 0, self.radius, |_| true);
+                    unknown.insert((position, one.of(0).to_vec()))
+                }
+            };
+            for &neighbour in shared.iter().filter(|one| is_eligible(&(one.at.row as usize))) {
+                self.offer(row, neighbour);
+            }
         }
+    }
+
+    /// Offers `row` the eligible rows of a run's tree that are within `limit`.
+    fn descend(
+        &mut self,
+        tree: &Tree<'_>,
+        run: u32,
+        row: usize,
+        limit: Angle,
+        is_eligible: impl Fn(&usize) -> bool,
+    ) {
+        tree.search(self.probing.position(row), limit, |separation, pile| {
+            // A pile is in order, so after one row of it is refused, all the rest would be.
+            let mut others = pile.iter().filter(|&&other| is_eligible(&(other as usize)));
+            others.all(|&other| {
+                self.offer(row, Neighbour { separation, at: RunRow { run, row: other } })
+            });
+            limit.min(self.limit(row))
+        });
     }
 
     /// How far a row may be and still become a neighbour of `row`.
