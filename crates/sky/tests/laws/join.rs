@@ -1,0 +1,82 @@
+//! The join's kernels against measuring every pair.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use skyweave_sky::join::{Nearest, RunRow, pairs_within};
+use skyweave_sky::{Angle, Points};
+
+use crate::cases;
+use crate::places::{position, radius_arcsec, step, walk};
+use crate::rows::Rows;
+
+/// Two sides and a radius. Half the time they are clumps about a radius apart, whose windows are
+/// so full of near misses that the tree takes over.
+fn sides() -> impl Strategy<Value = (Rows, Rows, Angle)> {
+    let steps = || vec(step(), 0..300);
+    let clump = prop_oneof![2 => Just(None), 1 => Just(Some(0.0)), 1 => (0.0..0.01).prop_map(Some)];
+    (position(), radius_arcsec(), steps(), steps(), clump, 0.99..1.02, step()).prop_map(
+        |(centre, arcsec, left, right, clump, apart, (_, bearing))| {
+            let other = clump.map_or(centre, |_| walk(centre, apart * arcsec, bearing));
+            let spread = clump.unwrap_or(1.0) * arcsec;
+            let radius = Angle::from_arcsec(arcsec);
+            (Rows::around(centre, spread, &left), Rows::around(other, spread, &right), radius)
+        },
+    )
+}
+
+fn all_but_every(nth: usize, rows: &Rows) -> Vec<bool> {
+    (1..=rows.keys.len()).map(|row| row % nth != 0).collect()
+}
+
+fn partners(left: Points<'_>, row: usize, right: Points<'_>, radius: Angle) -> Vec<(f64, usize)> {
+    let measure = |other| (left.position(row).separation(right.position(other)).arcsec(), other);
+    let others = right.selected_rows().filter(|&other| left.is_selected(row) && other != row);
+    others.map(measure).filter(|(arcsec, _)| *arcsec <= radius.arcsec()).collect()
+}
+
+proptest! {
+    #![proptest_config(cases(500))]
+
+    #[test]
+    fn all_pairs_are_those_of_brute_force(
+        (left, right, radius) in sides(), nth in 2..20_usize,
+        enough in prop_oneof![1 => 1..2000_usize, 3 => Just(usize::MAX)],
+    ) {
+        let selected = [&left, &right].map(|rows| all_but_every(nth, rows));
+        let left = Points { selected: Some(&selected[0]), ..left.points() };
+        let right = Points { selected: Some(&selected[1]), ..right.points() };
+        let pairs = pairs_within(left, right, radius, enough, |row, other| row != other);
+        prop_assert!(pairs.rows_done == left.keys.len() || pairs.probing.len() >= enough);
+
+        let mut found = vec![Vec::new(); pairs.rows_done];
+        for (pair, &row) in pairs.probing.iter().enumerate() {
+            found[row as usize].push((pairs.separation_arcsec[pair], pairs.searched[pair] as usize));
+        }
+        for (row, mut found) in found.into_iter().enumerate() {
+            found.sort_by_key(|&(_, other)| other);
+            prop_assert_eq!(found, partners(left, row, right, radius));
+        }
+    }
+
+    #[test]
+    fn the_nearest_over_two_runs_are_those_of_brute_force(
+        (left, right, radius) in sides(), nth in 2..20_usize,
+        k in prop_oneof![1..4_usize, 1..400_usize],
+    ) {
+        let first = all_but_every(nth, &right);
+        let second: Vec<_> = first.iter().map(|is_first| !is_first).collect();
+        let later_first = |a: RunRow, b: RunRow| b.row.cmp(&a.row);
+        let mut nearest = Nearest::new(left.points(), radius, k, later_first);
+        for (run, selected) in (0..).zip([&first, &second]) {
+            let searched = Points { selected: Some(selected), ..right.points() };
+            nearest.search(run, searched, |row, other| row == other);
+        }
+        for row in 0..left.keys.len() {
+            let mut expected = partners(left.points(), row, right.points(), radius);
+            expected.sort_by(|a, b| a.0.total_cmp(&b.0).then(b.1.cmp(&a.1)));
+            expected.truncate(k);
+            let found = nearest.of(row).iter().map(|one| (one.separation.arcsec(), one.at.row as usize));
+            prop_assert_eq!(found.collect::<Vec<_>>(), expected);
+        }
+    }
+}
