@@ -134,3 +134,87 @@ impl Members {
         }
     }
 }
+
+#[cfg(test)]
+impl Members {
+    /// A cluster with this many nodes in each rack.
+    pub(crate) fn in_racks(sizes: &[usize]) -> Self {
+        let racks = sizes.iter().enumerate().flat_map(|(rack, &size)| vec![rack; size]);
+        let member = |(node, rack): (usize, usize)| Member {
+            name: node.to_string(),
+            rack: rack.to_string(),
+            address: String::new(),
+            disk: DiskId(Default::default()),
+        };
+        let mut members = Self::default();
+        members.join(racks.enumerate().map(member).collect());
+        members
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Every cluster of up to four racks and seven nodes.
+    fn clusters() -> impl Iterator<Item = Members> {
+        let sizes = (1..625).map(|digits: usize| [1, 5, 25, 125].map(|place| digits / place % 5));
+        let distinct = sizes.filter(|sizes| sizes.is_sorted() && sizes.iter().sum::<usize>() <= 7);
+        distinct.map(|sizes| Members::in_racks(&sizes))
+    }
+
+    fn subsets(members: &Members) -> impl Iterator<Item = Nodes> {
+        let nodes = || members.iter().map(|(node, _)| node);
+        (0..1 << nodes().count())
+            .map(move |bits| nodes().filter(|node| bits >> node.0 & 1 == 1).collect())
+    }
+
+    /// Loses each rack together with each node. A copy must be left if any node is.
+    fn survives(members: &Members, copies: &[NodeId]) -> bool {
+        let mut losses = members
+            .iter()
+            .flat_map(|(_, of_rack)| members.iter().map(move |(node, _)| (&of_rack.rack, node)));
+        let survives = |(rack, lost): (&String, NodeId)| {
+            let is_left = |node: NodeId| node != lost && members.get(node).rack != *rack;
+            copies.iter().copied().any(is_left) || !members.iter().any(|(node, _)| is_left(node))
+        };
+        copies.len() >= members.iter().len().min(3) && losses.all(survives)
+    }
+
+    #[test]
+    fn safe_copies_are_those_that_survive_a_rack_and_a_node() {
+        for members in clusters() {
+            for copies in subsets(&members) {
+                let expected = survives(&members, &copies);
+                assert_eq!(members.is_safe(&copies), expected, "{copies:?} of {members:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn copies_are_made_safe_whenever_the_open_nodes_allow_it() {
+        for members in clusters() {
+            for (start, open) in subsets(&members)
+                .flat_map(|start| subsets(&members).map(move |open| (start.clone(), open)))
+            {
+                let usable = |node: &NodeId| start.contains(node) || open.contains(node);
+                let all: Nodes = members.iter().map(|(node, _)| node).filter(usable).collect();
+                let mut copies = start.clone();
+                let is_made =
+                    members.make_safe(&mut copies, |node| open.contains(&node).then_some(0));
+                assert_eq!(is_made, survives(&members, &all), "{start:?}, {open:?} of {members:?}");
+                assert_eq!(is_made, survives(&members, &copies));
+                assert!(copies.starts_with(&start) && copies.iter().all(usable));
+            }
+        }
+    }
+
+    #[test]
+    fn three_racks_need_three_copies_and_two_need_four() {
+        for (racks, expected) in [(&[3, 3, 3][..], &[8, 5, 2][..]), (&[3, 3], &[5, 2, 4, 1])] {
+            let mut copies = Nodes::new();
+            Members::in_racks(racks).make_safe(&mut copies, |node| Some(9 - node.0));
+            assert_eq!(copies.iter().map(|node| node.0).collect::<Vec<_>>(), expected);
+        }
+    }
+}

@@ -70,3 +70,56 @@ impl Placement {
         self.rows_on_node = load.into();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn skewed_rows_are_spread_safely_and_evenly() {
+        let rows =
+            |index: u64| if index.is_multiple_of(10) { 500_000 - 100 * index } else { index };
+        let cells: Vec<_> =
+            (0..3072).map(|index| (Cell::new(4, index).unwrap(), rows(index))).collect();
+        for racks in [&[4, 4, 4][..], &[5, 4, 3, 2, 1], &[6, 6], &[9]] {
+            let (members, mut placement) = (Members::in_racks(racks), Placement::default());
+            for of_loader in cells.chunks(1024) {
+                placement.place(of_loader.to_vec(), &mut Tiling::default(), &members);
+            }
+            let mut load = vec![0; members.iter().len()];
+            for &(cell, rows) in &cells {
+                let nodes = placement.nodes(cell).unwrap();
+                assert!(members.is_safe(nodes));
+                nodes.iter().for_each(|node| load[node.0 as usize] += rows);
+            }
+            let (least, most) = (load.iter().min().unwrap(), load.iter().max().unwrap());
+            assert!(most - least <= most / 20, "{racks:?} holds {load:?}");
+        }
+    }
+
+    #[test]
+    fn the_children_of_a_placed_cell_stay_where_it_is() {
+        let (members, mut tiling) = (Members::in_racks(&[4, 4, 4]), Tiling::default());
+        let (cell, mut placement) = (Cell::new(2, 7).unwrap(), Placement::default());
+        placement.place(vec![(cell, 1000)], &mut tiling, &members);
+        let nodes = placement.nodes(cell).cloned().unwrap();
+        placement.place(
+            cell.children().map(|child| (child, 9000)).collect(),
+            &mut tiling,
+            &members,
+        );
+        assert!(cell.children().all(|child| placement.nodes(child) == Some(&nodes)));
+        assert_eq!(placement.nodes(Cell::new(2, 8).unwrap()), None);
+    }
+
+    #[test]
+    fn a_cell_that_another_loader_has_split_is_placed_in_its_parts() {
+        let (members, mut tiling) = (Members::in_racks(&[4, 4, 4]), Tiling::default());
+        let (face, mut placement) = (Cell::new(0, 0).unwrap(), Placement::default());
+        placement.place(vec![(Cell::new(3, 9).unwrap(), 1000)], &mut tiling, &members);
+        placement.place(vec![(face, 1000)], &mut tiling, &members);
+        assert_eq!(placement.nodes(face), None);
+        let parts = tiling.cells(|cell| face.contains(cell));
+        assert_eq!(parts.filter(|&part| placement.nodes(part).is_some()).count(), 10);
+    }
+}
