@@ -127,3 +127,66 @@ impl Pack {
         Ok(column.checked.get_or_init(|| rows.column(0).clone()).clone())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Seek};
+    use std::sync::Arc;
+
+    use arrow::array::{Int64Array, StringArray};
+
+    use super::*;
+
+    fn segments() -> [(u32, RecordBatch); 2] {
+        let ids: ArrayRef = Arc::new(Int64Array::from(vec![1, 2, 3]));
+        let names: ArrayRef = Arc::new(StringArray::from(vec![Some("Vega"), None, Some("Mira")]));
+        let rows = RecordBatch::try_from_iter([("id", ids), ("name", names)]).unwrap();
+        [(7, rows.slice(1, 2)), (4, rows)]
+    }
+
+    fn packed() -> Vec<u8> {
+        let (mut file, mut bytes) = (tempfile::tempfile().unwrap(), Vec::new());
+        write(&file, &segments()).unwrap();
+        file.rewind().and_then(|()| file.read_to_end(&mut bytes)).unwrap();
+        bytes
+    }
+
+    /// Whether every column can be read. Any that can must be what was written.
+    fn is_readable(bytes: &[u8]) -> bool {
+        let mut file = tempfile::tempfile().unwrap();
+        file.write_all(bytes).unwrap();
+        let Ok(pack) = Pack::open(&file) else { return false };
+        assert_eq!(pack.read(5, &[0]).unwrap(), None);
+        let mut is_whole = true;
+        for (number, rows) in segments() {
+            for (index, column) in rows.columns().iter().enumerate() {
+                match pack.read(number, &[index]) {
+                    Ok(found) => assert_eq!(found, Some(vec![column.clone()])),
+                    Err(_) => is_whole = false,
+                }
+            }
+        }
+        is_whole
+    }
+
+    #[test]
+    fn a_pack_returns_what_it_was_given() {
+        assert!(is_readable(&packed()));
+    }
+
+    #[test]
+    fn any_flipped_byte_is_an_error_and_never_other_rows() {
+        let whole = packed();
+        for (place, bits) in (0..whole.len()).flat_map(|place| [(place, 1), (place, 0xff)]) {
+            let mut damaged = whole.clone();
+            damaged[place] ^= bits;
+            assert!(!is_readable(&damaged), "byte {place}");
+        }
+    }
+
+    #[test]
+    fn any_truncation_is_an_error() {
+        let whole = packed();
+        assert!((0..whole.len()).all(|length| !is_readable(&whole[..length])));
+    }
+}

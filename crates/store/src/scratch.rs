@@ -61,3 +61,30 @@ impl Drop for Scratch {
         self.space.free_bytes.fetch_add(*self.held_bytes.get_mut(), Relaxed);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, Int64Array};
+
+    use super::*;
+
+    /// Keeps 800 bytes of rows, and says whether they were moved.
+    fn spills(scratch: &Scratch) -> bool {
+        let ids: ArrayRef = Arc::new(Int64Array::from_iter_values(0..200).slice(50, 100));
+        let rows = RecordBatch::try_from_iter([("id", ids)]).unwrap();
+        let kept = scratch.keep(rows.clone()).unwrap();
+        assert_eq!(kept, rows);
+        !Arc::ptr_eq(kept.column(0), rows.column(0))
+    }
+
+    #[test]
+    fn shares_spill_once_their_budget_is_spent_and_until_it_is_given_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let scratch = Scratch::new(folder.path(), 1600);
+        let share = scratch.share();
+        assert_eq!([&share, &scratch, &share, &scratch].map(spills), [false, false, true, true]);
+        drop(share);
+        assert_eq!([&scratch, &scratch].map(spills), [false, true]);
+        assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+    }
+}
