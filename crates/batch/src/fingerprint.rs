@@ -65,3 +65,63 @@ fn mix_bytes<Bytes: AsRef<[u8]>>(hashes: &mut [u64], value: impl Fn(usize) -> By
 fn mix_lists(hashes: &mut [u64], items: impl Fn(usize) -> ArrayRef) {
     mix_bytes(hashes, |row| of(&[items(row)], 0).hash.to_le_bytes());
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{
+        BooleanArray, Float32Array, Int64Array, ListArray, StringArray, UInt32Array,
+    };
+    use arrow::compute::take;
+    use arrow::datatypes::Int32Type;
+
+    use super::*;
+
+    fn columns() -> Vec<ArrayRef> {
+        let lists = [Some(vec![Some(1), None]), Some(vec![None, Some(1)]), Some(Vec::new()), None];
+        vec![
+            Arc::new(Int64Array::from(vec![0, 1, 2, 3])),
+            Arc::new(Float32Array::from(vec![Some(0.0), None, Some(1.5), Some(-0.0)])),
+            Arc::new(StringArray::from(vec![Some("Vega"), Some(""), None, Some("Mira")])),
+            Arc::new(BooleanArray::from(vec![Some(true), None, Some(false), None])),
+            Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>(lists)),
+        ]
+    }
+
+    #[test]
+    fn a_fingerprint_never_changes() {
+        assert_eq!(of(&columns(), 0), Fingerprint { rows: 4, hash: 1_246_305_866_951_932_527 });
+    }
+
+    #[test]
+    fn chunking_makes_no_difference() {
+        let chunk = |start: usize, end: usize| {
+            let slices: Vec<_> =
+                columns().iter().map(|all| all.slice(start, end - start)).collect();
+            of(&slices, start as u64)
+        };
+        for cut in 0..=4 {
+            assert_eq!(
+                [chunk(0, cut), chunk(cut, 4)].into_iter().sum::<Fingerprint>(),
+                chunk(0, 4)
+            );
+        }
+    }
+
+    #[test]
+    fn exchanging_two_values_of_any_column_makes_a_difference() {
+        for column in columns() {
+            for order in [[1, 0, 2, 3], [0, 2, 1, 3], [0, 1, 3, 2], [3, 1, 2, 0]] {
+                let exchanged = take(&column, &UInt32Array::from(order.to_vec()), None).unwrap();
+                assert_ne!(of(&[exchanged], 0), of(std::slice::from_ref(&column), 0), "{column:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn what_lies_under_a_null_makes_no_difference() {
+        let hiding = |value| -> ArrayRef {
+            Arc::new(Int64Array::new(vec![1, value].into(), Some(vec![true, false].into())))
+        };
+        assert_eq!(of(&[hiding(5)], 0), of(&[hiding(6)], 0));
+    }
+}
