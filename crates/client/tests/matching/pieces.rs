@@ -14,12 +14,11 @@ use crate::store::{Store, read, rows};
 const BALLAST_BYTES: usize = 4096;
 
 /// Checks that the answer with ballast comes in pieces, and is the answer without.
-fn check_in_pieces(ask: &Ask, sizes: [u32; 2], batches: usize) {
+fn check_in_pieces(ask: &Ask, sizes: [u32; 2], batches: [usize; 2]) {
     let centre = at(33.0, 21.0);
     let [left, right] = sizes.map(|size| numbered(disc(centre, 10.0, size)));
     let store = Store::new(TilingPolicy::default());
-    for (name, stars) in [("left", &left), ("right", &right)] {
-        let batches = if name == "left" { 1 } else { batches };
+    for (name, stars, batches) in [("left", &left, batches[0]), ("right", &right, batches[1])] {
         stars.chunks(stars.len() / batches).for_each(|stars| drop(store.ingest(name, wide(stars))));
     }
     let pieces = read(&ask.answer(&store.sky, [&left, &right], "*"));
@@ -35,15 +34,22 @@ fn wide(stars: &[Star]) -> Table {
 #[test]
 fn all_pairs_survive_division_whichever_side_probes() {
     for (sizes, batches) in [([100, 300], 1), ([300, 100], 1), ([100, 600], 3), ([300, 300], 6)] {
-        check_in_pieces(&Ask::new(7.0, Find::All, Keep::Left), sizes, batches);
+        check_in_pieces(&Ask::new(7.0, Find::All, Keep::Left), sizes, [1, batches]);
+    }
+}
+
+#[test]
+fn the_units_of_a_bundle_that_did_not_fit_are_answered_later() {
+    for left_batches in [2, 10] {
+        check_in_pieces(&Ask::new(7.0, Find::All, Keep::Left), [200, 300], [left_batches, 1]);
     }
 }
 
 #[test]
 fn a_self_match_survives_division() {
     let ask = Ask { is_self: true, ..Ask::new(7.0, Find::All, Keep::Matched) };
-    check_in_pieces(&ask, [300, 1], 1);
-    check_in_pieces(&Ask { mag_below: [Some(6), Some(4)], ..ask }, [300, 1], 1);
+    check_in_pieces(&ask, [300, 1], [1, 1]);
+    check_in_pieces(&Ask { mag_below: [Some(6), Some(4)], ..ask }, [300, 1], [1, 1]);
 }
 
 #[test]
@@ -53,19 +59,23 @@ fn a_region_and_conditions_survive_division() {
         [(Find::All, [300, 600]), (Find::All, [900, 100]), (nearest(50), [400, 400])]
     {
         let ask = Ask::new(7.0, find, Keep::Left);
-        check_in_pieces(&Ask { region: region.clone(), mag_below: [Some(5); 2], ..ask }, sizes, 1);
+        check_in_pieces(
+            &Ask { region: region.clone(), mag_below: [Some(5); 2], ..ask },
+            sizes,
+            [1, 1],
+        );
     }
 }
 
 #[test]
 fn many_nearest_survive_division() {
     for k in [100, u16::MAX] {
-        check_in_pieces(&Ask::new(7.0, nearest(k), Keep::Left), [150, 300], 2);
+        check_in_pieces(&Ask::new(7.0, nearest(k), Keep::Left), [150, 300], [1, 2]);
     }
 }
 
 #[test]
 fn mutual_and_unmatched_rows_survive_division() {
-    check_in_pieces(&Ask::new(0.3, Find::Mutual, Keep::Left), [5000, 1000], 2);
-    check_in_pieces(&Ask::new(0.1, Find::All, Keep::Unmatched), [5000, 1000], 2);
+    check_in_pieces(&Ask::new(0.3, Find::Mutual, Keep::Left), [5000, 1000], [1, 2]);
+    check_in_pieces(&Ask::new(0.1, Find::All, Keep::Unmatched), [5000, 1000], [1, 2]);
 }
