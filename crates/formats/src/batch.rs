@@ -2,9 +2,10 @@
 
 use std::iter;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{ArrowNativeType, DataType, SchemaRef};
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::SchemaRef;
 use skyweave_error::{Result, invalid};
+use skyweave_store::batch_bytes;
 
 /// Rows in order. Nothing follows an error.
 pub type Batches = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
@@ -52,45 +53,10 @@ pub(crate) fn bounded(
 fn rows_that_fit(batch: &RecordBatch) -> usize {
     let mut rows = batch.num_rows().min(BATCH_ROWS);
     loop {
-        let bytes = size_bytes(&batch.slice(0, rows));
+        let bytes = batch_bytes(&batch.slice(0, rows));
         if bytes <= BATCH_BYTES || rows == 1 {
             return rows;
         }
         rows = (rows * BATCH_BYTES / bytes).max(1);
     }
-}
-
-/// The size of a batch's own rows. Arrow's measures count whole buffers that slices share.
-pub(crate) fn size_bytes(batch: &RecordBatch) -> usize {
-    batch.columns().iter().map(|column| array_bytes(column)).sum()
-}
-
-fn array_bytes(array: &dyn Array) -> usize {
-    const VIEW_BYTES: usize = 16;
-    let views_bytes = array.len() * VIEW_BYTES;
-    match array.data_type() {
-        DataType::Utf8View => views_bytes + array.as_string_view().total_buffer_bytes_used(),
-        DataType::BinaryView => views_bytes + array.as_binary_view().total_buffer_bytes_used(),
-        DataType::Dictionary(..) => array_bytes(array.as_any_dictionary().keys()),
-        DataType::Struct(_) => array.as_struct().columns().iter().map(|c| array_bytes(c)).sum(),
-        DataType::FixedSizeList(..) => array_bytes(array.as_fixed_size_list().values()),
-        DataType::List(_) => {
-            let list = array.as_list::<i32>();
-            list_bytes(list.offsets(), list.values())
-        }
-        DataType::LargeList(_) => {
-            let list = array.as_list::<i64>();
-            list_bytes(list.offsets(), list.values())
-        }
-        DataType::Map(..) => list_bytes(array.as_map().offsets(), array.as_map().entries()),
-        // Rare layouts whose children don't shrink with a slice get a nominal width.
-        DataType::RunEndEncoded(..) => views_bytes,
-        other if other.is_nested() => views_bytes,
-        _ => array.to_data().get_slice_memory_size().unwrap_or(views_bytes),
-    }
-}
-
-fn list_bytes(offsets: &[impl ArrowNativeType], values: &dyn Array) -> usize {
-    let (start, end) = (offsets[0].as_usize(), offsets[offsets.len() - 1].as_usize());
-    size_of_val(offsets) + array_bytes(&values.slice(start, end - start))
 }

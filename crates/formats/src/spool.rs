@@ -12,8 +12,9 @@ use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use skyweave_error::{Error, Result};
+use skyweave_store::batch_bytes;
 
-use crate::batch::{Batches, assemble, size_bytes};
+use crate::batch::{Batches, assemble};
 use crate::source::{Memory, Selection, Source};
 
 const IN_MEMORY_BYTES: usize = 64 << 20;
@@ -24,7 +25,7 @@ pub(crate) fn keep(schema: SchemaRef, mut batches: Batches) -> Result<Arc<dyn So
         let Some(batch) = batches.next().transpose()? else {
             return Ok(Arc::new(Memory { schema, batches: held }));
         };
-        held_bytes += size_bytes(&batch);
+        held_bytes += batch_bytes(&batch);
         held.push(batch);
     }
 

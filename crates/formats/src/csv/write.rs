@@ -6,8 +6,8 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use skyweave_error::{Error, Result, invalid};
+use skyweave_store::batch_bytes;
 
-use crate::batch::size_bytes;
 use crate::parallel::{Job, in_order};
 
 /// About how many bytes a batch and its text take together, for each byte of the batch.
@@ -26,7 +26,7 @@ pub(crate) fn write(
     }
     out.write_all(&header.text).map_err(&failed)?;
     let jobs = batches.map(|batch| match batch {
-        Ok(batch) => Job::once(size_bytes(&batch) * GROWTH, move || print(&batch, delimiter)),
+        Ok(batch) => Job::once(batch_bytes(&batch) * GROWTH, move || print(&batch, delimiter)),
         Err(error) => Job::failed(error),
     });
     for text in in_order(jobs) {
@@ -46,7 +46,7 @@ fn print(batch: &RecordBatch, delimiter: u8) -> Result<Vec<u8>> {
             ArrayFormatter::try_new(array, &options).map_err(|cause| unprintable(column, cause))
         })
         .collect::<Result<Vec<_>>>()?;
-    let mut lines = Lines::new(delimiter, formatters.len(), size_bytes(batch) * (GROWTH - 1));
+    let mut lines = Lines::new(delimiter, formatters.len(), batch_bytes(batch) * (GROWTH - 1));
     let mut field = String::new();
     for row in 0..batch.num_rows() {
         for (column, formatter) in formatters.iter().enumerate() {

@@ -12,8 +12,8 @@ use parquet::basic::{Compression, Type};
 use parquet::errors::ParquetError;
 use parquet::file::properties::WriterProperties;
 use skyweave_error::{Error, Result, invalid};
+use skyweave_store::batch_bytes;
 
-use crate::batch::size_bytes;
 use crate::parallel::{Job, in_order};
 
 /// Small enough that many row groups fit in the budget, here and when the file is read.
@@ -37,7 +37,7 @@ pub(crate) fn write(
         while rows < ROW_GROUP_ROWS && bytes < ROW_GROUP_BYTES {
             let Some(batch) = batches.next().transpose()? else { break };
             rows += batch.num_rows();
-            bytes += size_bytes(&batch);
+            bytes += batch_bytes(&batch);
             group.push(batch);
         }
         if rows == 0 {
