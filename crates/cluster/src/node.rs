@@ -55,6 +55,7 @@ impl Weighter<Wanted, RecordBatch> for ByCost {
 
 impl StorageNode {
     /// Opens the node's store in `folder`. With `connect`, it fetches segments that it lacks.
+    /// Without, it is an embedded node, whose folder other processes may be using too.
     pub fn open(
         name: &str,
         rack: &str,
@@ -65,7 +66,7 @@ impl StorageNode {
         Ok(Self {
             name: name.to_owned(),
             rack: rack.to_owned(),
-            store: Arc::new(Store::open(folder)?),
+            store: Arc::new(Store::open(folder, connect.is_none())?),
             workers,
             peers: connect.map(Peers::new),
             spill: Arc::new(Scratch::new(folder, 0)),

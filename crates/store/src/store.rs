@@ -38,8 +38,9 @@ impl PackName {
     }
 }
 
-/// The segments in one folder. Several processes may use it at once.
+/// The segments in one folder.
 pub struct Store {
+    is_shared: bool,
     folder: PathBuf,
     disk: DiskId,
     names: RwLock<BTreeSet<PackName>>,
@@ -49,12 +50,15 @@ pub struct Store {
 
 impl Store {
     /// Opens the store in `folder`, which is made if need be.
-    pub fn open(folder: &Path) -> Result<Self> {
+    ///
+    /// If it `is_shared` with other processes, each miss costs a listing of the folder.
+    pub fn open(folder: &Path, is_shared: bool) -> Result<Self> {
         create_folder(folder)?;
         let path = folder.join("highest-version");
         let highest_version =
             File::options().read(true).write(true).create(true).truncate(false).open(&path);
         let store = Self {
+            is_shared,
             folder: folder.to_owned(),
             disk: identify(folder).map_err(|cause| Error::writing(folder, &cause))?,
             names: RwLock::default(),
@@ -92,11 +96,13 @@ impl Store {
 
     /// The chosen columns of a segment, checked against their checksums.
     pub fn read(&self, segment: SegmentId, columns: &[usize]) -> Result<Vec<ArrayRef>> {
-        self.read_indexed(segment, columns).or_else(|_| {
+        match self.read_indexed(segment, columns) {
             // Another process may have staged it since the folder was listed.
-            self.list()?;
-            self.read_indexed(segment, columns)
-        })
+            Err(_) if self.is_shared => {
+                self.list().and_then(|()| self.read_indexed(segment, columns))
+            }
+            read => read,
+        }
     }
 
     fn read_indexed(&self, segment: SegmentId, columns: &[usize]) -> Result<Vec<ArrayRef>> {
