@@ -34,6 +34,12 @@ impl Tiling {
         }
     }
 
+    /// Splits whatever must split for a cell to begin at `key`.
+    pub fn cut_at(&mut self, key: Key) {
+        let order = Cell::DEEPEST_ORDER.saturating_sub((key.trailing_zeros() / 2) as u8);
+        self.refine_to(Cell::containing(key, order));
+    }
+
     /// The cell that is the home of `key`.
     pub fn home(&self, key: Key) -> Cell {
         let mut cell = Cell::containing(key, 0);

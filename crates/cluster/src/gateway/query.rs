@@ -77,6 +77,11 @@ impl Gateway {
                 Source::Upload(number) => uploaded[*number].clone(),
             });
         }
+        // The gateway that surveyed may have known a finer tiling than this one does.
+        run.missing
+            .iter()
+            .flat_map(|keys| [keys.start, keys.end])
+            .for_each(|key| job.plan.tiling.cut_at(key));
         let mut cells = job.plan.cells();
         if run.want == Want::Survey {
             let missing = self.survey(&job, cells).await?;
