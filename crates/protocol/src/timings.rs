@@ -20,8 +20,7 @@ impl fmt::Display for Timings {
 /// Measures one phase after another.
 pub struct Stopwatch {
     phase_began: Instant,
-    /// The phases that have ended.
-    pub timings: Timings,
+    timings: Timings,
 }
 
 impl Stopwatch {
@@ -34,5 +33,13 @@ impl Stopwatch {
     pub fn lap(&mut self, phase: &str) {
         let began = std::mem::replace(&mut self.phase_began, Instant::now());
         self.timings.0.push((phase.to_owned(), self.phase_began - began));
+    }
+
+    /// The phases that have ended, which are also added to the histogram called `metric`.
+    pub fn finish(self, metric: &'static str) -> Timings {
+        for (phase, took) in &self.timings.0 {
+            metrics::histogram!(metric, "phase" => phase.clone()).record(*took);
+        }
+        self.timings
     }
 }

@@ -37,11 +37,10 @@ impl Gateway {
                 "the batch is stored, but has no receipt yet ({error}); send the same key again"
             ))
         })?;
-        for (phase, took) in &stopwatch.timings.0 {
-            metrics::histogram!("skyweave_ingest_seconds", "phase" => phase.clone()).record(*took);
-        }
-        tracing::info!(ingest.catalog, ingest.key, receipt.rows, version = receipt.version.0, timings = %stopwatch.timings, "ingested");
-        Ok(Receipt { timings: stopwatch.timings, ..receipt })
+        let timings = stopwatch.finish("skyweave_ingest_seconds");
+        let (catalog, key, version) = (&ingest.catalog, &ingest.key, receipt.version.0);
+        tracing::info!(catalog, key, rows = receipt.rows, version, %timings, "ingested");
+        Ok(Receipt { timings, ..receipt })
     }
 
     /// Everything before the commit. Whatever fails here, nothing has been applied.

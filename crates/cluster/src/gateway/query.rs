@@ -7,7 +7,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_batch::{Intake, Purpose};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Holders, Segment, SegmentIndex, State, Version};
-use skyweave_protocol::{Heading, Prepared, Reply, Rows, Run, Want};
+use skyweave_protocol::{Heading, Prepared, Reply, Rows, Run, Stopwatch, Want};
 use skyweave_query::{Binding, Find, Plan, Query, Side, Source, Task};
 use skyweave_sky::Radius;
 use skyweave_store::StagingId;
@@ -56,7 +56,9 @@ impl Gateway {
         run: Run,
         uploads: Vec<Rows>,
     ) -> Result<BoxStream<'static, Result<Reply>>> {
+        let mut stopwatch = Stopwatch::start();
         let (state, version) = self.pin(run.query.at).await?;
+        stopwatch.lap("pin");
         let headings: Vec<_> = uploads.iter().map(|rows| rows.heading.clone()).collect();
         let (task, intakes) = self.bind(run.query, &headings, &state, version, run.want)?;
         let plan = Plan {
@@ -71,6 +73,7 @@ impl Gateway {
             let incoming = Incoming { intake, batches: rows.batches, table, first_place: 0 };
             uploaded.push(self.upload(incoming, &state, &mut job).await?);
         }
+        stopwatch.lap("upload");
         for source in job.plan.task.binding().query.sources() {
             job.plan.sources.push(match source {
                 Source::Catalog(name) => state.catalog(name, version)?.segments.clone(),
@@ -85,20 +88,22 @@ impl Gateway {
         let mut cells = job.plan.cells();
         if run.want == Want::Survey {
             let missing = self.survey(&job, cells).await?;
-            return Ok(stream::once(ready(Ok(Reply {
-                missing,
-                progress: 1.0,
-                ..Reply::default()
-            })))
-            .boxed());
+            let reply = Reply { missing, progress: 1.0, ..Reply::default() };
+            return Ok(stream::once(ready(Ok(reply))).boxed());
         }
         cells.retain(|cell| {
             let next =
                 run.missing.get(run.missing.partition_point(|keys| keys.end <= cell.keys().start));
             next.is_none_or(|keys| !keys.contains(&cell.keys().start))
         });
-        metrics::counter!("skyweave_queries_total").increment(1);
-        Ok(self.dispatch(job, cells))
+        stopwatch.lap("plan");
+        let (span, cell_count) = (tracing::Span::current(), cells.len());
+        let log = stream::once(async move {
+            stopwatch.lap("answer");
+            let timings = stopwatch.finish("skyweave_query_seconds");
+            tracing::info!(parent: span, version = version.0, cells = cell_count, %timings, "answered");
+        });
+        Ok(self.dispatch(job, cells).chain(log.filter_map(|()| ready(None))).boxed())
     }
 
     /// The version to answer at, and a state that reaches it. An old one needs no word from the ledger.
