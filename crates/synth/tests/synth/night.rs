@@ -87,7 +87,7 @@ fn keys_and_ids_are_unique_across_nights_even_when_fields_are_empty() {
     assert_eq!(visits.iter().map(|visit| &visit.key).collect::<HashSet<_>>().len(), 150);
     let ids: HashSet<_> =
         sources(visits.iter().map(Visit::detections)).into_iter().map(|row| row.id).collect();
-    assert_eq!(ids.len(), visits.iter().map(|visit| visit.rows).sum());
+    assert_eq!(ids.len(), visits.iter().map(|visit| visit.rows).sum::<usize>());
     assert_near(ids.len() as f64, 150.0 * 40.0, 0.05);
 }
 
