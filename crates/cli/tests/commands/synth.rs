@@ -35,12 +35,14 @@ fn a_night_is_listed_in_its_schedule_and_sees_the_sky_of_its_seed() {
     folder.succeed(&format!("synth sky same {patch} --seed 5"));
     folder.succeed(&format!("synth sky other {patch} --seed 6"));
     folder.succeed(&format!("synth night night {patch} --seed 5 --night 3 --visits 2"));
-    assert_eq!(folder.list("night"), ["schedule.csv", "visit-0000.parquet", "visit-0001.parquet"]);
+    assert_eq!(folder.list("night"), ["_schedule.csv", "visit-0000.parquet", "visit-0001.parquet"]);
 
     let detections = rows(&folder, "night/visit-0001.parquet").num_rows();
-    let schedule = folder.read("night/schedule.csv");
+    let schedule = folder.read("night/_schedule.csv");
     assert!(schedule.contains("\nseed-5-night-3-visit-1,visit-0001.parquet,18.0,"), "{schedule}");
     assert!(schedule.ends_with(&format!(",{detections}\n")));
+    let stored = folder.succeed("ingest night night --store store").json();
+    assert_eq!(stored["rows"], rows(&folder, "night/visit-0000.parquet").num_rows() + detections);
     let matched = |sky| {
         let arguments = format!("match night/visit-0001.parquet {sky}/optical -r 0.4 -k 1");
         folder.succeed(&arguments).rows().len()

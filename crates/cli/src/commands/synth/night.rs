@@ -17,7 +17,7 @@ The detections match the sky that has the same --scale and --seed.
 Example:
   skyweave synth night data/night --scale 0.01 --seed 7 --visits 100";
 
-/// Write a night's visits as OUT/visit-NNNN.parquet, and list them in OUT/schedule.csv
+/// Write a night's visits as OUT/visit-NNNN.parquet, and list them in OUT/_schedule.csv
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct SynthNight {
@@ -41,7 +41,8 @@ impl SynthNight {
             files.write_rows(out.join(file_name(index)), iter::once(visit.detections()))
         })?;
         let schedule = schedule(&visits)?;
-        files.write(out.join("schedule.csv"), schedule.schema(), iter::once(schedule))?;
+        // The underscore keeps it out of the table that the folder opens as.
+        files.write(out.join("_schedule.csv"), schedule.schema(), iter::once(schedule))?;
         files.keep(out);
         Ok(())
     }
