@@ -2,6 +2,7 @@
 
 mod arguments;
 mod commands;
+mod config;
 mod exit;
 mod input;
 mod signals;
@@ -10,7 +11,7 @@ mod watch;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -24,7 +25,10 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
-    let command = CommandLine::parse().command;
+    let command = match config::complete(CommandLine::command(), std::env::args_os().collect()) {
+        Ok(arguments) => CommandLine::parse_from(arguments).command,
+        Err(error) => return exit::report(error),
+    };
     let code = signals::listen().and_then(|()| command.run()).unwrap_or_else(exit::report);
     signals::obey_deferred();
     code

@@ -1,6 +1,7 @@
 //! The options that several commands share, each group with what it means.
 
 mod columns;
+mod gateway;
 mod output;
 mod question;
 mod region;
@@ -9,6 +10,7 @@ mod store;
 pub(crate) mod values;
 
 pub(crate) use columns::ColumnOptions;
+pub(crate) use gateway::GatewayOptions;
 pub(crate) use output::OutputOptions;
 pub(crate) use question::{Asked, QuestionOptions};
 pub(crate) use region::RegionOptions;

@@ -1,5 +1,6 @@
-//! Which store a command uses, and how long it may take.
+//! Which store or cluster a command uses, and how long it may take.
 
+use std::env;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,9 +13,18 @@ use crate::watch::Watch;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Store")]
 pub(crate) struct StoreOptions {
-    /// The folder of an embedded store
-    #[arg(long, value_name = "DIR", env = "SKYWEAVE_STORE")]
+    /// The folder of an embedded store [env: SKYWEAVE_STORE]
+    #[arg(long, value_name = "DIR", conflicts_with = "url")]
     store: Option<PathBuf>,
+    /// A cluster's gateways, as grpc://HOST:PORT,HOST:PORT or grpc+tls://... [env: SKYWEAVE_URL]
+    #[arg(long)]
+    url: Option<String>,
+    /// Your token for that cluster
+    #[arg(long, env = "SKYWEAVE_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// The certificate that vouches for its gateways, if the system's do not
+    #[arg(long, value_name = "PEM", env = "SKYWEAVE_AUTHORITY", hide_env_values = true)]
+    authority: Option<PathBuf>,
     /// Give up after this long
     #[arg(long, value_name = "SECONDS", value_parser = values::seconds)]
     timeout: Option<Duration>,
@@ -22,24 +32,44 @@ pub(crate) struct StoreOptions {
 
 impl StoreOptions {
     pub(crate) fn is_given(&self) -> bool {
-        self.store.is_some()
+        self.store_and_url() != (None, None)
     }
 
     /// Opens the store for a command that only reads, and so must not make one.
     pub(crate) fn open(&self) -> Result<Sky> {
-        Sky::open_existing(self.folder()?)
+        self.reach(|folder| Sky::open_existing(folder))
     }
 
     pub(crate) fn open_or_create(&self) -> Result<Sky> {
-        Sky::open(self.folder()?)
+        self.reach(|folder| Sky::open(folder))
     }
 
     pub(crate) fn watch(&self) -> Watch {
         Watch::start(self.timeout)
     }
 
-    fn folder(&self) -> Result<&Path> {
-        let folder = self.store.as_deref();
-        folder.ok_or_else(|| invalid!("no store is named; give --store DIR or set SKYWEAVE_STORE"))
+    fn reach(&self, open: fn(&Path) -> Result<Sky>) -> Result<Sky> {
+        match self.store_and_url() {
+            (Some(folder), None) => open(&folder),
+            (None, Some(url)) => {
+                Sky::connect(&url, self.token.as_deref(), self.authority.as_deref())
+            }
+            (None, None) => Err(invalid!(
+                "no store is named; give --store DIR or --url URL, or set SKYWEAVE_STORE or SKYWEAVE_URL"
+            )),
+            (Some(_), Some(_)) => Err(invalid!(
+                "both SKYWEAVE_STORE and SKYWEAVE_URL are set; choose with --store or --url"
+            )),
+        }
+    }
+
+    /// Either flag silences both variables.
+    fn store_and_url(&self) -> (Option<PathBuf>, Option<String>) {
+        if self.store.is_some() || self.url.is_some() {
+            return (self.store.clone(), self.url.clone());
+        }
+        let [store, url] = ["SKYWEAVE_STORE", "SKYWEAVE_URL"]
+            .map(|name| env::var_os(name).filter(|value| !value.is_empty()));
+        (store.map(PathBuf::from), url.map(|url| url.to_string_lossy().into_owned()))
     }
 }

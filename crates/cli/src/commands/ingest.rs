@@ -14,7 +14,7 @@ use crate::input::InputFile;
 use crate::{signals, terminal};
 
 const EXAMPLES: &str = "\
-The receipt goes to standard output as one line of JSON.
+The receipt goes to standard output as one line of JSON. Its timings are in seconds.
 
 Examples:
   skyweave ingest optical data/optical --store sky
@@ -58,7 +58,11 @@ impl Ingest {
         let input =
             Input { table: Table::open(&self.path)?, names: self.columns.names([&None; 3]) };
         let sky = self.store.open_or_create()?;
-        let catalogs = sky.catalogs(watch.call())?;
+        let catalogs = match sky.catalogs(watch.call()) {
+            // A token may have the right to ingest and not to read.
+            Err(Error::Denied(_)) => Vec::new(),
+            listed => listed?,
+        };
         let purpose = match catalogs.iter().find(|catalog| catalog.name == self.catalog) {
             Some(catalog) => Purpose::Append(&catalog.layout),
             None => Purpose::Create(Radius::USUAL_MARGIN),
@@ -114,6 +118,8 @@ fn to_json(catalog: &str, receipt: &Receipt) -> Value {
         let pairs: usize = matches.batches.iter().map(|batch| batch.num_rows()).sum();
         (matches.catalog.clone(), pairs.into())
     });
+    let timings = receipt.timings.0.iter();
+    let timings = timings.map(|(phase, took)| (phase.clone(), took.as_secs_f64().into()));
     json!({
         "catalog": catalog,
         "key": receipt.key,
@@ -121,5 +127,6 @@ fn to_json(catalog: &str, receipt: &Receipt) -> Value {
         "rows": receipt.rows,
         "parts_awaited": receipt.parts_awaited,
         "matches": pairs.collect::<Map<_, _>>(),
+        "timings": timings.collect::<Map<_, _>>(),
     })
 }

@@ -1,9 +1,12 @@
 //! The commands, one in each file.
 
 mod catalogs;
+mod cluster;
 mod cross_match;
 mod ingest;
 mod search;
+mod secrets;
+mod servers;
 mod synth;
 mod verify;
 
@@ -20,6 +23,13 @@ pub(crate) enum Command {
     Verify(verify::Verify),
     #[command(subcommand)]
     Synth(synth::Synth),
+    #[command(subcommand)]
+    Cluster(cluster::Cluster),
+    Node(servers::Node),
+    Gateway(servers::Gateway),
+    Ledger(servers::Ledger),
+    Secrets(secrets::Secrets),
+    Token(secrets::Token),
 }
 
 impl Command {
@@ -31,6 +41,12 @@ impl Command {
             Self::Catalogs(command) => command.run()?,
             Self::Verify(command) => return command.run(),
             Self::Synth(command) => command.run()?,
+            Self::Cluster(command) => command.run()?,
+            Self::Node(command) => command.run()?,
+            Self::Gateway(command) => command.run()?,
+            Self::Ledger(command) => command.run()?,
+            Self::Secrets(command) => command.run()?,
+            Self::Token(command) => command.run()?,
         }
         Ok(ExitCode::SUCCESS)
     }

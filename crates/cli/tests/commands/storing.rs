@@ -16,7 +16,10 @@ fn a_receipt_has_the_matches_and_comes_again_for_the_same_key() {
     folder.succeed("verify left.csv right.csv found/right.parquet -r 0.8");
     folder.succeed("verify left.csv left found/left.parquet -r 0 --store sky");
 
-    assert_eq!(folder.succeed(ingest).json(), receipt);
+    assert!(receipt["timings"]["commit"].as_f64().unwrap() > 0.0);
+    let mut again = folder.succeed(ingest).json();
+    again["timings"] = receipt["timings"].clone();
+    assert_eq!(again, receipt);
     assert_eq!(folder.succeed("search visits --store sky --count").out, "4\n");
 }
 

@@ -21,7 +21,7 @@ use tokio_rustls::rustls::pki_types::ServerName;
 use super::disk::{Disk, Position};
 use super::plan::Seen;
 use super::tls::Credentials;
-use super::{LedgerMember, Member, POLL, url};
+use super::{LedgerMember, Member, POLL, TlsFiles, url};
 
 /// How long a cold start waits for an absent member, which may have the newest disk.
 const GRACE: Duration = Duration::from_secs(10);
@@ -113,6 +113,19 @@ impl<'a> Census<'a> {
     pub(super) fn forget_position(&self) {
         self.position.send_replace(None);
     }
+}
+
+/// The names of those of `members` that are running with a vote. It blocks for a second at most.
+pub fn voters(members: &[Member], tls: &TlsFiles) -> Result<Vec<String>> {
+    let credentials = Credentials::read(tls)?;
+    let name_if_voter = async |member: &Member| {
+        let seen = timeout(PATIENCE, ask(&credentials, member)).await;
+        matches!(seen, Ok(Ok(Seen::Voter))).then(|| member.name.clone())
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let names =
+        runtime.map_err(Error::internal)?.block_on(join_all(members.iter().map(name_if_voter)));
+    Ok(names.into_iter().flatten().collect())
 }
 
 async fn listen(address: SocketAddr) -> Result<TcpListener> {

@@ -21,8 +21,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
+use skyweave_security::LedgerSecrets;
 
 use self::census::Census;
+pub use self::census::voters;
 use self::disk::Disk;
 pub use self::etcd::find_etcd;
 use self::plan::{Plan, Seen, Situation};
@@ -72,6 +74,12 @@ pub struct TlsFiles {
     pub certificate: PathBuf,
     /// Its private key.
     pub key: PathBuf,
+}
+
+impl From<LedgerSecrets> for TlsFiles {
+    fn from(LedgerSecrets { authority, certificate, key }: LedgerSecrets) -> Self {
+        Self { authority, certificate, key }
+    }
 }
 
 impl LedgerMember {

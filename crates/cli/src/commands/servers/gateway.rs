@@ -1,0 +1,134 @@
+//! `skyweave gateway`: a process that serves clients, over gRPC and HTTP.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use skyweave_client::TilingPolicy;
+use skyweave_cluster::{Settings, Workers};
+use skyweave_error::{Result, invalid};
+use skyweave_ledger::{EtcdAccess, EtcdLog, EtcdTls, Ledger};
+use skyweave_security::{Credentials, GatewaySecrets, LEDGER_NAME, check_exposure};
+use skyweave_web::{Readers, serve_web};
+use skyweave_wire::{connect_to_nodes, listen, serve_gateway};
+
+use super::ServerOptions;
+use crate::arguments::GatewayOptions;
+
+const EXAMPLES: &str = "\
+Example:
+  skyweave gateway --dir /scratch/sky --secrets /etc/skyweave --tls --listen 0.0.0.0:7100 \\
+      --ledger l1:2379,l2:2379,l3:2379,l4:2379,l5:2379 --nodes n1:7101,n2:7101,...";
+
+/// Run a gateway of a cluster
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Gateway {
+    /// Where to listen for clients. Anywhere but loopback needs --tls
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7100")]
+    listen: SocketAddr,
+    /// Where to serve /metrics, likewise
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7180")]
+    http: SocketAddr,
+    /// The client addresses of the ledger's members
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    ledger: Vec<String>,
+    /// The addresses of all the nodes
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    nodes: Vec<String>,
+    #[command(flatten)]
+    server: ServerOptions,
+    #[command(flatten)]
+    options: GatewayOptions,
+    #[command(flatten)]
+    etcd: EtcdOptions,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "A site's own etcd")]
+struct EtcdOptions {
+    /// Keep the ledger's keys under this prefix
+    #[arg(long, value_name = "PREFIX", default_value = "skyweave")]
+    ledger_prefix: String,
+    /// The authority of etcd's certificates
+    #[arg(long, value_name = "PEM", requires = "ledger_certificate")]
+    ledger_authority: Option<PathBuf>,
+    /// The certificate to show to etcd
+    #[arg(long, value_name = "PEM", requires = "ledger_key")]
+    ledger_certificate: Option<PathBuf>,
+    /// That certificate's key
+    #[arg(long, value_name = "PEM", requires = "ledger_authority")]
+    ledger_key: Option<PathBuf>,
+}
+
+impl Gateway {
+    pub(crate) fn run(self) -> Result<()> {
+        check_exposure(self.listen, self.options.tls)?;
+        check_exposure(self.http, self.options.tls)?;
+        let secrets = GatewaySecrets::load(&self.server.secrets)?;
+        self.server.serve(self.serve(secrets))
+    }
+
+    async fn serve(&self, secrets: GatewaySecrets) -> Result<()> {
+        let log = EtcdLog::connect(EtcdAccess {
+            endpoints: self.ledger.clone(),
+            prefix: self.etcd.ledger_prefix.clone(),
+            tls: Some(self.etcd.tls(&secrets)?),
+        });
+        let ledger = Ledger::new(Arc::new(log.await?));
+        let nodes = connect_to_nodes(secrets.to_nodes());
+        let gateway =
+            skyweave_cluster::Gateway::new(ledger, nodes, Workers::default(), self.settings());
+        let GatewayOptions { tls, anonymous_read, .. } = self.options;
+        let tokens = secrets.tokens();
+        let readers =
+            if anonymous_read { Readers::Anyone } else { Readers::Holding(tokens.clone()) };
+
+        let (calls, pages) = (listen(self.listen).await?, listen(self.http).await?);
+        tracing::info!(address = %self.listen, http = %self.http, tls, "gateway listening");
+        tokio::spawn(gateway.clone().keep_watch());
+        let served = tokio::try_join!(
+            serve_gateway(calls, gateway.clone(), tokens, tls.then(|| secrets.server_tls())),
+            serve_web(pages, gateway, readers, tls.then(|| secrets.server_pem())),
+        );
+        served.map(drop)
+    }
+
+    fn settings(&self) -> Settings {
+        let usual = TilingPolicy::default();
+        Settings {
+            nodes: self.nodes.clone(),
+            scratch: self.server.dir.clone(),
+            tiling: TilingPolicy {
+                rows_per_cell: self.options.rows_per_cell.unwrap_or(usual.rows_per_cell),
+                margin: self.options.margin.unwrap_or(usual.margin),
+                ..usual
+            },
+            accepts_weaker_promise: self.options.accept_weaker_promise,
+        }
+    }
+}
+
+impl EtcdOptions {
+    fn tls(&self, secrets: &GatewaySecrets) -> Result<EtcdTls> {
+        let (Some(authority), Some(certificate), Some(key)) =
+            (&self.ledger_authority, &self.ledger_certificate, &self.ledger_key)
+        else {
+            let Credentials { authority_pem, certificate_pem, key_pem } = secrets.ledger();
+            let server_name = Some(LEDGER_NAME.into());
+            return Ok(EtcdTls { authority_pem, certificate_pem, key_pem, server_name });
+        };
+        let read = |path: &Path| {
+            fs::read(path).map_err(|cause| {
+                invalid!("cannot read {} ({cause}); check the path", path.display())
+            })
+        };
+        Ok(EtcdTls {
+            authority_pem: read(authority)?,
+            certificate_pem: read(certificate)?,
+            key_pem: read(key)?,
+            server_name: None,
+        })
+    }
+}

@@ -1,0 +1,61 @@
+//! `skyweave ledger`: a process that becomes one member of the ledger's etcd.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use skyweave_error::{Result, invalid};
+use skyweave_launcher::ledger_member::{LedgerMember, Member};
+use skyweave_security::LedgerSecrets;
+
+use super::{ServerOptions, prepare_process};
+
+const EXAMPLES: &str = "\
+Give every member the same list of members. Five, in five racks, survive a rack and one more.
+
+Example:
+  skyweave ledger --name a --dir /data/ledger --secrets /etc/skyweave --found \\
+      --listen 0.0.0.0:2379 --peer-listen 0.0.0.0:2380 \\
+      --member a=10.0.0.11:2379,10.0.0.11:2380 --member b=10.0.0.12:2379,10.0.0.12:2380 ...";
+
+/// Run a member of a cluster's ledger
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Ledger {
+    /// Which of the members this is
+    #[arg(long)]
+    name: String,
+    /// Where to listen for gateways, always with mutual TLS
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:2379")]
+    listen: SocketAddr,
+    /// Where to listen for the other members, likewise
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:2380")]
+    peer_listen: SocketAddr,
+    /// A member and its two addresses; repeat it for each, this one included
+    #[arg(long = "member", value_name = "NAME=CLIENT,PEER", required = true, value_parser = member)]
+    members: Vec<Member>,
+    /// Found a new, empty ledger if no member has one. Give it on the first start only
+    #[arg(long)]
+    found: bool,
+    /// The etcd to run [default: SKYWEAVE_ETCD, or the one beside this program or on PATH]
+    #[arg(long, value_name = "PATH")]
+    etcd: Option<PathBuf>,
+    #[command(flatten)]
+    server: ServerOptions,
+}
+
+impl Ledger {
+    pub(crate) fn run(self) -> Result<()> {
+        let Self { name, listen, peer_listen, members, found, etcd, server } = self;
+        let (dir, tls) = (server.dir, LedgerSecrets::load(&server.secrets)?.into());
+        prepare_process()?;
+        match (LedgerMember { name, dir, listen, peer_listen, members, tls, etcd, found }).run()? {}
+    }
+}
+
+fn member(text: &str) -> Result<Member> {
+    let parsed = text.split_once('=').and_then(|(name, addresses)| {
+        let (client, peer) = addresses.split_once(',')?;
+        Some(Member { name: name.into(), client_address: client.into(), peer_address: peer.into() })
+    });
+    parsed.ok_or_else(|| invalid!("write it as in a=10.0.0.11:2379,10.0.0.11:2380"))
+}

@@ -1,0 +1,89 @@
+//! The processes of a deployment, and what each does before it serves.
+
+mod gateway;
+mod ledger;
+mod node;
+
+use std::fs::{File, TryLockError};
+use std::path::PathBuf;
+use std::{io, thread};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use skyweave_cluster::telemetry;
+use skyweave_error::{Error, Result, invalid};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+pub(super) use self::gateway::Gateway;
+pub(super) use self::ledger::Ledger;
+pub(super) use self::node::Node;
+
+/// Computing has threads of its own, so these only move bytes, and hundreds of processes may share
+/// a machine. With two, a ping is answered even while one is busy.
+const FEWEST_THREADS: usize = 2;
+const MOST_THREADS: usize = 6;
+
+#[derive(clap::Args)]
+struct ServerOptions {
+    /// This process's own folder, which is made if need be
+    #[arg(long)]
+    dir: PathBuf,
+    /// The folder that `skyweave secrets` made, or this role's part of it
+    #[arg(long, value_name = "DIR")]
+    secrets: PathBuf,
+    /// A TOML file of these same options, such as `dir = "/data"`. Flags win over it
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+impl ServerOptions {
+    /// Runs `server` with the folder to itself.
+    fn serve(&self, server: impl Future<Output = Result<()>>) -> Result<()> {
+        prepare_process()?;
+        let _lock = self.lock_folder()?;
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(cores.clamp(FEWEST_THREADS, MOST_THREADS))
+            .enable_all()
+            .build()
+            .map_err(Error::internal)?;
+        let served = runtime.block_on(async {
+            telemetry::install()?;
+            server.await
+        });
+        runtime.shutdown_background();
+        served
+    }
+
+    fn lock_folder(&self) -> Result<File> {
+        skyweave_store::create_folder(&self.dir)?;
+        // The folder itself is locked, since a file in it could be deleted from under its holder.
+        let folder = File::open(&self.dir).map_err(|cause| Error::writing(&self.dir, &cause))?;
+        match folder.try_lock() {
+            Ok(()) => Ok(folder),
+            Err(TryLockError::Error(cause)) => Err(Error::writing(&self.dir, &cause)),
+            Err(TryLockError::WouldBlock) => Err(invalid!(
+                "another process is using {}; give each a --dir of its own",
+                self.dir.display()
+            )),
+        }
+    }
+}
+
+/// Starts logging, and allows for a connection or two to every node.
+fn prepare_process() -> Result<()> {
+    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
+    let filter = filter.with_env_var("SKYWEAVE_LOG").from_env().map_err(|cause| {
+        invalid!("cannot read SKYWEAVE_LOG ({cause}); set it to a level, such as debug")
+    })?;
+    let logs = tracing_subscriber::fmt().json().flatten_event(true).with_span_list(false);
+    // A log that cannot be written, as on a full disk, must not take the process with it.
+    let logs = logs.log_internal_errors(false).with_env_filter(filter).with_writer(io::stderr);
+    logs.try_init().map_err(Error::internal)?;
+
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(cause) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%cause, "cannot raise the limit on open files");
+    }
+    Ok(())
+}

@@ -1,0 +1,47 @@
+//! `skyweave node`: a process that keeps segments and answers units.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use skyweave_cluster::{StorageNode, Workers};
+use skyweave_error::Result;
+use skyweave_security::NodeSecrets;
+use skyweave_wire::{connect_to_nodes, listen, serve_node};
+
+use super::ServerOptions;
+
+const EXAMPLES: &str = "\
+Example:
+  skyweave node --name n17 --rack r2 --dir /data/sky --secrets /etc/skyweave --listen 0.0.0.0:7101";
+
+/// Run a storage node of a cluster
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Node {
+    /// A name that no other node has
+    #[arg(long)]
+    name: String,
+    /// The name of the group of machines that may all fail with this one
+    #[arg(long)]
+    rack: String,
+    /// Where to listen for gateways and other nodes, always with mutual TLS
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7101")]
+    listen: SocketAddr,
+    #[command(flatten)]
+    server: ServerOptions,
+}
+
+impl Node {
+    pub(crate) fn run(self) -> Result<()> {
+        let Self { name, rack, listen: address, server } = &self;
+        let secrets = NodeSecrets::load(&server.secrets)?;
+        server.serve(async {
+            let (folder, peers) =
+                (server.dir.join("segments"), connect_to_nodes(secrets.to_nodes()));
+            let node = StorageNode::open(name, rack, &folder, Workers::default(), Some(peers))?;
+            let listener = listen(*address).await?;
+            tracing::info!(name, rack, %address, "node listening");
+            serve_node(listener, Arc::new(node), &secrets).await
+        })
+    }
+}

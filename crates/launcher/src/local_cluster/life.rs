@@ -1,0 +1,73 @@
+//! One run of a process, told apart from any other that is later given the same id.
+
+use std::fs;
+
+use rustix::process::{Pid, Signal, kill_process_group};
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Life {
+    pub(super) pid: u32,
+    boot: String,
+    started_ticks: u64,
+}
+
+impl Life {
+    /// The life of a child that has not been waited for.
+    pub(super) fn of(pid: u32) -> Result<Self> {
+        let (life, _) = observe(pid).ok_or_else(|| {
+            Error::Unavailable("cannot read /proc; run a local cluster on Linux".into())
+        })?;
+        Ok(life)
+    }
+
+    /// A paused process is alive, and a zombie is not.
+    pub(super) fn is_alive(&self) -> bool {
+        observe(self.pid).is_some_and(|(life, has_ended)| life == *self && !has_ended)
+    }
+
+    /// Kills it, paused or not, with any child that it has. Nothing here needs a clean exit.
+    pub(super) fn kill(&self) {
+        if let Some(group) = Pid::from_raw(self.pid as i32).filter(|_| self.is_alive()) {
+            let _ = kill_process_group(group, Signal::KILL);
+        }
+    }
+}
+
+/// Who has `pid` now, and whether it has ended.
+fn observe(pid: u32) -> Option<(Life, bool)> {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // The second field is the program's name in brackets, and may hold anything.
+    let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+    let field = |number: usize| fields.get(number - 3).copied();
+    let (state, threads, started) = (field(3)?, field(20)?, field(22)?);
+    // The first thread is a zombie while the others, which still hold ports and locks, wind up.
+    let has_ended = matches!(state, "Z" | "X") && matches!(threads, "0" | "1");
+    Some((Life { pid, boot: boot.trim().into(), started_ticks: started.parse().ok()? }, has_ended))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::{CommandExt, ExitStatusExt};
+    use std::process::Command;
+
+    use rustix::process::{WaitId, WaitIdOptions, kill_process, waitid};
+
+    use super::*;
+
+    #[test]
+    fn a_recycled_id_is_never_signalled_and_a_zombie_is_dead() {
+        let mut child = Command::new("sleep").arg("60").process_group(0).spawn().unwrap();
+        let (life, pid) = (Life::of(child.id()).unwrap(), Pid::from_child(&child));
+        let earlier = Life { started_ticks: life.started_ticks - 1, ..life.clone() };
+        assert!(life.is_alive() && !earlier.is_alive());
+        earlier.kill();
+
+        kill_process(pid, Signal::TERM).unwrap();
+        waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).unwrap();
+        assert!(!life.is_alive());
+        assert_eq!(child.wait().unwrap().signal(), Some(Signal::TERM.as_raw()));
+    }
+}

@@ -1,0 +1,217 @@
+//! A whole cluster on this machine: real processes, sockets and folders, with nothing watching them.
+//!
+//! Each process is this same program, run as `node`, `gateway` or `ledger`. Between commands the
+//! cluster's only memory is its folder, which `folder.rs` describes.
+
+mod folder;
+mod life;
+mod ports;
+mod readiness;
+mod shape;
+mod spawn;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_security::{GatewaySecrets, Right, create_secrets};
+
+use self::folder::Folder;
+use self::ports::Ports;
+use self::readiness::wait_until;
+pub use self::shape::{Process, Role, Shape};
+use crate::ledger_member::find_etcd;
+
+/// A process that was killed a moment ago is not taken for a live one if it ends within this.
+const DYING: Duration = Duration::from_secs(3);
+const STOP_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The cluster in one folder, running or not.
+pub struct LocalCluster {
+    folder: Folder,
+    record: Record,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    shape: Shape,
+    processes: Vec<Process>,
+    etcd: PathBuf,
+    /// Whether it has ever been ready. From then on, no ledger may be founded in place of its own.
+    is_founded: bool,
+}
+
+impl LocalCluster {
+    /// Starts whatever is not running of the cluster in `dir`, and waits until all of it is ready.
+    ///
+    /// `reshape` alters the default shape for a new cluster, and must leave an old one's as it is.
+    pub fn up(dir: &Path, reshape: impl FnOnce(Shape) -> Shape) -> Result<Self> {
+        let folder = Folder::at(dir)?;
+        let _lock = folder.lock()?;
+        // It holds the claim to a new cluster's ports until the processes have them.
+        let mut ports = Ports::new();
+        let mut cluster = match folder::read::<Record>(&folder.record())? {
+            Some(record) if record.is_founded => {
+                if reshape(record.shape.clone()) != record.shape {
+                    return Err(invalid!(
+                        "the cluster in {} was made with other options; leave them out to start \
+                         it as it is, or choose another --dir",
+                        dir.display()
+                    ));
+                }
+                Self { folder, record }
+            }
+            Some(record) => {
+                Self { folder, record }.discard()?;
+                Self::create(Folder::at(dir)?, reshape(Shape::default()), &mut ports)?
+            }
+            None => Self::create(folder, reshape(Shape::default()), &mut ports)?,
+        };
+        let processes = cluster.processes().iter();
+        let dead: Vec<_> =
+            processes.filter(|process| !cluster.is_alive(process)).cloned().collect();
+        cluster.launch(&dead).inspect_err(|_| drop(cluster.stop(&dead)))?;
+        Ok(cluster)
+    }
+
+    /// The cluster that [`Self::up`] made in `dir`.
+    pub fn open(dir: &Path) -> Result<Self> {
+        let folder = Folder::at(dir)?;
+        match folder::read::<Record>(&folder.record())? {
+            Some(record) if record.is_founded => Ok(Self { folder, record }),
+            _ => Err(Error::NotFound(format!(
+                "there is no cluster in {}; check the path, or run `skyweave cluster up`",
+                dir.display()
+            ))),
+        }
+    }
+
+    /// Ends every process of the cluster in `dir`, if there is one, and keeps its data.
+    pub fn down(dir: &Path) -> Result<()> {
+        let folder = Folder::at(dir)?;
+        let _lock = folder.record().exists().then(|| folder.lock()).transpose()?;
+        let Some(record) = folder::read(&folder.record())? else { return Ok(()) };
+        let cluster = Self { folder, record };
+        cluster.stop(cluster.processes())
+    }
+
+    /// Starts the dead process called `name` again, on whatever its folder now holds.
+    pub fn start(&self, name: &str) -> Result<()> {
+        let process = self.processes().iter().find(|process| process.name == name);
+        let process = process.ok_or_else(|| {
+            Error::NotFound(format!("no process is called '{name}'; see `skyweave cluster status`"))
+        })?;
+        wait_until(DYING, || !self.is_alive(process));
+        let lock = self.folder.lock()?;
+        if self.is_alive(process) {
+            return Err(invalid!("{name} is running already; end it before starting it again"));
+        }
+        self.spawn(process)?;
+        drop(lock);
+        self.await_one(process)
+    }
+
+    /// What it was made with.
+    pub fn shape(&self) -> &Shape {
+        &self.record.shape
+    }
+
+    /// Every process, the ledger's too.
+    pub fn processes(&self) -> &[Process] {
+        &self.record.processes
+    }
+
+    /// The id that `process` has, or last had.
+    pub fn pid(&self, process: &Process) -> Option<u32> {
+        self.folder.life(process).map(|life| life.pid)
+    }
+
+    /// Whether `process` is running or paused.
+    pub fn is_alive(&self, process: &Process) -> bool {
+        self.folder.is_alive(process)
+    }
+
+    /// The folder that is `process`'s alone.
+    pub fn dir(&self, process: &Process) -> PathBuf {
+        self.folder.data(process)
+    }
+
+    /// The url of all the gateways.
+    pub fn url(&self) -> String {
+        self.url_of(&self.addresses(Role::Gateway))
+    }
+
+    /// The root of `process`'s pages, if it is a gateway.
+    pub fn http(&self, process: &Process) -> Option<String> {
+        let address = process.second_address.as_ref().filter(|_| process.role == Role::Gateway)?;
+        Some(format!("{}://{address}", if self.shape().tls { "https" } else { "http" }))
+    }
+
+    /// An admin's token.
+    pub fn token(&self) -> Result<String> {
+        GatewaySecrets::load(&self.folder.secrets())?.tokens().issue("admin", &[Right::Admin])
+    }
+
+    /// The certificate by which clients recognise the gateways, if those use TLS.
+    pub fn authority(&self) -> Option<PathBuf> {
+        self.shape().tls.then(|| self.folder.secrets().join("authority.pem"))
+    }
+
+    fn create(folder: Folder, shape: Shape, ports: &mut Ports) -> Result<Self> {
+        shape.check()?;
+        let processes = shape.processes(|| ports.next_address())?;
+        // Only folders that were made here may ever be discarded.
+        if let Some(taken) = processes.iter().map(|it| folder.data(it)).find(|dir| dir.exists()) {
+            return Err(invalid!("{} is in the way; choose an empty --dir", taken.display()));
+        }
+        let record = Record { shape, processes, etcd: find_etcd(None)?, is_founded: false };
+        if !folder.secrets().exists() {
+            create_secrets(&folder.secrets(), &[])?;
+        }
+        folder::write(&folder.record(), &record, true)?;
+        Ok(Self { folder, record })
+    }
+
+    /// Clears away a cluster that was never ready, and so was never given any data.
+    fn discard(self) -> Result<()> {
+        self.stop(self.processes())?;
+        let dirs = self.processes().iter().map(|process| self.dir(process));
+        dirs.filter(|dir| dir.exists()).try_for_each(|dir| {
+            fs::remove_dir_all(&dir).map_err(|cause| Error::writing(&dir, &cause))
+        })
+    }
+
+    fn launch(&mut self, processes: &[Process]) -> Result<()> {
+        // The ledger's members wait for one another, so all are started before any is waited for.
+        processes.iter().try_for_each(|process| self.spawn(process))?;
+        self.await_all()?;
+        self.record.is_founded = true;
+        folder::write(&self.folder.record(), &self.record, true)
+    }
+
+    fn stop(&self, processes: &[Process]) -> Result<()> {
+        let lives: Vec<_> = processes.iter().filter_map(|it| self.folder.life(it)).collect();
+        lives.iter().for_each(life::Life::kill);
+        match lives.iter().find(|life| !wait_until(STOP_TIMEOUT, || !life.is_alive())) {
+            Some(life) => Err(Error::Unavailable(format!(
+                "process {} will not end; check that it is yours, and that its disk answers",
+                life.pid
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    fn with_role(&self, role: Role) -> impl Iterator<Item = &Process> {
+        self.processes().iter().filter(move |process| process.role == role)
+    }
+
+    fn addresses(&self, role: Role) -> String {
+        self.with_role(role).map(|process| &*process.address).collect::<Vec<_>>().join(",")
+    }
+
+    fn url_of(&self, addresses: &str) -> String {
+        format!("{}://{addresses}", if self.shape().tls { "grpc+tls" } else { "grpc" })
+    }
+}

@@ -1,0 +1,137 @@
+//! Telling when processes are ready, and whether a cluster is healthy.
+
+use std::net::TcpStream;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use skyweave_client::{Call, Health, Sky};
+use skyweave_error::{Error, Result};
+use skyweave_security::LedgerSecrets;
+
+use super::spawn::as_member;
+use super::{LocalCluster, Process, Role};
+use crate::ledger_member::{TlsFiles, voters};
+
+const POLL: Duration = Duration::from_millis(25);
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Long enough for hundreds of processes that share a few cores.
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// How long a restart waits for the others to take a process back, which they may be unable to do.
+const WELCOME_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Whether `is_done` came true in time.
+pub(super) fn wait_until(timeout: Duration, mut is_done: impl FnMut() -> bool) -> bool {
+    let began = Instant::now();
+    while !is_done() {
+        if began.elapsed() >= timeout {
+            return false;
+        }
+        thread::sleep(POLL);
+    }
+    true
+}
+
+impl LocalCluster {
+    /// Whether every process is alive, every node answers, every member of the ledger votes and
+    /// every segment has its copies. What cannot be told within a few seconds counts as no.
+    pub fn is_healthy(&self) -> bool {
+        self.processes().iter().all(|process| self.is_alive(process))
+            && self.with_role(Role::Ledger).count() == self.voters().len()
+            && self.health(&self.url()).is_ok_and(|health| {
+                health.endangered_segments == 0 && health.nodes.iter().all(|node| node.is_answering)
+            })
+    }
+
+    /// Waits until the whole ledger votes, and every gateway reaches every node.
+    pub(super) fn await_all(&self) -> Result<()> {
+        let all = self.processes();
+        for process in all {
+            self.await_that(process, all, || is_listening(process))?;
+        }
+        for member in self.with_role(Role::Ledger) {
+            self.await_that(member, all, || self.has_vote(member))?;
+        }
+        self.with_role(Role::Gateway).try_for_each(|gateway| {
+            self.await_that(gateway, all, || {
+                let health = self.health(&self.url_of(&gateway.address))?;
+                let silent = health.nodes.iter().find(|node| !node.is_answering);
+                silent.map_or(Ok(()), |node| {
+                    Err(Error::Unavailable(format!("{} does not answer", node.member.name)))
+                })
+            })
+        })
+    }
+
+    /// Waits until `process` listens and, if the ledger is running, until it has been taken back.
+    pub(super) fn await_one(&self, process: &Process) -> Result<()> {
+        let alone = std::slice::from_ref(process);
+        self.await_that(process, alone, || is_listening(process))?;
+        if 2 * self.voters().len() > self.with_role(Role::Ledger).count() {
+            wait_until(WELCOME_TIMEOUT, || !self.is_alive(process) || self.is_taken_back(process));
+        }
+        self.check_alive(alone)
+    }
+
+    fn is_taken_back(&self, process: &Process) -> bool {
+        match process.role {
+            Role::Ledger => self.has_vote(process).is_ok(),
+            Role::Gateway => true,
+            // With no gateway to ask, there is none to wait for.
+            Role::Node => self.health(&self.url()).ok().is_none_or(|health| {
+                health
+                    .nodes
+                    .iter()
+                    .any(|node| node.is_answering && node.member.name == process.name)
+            }),
+        }
+    }
+
+    /// Waits for a `check` of `process` to pass, but no longer than all of `needed` live.
+    fn await_that(
+        &self,
+        process: &Process,
+        needed: &[Process],
+        check: impl Fn() -> Result<()>,
+    ) -> Result<()> {
+        let began = Instant::now();
+        while let Err(obstacle) = check() {
+            self.check_alive(needed)?;
+            if began.elapsed() >= START_TIMEOUT {
+                return Err(self.folder.blame(process, &format!("is not ready ({obstacle})")));
+            }
+            thread::sleep(POLL);
+        }
+        Ok(())
+    }
+
+    fn check_alive(&self, processes: &[Process]) -> Result<()> {
+        let dead = processes.iter().find(|process| !self.is_alive(process));
+        dead.map_or(Ok(()), |process| Err(self.folder.blame(process, "has died")))
+    }
+
+    fn health(&self, url: &str) -> Result<Health> {
+        let sky = Sky::connect(url, Some(&self.token()?), self.authority().as_deref())?;
+        sky.health(Call::default().within(Some(HEALTH_TIMEOUT)))
+    }
+
+    fn has_vote(&self, member: &Process) -> Result<()> {
+        let has_vote = self.voters().contains(&member.name);
+        has_vote.then_some(()).ok_or_else(|| Error::Unavailable("it has no vote".into()))
+    }
+
+    fn voters(&self) -> Vec<String> {
+        let members: Vec<_> = self.with_role(Role::Ledger).map(as_member).collect();
+        let secrets = LedgerSecrets::load(&self.folder.secrets());
+        secrets.and_then(|secrets| voters(&members, &TlsFiles::from(secrets))).unwrap_or_default()
+    }
+}
+
+/// A gateway opens its second port last, and a member that waits for a quorum has no other.
+fn is_listening(process: &Process) -> Result<()> {
+    let address = process.second_address.as_ref().unwrap_or(&process.address);
+    let address = address.parse().map_err(Error::internal)?;
+    let connected = TcpStream::connect_timeout(&address, HEALTH_TIMEOUT);
+    connected.map(drop).map_err(|cause| Error::Unavailable(format!("{address}: {cause}")))
+}

@@ -1,0 +1,68 @@
+//! Starting one process in the background, with the command line that an operator would give it.
+
+use std::env;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+
+use skyweave_error::{Error, Result};
+
+use super::life::Life;
+use super::{LocalCluster, Process, Role, folder};
+use crate::ledger_member::{Member, find_etcd};
+
+impl LocalCluster {
+    /// Starts `process` as this same program. The caller holds the lock.
+    pub(super) fn spawn(&self, process: &Process) -> Result<()> {
+        let log = || folder::append_to(&self.folder.log(process));
+        let mut command = self.command(process)?;
+        command.stdin(Stdio::null()).stdout(log()?).stderr(log()?).current_dir(&self.folder.0);
+        // In a group of its own, it is out of reach of the terminal's Ctrl-C.
+        let mut child = command.process_group(0).spawn().map_err(|cause| {
+            Error::Unavailable(format!("cannot start {} ({cause}); raise the limits", process.name))
+        })?;
+        // No life outlasts a loss of power, so its file need not.
+        let recorded = Life::of(child.id())
+            .and_then(|life| folder::write(&self.folder.life_file(process), &life, false));
+        recorded.inspect_err(|_| drop(child.kill()))
+    }
+
+    fn command(&self, process: &Process) -> Result<Command> {
+        let Process { name, role, rack, address, second_address } = process;
+        let mut command = Command::new(env::current_exe().map_err(Error::internal)?);
+        command.args([role.name(), "--listen", address]);
+        command.arg("--dir").arg(self.folder.data(process));
+        command.arg("--secrets").arg(self.folder.secrets());
+        let shape = self.shape();
+        match role {
+            Role::Node => command.args(["--name", name, "--rack", rack]),
+            Role::Gateway => command
+                .args(second_address.iter().map(|address| format!("--http={address}")))
+                .args(["--ledger", &self.addresses(Role::Ledger)])
+                .args(["--nodes", &self.addresses(Role::Node)])
+                .args(shape.tls.then_some("--tls"))
+                .args(shape.anonymous_read.then_some("--anonymous-read"))
+                .args(shape.accepts_weaker_promise.then_some("--accept-weaker-promise"))
+                .args(shape.rows_per_cell.map(|rows| format!("--rows-per-cell={rows}")))
+                .args(shape.margin_arcsec.map(|arcsec| format!("--margin={arcsec}"))),
+            Role::Ledger => command
+                .args(["--name", name])
+                .args(second_address.iter().map(|address| format!("--peer-listen={address}")))
+                .args(self.with_role(Role::Ledger).map(|other| {
+                    let Member { name, client_address, peer_address } = as_member(other);
+                    format!("--member={name}={client_address},{peer_address}")
+                }))
+                .args((!self.record.is_founded).then_some("--found"))
+                .arg("--etcd")
+                .arg(find_etcd(Some(&self.record.etcd)).or_else(|_| find_etcd(None))?),
+        };
+        Ok(command)
+    }
+}
+
+pub(super) fn as_member(process: &Process) -> Member {
+    Member {
+        name: process.name.clone(),
+        client_address: process.address.clone(),
+        peer_address: process.second_address.clone().unwrap_or_default(),
+    }
+}
