@@ -11,6 +11,6 @@ pub fn check_exposure(listen: SocketAddr, is_encrypted: bool) -> Result<()> {
     }
     Err(invalid!(
         "refusing to listen on {listen} without TLS; listen on 127.0.0.1, or run \
-         `skyweave secrets DIR --host HOST` and start with `--secrets DIR`"
+         `skyweave secrets DIR --host HOST` and start with `--secrets DIR --tls`"
     ))
 }
