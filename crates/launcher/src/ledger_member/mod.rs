@@ -190,7 +190,7 @@ impl LedgerMember {
     }
 
     fn say(&self, news: &str) {
-        eprintln!("ledger member {}: {news}", self.name);
+        tracing::info!(member = self.name, "{news}");
     }
 }
 
