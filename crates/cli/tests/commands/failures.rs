@@ -152,5 +152,5 @@ fn a_stored_batch_whose_matches_cannot_be_written_asks_for_its_key_again() {
     let outcome = folder.run_after("", &format!("{ingest} left.csv/found"));
     assert_eq!(outcome.code, Some(7));
     assert!(outcome.errors.contains("--key v1"), "{}", outcome.errors);
-    assert_eq!(folder.succeed(&format!("{ingest} found")).json(), outcome.json());
+    assert_eq!(folder.succeed(&format!("{ingest} found")).receipt(), outcome.receipt());
 }

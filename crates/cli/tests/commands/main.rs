@@ -110,6 +110,14 @@ impl Outcome {
         self.rows().iter().map(|row| row.split(',').take(2).collect::<Vec<_>>().join(",")).collect()
     }
 
+    /// A receipt without its timings, which differ each time that it is given.
+    fn receipt(&self) -> Value {
+        let mut receipt = self.json();
+        let timings = receipt.as_object_mut().unwrap().remove("timings").unwrap();
+        assert!(timings["admit"].as_f64().unwrap() > 0.0);
+        receipt
+    }
+
     fn json(&self) -> Value {
         assert_eq!(self.out.lines().count(), 1);
         serde_json::from_str(&self.out).unwrap()

@@ -9,17 +9,14 @@ use crate::Folder;
 fn a_receipt_has_the_matches_and_comes_again_for_the_same_key() {
     let folder = Folder::with_store();
     let ingest = "ingest visits left.csv --store sky --key v1 --match right --match left=0 -r 0.8";
-    let receipt = folder.succeed(&format!("{ingest} -o found")).json();
+    let receipt = folder.succeed(&format!("{ingest} -o found")).receipt();
     assert_eq!((&receipt["key"], &receipt["rows"]), (&json!("v1"), &json!(4)));
     assert_eq!(receipt["matches"], json!({"right": 4, "left": 4}));
     assert_eq!(folder.list("found"), ["left.parquet", "right.parquet"]);
     folder.succeed("verify left.csv right.csv found/right.parquet -r 0.8");
     folder.succeed("verify left.csv left found/left.parquet -r 0 --store sky");
 
-    assert!(receipt["timings"]["commit"].as_f64().unwrap() > 0.0);
-    let mut again = folder.succeed(ingest).json();
-    again["timings"] = receipt["timings"].clone();
-    assert_eq!(again, receipt);
+    assert_eq!(folder.succeed(ingest).receipt(), receipt);
     assert_eq!(folder.succeed("search visits --store sky --count").out, "4\n");
 }
 

@@ -59,6 +59,7 @@ mod tests {
 
     #[test]
     fn a_recycled_id_is_never_signalled_and_a_zombie_is_dead() {
+        let _turn = super::super::TURN.lock();
         let mut child = Command::new("sleep").arg("60").process_group(0).spawn().unwrap();
         let (life, pid) = (Life::of(child.id()).unwrap(), Pid::from_child(&child));
         let earlier = Life { started_ticks: life.started_ticks - 1, ..life.clone() };

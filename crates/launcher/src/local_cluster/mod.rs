@@ -28,6 +28,10 @@ use crate::ledger_member::find_etcd;
 const DYING: Duration = Duration::from_secs(3);
 const STOP_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Tests that fork or probe ports take turns, since a new child briefly holds its parent's sockets.
+#[cfg(test)]
+static TURN: std::sync::Mutex<()> = std::sync::Mutex::new(());
+
 /// The cluster in one folder, running or not.
 pub struct LocalCluster {
     folder: Folder,

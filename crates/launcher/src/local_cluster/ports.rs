@@ -66,6 +66,7 @@ mod tests {
 
     #[test]
     fn a_block_that_is_claimed_or_partly_in_use_is_passed_over() {
+        let _turn = super::super::TURN.lock();
         let mut first = Ports::new();
         let address = first.next_address().unwrap();
         let port = first.unused.start - 1;

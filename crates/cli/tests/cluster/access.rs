@@ -1,0 +1,170 @@
+//! Who is served on each port of a cluster, and who is not.
+
+use std::collections::HashMap;
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+
+use skyweave_client::{Call, Error, Query, Sky, Source, Version};
+use skyweave_ledger::{EtcdAccess, EtcdLog, EtcdTls, Log};
+use skyweave_protocol::{Stage, Work};
+use skyweave_query::{Binding, Task};
+use skyweave_security::{Credentials, GatewaySecrets, NodeSecrets, client_tls};
+use skyweave_store::StagingId;
+use skyweave_wire::connect_to_nodes;
+use tokio::runtime::Runtime;
+use tokio_rustls::rustls::crypto::ring;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+
+use crate::{SMALL, Site, processes, run, text};
+
+/// The whole reply, if any, to a GET of `page` under `root`. HTTPS trusts the secrets' `authority`.
+fn get(site: &Site, root: &str, page: &str, token: Option<&str>, authority: &str) -> String {
+    fn exchange(mut link: impl Read + Write, request: &str) -> String {
+        let mut reply = Vec::new();
+        let _: io::Result<_> =
+            link.write_all(request.as_bytes()).and_then(|()| link.read_to_end(&mut reply));
+        String::from_utf8_lossy(&reply).into()
+    }
+    let (scheme, address) = root.split_once("://").unwrap();
+    let socket = TcpStream::connect(address).unwrap();
+    let header =
+        token.map(|token| format!("Authorization: Bearer {token}\r\n")).unwrap_or_default();
+    let request = format!("GET {page} HTTP/1.1\r\nHost: a\r\nConnection: close\r\n{header}\r\n");
+    if scheme == "http" {
+        return exchange(socket, &request);
+    }
+    let mut roots = RootCertStore::empty();
+    roots
+        .add(CertificateDer::from_pem_file(site.path("c/secrets").join(authority)).unwrap())
+        .unwrap();
+    #[allow(deprecated, reason = "it is the provider that the servers have")]
+    let config = ClientConfig::builder_with_provider(Arc::new(ring::default_provider()));
+    let config = config.with_safe_default_protocol_versions().unwrap();
+    let config = Arc::new(config.with_root_certificates(roots).with_no_client_auth());
+    let tls = ClientConnection::new(config, "localhost".try_into().unwrap()).unwrap();
+    exchange(StreamOwned::new(tls, socket), &request)
+}
+
+fn metrics(site: &Site, query: &str, token: Option<&str>) -> String {
+    get(site, text(&site.cluster, "http"), &format!("/metrics{query}"), token, "authority.pem")
+}
+
+#[test]
+fn a_token_gives_its_rights_and_no_others() {
+    let site = Site::with_cluster(SMALL);
+    let (reader, sender) = (site.token("read"), site.token("ingest"));
+    site.fail(&format!("catalogs --token {reader}x"), 4, "the token is bad");
+    site.succeed(&format!("search optical --count --token {reader}"));
+    site.fail(&format!("ingest new sky/optical --token {reader}"), 4, "lacks the ingest right");
+    site.fail("search new", 3, "new");
+    site.succeed(&format!("ingest new sky/optical --token {sender}"));
+    site.fail(&format!("search new --token {sender}"), 4, "lacks the read right");
+}
+
+#[test]
+fn metrics_need_the_read_right_and_name_each_node() {
+    let site = Site::with_cluster(SMALL);
+    assert!(metrics(&site, "", None).starts_with("HTTP/1.1 401"));
+    assert!(metrics(&site, "", Some(&site.token("ingest"))).starts_with("HTTP/1.1 403"));
+    let reader = site.token("read");
+    let all = metrics(&site, "", Some(&reader));
+    assert_eq!(all.matches("# TYPE skyweave_rows_staged_total ").count(), 1, "{all}");
+    assert_eq!(all.matches("\nskyweave_rows_staged_total{node=\"node-").count(), 3);
+    let own = metrics(&site, "?nodes=false", Some(&reader));
+    assert!(own.contains("\nprocess_cpu_seconds_total ") && !own.contains("node="));
+}
+
+#[test]
+fn a_tls_cluster_serves_only_clients_that_use_tls_and_trust_it() {
+    let site = Site::with_cluster(&format!("{SMALL} --tls --anonymous-read"));
+    site.check_matches();
+    let plain = text(&site.cluster, "url").replace("grpc+tls://", "grpc://");
+    site.fail(&format!("catalogs --url {plain}"), 6, "");
+    site.fail("catalogs --authority c/secrets/node/node-authority.pem", 6, "");
+
+    let plain = text(&site.cluster, "http").replace("https://", "http://");
+    let _silent = TcpStream::connect(&plain["http://".len()..]).unwrap();
+    assert!(metrics(&site, "", None).starts_with("HTTP/1.1 200"));
+    assert!(!get(&site, &plain, "/metrics", None, "").contains("HTTP"));
+}
+
+#[test]
+fn no_port_serves_a_caller_without_credentials() {
+    let site = Site::with_cluster(SMALL);
+    let secrets = GatewaySecrets::load(&site.path("c/secrets")).unwrap();
+    let runtime = Runtime::new().unwrap();
+    for process in processes(&site.cluster) {
+        let address = text(process, "address");
+        match text(process, "role") {
+            "gateway" => {
+                let mut anonymous = site.command(&format!("catalogs --url grpc://{address}"));
+                assert_eq!(run(anonymous.env_remove("SKYWEAVE_TOKEN")).code, Some(4));
+                let reply = get(&site, text(process, "http"), "/metrics", None, "");
+                assert!(reply.starts_with("HTTP/1.1 401"));
+            }
+            "node" => runtime.block_on(async {
+                let trusting = client_tls(Some(&site.path("c/secrets/node/node-authority.pem")));
+                let anonymous = trusting.unwrap().domain_name("node.skyweave.internal");
+                connect_to_nodes(secrets.to_nodes())(address).unwrap().ping().await.unwrap();
+                connect_to_nodes(anonymous)(address).unwrap().ping().await.unwrap_err();
+            }),
+            _ => {
+                let arguments = crate::command_line(process);
+                let urls =
+                    arguments.split('\0').filter(|argument| argument.starts_with("https://"));
+                let urls: Vec<_> = urls.collect();
+                assert!(urls.iter().any(|url| !url.ends_with(address)), "no peer port: {urls:?}");
+                for root in urls.iter().flat_map(|url| [url.to_string(), url.replace("s:", ":")]) {
+                    let reply = get(&site, &root, "/version", None, "ledger/ledger-authority.pem");
+                    assert!(!reply.contains("etcd"), "{root}: {reply}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_nodes_certificate_brings_no_plan_or_batch_to_a_node_and_does_not_open_the_ledger() {
+    let site = Site::with_cluster(SMALL);
+    let sky = Sky::connect(text(&site.cluster, "url"), site.cluster["token"].as_str(), None);
+    let catalog = sky.unwrap().catalogs(Call::default()).unwrap().remove(0);
+    let task = Task::new(Binding {
+        query: Query::search(Source::Catalog(catalog.name)),
+        layouts: vec![catalog.layout.clone()],
+        left_since: Version(0),
+        is_count: false,
+    });
+    let task = Arc::new(task.unwrap());
+    let work = Work { task, units: Vec::new(), carried: HashMap::new(), addresses: Vec::new() };
+    let [node, member] = ["node-0", "ledger-0"].map(|name| site.process(name));
+    let gateway_secrets = GatewaySecrets::load(&site.path("c/secrets")).unwrap();
+    let node_secrets = NodeSecrets::load(&site.path("c/secrets")).unwrap();
+
+    Runtime::new().unwrap().block_on(async {
+        let [as_gateway, as_node] = [gateway_secrets.to_nodes(), node_secrets.to_nodes()]
+            .map(|tls| connect_to_nodes(tls)(text(&node, "address")).unwrap());
+        let disk = as_gateway.greet(Version(0)).await.unwrap().disk;
+        let stage = Stage { disk, staging: StagingId::fresh(), segments: Vec::new() };
+        as_gateway.stage(stage.clone()).await.unwrap();
+        as_gateway.answer(work.clone()).await.unwrap();
+        as_node.ping().await.unwrap();
+        assert!(matches!(as_node.stage(stage).await, Err(Error::Denied(_))));
+        let refusal = as_node.answer(work).await.err().unwrap().to_string();
+        assert!(refusal.contains("from gateways only"), "{refusal}");
+
+        let Credentials { authority_pem, certificate_pem, key_pem } = gateway_secrets.ledger();
+        let own = EtcdTls { authority_pem, certificate_pem, key_pem, server_name: None };
+        let [certificate_pem, key_pem] = ["pem", "key"]
+            .map(|kind| std::fs::read(site.path(&format!("c/secrets/node/node.{kind}"))).unwrap());
+        for (tls, is_served) in
+            [(own.clone(), true), (EtcdTls { certificate_pem, key_pem, ..own }, false)]
+        {
+            let endpoints = vec![text(&member, "address").into()];
+            let access = EtcdAccess { endpoints, prefix: "other".into(), tls: Some(tls) };
+            assert_eq!(EtcdLog::connect(access).await.unwrap().pin().await.is_ok(), is_served);
+        }
+    });
+}
