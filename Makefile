@@ -21,7 +21,9 @@ build: tools .venv/installed
 	install $(RELEASE)/lib_native.so python/skyweave/_native.abi3.so
 	install $(RELEASE)/skyweave .venv/bin/skyweave
 
+test: export SKYWEAVE_ETCD ?= $(CURDIR)/.venv/bin/etcd
 test: lint build
+	test -x "$$SKYWEAVE_ETCD" || scripts/install-etcd.sh .venv/bin
 	cargo test $(CARGO_FLAGS) $(CHECKED)
 	$(PYTHON) -m pytest
 
