@@ -16,16 +16,17 @@ _PATIENCE_AT_EXIT_SECONDS = 1.0
 
 
 class Feeder(threading.Thread):
-    """Hands over batches until the stream ends or fails, or nobody is reading any more."""
+    """Hands over batches until the stream ends or fails, or is no longer wanted."""
 
     def __init__(self, reader: pa.RecordBatchReader, feed: _native.Feed):
         super().__init__(name="skyweave-feeder", daemon=True)
         self._reader, self._feed = reader, feed
         self.failure: BaseException | None = None
+        self.is_wanted = True
 
     def run(self) -> None:
         try:
-            if all(map(self._feed.send, self._reader)):
+            if all(self.is_wanted and self._feed.send(batch) for batch in self._reader):
                 self._feed.send(None)
         except BaseException as failure:  # noqa: BLE001 - the waiting call raises it.
             self.failure = failure

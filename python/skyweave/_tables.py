@@ -69,6 +69,9 @@ def sending(
             f"the stream given as {argument} failed ({failure!r}), and nothing was applied; "
             "mend it and send it again"
         ) from failure
+    finally:
+        if feeder is not None:
+            feeder.is_wanted = False
 
 
 def _to_arrow(
