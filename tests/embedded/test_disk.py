@@ -1,0 +1,116 @@
+"""A disk that fills up or loses data gives an error or an exact account, never a wrong answer."""
+
+import astropy.units as u
+import mocpy
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pytest
+
+import skyweave
+from tests import brute_force
+from tests.embedded import child
+from tests.skies import all_sky, crowds, rows_of
+
+FULL_DISK = """
+    import resource
+    from tests.skies import all_sky
+
+    sky = skyweave.open(arguments[0])
+    resource.setrlimit(resource.RLIMIT_FSIZE, (int(arguments[1]), resource.RLIM_INFINITY))
+    try:
+        {}
+    except skyweave.Unavailable as error:
+        print(error)
+"""
+
+
+@pytest.mark.parametrize(
+    ("rows", "limit_bytes", "file"), [(100_000, 200_000, ".pack"), (1, 8192, "ledger")]
+)
+def test_an_ingest_on_a_full_disk_applies_nothing(tmp_path, rows, limit_bytes, file):
+    before = all_sky(1, 100)
+    skyweave.open(tmp_path).ingest("stars", before)
+    ingest = f"sky.ingest('stars', all_sky(2, {rows}), key='large')"
+    message = child.run(FULL_DISK.format(ingest), tmp_path, limit_bytes)
+    assert "disk" in message
+    assert file in message
+    with skyweave.open(tmp_path) as sky:
+        assert rows_of(sky, "stars") == before
+        sky.ingest("stars", all_sky(2, rows), key="large")
+        assert sky.search("stars").count() == 100 + rows
+
+
+@pytest.mark.parametrize("file", ["stars.parquet", "stars.csv"])
+def test_a_write_on_a_full_disk_leaves_no_file(tmp_path, file):
+    skyweave.open(tmp_path / "store").ingest("stars", all_sky(1, 100_000))
+    write = "sky.search('stars').write(arguments[2])"
+    message = child.run(FULL_DISK.format(write), tmp_path / "store", 100_000, tmp_path / file)
+    assert "disk is full" in message
+    assert file in message
+    assert [path.name for path in tmp_path.iterdir()] == ["store"]
+
+
+def flip_bits(pack):
+    """Damages every column, and spares the directory and the 24 bytes after it."""
+    data = np.fromfile(pack, np.uint8)
+    directory_bytes = int.from_bytes(data[-24:-16].tobytes(), "little")
+    data[: -24 - directory_bytes] ^= 1
+    data.tofile(pack)
+
+
+DAMAGE = {
+    "deleted": lambda pack: pack.unlink(),
+    "truncated": lambda pack: pack.write_bytes(pack.read_bytes()[:-100]),
+    "flipped": flip_bits,
+}
+LEFT, RIGHT = crowds(1), crowds(2)
+
+
+@pytest.fixture(params=[(side, how) for side in ("left", "right") for how in DAMAGE], ids=str)
+def damaged(request, tmp_path):
+    """A store in which one side's rows about the north pole cannot be read."""
+    side, how = request.param
+    tables, is_polar = {"left": LEFT, "right": RIGHT}, pc.field("dec") > 89
+    with skyweave.open(tmp_path, rows_per_cell=50) as sky:
+        for name, table in tables.items():
+            sky.ingest(name, table.filter(~is_polar) if name == side else table)
+        sound = set(tmp_path.glob("segments/*.pack"))
+        sky.ingest(side, tables[side].filter(is_polar))
+    for pack in set(tmp_path.glob("segments/*.pack")) - sound:
+        DAMAGE[how](pack)
+    return skyweave.open(tmp_path)
+
+
+def test_every_way_of_reading_damaged_data_fails(damaged, tmp_path):
+    pairs = damaged.match("left", "right", radius=3)
+    file = tmp_path / "pairs.parquet"
+    for read in (
+        pairs.to_arrow,
+        pairs.count,
+        lambda: list(pairs.batches()),
+        lambda: pairs.write(file),
+    ):
+        with pytest.raises(skyweave.Unavailable, match="segments"):
+            read()
+    assert not file.exists()
+    with pytest.raises(pa.ArrowException, match="segments"):
+        pa.table(pairs)
+
+
+def test_a_partial_answer_lacks_exactly_what_it_says_is_missing(damaged):
+    pairs = damaged.match("left", "right", radius=3, keep="left", allow_partial=True)
+    missing = mocpy.MOC.from_depth29_ranges(29, np.array(pairs.missing, dtype=np.uint64))
+    ra, dec = LEFT["ra"].to_numpy(), LEFT["dec"].to_numpy()
+    is_missing = missing.contains_lonlat(ra * u.deg, dec * u.deg)
+    assert (is_missing == (dec > 89)).all()
+    expected = brute_force.match(LEFT.filter(~is_missing), RIGHT, 3, keep="left")
+    brute_force.assert_same(pairs.to_arrow(), expected)
+    assert pairs.count() == len(expected)
+
+
+def test_a_query_away_from_the_damage_is_whole(damaged):
+    # A damaged cell may be a whole northern face, and those reach the equator.
+    pairs = damaged.match("left", "right", radius=3, region=skyweave.Box(0, 360, -90, -30))
+    expected = brute_force.match(LEFT.filter(pc.field("dec") <= -30), RIGHT, 3)
+    brute_force.assert_same(pairs.to_arrow(), expected)

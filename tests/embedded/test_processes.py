@@ -1,0 +1,110 @@
+"""A store is shared with other processes, survives a fork, and never holds up an exit."""
+
+import json
+from collections import Counter
+
+import pyarrow as pa
+import pytest
+
+import skyweave
+from tests import brute_force
+from tests.embedded import child
+from tests.skies import crowds, rows_of
+
+SENDER = """
+    import json
+    from tests.skies import crowds
+
+    sys.stdin.readline()
+    sky, first = skyweave.open(arguments[0], rows_per_cell=100), int(arguments[1])
+    for seed in range(first, first + 10):
+        visit = crowds(seed, rows=40, first_id=100 * seed)
+        pairs = sky.ingest("night", visit, match="night", radius=3).matches["night"]
+        for pair in pairs.to_pylist():
+            print(json.dumps(sorted([pair["left_id"], pair["right_id"]])))
+"""
+
+
+def test_processes_that_share_a_new_folder_report_each_pair_once(tmp_path):
+    senders = [child.start(SENDER, tmp_path / "store", first) for first in (0, 10, 20)]
+    for sender in senders:
+        print(file=sender.stdin, flush=True)
+    lines = [line for sender in senders for line in child.finish(sender).splitlines()]
+    night = pa.concat_tables(crowds(seed, rows=40, first_id=100 * seed) for seed in range(30))
+    expected = Counter(row[:2] for row in brute_force.match(night, night, 3))
+    assert Counter(tuple(json.loads(line)) for line in lines) == expected
+    assert rows_of(skyweave.open(tmp_path / "store"), "night") == night.sort_by("id")
+
+
+def test_an_open_store_sees_what_another_process_commits(tmp_path):
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("night", crowds(99, rows=5))
+        child.run(SENDER, tmp_path, 0)
+        assert sky.search("night").count() == 405
+
+
+def test_a_forked_child_is_told_to_open_the_store_again_and_can(tmp_path):
+    program = """
+        import os
+        from tests.skies import crowds
+
+        sky = skyweave.open(arguments[0])
+        sky.ingest("stars", crowds(1))
+        if os.fork() == 0:
+            try:
+                sky.catalogs()
+            except skyweave.Unavailable as error:
+                print("open it again" in str(error))
+            sky = skyweave.open(arguments[0])
+            sky.ingest("stars", crowds(2).to_reader())
+            sys.exit()
+        print(os.wait()[1], sky.search("stars").count())
+    """
+    assert child.run(program, tmp_path).split() == ["True", "0", "1400"]
+
+
+@pytest.mark.parametrize(
+    "last_words",
+    [
+        "batches = sky.search('stars').batches(); next(batches)",
+        "give_up(itertools.repeat(batch))",
+        "give_up(time.sleep(600) for _ in range(1))",
+        "in_background(lambda: sky.match('stars', 'stars', 3600).count())",
+        "in_background(lambda: sky.ingest('more', stream(itertools.repeat(batch))))",
+    ],
+)
+def test_python_exits_cleanly_with_work_unfinished(tmp_path, last_words):
+    program = """
+        import contextlib, itertools, threading, time
+        import pyarrow as pa
+        from tests.skies import all_sky
+
+        sky, [batch] = skyweave.open(arguments[0]), all_sky(1, 200_000).to_batches()
+        sky.ingest("stars", batch)
+
+        def stream(batches):
+            return pa.RecordBatchReader.from_batches(batch.schema, batches)
+
+        def give_up(batches):
+            with contextlib.suppress(skyweave.Unavailable, skyweave.OutcomeUnknown):
+                sky.ingest("more", stream(batches), timeout=0.2)
+
+        def in_background(work):
+            thread = threading.Thread(target=lambda: [work() for _ in range(10**9)], daemon=True)
+            thread.start()
+            time.sleep(0.2)
+
+        exec(arguments[1])
+    """
+    child.run(program, tmp_path, last_words)
+
+
+def test_files_and_arrow_need_no_other_library(tmp_path):
+    (tmp_path / "stars.csv").write_text("id,ra,dec\n1,1,1\n2,1,1\n")
+    program = """
+        sky = skyweave.open(arguments[0])
+        sky.ingest("stars", arguments[1], match="stars", radius=1)
+        pairs = sky.match(sky.search("stars").to_arrow(), "stars", radius=1).to_arrow()
+        print(len(pairs), *{"astropy", "pandas", "polars"} & sys.modules.keys())
+    """
+    assert child.run(program, tmp_path / "store", tmp_path / "stars.csv") == "4\n"

@@ -1,0 +1,59 @@
+"""Seeded tables whose rows are where matchers go wrong."""
+
+import numpy as np
+import pyarrow as pa
+
+from tests.brute_force import vectors
+
+# The poles, the RA seam, corners where three or four HEALPix faces meet, and an ordinary place.
+HARD_PLACES = {
+    "ra": [0, 0, 0, 90, 45, 180, 123.4],
+    "dec": [90, -90, 0, 41.8103149, 0, -41.8103149, 56.7],
+}
+
+
+def crowds(seed, rows=700, first_id=0, spread_arcsec=12.0):
+    """Rows scattered about the hard places, with unique ids in no order."""
+    random = np.random.default_rng(seed)
+    centres = random.choice(vectors(HARD_PLACES), rows)
+    x, y, z = (centres + random.normal(0, np.radians(spread_arcsec / 3600), (rows, 3))).T
+    return pa.table(
+        {
+            "id": first_id + random.permutation(rows),
+            "ra": np.degrees(np.arctan2(y, x)) % 360,
+            "dec": np.degrees(np.arctan2(z, np.hypot(x, y))),
+            "mag": random.uniform(15, 25, rows),
+        }
+    )
+
+
+def all_sky(seed, rows, first_id=0):
+    """Rows spread evenly over the sphere, with ids in order."""
+    random = np.random.default_rng(seed)
+    return pa.table(
+        {
+            "id": first_id + np.arange(rows),
+            "ra": random.uniform(0, 360, rows),
+            "dec": np.degrees(np.arcsin(random.uniform(-1, 1, rows))),
+            "mag": random.uniform(15, 25, rows),
+        }
+    )
+
+
+def with_column(table, name, values):
+    return table.set_column(table.schema.get_field_index(name), name, pa.array(values))
+
+
+def with_value(table, name, row, value):
+    values = table[name].to_pylist()
+    values[row] = value
+    return with_column(table, name, values)
+
+
+def rows_of(sky, catalog, **options):
+    """A catalog's rows in order of id."""
+    return sky.search(catalog, **options).to_arrow().sort_by("id")
+
+
+def exists(sky, catalog):
+    return catalog in [each.name for each in sky.catalogs()]

@@ -1,0 +1,89 @@
+"""Every way of reading a result gives the same rows, with nothing rounded or invented."""
+
+import astropy.units as u
+import polars as pl
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+import pytest
+
+import skyweave
+from tests import brute_force
+from tests.brute_force import assert_same
+from tests.skies import crowds, rows_of, with_column
+
+# A float cannot tell neighbouring ids of this size apart.
+LEFT, RIGHT = crowds(1), crowds(2, first_id=6_917_529_027_641_081_857)
+EXPECTED = brute_force.match(LEFT, RIGHT, 2, keep="left")
+
+
+@pytest.fixture(scope="module")
+def sides(stored):
+    return stored(LEFT), stored(RIGHT)
+
+
+@pytest.fixture(scope="module")
+def pairs(sky, sides):
+    return sky.match(*sides, radius=2, keep="left")
+
+
+def test_a_result_describes_itself(pairs, sides):
+    assert pairs.schema == pairs.to_arrow().schema
+    assert pairs.missing is None
+    assert f"{sides[0]} x {sides[1]} at version {pairs.version}" in repr(pairs)
+
+
+def test_a_partial_answer_from_a_sound_store_is_whole(sky, sides):
+    pairs = sky.match(*sides, radius=2, keep="left", allow_partial=True)
+    assert pairs.missing is None
+    assert_same(pairs.to_arrow(), EXPECTED)
+
+
+def test_other_libraries_read_it_as_a_stream(pairs):
+    assert_same(pa.Table.from_batches(pairs.batches()), EXPECTED)
+    assert_same(pa.table(pairs), EXPECTED)
+    assert_same(pl.DataFrame(pairs).to_arrow(), EXPECTED)
+
+
+def test_pandas_keeps_every_digit_of_ids_with_nulls(pairs):
+    frame = pairs.to_pandas()
+    assert frame.dtypes.astype(str).tolist() == ["int64", "Int64", "float64"]
+    assert_same(pa.Table.from_pandas(frame), EXPECTED)
+
+
+def test_astropy_masks_nulls_and_has_the_unit(pairs):
+    table = pairs.to_astropy()
+    assert table["sep_arcsec"].unit == u.arcsec
+    assert_same(pa.table({name: table[name].tolist() for name in table.colnames}), EXPECTED)
+
+
+def test_astropy_masks_null_text(sky):
+    named = with_column(RIGHT, "id", [f"star {id}" for id in RIGHT["id"].to_pylist()])
+    table = sky.match(LEFT, named, radius=2, keep="left").to_astropy()
+    found = pa.table({name: table[name].tolist() for name in table.colnames})
+    assert_same(found, brute_force.match(LEFT, named, 2, keep="left"))
+
+
+def test_an_empty_result_keeps_its_columns(sky, sides):
+    nothing = sky.match(*sides, radius=0)
+    assert nothing.to_arrow().shape == nothing.to_pandas().shape == (0, 3)
+    assert nothing.to_astropy().colnames == nothing.schema.names
+
+
+@pytest.mark.parametrize(
+    ("file", "read"), [("pairs.parquet", pq.read_table), ("pairs.csv", pyarrow.csv.read_csv)]
+)
+def test_a_written_file_has_every_row(pairs, tmp_path, file, read):
+    assert pairs.write(tmp_path / file) == len(EXPECTED)
+    assert_same(read(tmp_path / file), EXPECTED)
+
+
+def test_a_write_that_times_out_leaves_no_file(pairs, tmp_path):
+    with pytest.raises(skyweave.Unavailable, match="timed out"):
+        pairs.write(tmp_path / "pairs.parquet", timeout=0)
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_a_result_can_be_ingested(sky, sides, name):
+    sky.ingest(name, sky.search(sides[0]))
+    assert rows_of(sky, name) == LEFT.sort_by("id")

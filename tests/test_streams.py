@@ -1,0 +1,122 @@
+"""A caller's stream may fail, stall or call back, and a call still ends as it should."""
+
+import os
+import signal
+import sys
+import threading
+import time
+
+import pyarrow as pa
+import pytest
+
+import skyweave
+from tests.skies import crowds, exists, rows_of
+
+STARS = crowds(1)
+[FIRST, SECOND] = STARS.to_batches(350)
+
+
+def stream(meanwhile):
+    """Half of the stars, then a call of `meanwhile`, and then the other half."""
+
+    def batches():
+        yield FIRST
+        meanwhile()
+        yield SECOND
+
+    return pa.RecordBatchReader.from_batches(STARS.schema, batches())
+
+
+@pytest.fixture
+def stall():
+    """Waits until the test is over."""
+    over = threading.Event()
+    yield lambda: over.wait(60)
+    over.set()
+
+
+@pytest.fixture(params=["ingest", "match"])
+def send(request, sky, name):
+    """Each of the calls that read a stream."""
+    if request.param == "ingest":
+        return lambda table, **options: sky.ingest(name, table, key="k", **options)
+    return lambda table, **options: sky.match(table, STARS, radius=1, **options)
+
+
+def test_a_stream_that_raises_applies_nothing(sky, name, send):
+    with pytest.raises(skyweave.InvalidInput, match="ZeroDivisionError") as raised:
+        send(stream(lambda: 1 / 0))
+    assert isinstance(raised.value.__cause__, ZeroDivisionError)
+    assert not exists(sky, name)
+
+
+def test_a_stream_that_changes_its_columns_applies_nothing(sky, name, send):
+    swapped = SECOND.select(["id", "dec", "ra", "mag"])
+    with pytest.raises(skyweave.InvalidInput):
+        send(pa.RecordBatchReader.from_batches(STARS.schema, iter([FIRST, swapped])))
+    assert not exists(sky, name)
+
+
+def test_a_stream_that_stalls_times_out_and_applies_nothing(sky, name, send, stall):
+    with pytest.raises(skyweave.Unavailable, match="timed out"):
+        send(stream(stall), timeout=0.3)
+    assert not exists(sky, name)
+
+
+def test_an_endless_stream_is_let_go_when_its_call_ends(send):
+    readers = set()
+
+    def endless():
+        while True:
+            readers.add(threading.current_thread())
+            time.sleep(0.001)
+            yield FIRST
+
+    with pytest.raises(skyweave.Unavailable, match="timed out"):
+        send(pa.RecordBatchReader.from_batches(STARS.schema, endless()), timeout=0.2)
+    [reader] = readers
+    reader.join(60)
+    assert not reader.is_alive()
+
+
+def test_ctrl_c_stops_a_call_and_leaves_the_store_usable(sky, name, send, stall):
+    with pytest.raises(KeyboardInterrupt):
+        send(stream(lambda: (os.kill(os.getpid(), signal.SIGINT), stall())))
+    assert sky.ingest(name, STARS, key="k").rows == len(STARS)
+
+
+def test_a_stream_may_itself_use_the_store(sky, name):
+    sky.ingest(name, stream(lambda: sky.ingest(f"{name}_inner", STARS)))
+    assert rows_of(sky, name) == rows_of(sky, f"{name}_inner") == STARS.sort_by("id")
+
+
+class Screen:
+    """Stands where standard error is, and tells a stream when it has been drawn on."""
+
+    def __init__(self, is_terminal):
+        self.isatty = lambda: is_terminal
+        self.text, self.has_bar = "", threading.Event()
+
+    def write(self, text):
+        self.text += text
+        if "rows" in text:
+            self.has_bar.set()
+
+    def flush(self):
+        pass
+
+
+@pytest.mark.parametrize(
+    ("is_terminal", "progress", "is_drawn"),
+    [(True, None, True), (False, True, True), (False, None, False), (True, False, False)],
+)
+def test_a_slow_call_draws_a_bar_on_a_terminal_or_if_asked(
+    sky, name, monkeypatch, is_terminal, progress, is_drawn
+):
+    screen = Screen(is_terminal)
+    monkeypatch.setattr(sys, "stderr", screen)
+    sky.ingest(
+        name, stream(lambda: screen.has_bar.wait(60 if is_drawn else 1.5)), progress=progress
+    )
+    assert (f"ingest {name} [" in screen.text) == is_drawn
+    assert screen.text.endswith(" \r") == is_drawn
