@@ -278,10 +278,8 @@ def _matches(match: object, radius: object) -> list[tuple[str, float]]:
         return [(name, radius_arcsec("radius", radius)) for name in catalogs]
     if match is None:
         catalogs = [text("a key of radius", name) for name in radius]
-    if set(catalogs) != set(radius):
-        raise wrong(
-            "radius", radius, f"give one for each catalog of match, {catalogs}, and no more"
-        )
+    if lacking := [name for name in catalogs if name not in radius]:
+        raise wrong("radius", radius, f"give one for {lacking[0]!r} too")
     return [(name, radius_arcsec(f"radius[{name!r}]", radius[name])) for name in catalogs]
 
 
