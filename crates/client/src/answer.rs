@@ -6,12 +6,11 @@ use std::path::Path;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use skyweave_error::{Error, Result};
+use skyweave_error::Result;
 use skyweave_ledger::Version;
 use skyweave_protocol::{Reply, Run, Want};
 use skyweave_query::Query;
 use skyweave_sky::Key;
-use tokio::task::spawn_blocking;
 
 use crate::call::SharedProgress;
 use crate::gateways::GatewayPeer;
@@ -44,12 +43,7 @@ impl Answer {
         let narrow = |(input, columns): (Input, &Vec<String>)| {
             let table =
                 input.table.select(&columns.iter().map(String::as_str).collect::<Vec<_>>())?;
-            // A stream may stall, so it is read on another thread while this one minds the call.
-            let copy = async {
-                spawn_blocking(move || table.repeatable()).await.map_err(Error::internal)?
-            };
-            let table = sky.0.runtime.wait(&mut call, query_stopped, copy)?;
-            Ok(Input { table, names: input.names })
+            Ok(Input { table: sky.repeatable(table, &mut call)?, names: input.names })
         };
         let uploads =
             uploads.into_iter().zip(&prepared.upload_columns).map(narrow).collect::<Result<_>>()?;

@@ -11,12 +11,13 @@ use skyweave_protocol::{CatalogSummary, Health, Ingest, Metrics, Peer, Receipt, 
 use skyweave_query::Query;
 use skyweave_sky::TilingPolicy;
 use skyweave_wire::RemoteGateway;
+use tokio::task::spawn_blocking;
 
 use crate::doubt::Doubt;
 use crate::gateways::{GatewayPeer, Gateways, parse_url};
 use crate::input::locate;
 use crate::runtime::Runtime;
-use crate::{Answer, Batch, Call, Input};
+use crate::{Answer, Batch, Call, Input, Table};
 
 /// A refusal is tried again for this long, which outlasts an election or a gateway's restart.
 const QUERY_PERSISTENCE: Duration = Duration::from_secs(3);
@@ -89,7 +90,7 @@ impl Sky {
             return Err(invalid!("a part has no key; give all the parts of a load the same one"));
         }
         if let Gateways::Remote(..) = self.0.gateways {
-            input.table = input.table.repeatable()?;
+            input.table = self.repeatable(input.table, &mut call)?;
         }
         let ingest = Ingest {
             catalog,
@@ -144,6 +145,12 @@ impl Sky {
         let own = self.0.runtime.wait(&mut call, async { Ok::<_, Error>(join_all(own).await) })?;
         all.extend(own.into_iter().flatten().flatten());
         Ok(all)
+    }
+
+    /// A table that can be sent again. A stream may stall, so another thread copies it.
+    pub(crate) fn repeatable(&self, table: Table, call: &mut Call) -> Result<Table> {
+        let copy = async { spawn_blocking(|| table.repeatable()).await.map_err(Error::internal)? };
+        self.0.runtime.wait(call, copy)
     }
 
     /// Makes a call that changes nothing, on whichever gateway will answer it.
