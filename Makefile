@@ -16,14 +16,13 @@ CHECKED := $(foreach check,debug-assertions overflow-checks,\
 .NOTPARALLEL:
 
 # Asking for examples turns on the features that the tests' dependencies need, as `cargo test` will.
-build: tools .venv/installed
+build: tools .venv/installed .venv/bin/etcd
 	cargo build $(CARGO_FLAGS) --lib --bins --examples
 	install $(RELEASE)/lib_native.so python/skyweave/_native.abi3.so
 	install $(RELEASE)/skyweave .venv/bin/skyweave
 
 test: export SKYWEAVE_ETCD ?= $(CURDIR)/.venv/bin/etcd
 test: lint build
-	test -x "$$SKYWEAVE_ETCD" || scripts/install-etcd.sh .venv/bin
 	cargo test $(CARGO_FLAGS) $(CHECKED)
 	$(PYTHON) -m pytest
 
@@ -41,6 +40,10 @@ clean:
 
 tools:
 	@scripts/set-up.sh
+
+# A cluster's ledger. Skyweave finds it beside its own binary.
+.venv/bin/etcd: | .venv/installed
+	scripts/install-etcd.sh .venv/bin
 
 # The package is used in place, as an editable install would be.
 .venv/installed: requirements-dev.txt | tools
