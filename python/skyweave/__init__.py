@@ -23,7 +23,7 @@ from skyweave.errors import (
 from skyweave.records import Catalog, Receipt
 from skyweave.regions import MOC, Box, Cone, Polygon, Region
 from skyweave.result import Result
-from skyweave.sky import Sky, open
+from skyweave.sky import Sky, connect, open
 
 __version__: str = VERSION
 
@@ -44,5 +44,6 @@ __all__ = [
     "Result",
     "Sky",
     "Unavailable",
+    "connect",
     "open",
 ]

@@ -1,4 +1,4 @@
-"""Opening a store, and everything that can be asked of it."""
+"""Opening a store or reaching a cluster, and everything that can be asked of it."""
 
 from __future__ import annotations
 
@@ -43,8 +43,45 @@ def open(
     return Sky(native, os.fspath(folder), progress)
 
 
+def connect(
+    url: str | None = None,
+    token: str | None = None,
+    *,
+    authority: str | os.PathLike[str] | None = None,
+    timeout: float | None = None,
+    progress: bool | None = None,
+) -> Sky:
+    """Reaches a cluster. Calls move from one of its gateways to another by themselves.
+
+    Nothing is sent until the first call, so that is where a bad token or address shows.
+
+    Args:
+        url: Its gateways, as `grpc://host:port,host:port` or with `grpc+tls://`. By default,
+            `SKYWEAVE_URL`.
+        token: By default, `SKYWEAVE_TOKEN`.
+        authority: The PEM file that vouches for the gateways under TLS. By default,
+            `SKYWEAVE_AUTHORITY`, or else the system's authorities.
+        timeout: The timeout of calls that give none.
+        progress: As for `open`.
+    """
+    url = os.environ.get("SKYWEAVE_URL") if url is None else url
+    token = os.environ.get("SKYWEAVE_TOKEN") if token is None else token
+    authority = os.environ.get("SKYWEAVE_AUTHORITY") if authority is None else authority
+    if url is None:
+        raise InvalidInput("no cluster is named; give url, or set SKYWEAVE_URL")
+    progress = None if progress is None else flag("progress", progress)
+    native = _native.Sky.connect(
+        text("url", url),
+        text("token", token) if token else None,
+        _arguments.path("authority", authority) if authority else None,
+    )
+    return Sky(native, url, progress, timeout_seconds(timeout))
+
+
 class Sky:
-    """A store of catalogs. Threads may share one; a forked child opens its own.
+    """A store of catalogs, embedded or on a cluster. Threads may share one.
+
+    A forked child opens or connects anew.
 
     A *table* is a pyarrow, pandas, Polars or astropy table, an Arrow stream, a dict of columns, or
     the path of a Parquet or CSV file or of a folder of them. Its ids are integers or strings, and
@@ -55,9 +92,11 @@ class Sky:
     Every call takes a `timeout` in seconds, and stops on Ctrl-C.
     """
 
-    def __init__(self, native: _native.Sky, place: str, progress: bool | None):
+    def __init__(
+        self, native: _native.Sky, place: str, progress: bool | None, timeout: float | None = None
+    ):
         self._native: _native.Sky | None = native
-        self._place, self._progress = place, progress
+        self._place, self._progress, self._timeout = place, progress, timeout
 
     def ingest(
         self,
@@ -104,14 +143,14 @@ class Sky:
         key = None if key is None else text("key", key)
         matches, part = _matches(match, radius), None if part is None else _part(part)
         with (
-            Call(f"ingest {catalog}", timeout_seconds(timeout), self._shows(progress)) as call,
+            Call(f"ingest {catalog}", self._seconds(timeout), self._shows(progress)) as call,
             sending("table", table, names, lambda: self._names_in(catalog, call)) as rows,
         ):
             return Receipt(**self._open().ingest(rows, catalog, key, matches, part, call))
 
     def receipt(self, catalog: str, key: str, *, timeout: float | None = None) -> Receipt | None:
         """The receipt of a batch. None means "not so far": only resending it settles a doubt."""
-        with Call("receipt", timeout_seconds(timeout), self._progress) as call:
+        with Call("receipt", self._seconds(timeout), self._progress) as call:
             fields = self._open().receipt(text("catalog", catalog), text("key", key), call)
         return None if fields is None else Receipt(**fields)
 
@@ -200,7 +239,7 @@ class Sky:
         >>> [(catalog.name, catalog.rows) for catalog in sky.catalogs()]
         [('infrared', 2), ('optical', 3)]
         """
-        with Call("catalogs", timeout_seconds(timeout), self._progress) as call:
+        with Call("catalogs", self._seconds(timeout), self._progress) as call:
             return [Catalog(**fields) for fields in self._open().catalogs(call)]
 
     def close(self) -> None:
@@ -221,6 +260,9 @@ class Sky:
             raise InvalidInput(f"{self._place} was closed; open it again")
         return native
 
+    def _seconds(self, timeout: object) -> float | None:
+        return self._timeout if timeout is None else timeout_seconds(timeout)
+
     def _shows(self, progress: object) -> bool | None:
         return self._progress if progress is None else flag("progress", progress)
 
@@ -240,7 +282,7 @@ class Sky:
         progress: object,
     ) -> Result:
         allow_partial = flag("allow_partial", allow_partial)
-        limits = (label, timeout_seconds(timeout), self._shows(progress))
+        limits = (label, self._seconds(timeout), self._shows(progress))
         with Call(*limits) as call, ExitStack() as stack:
             tables = [stack.enter_context(sending(*upload)) for upload in uploads]
             return Result(self._open().query(question, tables, allow_partial, call), *limits)

@@ -38,7 +38,7 @@ impl Answer {
     }
 
     fn table<'py>(&self, python: Python<'py>, waiter: Waiter) -> PyResult<Bound<'py, PyAny>> {
-        let batches = waiter.wait(python, || self.0.rows(waiter.call()).collect())?;
+        let batches = waiter.wait(python, || self.0.collect(waiter.call()))?;
         export(python, self.0.schema(), batches)
     }
 

@@ -16,7 +16,7 @@ use crate::call::{Waiter, raise};
 use crate::region::Region;
 use crate::table::{Table, export};
 
-/// An open store.
+/// An open store, or a cluster.
 #[pyclass(frozen, module = "skyweave._native")]
 pub(crate) struct Sky(client::Sky);
 
@@ -36,6 +36,19 @@ impl Sky {
             ..usual
         };
         python.detach(|| client::Sky::open_with(folder, tiling)).map(Self).map_err(raise)
+    }
+
+    #[staticmethod]
+    fn connect(
+        python: Python<'_>,
+        url: &str,
+        token: Option<&str>,
+        authority: Option<PathBuf>,
+    ) -> PyResult<Self> {
+        python
+            .detach(|| client::Sky::connect(url, token, authority.as_deref()))
+            .map(Self)
+            .map_err(raise)
     }
 
     fn ingest<'py>(
