@@ -6,15 +6,21 @@ import uuid
 import pytest
 
 import skyweave
+from tests.local_cluster import Cluster
 
 pytest.register_assert_rewrite("tests.brute_force")
 
 
-@pytest.fixture(scope="session")
-def sky(tmp_path_factory):
+@pytest.fixture(scope="session", params=["embedded", "cluster"])
+def sky(request, tmp_path_factory):
     # Cells this small put edges and margins through the middle of every test's rows.
-    with skyweave.open(tmp_path_factory.mktemp("store"), rows_per_cell=500) as sky:
-        yield sky
+    folder = tmp_path_factory.mktemp(request.param)
+    if request.param == "embedded":
+        with skyweave.open(folder, rows_per_cell=500) as sky:
+            yield sky
+    else:
+        with Cluster(folder, "--nodes=6", "--rows-per-cell=500") as up, up.connect() as sky:
+            yield sky
 
 
 @pytest.fixture

@@ -1,0 +1,23 @@
+"""A cluster for each test to break, with two catalogs on it."""
+
+import pytest
+
+from tests.local_cluster import Cluster
+from tests.skies import crowds
+
+OPTICAL, INFRARED = crowds(1), crowds(2, first_id=10_000)
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Cluster(tmp_path, "--nodes=10", "--rows-per-cell=100") as cluster:
+        with cluster.connect() as sky:
+            sky.ingest("optical", OPTICAL)
+            sky.ingest("infrared", INFRARED)
+        yield cluster
+
+
+@pytest.fixture
+def sky(cluster):
+    with cluster.connect() as sky:
+        yield sky

@@ -1,0 +1,81 @@
+"""Dead, paused and emptied processes may cost time, but never a right answer."""
+
+import signal
+
+import pytest
+
+import skyweave
+from tests import brute_force
+from tests.cluster.conftest import INFRARED, OPTICAL
+from tests.skies import crowds
+
+PAIRS = brute_force.match(OPTICAL, INFRARED, 3)
+
+
+def racks(cluster):
+    return sorted({process["rack"] for process in cluster.processes()})
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_visits_and_queries_go_on_without_a_rack_and_a_node(cluster, sky, fault):
+    first, second = racks(cluster)[:2]
+    cluster.send(cluster.processes(rack=first), fault)
+    cluster.send(cluster.processes(rack=second, role="node")[:1], fault)
+    # Enough visits that every gateway, the lost one too, has its turn.
+    for number in range(6):
+        visit = crowds(10 + number, first_id=100_000 * (number + 1))
+        receipt = sky.ingest("night", visit, match=["optical"], radius=3, timeout=60)
+        brute_force.assert_same(receipt.matches["optical"], brute_force.match(visit, OPTICAL, 3))
+        brute_force.assert_same(sky.match("optical", "infrared", radius=3).to_arrow(), PAIRS)
+    assert sky.search("night").count() == 6 * 700
+    assert not cluster.status()["healthy"]
+
+
+def test_a_visit_taken_while_a_rack_is_down_survives_another_rack_and_a_node(cluster, sky):
+    first, second, third = racks(cluster)[:3]
+    away = cluster.processes(rack=first, role="node")
+    cluster.send(away)
+    visit = crowds(3, first_id=20_000)
+    sky.ingest("night", visit)
+    cluster.start(away)
+    assert cluster.status()["healthy"]
+
+    cluster.send(cluster.processes(rack=second) + cluster.processes(rack=third, role="node")[:1])
+    pairs = sky.match("night", "optical", radius=3).to_arrow()
+    brute_force.assert_same(pairs, brute_force.match(visit, OPTICAL, 3))
+
+
+def test_nodes_that_come_back_empty_give_no_short_answer(cluster, sky):
+    emptied = [
+        node for rack in racks(cluster)[:2] for node in cluster.processes(rack=rack, role="node")
+    ]
+    cluster.send(emptied)
+    cluster.start(emptied, wiped=True)
+    brute_force.assert_same(sky.match("optical", "infrared", radius=3).to_arrow(), PAIRS)
+    assert not cluster.status()["healthy"]
+
+
+def test_unreachable_sky_is_refused_or_marked_exactly(cluster, sky):
+    cluster.send(cluster.processes(role="node")[2:])
+    with pytest.raises(skyweave.Unavailable, match="the sky at keys"):
+        sky.match("optical", "infrared", radius=3).count()
+
+    partial = sky.match("optical", "infrared", radius=3, allow_partial=True)
+    assert partial.missing
+    pairs = partial.to_arrow()
+    cluster.start(cluster.processes(role="node")[2:])
+    inside = sky.search("optical", region=skyweave.MOC(ranges=partial.missing)).to_arrow()
+    left_out = set(inside["id"].to_pylist())
+    assert left_out
+    brute_force.assert_same(pairs, [pair for pair in PAIRS if pair[0] not in left_out])
+
+
+def test_a_batch_with_too_few_racks_to_stand_on_is_refused_whole(cluster, sky):
+    lost = [node for node in cluster.processes(role="node") if node["rack"] != racks(cluster)[0]]
+    cluster.send(lost)
+    with pytest.raises(skyweave.Unavailable):
+        sky.ingest("optical", crowds(3), key="visit", timeout=5)
+    cluster.start(lost)
+    assert sky.receipt("optical", "visit") is None
+    assert sky.search("optical").count() == len(OPTICAL)
+    assert sky.ingest("optical", crowds(3), key="visit").rows == 700

@@ -1,0 +1,63 @@
+"""A cluster of real processes on this machine, driven through the command line."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import urllib.request
+from pathlib import Path
+
+import skyweave
+
+BINARY = Path(sys.executable).with_name("skyweave")
+
+
+class Cluster:
+    """Up for the length of a `with` block."""
+
+    def __init__(self, folder, *options):
+        self.folder, self.options = folder, options
+
+    def __enter__(self):
+        self.description = json.loads(self.command("up", "--json", *self.options))
+        return self
+
+    def __exit__(self, *_):
+        self.command("down")
+
+    def command(self, verb, *arguments):
+        line = [BINARY, "cluster", verb, "--dir", self.folder, *arguments]
+        return subprocess.run(line, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def status(self):
+        return json.loads(self.command("status", "--json"))
+
+    def connect(self):
+        return skyweave.connect(self.description["url"], token=self.description["token"])
+
+    def processes(self, **wanted):
+        """The processes that have these fields, such as `role="node"`."""
+        return [each for each in self.description["nodes"] if wanted.items() <= each.items()]
+
+    def send(self, processes, number=signal.SIGKILL):
+        for process in processes:
+            os.kill(process["pid"], number)
+
+    def start(self, processes, *, wiped=False):
+        """Starts killed processes again, on their own disks or on empty ones."""
+        for process in processes:
+            if wiped:
+                shutil.rmtree(process["dir"])
+            self.command("start", process["name"])
+        self.description = self.status()
+
+    def counter(self, name):
+        """A counter's sum over the first gateway and all the nodes."""
+        headers = {"Authorization": f"Bearer {self.description['token']}"}
+        request = urllib.request.Request(f"{self.description['http']}/metrics", headers=headers)
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as page:
+            text = page.read().decode()
+        return sum(map(float, re.findall(rf"^{name}(?:{{.*}})? (\S+)$", text, re.MULTILINE)))
