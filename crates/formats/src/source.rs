@@ -1,4 +1,4 @@
-//! What a table needs from the place where its rows are, and the two places that aren't files.
+//! What a table needs from the place where its rows are, and the places that aren't files.
 
 use std::fmt;
 
@@ -80,6 +80,27 @@ impl Source for Memory {
     fn read(&self, selection: Selection) -> Result<Batches> {
         let (schema, batches) = (self.schema(), self.batches.clone());
         Ok(Box::new(batches.into_iter().map(move |batch| selection.take(&batch, &schema))))
+    }
+}
+
+pub(crate) struct Generated<Generate> {
+    pub(crate) schema: SchemaRef,
+    pub(crate) rows: Option<u64>,
+    pub(crate) generate: Generate,
+}
+
+impl<Generate: Fn() -> Batches + Send + Sync> Source for Generated<Generate> {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn rows(&self) -> Option<u64> {
+        self.rows
+    }
+
+    fn read(&self, selection: Selection) -> Result<Batches> {
+        let schema = self.schema();
+        Ok(Box::new((self.generate)().map(move |batch| selection.take(&batch?, &schema))))
     }
 }
 

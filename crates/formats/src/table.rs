@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
 
 use crate::batch::{Batches, bounded};
-use crate::source::{Memory, Selection, Source, Stream};
+use crate::source::{Generated, Memory, Selection, Source, Stream};
 use crate::{files, spool};
 
 /// Rows that a caller hands over: files, batches in memory, or a stream. Cheap to clone.
@@ -38,6 +38,15 @@ impl Table {
     /// A stream, which this table and its clones can read only once between them.
     pub fn from_stream(reader: Box<dyn RecordBatchReader + Send>) -> Self {
         Self::whole(Arc::new(Stream { schema: reader.schema(), reader: Mutex::new(Some(reader)) }))
+    }
+
+    /// Rows that `generate` makes afresh for each reading, and must make the same each time.
+    pub fn generated(
+        schema: SchemaRef,
+        rows: Option<u64>,
+        generate: impl Fn() -> Batches + Send + Sync + 'static,
+    ) -> Self {
+        Self::whole(Arc::new(Generated { schema, rows, generate }))
     }
 
     fn whole(source: Arc<dyn Source>) -> Self {
@@ -77,7 +86,7 @@ impl Table {
         self.selection.schema.clone()
     }
 
-    /// The exact number of rows, unless this is a stream.
+    /// The exact number of rows, unless only reading them would tell.
     pub fn rows(&self) -> Option<u64> {
         self.source.rows()
     }

@@ -57,3 +57,12 @@ fn long_batches_are_sliced_by_rows_and_wide_ones_by_bytes() {
         assert_eq!(batches.map(|batch| batch.unwrap().num_rows()).collect::<Vec<_>>(), [8, 8, 4]);
     }
 }
+
+#[test]
+fn a_generated_table_is_made_afresh_and_never_spooled() {
+    let endless = || Box::new((0..).map(|id| Ok(stars(id..id + 1)))) as _;
+    let table = Table::generated(stars(0..0).schema(), None, endless).repeatable().unwrap();
+    for _ in 0..2 {
+        assert_eq!(table.read().unwrap().nth(3), Some(Ok(stars(3..4))));
+    }
+}
