@@ -34,4 +34,4 @@ pub use row::schema;
 pub use selection::{BATCH_ROWS, Selection};
 pub use sky::{Catalog, Sky};
 pub use sphere::Cone;
-pub use visit::{Pointing, Visit};
+pub use visit::{Pointing, Visit, ids_of_night};

@@ -99,6 +99,11 @@ impl Cone {
         (TAU / 2.0 * self.chord_squared).to_degrees().to_degrees()
     }
 
+    /// Whether a patch of this cone would keep a row at this position.
+    pub fn holds(&self, ra_deg: f64, dec_deg: f64) -> bool {
+        self.contains(Position::new(ra_deg, dec_deg))
+    }
+
     pub(crate) fn widened(&self, by_deg: f64) -> Self {
         Self::around(self.centre, self.radius_deg + by_deg)
     }

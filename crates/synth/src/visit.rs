@@ -1,5 +1,6 @@
 //! A visit, and its detections made without making the rest of its field.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -52,7 +53,7 @@ impl Visit {
         let draws = &mut Draws::at(self.sky.seed, Purpose::Detections, address);
         let sources = self.sources(draws);
         let mut sources = sources.iter().cycle();
-        let first_id = i64::from(self.night) << 44 | i64::from(self.index) << 24;
+        let first_id = ids_of_night(self.night).start | i64::from(self.index) << 24;
         let detection = |id| match (draws.unit() < REAL_SHARE).then(|| sources.next()).flatten() {
             Some(source) => source.seen_again(id, DETECTION_SIGMA_ARCSEC, draws),
             None => Row::draw(id, self.field.draw(draws), draws),
@@ -66,6 +67,11 @@ impl Visit {
         let numbers = shuffled(field.candidates(), draws);
         numbers.filter_map(|number| field.row(number)).take(self.rows).collect()
     }
+}
+
+/// The ids that the detections of a night may have, and those of no other night.
+pub fn ids_of_night(number: u16) -> Range<i64> {
+    i64::from(number) << 44..(i64::from(number) + 1) << 44
 }
 
 /// Each of `0..count` once, from a random start, in an order whose every prefix is evenly spread.
