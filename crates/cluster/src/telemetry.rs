@@ -18,6 +18,8 @@ pub fn install() -> Result<()> {
         PrometheusBuilder::new().set_buckets(&BUCKETS_SECONDS).map_err(Error::internal)?;
     let handle = builder.install_recorder().map_err(Error::internal)?;
     let recorded = RECORDED.get_or_init(|| handle);
+    // Only two readings with the same number here can be subtracted: a restart resets the counters.
+    metrics::gauge!("skyweave_incarnation").set(uuid::Uuid::new_v4().as_fields().0);
     // Samples pile up until they are folded into their buckets, even if nobody ever asks for them.
     tokio::spawn(async {
         loop {
