@@ -8,6 +8,7 @@
 mod census;
 mod disk;
 mod etcd;
+mod leader;
 mod plan;
 mod rejoin;
 mod tls;
@@ -27,6 +28,7 @@ use self::census::Census;
 pub use self::census::voters;
 use self::disk::Disk;
 pub use self::etcd::find_etcd;
+pub use self::leader::leader;
 use self::plan::{Plan, Seen, Situation};
 use self::rejoin::Others;
 use self::tls::Credentials;

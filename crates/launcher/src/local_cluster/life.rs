@@ -6,6 +6,9 @@ use rustix::process::{Pid, Signal, kill_process_group};
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 
+/// The unit of the times in `/proc`, whatever the kernel's own tick.
+const TICKS_PER_SECOND: f64 = 100.0;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Life {
     pub(super) pid: u32,
@@ -25,6 +28,14 @@ impl Life {
     /// A paused process is alive, and a zombie is not.
     pub(super) fn is_alive(&self) -> bool {
         observe(self.pid).is_some_and(|(life, has_ended)| life == *self && !has_ended)
+    }
+
+    /// Its processor time so far, if it is alive.
+    pub(super) fn cpu_seconds(&self) -> Option<f64> {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).ok()?;
+        let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(14 - 3).take(2);
+        let ticks: Option<f64> = user_and_system.map(|ticks| ticks.parse::<f64>().ok()).sum();
+        self.is_alive().then_some(ticks? / TICKS_PER_SECOND)
     }
 
     /// Kills it, paused or not, with any child that it has. Nothing here needs a clean exit.

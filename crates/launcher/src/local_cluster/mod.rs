@@ -9,6 +9,7 @@ mod ports;
 mod readiness;
 mod shape;
 mod spawn;
+mod trial;
 
 use std::fs;
 use std::path::{Path, PathBuf};
