@@ -1,0 +1,74 @@
+//! What a night cost the cluster, from two readings of its processes' counters.
+
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use skyweave_client::Metrics;
+
+/// What the nodes and gateways spent. One that died or restarted meanwhile is left out.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Costs {
+    /// How many processes there were at the start; none for an embedded store.
+    pub processes: usize,
+    /// How many of them lasted, and are counted.
+    pub processes_counted: usize,
+    /// Their processor time.
+    pub cpu_seconds: f64,
+    /// Their `skyweave_network_bytes_total`.
+    pub network_bytes: f64,
+    /// The catalog rows that moved between nodes.
+    pub rows_fetched: f64,
+    /// The copies that were stored on another node than their own.
+    pub stand_ins: f64,
+    /// The calls that moved to another peer.
+    pub failovers: f64,
+    /// The processor time of the ledger's members that lasted, if they ran on this machine.
+    pub ledger_cpu_seconds: Option<f64>,
+}
+
+impl Costs {
+    pub(crate) fn between(before: &[Metrics], after: &[Metrics]) -> Self {
+        let incarnation = |metrics: &Metrics| metrics.value("skyweave_incarnation");
+        let before: Vec<_> = before.iter().filter(|metrics| !metrics.text.is_empty()).collect();
+        let later = |old: &Metrics| {
+            after.iter().find(|new| new.node == old.node && incarnation(new) == incarnation(old))
+        };
+        let lasted: Vec<_> = before.iter().filter_map(|old| Some((old, later(old)?))).collect();
+        let growth = |name| {
+            lasted.iter().fold(0.0, |sum, (old, new)| sum + new.value(name) - old.value(name))
+        };
+        Self {
+            processes: before.len(),
+            processes_counted: lasted.len(),
+            cpu_seconds: growth("process_cpu_seconds_total"),
+            network_bytes: growth("skyweave_network_bytes_total"),
+            rows_fetched: growth("skyweave_rows_fetched_total"),
+            stand_ins: growth("skyweave_stand_ins_total"),
+            failovers: growth("skyweave_failovers_total"),
+            ledger_cpu_seconds: None,
+        }
+    }
+}
+
+pub(crate) fn own_cpu_seconds() -> f64 {
+    let cpu = clock_gettime(ClockId::ProcessCPUTime);
+    cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn process(node: Option<&str>, incarnation: u32, cpu_seconds: u32) -> Metrics {
+        let text = format!(
+            "skyweave_incarnation {incarnation}\nprocess_cpu_seconds_total {cpu_seconds}\n"
+        );
+        Metrics { node: node.map(str::to_owned), text }
+    }
+
+    #[test]
+    fn processes_that_died_or_restarted_are_not_counted() {
+        let before = [process(Some("a"), 1, 50), process(None, 2, 70), process(None, 3, 10)];
+        let costs = Costs::between(&before, &[process(Some("a"), 4, 60), process(None, 3, 13)]);
+        assert_eq!((costs.processes, costs.processes_counted, costs.cpu_seconds), (3, 1, 3.0));
+    }
+}

@@ -1,0 +1,133 @@
+//! Loading the sky and the earlier nights straight from the generator.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::array::RecordBatch;
+use rayon::prelude::*;
+use skyweave_client::{Batch, Call, Part, Table};
+use skyweave_error::{Error, Result};
+use skyweave_synth::{BATCH_ROWS, Catalog, Selection, Visit, schema};
+
+use crate::bench::{Bench, CATALOGS, DETECTIONS, name};
+use crate::threads::{CALLS_AT_ONCE, several_at_once};
+
+/// This many batches of a catalog are made in parallel, and no more are held.
+const BATCHES_AT_ONCE: u32 = 8;
+
+/// What one machine has loaded into one catalog.
+#[derive(Clone, Debug)]
+pub struct Loaded {
+    /// The catalog.
+    pub catalog: &'static str,
+    /// How many rows this machine sent.
+    pub rows: u64,
+    /// How long that took.
+    pub took: Duration,
+    /// How many parts must still come from other machines before the catalog is visible.
+    pub parts_awaited: u32,
+}
+
+impl fmt::Display for Loaded {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { catalog, rows, took, parts_awaited } = self;
+        let seconds = took.as_secs_f64();
+        write!(out, "{catalog}: {rows} rows in {seconds:.1} s, {parts_awaited} parts awaited")
+    }
+}
+
+impl Bench {
+    /// Loads one part of each catalog, and then that share of the first so many nights' visits.
+    /// Whatever an earlier run has stored is not stored again.
+    pub fn load(&self, part: Part, nights: u16, tell: impl Fn(Loaded) + Sync) -> Result<()> {
+        self.has_sky()?;
+        several_at_once(CATALOGS.len(), CATALOGS, |one| self.load_catalog(one, part).map(&tell))?;
+        self.load_nights(part, nights).map(tell)
+    }
+
+    /// Whether both catalogs are visible. It is an error if either is of another sky.
+    pub fn has_sky(&self) -> Result<bool> {
+        Ok(self.has(Catalog::Optical)? & self.has(Catalog::Infrared)?)
+    }
+
+    fn has(&self, catalog: Catalog) -> Result<bool> {
+        let (name, key) = (name(catalog), self.survey.key());
+        let Some(rows) = self.rows_in(name)? else { return Ok(false) };
+        if self.receipt(name, &key)?.is_some_and(|receipt| receipt.rows == rows) {
+            return Ok(true);
+        }
+        Err(Error::Conflict(format!(
+            "catalog '{name}' is not the sky {key}; \
+             give the seed, scale and cone that it was loaded with, or use an empty store"
+        )))
+    }
+
+    fn load_catalog(&self, catalog: Catalog, part: Part) -> Result<Loaded> {
+        let (began, sky) = (Instant::now(), self.survey.sky()?);
+        let (mut rows, mut parts_awaited) = (0, 0);
+        if !self.has(catalog)? {
+            let patch = self.survey.patch.map(|cone| sky.patch(catalog, cone));
+            let selection = Arc::new(patch.unwrap_or_else(|| sky.whole(catalog)));
+            // The receipt of the last part to arrive counts the rows of all the parts.
+            let made = Arc::new(parking_lot::Mutex::new(0));
+            let counter = made.clone();
+            let table = Table::generated(schema(), None, move || {
+                let (counter, mut so_far) = (counter.clone(), 0);
+                Box::new(batches(selection.clone(), part).inspect(move |batch| {
+                    so_far += batch.as_ref().map_or(0, |batch| batch.num_rows() as u64);
+                    *counter.lock() = so_far;
+                }))
+            });
+            let key = Some(self.survey.key());
+            let batch = Batch { key, part: Some(part), ..Batch::new(name(catalog), table) };
+            parts_awaited = self.sky.ingest(batch, Call::default())?.parts_awaited;
+            rows = *made.lock();
+        }
+        Ok(Loaded { catalog: name(catalog), rows, took: began.elapsed(), parts_awaited })
+    }
+
+    fn load_nights(&self, part: Part, nights: u16) -> Result<Loaded> {
+        let (began, mut visits) = (Instant::now(), Vec::new());
+        for number in 0..nights {
+            visits.extend(share(self.survey.night(number)?.visits()?, part));
+        }
+        let rows = several_at_once(CALLS_AT_ONCE, visits, |visit| {
+            if self.receipt(DETECTIONS, &visit.key)?.is_some() {
+                return Ok(0);
+            }
+            Ok(self.sky.ingest(batch_of(&visit, visit.detections()), self.call())?.rows)
+        })?;
+        let rows = rows.iter().sum();
+        Ok(Loaded { catalog: DETECTIONS, rows, took: began.elapsed(), parts_awaited: 0 })
+    }
+}
+
+/// Every so many of `items`, so that the shares of all the machines are spread alike in time.
+pub(crate) fn share<Item>(
+    items: impl IntoIterator<Item = Item>,
+    part: Part,
+) -> impl Iterator<Item = Item> {
+    items.into_iter().skip(part.index as usize).step_by(part.count as usize)
+}
+
+pub(crate) fn batch_of(visit: &Visit, detections: RecordBatch) -> Batch {
+    let table = Table::from_batches(schema(), vec![detections]);
+    Batch { key: Some(visit.key.clone()), ..Batch::new(DETECTIONS, table) }
+}
+
+/// The rows of a part in order, cut into finer parts so that several threads can make them.
+fn batches(selection: Arc<Selection>, part: Part) -> impl Iterator<Item = Result<RecordBatch>> {
+    let rows = selection.candidates().div_ceil(part.count.into());
+    let rounds = rows.div_ceil(BATCH_ROWS as u64 * u64::from(BATCHES_AT_ONCE)) as u32;
+    (part.index * rounds..(part.index + 1) * rounds).flat_map(move |round| {
+        let slices = (round * BATCHES_AT_ONCE..(round + 1) * BATCHES_AT_ONCE).into_par_iter();
+        let made = slices.flat_map_iter(|slice| {
+            match selection.part(slice, part.count * rounds * BATCHES_AT_ONCE) {
+                Ok(batches) => batches.map(Ok).collect(),
+                Err(error) => vec![Err(error)],
+            }
+        });
+        made.collect::<Vec<_>>()
+    })
+}
