@@ -12,7 +12,7 @@ CARGO_FLAGS := --workspace --release --locked
 CHECKED := $(foreach check,debug-assertions overflow-checks,\
 	--config 'profile.release.$(check)=true' --config 'profile.release.package."*".$(check)=false')
 
-.PHONY: build test lint demo clean tools
+.PHONY: build test lint demo cluster-demo clean tools
 .NOTPARALLEL:
 
 # Asking for examples turns on the features that the tests' dependencies need, as `cargo test` will.
@@ -21,7 +21,7 @@ build: tools .venv/installed .venv/bin/etcd
 	install $(RELEASE)/lib_native.so python/skyweave/_native.abi3.so
 	install $(RELEASE)/skyweave .venv/bin/skyweave
 
-test: export SKYWEAVE_ETCD ?= $(CURDIR)/.venv/bin/etcd
+test cluster-demo: export SKYWEAVE_ETCD ?= $(CURDIR)/.venv/bin/etcd
 test: lint build
 	cargo test $(CARGO_FLAGS) $(CHECKED)
 	$(PYTHON) -m pytest
@@ -34,6 +34,10 @@ lint: tools .venv/installed
 
 demo: build
 	$(PYTHON) examples/night.py
+
+cluster-demo: build
+	test -x "$$SKYWEAVE_ETCD" || scripts/install-etcd.sh .venv/bin
+	.venv/bin/skyweave bench night --local-nodes 20 --racks 5 --scale 0.01 --kill-rack-at 18
 
 clean:
 	rm -rf .venv target python/skyweave/_native.abi3.so .pytest_cache .ruff_cache

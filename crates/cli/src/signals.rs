@@ -11,6 +11,7 @@ use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use signal_hook::low_level::emulate_default_handler;
 use skyweave_error::{Error, Result};
+use skyweave_launcher::local_cluster::LocalCluster;
 
 struct State {
     is_deferring: bool,
@@ -42,7 +43,11 @@ fn receive(signal: i32) {
 
 impl State {
     fn remove_folder(&mut self) {
-        let _ = self.folder.take().map(fs::remove_dir_all);
+        if let Some(folder) = self.folder.take() {
+            // The processes of a cluster that was started in it would outlive this one.
+            let _ = LocalCluster::down(&folder);
+            let _ = fs::remove_dir_all(folder);
+        }
     }
 }
 

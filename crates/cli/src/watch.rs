@@ -22,6 +22,10 @@ impl Watch {
         Self { started: Instant::now(), timeout }
     }
 
+    pub(crate) fn timeout(&self) -> Option<Duration> {
+        self.timeout
+    }
+
     /// A call that shows nothing.
     pub(crate) fn call(&self) -> Call {
         self.watched(|_| ())

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use skyweave_client::{Part, Radius};
 use skyweave_error::{Result, invalid};
+use skyweave_synth::Cone;
 
 /// `1.5`, in arcseconds, or `500mas`, `1.5arcsec`, `2arcmin` or `0.1deg`.
 pub(crate) fn radius(text: &str) -> Result<Radius> {
@@ -34,6 +35,12 @@ pub(crate) fn part(text: &str) -> Result<Part> {
 /// Exactly `N` numbers, separated by commas.
 pub(crate) fn degrees<const N: usize>(text: &str) -> Result<[f64; N]> {
     numbers(text)?.try_into().map_err(|_| invalid!("give {N} numbers, separated by commas"))
+}
+
+/// `RA,DEC,RADIUS`, as a patch of a synthetic sky.
+pub(crate) fn cone(text: &str) -> Result<Cone> {
+    let [ra_deg, dec_deg, radius_deg] = degrees(text)?;
+    Cone::new(ra_deg, dec_deg, radius_deg)
 }
 
 /// Pairs of RA and declination, all separated by commas.

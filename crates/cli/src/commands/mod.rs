@@ -1,5 +1,6 @@
 //! The commands, one in each file.
 
+mod bench;
 mod catalogs;
 mod cluster;
 mod cross_match;
@@ -30,6 +31,8 @@ pub(crate) enum Command {
     Ledger(servers::Ledger),
     Secrets(secrets::Secrets),
     Token(secrets::Token),
+    #[command(subcommand)]
+    Bench(bench::Bench),
 }
 
 impl Command {
@@ -47,6 +50,7 @@ impl Command {
             Self::Ledger(command) => command.run()?,
             Self::Secrets(command) => command.run()?,
             Self::Token(command) => command.run()?,
+            Self::Bench(command) => return command.run(),
         }
         Ok(ExitCode::SUCCESS)
     }

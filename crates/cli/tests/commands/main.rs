@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod bench;
 mod failures;
 mod matching;
 mod signals;

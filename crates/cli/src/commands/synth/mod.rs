@@ -44,7 +44,7 @@ struct SkyOptions {
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// Only this circle of it, in degrees
-    #[arg(long, value_name = "RA,DEC,RADIUS", allow_hyphen_values = true, value_parser = cone)]
+    #[arg(long, value_name = "RA,DEC,RADIUS", allow_hyphen_values = true, value_parser = values::cone)]
     cone: Option<Cone>,
 }
 
@@ -52,9 +52,4 @@ impl SkyOptions {
     fn sky(&self) -> Result<Sky> {
         Sky::new(self.seed, self.scale)
     }
-}
-
-fn cone(text: &str) -> Result<Cone> {
-    let [ra_deg, dec_deg, radius_deg] = values::degrees(text)?;
-    Cone::new(ra_deg, dec_deg, radius_deg)
 }

@@ -1,0 +1,82 @@
+//! A cluster on this machine that lasts for one night.
+
+use std::time::Duration;
+use std::{env, thread};
+
+use skyweave_bench::unix_time;
+use skyweave_client::Sky;
+use skyweave_error::Result;
+use skyweave_launcher::local_cluster::{LocalCluster, Shape};
+
+use crate::arguments::values;
+use crate::signals::TemporaryFolder;
+use crate::terminal;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Local cluster (under TMPDIR, with TLS; removed afterwards)")]
+pub(super) struct LocalOptions {
+    /// Start a cluster of this many storage nodes
+    #[arg(long, value_name = "N", conflicts_with_all = ["store", "url", "sender"])]
+    local_nodes: Option<usize>,
+    /// How many racks to spread them over
+    #[arg(long, value_name = "N", default_value_t = 5, requires = "local_nodes")]
+    racks: usize,
+    /// This long into the night, kill the rack of the ledger's leader, which has a gateway too
+    #[arg(long, value_name = "SECONDS", value_parser = values::seconds, requires = "local_nodes")]
+    pub(super) kill_rack_at: Option<Duration>,
+}
+
+/// A running cluster, which ends with its folder.
+pub(super) struct Local {
+    cluster: LocalCluster,
+    kill_rack_at: Option<Duration>,
+    _folder: TemporaryFolder,
+}
+
+impl LocalOptions {
+    /// Starts the cluster, if one is asked for.
+    pub(super) fn start(&self) -> Result<Option<Local>> {
+        let Self { local_nodes: Some(nodes), racks, kill_rack_at } = *self else { return Ok(None) };
+        // No data outlives the night, so a small cluster's weaker promise can hurt nobody.
+        let shape =
+            |usual| Shape { nodes, racks, tls: true, accepts_weaker_promise: true, ..usual };
+        let (cluster, folder) =
+            TemporaryFolder::create(&env::temp_dir(), |dir| LocalCluster::up(dir, shape))?;
+        let processes = cluster.processes().len();
+        terminal::note(format_args!("started {processes} processes in {racks} racks"));
+        Ok(Some(Local { cluster, kill_rack_at, _folder: folder }))
+    }
+}
+
+impl Local {
+    pub(super) fn connect(&self) -> Result<Sky> {
+        let cluster = &self.cluster;
+        Sky::connect(&cluster.url(), Some(&cluster.token()?), cluster.authority().as_deref())
+    }
+
+    /// Kills a rack when that is due, counting from now, if it is asked for.
+    pub(super) fn inflict_fault(&self) -> Result<()> {
+        let Some(delay) = self.kill_rack_at else { return Ok(()) };
+        thread::sleep(delay);
+        // The first rack has a gateway and a member too.
+        let leader = self.cluster.leader()?;
+        let rack = &leader.unwrap_or(&self.cluster.processes()[0]).rack;
+        let when = unix_time().as_secs_f64();
+        let killed: Vec<_> = self.cluster.kill_rack(rack)?.into_iter().map(|it| it.name).collect();
+        terminal::note(format_args!(
+            "killed {rack} at {when:.3}: {}; the ledger's leader was {}",
+            killed.join(", "),
+            leader.map_or("unknown", |leader| &leader.name),
+        ));
+        Ok(())
+    }
+
+    /// Starts a count of the processor seconds that the ledger's surviving members spend.
+    pub(super) fn meter_ledger(&self) -> impl Fn() -> f64 {
+        let before = self.cluster.ledger_cpu_seconds();
+        move || {
+            let both = before.iter().zip(self.cluster.ledger_cpu_seconds());
+            both.filter_map(|(before, after)| Some(after? - (*before)?)).sum()
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! `skyweave bench`: load a synthetic sky, play a night on it, and report.
+
+mod load;
+mod local;
+mod night;
+mod report;
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use skyweave_bench::Survey;
+use skyweave_client::Sky;
+use skyweave_error::Result;
+use skyweave_synth::Cone;
+
+use crate::arguments::{StoreOptions, values};
+
+const USUAL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Time a night of visits and queries on a synthetic sky, and check every answer
+#[derive(clap::Subcommand)]
+pub(crate) enum Bench {
+    Load(load::Load),
+    Night(night::Night),
+    Report(report::Merge),
+}
+
+impl Bench {
+    pub(crate) fn run(self) -> Result<ExitCode> {
+        match self {
+            Self::Load(command) => command.run().map(|()| ExitCode::SUCCESS),
+            Self::Night(command) => command.run(),
+            Self::Report(command) => command.run(),
+        }
+    }
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Sky")]
+struct SurveyOptions {
+    /// The density of the sky, where 1 is 2 billion optical rows and 700 million infrared
+    #[arg(long, default_value_t = 0.001)]
+    scale: f64,
+    /// Which sky
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Only this circle of it, in degrees
+    #[arg(long, value_name = "RA,DEC,RADIUS", allow_hyphen_values = true)]
+    #[arg(value_parser = values::cone)]
+    cone: Option<Cone>,
+    /// How many visits a night has
+    #[arg(long, default_value_t = 1000)]
+    visits: u32,
+    /// The size of a visit, where 1 is 40,000 rows on average [default: the sky's scale]
+    #[arg(long, value_name = "SCALE")]
+    detection_scale: Option<f64>,
+    /// How many nights of visits are loaded with the sky
+    #[arg(long, value_name = "NIGHTS", default_value_t = 3)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    earlier_nights: u16,
+}
+
+impl SurveyOptions {
+    fn bench(&self, sky: Sky, store: &StoreOptions) -> skyweave_bench::Bench {
+        let survey = Survey {
+            seed: self.seed,
+            scale: self.scale,
+            patch: self.cone,
+            visit_count: self.visits,
+            detection_scale: self.detection_scale.unwrap_or(self.scale),
+        };
+        skyweave_bench::Bench {
+            sky,
+            survey,
+            timeout: store.watch().timeout().unwrap_or(USUAL_TIMEOUT),
+        }
+    }
+}
