@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
@@ -69,20 +70,20 @@ impl Bench {
         if !self.has(catalog)? {
             let patch = self.survey.patch.map(|cone| sky.patch(catalog, cone));
             let selection = Arc::new(patch.unwrap_or_else(|| sky.whole(catalog)));
-            // The receipt of the last part to arrive counts the rows of all the parts.
-            let made = Arc::new(parking_lot::Mutex::new(0));
+            // The last part's receipt counts all the parts, so the furthest attempt is counted here.
+            let made = Arc::new(AtomicU64::new(0));
             let counter = made.clone();
             let table = Table::generated(schema(), None, move || {
                 let (counter, mut so_far) = (counter.clone(), 0);
                 Box::new(batches(selection.clone(), part).inspect(move |batch| {
                     so_far += batch.as_ref().map_or(0, |batch| batch.num_rows() as u64);
-                    *counter.lock() = so_far;
+                    counter.fetch_max(so_far, Relaxed);
                 }))
             });
             let key = Some(self.survey.key());
             let batch = Batch { key, part: Some(part), ..Batch::new(name(catalog), table) };
             parts_awaited = self.sky.ingest(batch, Call::default())?.parts_awaited;
-            rows = *made.lock();
+            rows = made.load(Relaxed);
         }
         Ok(Loaded { catalog: name(catalog), rows, took: began.elapsed(), parts_awaited })
     }

@@ -20,6 +20,9 @@ use crate::threads::{each_on_time, join, sleep_until};
 /// An astronomer only counts an answer that is larger than this.
 const MOST_ROWS_DOWNLOADED: u64 = 2_000_000;
 
+/// The counters are read this long before a set start, so that they leave out the wait for it.
+const LEAD: Duration = Duration::from_secs(2);
+
 /// A night that has been played, and not yet checked.
 pub struct Played {
     pub(crate) script: Script,
@@ -54,11 +57,14 @@ impl Bench {
     ) -> Result<Played> {
         let detections_before = self.rows_in(DETECTIONS)?.unwrap_or(0);
         self.warm_connections()?;
+        if let Some(start_at) = start_at {
+            let late = || invalid!("the start has passed; give a later one");
+            thread::sleep(start_at.checked_sub(unix_time()).ok_or_else(late)?.saturating_sub(LEAD));
+        }
         let metrics_before = self.sky.metrics(self.call())?;
-        let now = unix_time();
-        let start_unix = start_at.unwrap_or(now);
-        let late = || invalid!("the start passed {:.1?} ago; give a later one", now - start_unix);
-        let start = Instant::now() + start_unix.checked_sub(now).ok_or_else(late)?;
+        let (now, now_unix) = (Instant::now(), unix_time());
+        let start_unix = start_at.unwrap_or(now_unix);
+        let start = now + start_unix.saturating_sub(now_unix) - now_unix.saturating_sub(start_unix);
         sleep_until(start);
 
         let cpu_before = own_cpu_seconds();

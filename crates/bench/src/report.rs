@@ -86,8 +86,8 @@ impl Report {
             ("first failed visit", self.visits().find_map(|visit| visit.error.as_ref())),
             ("first failed query", self.queries().find_map(|query| query.error.as_ref())),
         ];
-        let mut found = firsts.into_iter().filter_map(|(kind, first)| Some((kind, first?)));
-        found.try_for_each(|(kind, first)| writeln!(out, "{kind}: {first:.PROBLEM_CHARACTERS$}"))
+        let worst = firsts.into_iter().find_map(|(kind, first)| Some((kind, first?)));
+        worst.map_or(Ok(()), |(kind, first)| writeln!(out, "{kind}: {first:.PROBLEM_CHARACTERS$}"))
     }
 
     fn write_costs(&self, out: &mut fmt::Formatter<'_>, detections: usize) -> fmt::Result {
