@@ -21,7 +21,7 @@ build: tools .venv/installed .venv/bin/etcd
 	install $(RELEASE)/lib_native.so python/skyweave/_native.abi3.so
 	install $(RELEASE)/skyweave .venv/bin/skyweave
 
-test cluster-demo: export SKYWEAVE_ETCD ?= $(CURDIR)/.venv/bin/etcd
+test: export SKYWEAVE_ETCD ?= $(CURDIR)/.venv/bin/etcd
 test: lint build
 	cargo test $(CARGO_FLAGS) $(CHECKED)
 	$(PYTHON) -m pytest
@@ -36,7 +36,6 @@ demo: build
 	$(PYTHON) examples/night.py
 
 cluster-demo: build
-	test -x "$$SKYWEAVE_ETCD" || scripts/install-etcd.sh .venv/bin
 	.venv/bin/skyweave bench night --local-nodes 20 --racks 5 --scale 0.01 --kill-rack-at 18
 
 clean:
