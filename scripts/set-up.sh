@@ -8,7 +8,8 @@ has() { command -v "$1" >/dev/null; }
 packages=""
 has cc && has c++ || packages="$packages build-essential"
 python3 -c 'import ensurepip' 2>/dev/null || packages="$packages python3-venv python3-dev"
-has protoc || packages="$packages protobuf-compiler"
+has protoc && [ -e "$(dirname "$(command -v protoc)")/../include/google/protobuf/descriptor.proto" ] ||
+    packages="$packages protobuf-compiler libprotobuf-dev"
 has cargo || has curl || packages="$packages ca-certificates curl"
 if [ -n "$packages" ]; then
     has apt-get || { echo "Install the equivalents of:$packages" >&2; exit 1; }
