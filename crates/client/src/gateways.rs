@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use skyweave_error::{Result, invalid};
-use skyweave_protocol::{Peer, Service, race};
+use skyweave_protocol::{Patience, Peer, Service, race};
 use tokio::time::{Instant, sleep};
 
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
@@ -32,6 +32,7 @@ impl Gateways {
     /// may pass. No round of them begins later than `persistence` after the first one failed.
     pub(crate) async fn call<T, Call: Future<Output = Result<T>>>(
         &self,
+        patience: Patience,
         persistence: Duration,
         call: impl Fn(GatewayPeer) -> Call,
     ) -> Result<T> {
@@ -43,10 +44,14 @@ impl Gateways {
         loop {
             let mut order = all.clone();
             order.rotate_left(turn.fetch_add(1, Relaxed) % all.len());
-            order.sort_by_cached_key(|gateway| (gateway.is_suspect(), gateway.calls()));
-            order.iter().filter(|gateway| gateway.is_suspect()).for_each(Peer::probe);
-            // A call may rightly take hours, so only silence makes one overdue.
-            match race(order, Duration::MAX, &call).await {
+            order.sort_by_cached_key(|gateway| {
+                (gateway.is_suspect(Patience::BRIEF), gateway.calls())
+            });
+            order
+                .iter()
+                .filter(|gateway| gateway.is_suspect(Patience::BRIEF))
+                .for_each(Peer::probe);
+            match race(order, patience, &call).await {
                 Err(error)
                     if error.may_pass()
                         && first_failed.get_or_insert_with(Instant::now).elapsed()

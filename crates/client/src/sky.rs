@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_protocol::{CatalogSummary, Health, Ingest, Metrics, Peer, Receipt, Service};
+use skyweave_protocol::{
+    CatalogSummary, Health, Ingest, MOST_ROWS_OF_A_VISIT, Metrics, Patience, Peer, Receipt, Service,
+};
 use skyweave_query::Query;
 use skyweave_sky::TilingPolicy;
 use skyweave_wire::RemoteGateway;
@@ -106,7 +108,11 @@ impl Sky {
         };
         // The last round ends just before the timeout, so that the error can say what went wrong.
         let persistence = call.time_left().map_or(INGEST_PERSISTENCE, |left| left.mul_f64(0.9));
-        let result = self.0.runtime.wait(&mut call, self.0.gateways.call(persistence, attempt));
+        let is_visit =
+            part.is_none() && input.table.rows().is_some_and(|rows| rows <= MOST_ROWS_OF_A_VISIT);
+        let patience = if is_visit { Patience::BRIEF } else { Patience::LONG };
+        let result =
+            self.0.runtime.wait(&mut call, self.0.gateways.call(patience, persistence, attempt));
         locate(result, &[input]).map_err(|error| doubt.conclude(error, &ingest.key))
     }
 
@@ -159,6 +165,6 @@ impl Sky {
         call: &mut Call,
         ask: impl Fn(GatewayPeer) -> Asked,
     ) -> Result<T> {
-        self.0.runtime.wait(call, self.0.gateways.call(QUERY_PERSISTENCE, ask))
+        self.0.runtime.wait(call, self.0.gateways.call(Patience::BRIEF, QUERY_PERSISTENCE, ask))
     }
 }

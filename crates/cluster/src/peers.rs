@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_error::Result;
-use skyweave_protocol::{Connect, Node, Peer};
+use skyweave_protocol::{Connect, Node, Patience, Peer};
 
 /// A read that takes this long is raced even though its node answers, for its disk may be stuck.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
+pub(crate) const PATIENCE: Patience =
+    Patience { at_most: Duration::from_secs(3), ..Patience::BRIEF };
 
 pub(crate) type NodePeer = Arc<Peer<dyn Node>>;
 

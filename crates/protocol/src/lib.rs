@@ -11,8 +11,9 @@ mod timings;
 
 pub use health::{Health, Metrics, NodeHealth};
 pub use node::{Connect, Greeting, Node, Stage, Work};
-pub use peer::{Peer, Ping, race};
+pub use peer::{Patience, Peer, Ping, race};
 pub use service::{
-    CatalogSummary, Heading, Ingest, Matches, Prepared, Receipt, Reply, Rows, Run, Service, Want,
+    CatalogSummary, Heading, Ingest, MOST_ROWS_OF_A_VISIT, Matches, Prepared, Receipt, Reply, Rows,
+    Run, Service, Want,
 };
 pub use timings::{Stopwatch, Timings};

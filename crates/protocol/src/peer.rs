@@ -15,13 +15,27 @@ use tokio::time::{sleep, timeout};
 /// Silence is counted in these, not read off a clock, so a process that was paused blames nobody.
 const TICK: Duration = Duration::from_millis(100);
 
-/// After this many silent ticks, another peer is asked as well.
-const TICKS_TO_SUSPECT: u32 = 4;
-
-/// After this many, the call fails.
-const TICKS_TO_GIVE_UP: u32 = 50;
+/// After this much silence, a call fails.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// When a call is no longer worth waiting for alone, and another peer is asked as well.
+#[derive(Clone, Copy, Debug)]
+pub struct Patience {
+    /// When the peer has been silent for this long.
+    pub silence: Duration,
+    /// Or, though it answers, when the call has taken this long.
+    pub at_most: Duration,
+}
+
+impl Patience {
+    /// For a call that is cheap to make twice, and that somebody is waiting for.
+    pub const BRIEF: Self = Self { silence: Duration::from_millis(400), at_most: Duration::MAX };
+
+    /// For a bulk load. It makes its peers slow to answer, and sending it twice makes them slower.
+    pub const LONG: Self = Self { silence: Duration::from_secs(4), at_most: Duration::MAX };
+}
 
 /// Something that can be asked whether it is there.
 #[async_trait]
@@ -37,27 +51,28 @@ pub struct Peer<Far: ?Sized> {
     address: String,
     replies: AtomicU64,
     calls: AtomicUsize,
-    is_suspect: AtomicBool,
+    /// The longest silence that has been seen since its last reply.
+    silence_ms: AtomicU64,
     is_being_probed: AtomicBool,
 }
 
 impl<Far: Ping + ?Sized> Peer<Far> {
     /// A peer that is trusted until it fails to answer.
     pub fn new(address: &str, far: Arc<Far>) -> Arc<Self> {
-        let (replies, calls, is_suspect, is_being_probed) = Default::default();
+        let (replies, calls, silence_ms, is_being_probed) = Default::default();
         Arc::new(Self {
             far,
             address: address.to_owned(),
             replies,
             calls,
-            is_suspect,
+            silence_ms,
             is_being_probed,
         })
     }
 
-    /// Whether it failed to answer, and has not answered since.
-    pub fn is_suspect(&self) -> bool {
-        self.is_suspect.load(Relaxed)
+    /// Whether it has been silent for longer than `patience` allows, and has not answered since.
+    pub fn is_suspect(&self, patience: Patience) -> bool {
+        Duration::from_millis(self.silence_ms.load(Relaxed)) >= patience.silence
     }
 
     /// How many of our calls it is working on.
@@ -68,7 +83,11 @@ impl<Far: Ping + ?Sized> Peer<Far> {
     /// The result of a call that costs the peer nothing, and so also tells whether it is answering.
     pub async fn check<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
         let result = timeout(PING_TIMEOUT, call).await.unwrap_or_else(|_| Err(self.silence()));
-        self.note(result.is_ok());
+        if result.is_ok() {
+            self.note_reply()
+        } else {
+            self.note_silence(GIVE_UP_AFTER)
+        }
         result
     }
 
@@ -77,26 +96,26 @@ impl<Far: Ping + ?Sized> Peer<Far> {
         let _counted = Counted::new(&self.calls);
         let result = tokio::select! {
             result = call => result,
-            () = self.silent_for(TICKS_TO_GIVE_UP) => Err(self.silence()),
+            () = self.silent_for(GIVE_UP_AFTER) => Err(self.silence()),
         };
         match &result {
-            Ok(_) => self.note(true),
+            Ok(_) => self.note_reply(),
             Err(_) => self.probe(),
         }
         result
     }
 
-    /// Ends when a call that should take less than `usual` is no longer worth waiting for alone.
-    pub async fn overdue(self: &Arc<Self>, usual: Duration) {
+    /// Ends when `patience` does.
+    pub async fn overdue(self: &Arc<Self>, patience: Patience) {
         tokio::select! {
-            () = sleep(usual) => {}
-            () = self.silent_for(TICKS_TO_SUSPECT) => self.note(false),
+            () = sleep(patience.at_most) => {}
+            () = self.silent_for(patience.silence) => self.note_silence(patience.silence),
         }
     }
 
-    async fn silent_for(self: &Arc<Self>, ticks: u32) {
+    async fn silent_for(self: &Arc<Self>, silence: Duration) {
         let (mut silent_ticks, mut replies) = (0, self.replies.load(Relaxed));
-        while silent_ticks < ticks {
+        while TICK * silent_ticks < silence {
             sleep(TICK).await;
             let before = std::mem::replace(&mut replies, self.replies.load(Relaxed));
             silent_ticks = if replies == before { silent_ticks + 1 } else { 0 };
@@ -117,14 +136,16 @@ impl<Far: Ping + ?Sized> Peer<Far> {
         }
     }
 
-    fn note(&self, has_replied: bool) {
-        self.replies.fetch_add(has_replied.into(), Relaxed);
-        if self.is_suspect.swap(!has_replied, Relaxed) == has_replied {
-            tracing::warn!(
-                peer = self.address,
-                is_answering = has_replied,
-                "a peer's health changed"
-            );
+    fn note_reply(&self) {
+        self.replies.fetch_add(1, Relaxed);
+        if self.silence_ms.swap(0, Relaxed) > 0 {
+            tracing::info!(peer = self.address, "answers again");
+        }
+    }
+
+    fn note_silence(&self, silence: Duration) {
+        if self.silence_ms.fetch_max(silence.as_millis() as u64, Relaxed) == 0 {
+            tracing::warn!(peer = self.address, "does not answer");
         }
     }
 
@@ -150,11 +171,9 @@ impl Drop for Counted<'_> {
 
 /// Makes a repeatable call on one peer after another, moving on when one fails or is overdue, and
 /// gives the first success. Exactly one result is used, so racing never repeats a row.
-///
-/// A call is overdue when its peer falls silent, or in any case after `patience`.
 pub async fn race<Far: Ping + ?Sized, T, Call: Future<Output = Result<T>>>(
     peers: Vec<Arc<Peer<Far>>>,
-    patience: Duration,
+    patience: Patience,
     call: impl Fn(Arc<Peer<Far>>) -> Call,
 ) -> Result<T> {
     let mut untried = peers.iter();

@@ -16,6 +16,9 @@ use skyweave_sky::{Key, Radius};
 
 use crate::{Health, Metrics, Ping, Timings};
 
+/// A batch with more rows than this is a bulk load, for which throughput matters and waits do not.
+pub const MOST_ROWS_OF_A_VISIT: u64 = 1_000_000;
+
 /// A gateway, near or far.
 #[async_trait]
 pub trait Service: Ping {

@@ -94,7 +94,11 @@ impl Gateway {
             let peer = self.peers.get(&job.members.get(node).address)?;
             let affinity =
                 Placement::affinity(Cell::containing(sky.start, Cell::DEEPEST_ORDER), node);
-            ranked.push(((peer.is_suspect(), Reverse(rows), peer.calls(), affinity), node, peer));
+            ranked.push((
+                (peer.is_suspect(PATIENCE), Reverse(rows), peer.calls(), affinity),
+                node,
+                peer,
+            ));
         }
         ranked.sort_unstable_by_key(|(rank, ..)| *rank);
         let addresses = ranked

@@ -17,9 +17,6 @@ const PLACES_PER_PART: u64 = 1 << 40;
 
 const MOST_PARTS: u32 = 1 << 20;
 
-/// A batch this large is announced even if its cells are placed, so that later cells avoid its nodes.
-const ROWS_WORTH_ANNOUNCING: u64 = 1_000_000;
-
 impl Gateway {
     pub(super) async fn take_batch(
         self: &Arc<Self>,
@@ -66,7 +63,13 @@ impl Gateway {
         };
         let first_place = ingest.part.map_or(0, |part| u64::from(part.index) * PLACES_PER_PART);
         let (layout, staging) = (intake.layout.clone(), Staging::new());
-        let incoming = Incoming { intake, batches: rows.batches, table: 0, first_place };
+        let incoming = Incoming {
+            intake,
+            batches: rows.batches,
+            table: 0,
+            first_place,
+            may_be_visit: ingest.part.is_none(),
+        };
         stopwatch.lap("admit");
         if is_resent {
             let fingerprint = self.fingerprint(incoming).await?;
@@ -77,7 +80,7 @@ impl Gateway {
         stopwatch.lap("sort");
         let (cuts, state) = self.cut_and_place(&sorted, state).await?;
         stopwatch.lap("cut");
-        let segments = self.stage(&staging, &cuts, &state).await?;
+        let segments = self.stage(&staging, &cuts, &state, sorted.is_visit).await?;
         stopwatch.lap("stage");
         Ok(Staged { layout, fingerprint: sorted.fingerprint, segments, staging })
     }
@@ -106,7 +109,8 @@ impl Gateway {
             cuts.cuts.iter().all(|cut| state.placement.nodes(cut.cell).is_some())
         };
         let mut cuts = self.cut(sorted, &state, &state.tiling).await?;
-        if sorted.fingerprint.rows >= ROWS_WORTH_ANNOUNCING || !is_placed(&cuts, &state) {
+        // A bulk load is announced even if its cells are placed, so that later cells avoid its nodes.
+        if !sorted.is_visit || !is_placed(&cuts, &state) {
             let rows =
                 cuts.cuts.iter().map(|cut| (cut.cell, u64::from(cut.home_rows + cut.margin_rows)));
             state = self.record(&Entry::Place(rows.collect())).await?;

@@ -70,7 +70,13 @@ impl Gateway {
         let mut job = Job::new(plan, &state);
         let mut uploaded = Vec::new();
         for (table, (rows, intake)) in uploads.into_iter().zip(intakes).enumerate() {
-            let incoming = Incoming { intake, batches: rows.batches, table, first_place: 0 };
+            let incoming = Incoming {
+                intake,
+                batches: rows.batches,
+                table,
+                first_place: 0,
+                may_be_visit: false,
+            };
             uploaded.push(self.upload(incoming, &state, &mut job).await?);
         }
         stopwatch.lap("upload");

@@ -8,6 +8,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_batch::{Chunk, Cuts, Intake, Run, Sharing};
 use skyweave_error::Result;
 use skyweave_ledger::{Fingerprint, State};
+use skyweave_protocol::MOST_ROWS_OF_A_VISIT;
 use skyweave_sky::{Radius, Tiling, TilingPolicy};
 use skyweave_store::{Scratch, batch_bytes};
 
@@ -30,12 +31,15 @@ pub(super) struct Incoming {
     pub(super) batches: BoxStream<'static, Result<RecordBatch>>,
     pub(super) table: usize,
     pub(super) first_place: u64,
+    /// Whether it counts as a visit for as long as it is no larger than one.
+    pub(super) may_be_visit: bool,
 }
 
 /// A whole table as sorted runs.
 pub(super) struct Sorted {
     runs: Vec<Run>,
     pub(super) fingerprint: Fingerprint,
+    pub(super) is_visit: bool,
     margin: Radius,
     scratch: Arc<Scratch>,
 }
@@ -44,14 +48,16 @@ impl Gateway {
     /// Checks and sorts every row.
     pub(super) async fn sort(&self, incoming: Incoming) -> Result<Sorted> {
         let (margin, scratch) = (incoming.intake.layout.margin, Arc::new(self.scratch.share()));
-        let share = scratch.clone();
+        let (share, may_be_visit) = (scratch.clone(), incoming.may_be_visit);
         let sort = move |intake: &Intake, chunk| {
             let (run, fingerprint) = intake.sort(chunk)?;
             Ok((run.kept_in(&share)?, fingerprint))
         };
         let (runs, fingerprints): (Vec<_>, Vec<_>) =
             self.each_chunk(incoming, sort).await?.into_iter().unzip();
-        Ok(Sorted { runs, fingerprint: fingerprints.into_iter().sum(), margin, scratch })
+        let fingerprint: Fingerprint = fingerprints.into_iter().sum();
+        let is_visit = may_be_visit && fingerprint.rows <= MOST_ROWS_OF_A_VISIT;
+        Ok(Sorted { runs, fingerprint, is_visit, margin, scratch })
     }
 
     /// Checks every row, and keeps only the fingerprint.

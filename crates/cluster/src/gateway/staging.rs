@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use skyweave_batch::{Cut, Cuts};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Members, NodeId, Nodes, Placement, Segment, State, Version};
-use skyweave_protocol::Stage;
+use skyweave_protocol::{Patience, Stage};
 use skyweave_sky::Cell;
 use skyweave_store::{StagingId, batch_bytes};
 use tokio::task::JoinHandle;
@@ -123,6 +123,7 @@ impl Gateway {
         staging: &Arc<Staging>,
         cuts: &Arc<Cuts>,
         state: &State,
+        is_visit: bool,
     ) -> Result<Vec<Segment>> {
         let begin = |group: Range<usize>| {
             let (gateway, staging, cuts, state) =
@@ -132,7 +133,7 @@ impl Gateway {
                 let memory = gateway.workers.reserve(bytes + bytes / 4).await?;
                 Ok(start(async move {
                     gateway
-                        .stage_group(&staging, cuts, group, &state)
+                        .stage_group(&staging, cuts, group, &state, is_visit)
                         .await
                         .inspect(|_| drop(memory))
                 }))
@@ -148,14 +149,18 @@ impl Gateway {
         cuts: Arc<Cuts>,
         group: Range<usize>,
         state: &State,
+        is_visit: bool,
     ) -> Result<Vec<Segment>> {
         let (built, numbers) = (cuts.clone(), group.clone());
         let build =
             move || numbers.map(|number| Ok((number as u32, built.segment(number)?))).collect();
         let rows: Vec<(u32, RecordBatch)> = self.workers.compute(build).await?;
         let (cuts, members) = (&cuts.cuts[group], &state.members);
+        let patience = if is_visit { Patience::BRIEF } else { Patience::LONG };
         let is_suspect = |node| {
-            self.peers.get(&members.get(node).address).map_or(true, |peer| peer.is_suspect())
+            self.peers
+                .get(&members.get(node).address)
+                .map_or(true, |peer| peer.is_suspect(patience))
         };
 
         let mut copies: Vec<Copies> = cuts.iter().map(|_| Copies::default()).collect();
@@ -185,13 +190,8 @@ impl Gateway {
                     staging: staging.id,
                     segments: segments.iter().map(|&segment| rows[segment].clone()).collect(),
                 };
-                requests.push(ask(
-                    staging,
-                    node,
-                    self.peers.get(&members.get(node).address)?,
-                    stage,
-                    segments,
-                ));
+                let peer = self.peers.get(&members.get(node).address)?;
+                requests.push(ask(staging, node, peer, stage, segments, patience));
             }
             let Some(News { node, segments, outcome }) = requests.next().await else {
                 let failure = failure
@@ -231,11 +231,12 @@ fn ask(
     peer: NodePeer,
     stage: Stage,
     segments: Vec<usize>,
+    mut patience: Patience,
 ) -> BoxStream<'static, News> {
     staging.peers.lock().insert(node, peer.clone());
     let megabytes =
         stage.segments.iter().map(|(_, rows)| batch_bytes(rows)).sum::<usize>() as f64 / 1e6;
-    let patience = Duration::from_secs(1) + PATIENCE_PER_MEGABYTE.mul_f64(megabytes);
+    patience.at_most = Duration::from_secs(1) + PATIENCE_PER_MEGABYTE.mul_f64(megabytes);
     // The request outlives its caller and holds the staging, so that garbage is discarded after it.
     let (staging, called) = (staging.clone(), peer.clone());
     let request = tokio::spawn(async move {
