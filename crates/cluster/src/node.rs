@@ -130,7 +130,7 @@ impl StorageNode {
         let shelf =
             Shelf { store: Some(self.store.clone()), carried: work.carried.clone(), fetched };
         let (task, units) = (work.task.clone(), work.units.clone());
-        self.workers.compute(move || task.answer(&units, &shelf)).await
+        self.workers.lane(task.is_receipt()).compute(move || task.answer(&units, &shelf)).await
     }
 }
 

@@ -1,4 +1,4 @@
-//! The cores and the working memory of a process, which all its requests queue for in turn.
+//! The cores and the working memory of a process, and the queues for them.
 
 use std::sync::Arc;
 
@@ -7,31 +7,50 @@ use skyweave_error::{Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
-/// Enough to keep ten cores sorting, and small beside the 4 GiB of a small machine.
-const WORKING_MEMORY_KIB: usize = 768 << 10;
+/// Room for three of the largest visits at once.
+const VISITS_MEMORY_KIB: usize = 256 << 10;
 
-/// Runs computations off the async threads, no more at once than there are cores.
+/// Enough to keep eight cores sorting, and small beside the 4 GiB of a small machine.
+const OTHERS_MEMORY_KIB: usize = 768 << 10;
+
+/// Visits have a lane of their own. They share the cores with queries and bulk loads, as the
+/// operating system sees fit, but never queue behind them.
 #[derive(Clone)]
 pub struct Workers {
-    cores: usize,
-    idle: Arc<Semaphore>,
-    free_kib: Arc<Semaphore>,
+    visits: Lane,
+    others: Lane,
 }
 
 impl Default for Workers {
     fn default() -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        Self {
-            cores,
-            idle: Arc::new(Semaphore::new(cores)),
-            free_kib: Arc::new(Semaphore::new(WORKING_MEMORY_KIB)),
-        }
+        Self { visits: Lane::new(VISITS_MEMORY_KIB), others: Lane::new(OTHERS_MEMORY_KIB) }
     }
 }
 
 impl Workers {
     pub(crate) fn cores(&self) -> usize {
-        self.cores
+        self.others.cores
+    }
+
+    pub(crate) fn lane(&self, is_visit: bool) -> Lane {
+        if is_visit { self.visits.clone() } else { self.others.clone() }
+    }
+}
+
+/// Runs computations off the async threads, in turn, and no more at once than there are cores.
+#[derive(Clone)]
+pub(crate) struct Lane {
+    cores: usize,
+    idle: Arc<Semaphore>,
+    memory_kib: usize,
+    free_kib: Arc<Semaphore>,
+}
+
+impl Lane {
+    fn new(memory_kib: usize) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let [idle, free_kib] = [cores, memory_kib].map(|permits| Arc::new(Semaphore::new(permits)));
+        Self { cores, idle, memory_kib, free_kib }
     }
 
     /// Waits for a core, and computes on it.
@@ -49,7 +68,7 @@ impl Workers {
 
     /// Waits until `bytes` of working memory are free, and holds them until the permit is dropped.
     pub(crate) async fn reserve(&self, bytes: usize) -> Result<OwnedSemaphorePermit> {
-        let kib = bytes.div_ceil(1024).min(WORKING_MEMORY_KIB) as u32;
+        let kib = bytes.div_ceil(1024).min(self.memory_kib) as u32;
         self.free_kib.clone().acquire_many_owned(kib).await.map_err(Error::internal)
     }
 }

@@ -62,6 +62,11 @@ impl Task {
         &self.binding
     }
 
+    /// Whether this is for the matches of a batch, whose sender is waiting.
+    pub fn is_receipt(&self) -> bool {
+        self.binding.left_since > Version::default()
+    }
+
     /// The columns of the answer.
     pub fn schema(&self) -> &SchemaRef {
         &self.schema

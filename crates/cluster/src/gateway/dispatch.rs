@@ -84,6 +84,7 @@ impl Gateway {
         if rows_held.is_empty() {
             return self
                 .workers
+                .lane(false)
                 .compute(move || task.answer(&units, &Shelf { carried, ..Shelf::default() }))
                 .await;
         }

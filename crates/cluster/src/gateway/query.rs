@@ -185,9 +185,9 @@ impl Gateway {
         let cuts = self.cut(&sorted, state, &job.plan.tiling).await?;
         let scratch = Arc::new(self.scratch.share());
         let begin = |group: std::ops::Range<usize>| {
-            let (cuts, scratch, workers) = (cuts.clone(), scratch.clone(), self.workers.clone());
+            let (cuts, scratch, lane) = (cuts.clone(), scratch.clone(), self.workers.lane(false));
             async move {
-                let memory = workers
+                let memory = lane
                     .reserve(cuts.cuts[group.clone()].iter().map(|cut| cut.bytes).sum())
                     .await?;
                 let build = move || {
@@ -196,7 +196,7 @@ impl Gateway {
                         .collect::<Result<Vec<_>>>()
                         .inspect(|_| drop(memory))
                 };
-                Ok::<_, Error>(start(async move { workers.compute(build).await }))
+                Ok::<_, Error>(start(async move { lane.compute(build).await }))
             }
         };
         let built: Vec<_> = stream::iter(cuts.groups(8 << 20))

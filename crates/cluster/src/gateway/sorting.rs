@@ -73,21 +73,22 @@ impl Gateway {
         tiling: &Tiling,
     ) -> Result<Arc<Cuts>> {
         let (policy, runs) = (self.tiling_policy(state), sorted.runs.clone());
-        let (state, tiling) = (state.clone(), tiling.clone());
+        let (state, tiling, lane) =
+            (state.clone(), tiling.clone(), self.workers.lane(sorted.is_visit));
         let refine = move || {
             let new_rows = |cell| runs.iter().map(|run| run.rows_in(cell)).sum();
             Ok(policy.refine(&tiling, new_rows, |cell| state.estimate_rows(cell)))
         };
-        let tiling = self.workers.compute(refine).await?;
+        let tiling = lane.compute(refine).await?;
         let share = |run: &Run| {
             let (run, tiling, margin, scratch) =
                 (run.clone(), tiling.clone(), sorted.margin, sorted.scratch.clone());
-            self.workers.compute(move || Sharing::new(&run, &tiling, margin, &scratch))
+            lane.compute(move || Sharing::new(&run, &tiling, margin, &scratch))
         };
         let sharings = try_join_all(sorted.runs.iter().map(share)).await?;
         // A cell that is just full enough not to split still fits in one segment, margin and all.
         let most_rows = (policy.rows_per_cell + policy.rows_per_cell / 2) as usize;
-        self.workers.compute(move || Ok(Arc::new(Cuts::new(sharings, most_rows)))).await
+        lane.compute(move || Ok(Arc::new(Cuts::new(sharings, most_rows)))).await
     }
 
     fn tiling_policy(&self, state: &State) -> TilingPolicy {
@@ -105,13 +106,14 @@ impl Gateway {
         incoming: Incoming,
         work: impl Fn(&Intake, Chunk) -> Result<T> + Clone + Send + Sync + 'static,
     ) -> Result<Vec<T>> {
-        let intake = incoming.intake.clone();
+        let (intake, may_be_visit) = (incoming.intake.clone(), incoming.may_be_visit);
         let begin = |(chunk, bytes): (Chunk, usize)| {
-            let (intake, work, workers) = (intake.clone(), work.clone(), self.workers.clone());
+            let lane = self.workers.lane(may_be_visit && chunk.first_row < MOST_ROWS_OF_A_VISIT);
+            let (intake, work) = (intake.clone(), work.clone());
             async move {
-                let memory = workers.reserve(COPIES_WHILE_SORTING * bytes).await?;
+                let memory = lane.reserve(COPIES_WHILE_SORTING * bytes).await?;
                 let work = move || work(&intake, chunk).inspect(|_| drop(memory));
-                Ok(start(async move { workers.compute(work).await }))
+                Ok(start(async move { lane.compute(work).await }))
             }
         };
         let results = chunks(incoming)

@@ -130,7 +130,7 @@ impl Gateway {
                 (self.clone(), staging.clone(), cuts.clone(), state.clone());
             async move {
                 let bytes: usize = cuts.cuts[group.clone()].iter().map(|cut| cut.bytes).sum();
-                let memory = gateway.workers.reserve(bytes + bytes / 4).await?;
+                let memory = gateway.workers.lane(is_visit).reserve(bytes + bytes / 4).await?;
                 Ok(start(async move {
                     gateway
                         .stage_group(&staging, cuts, group, &state, is_visit)
@@ -154,7 +154,7 @@ impl Gateway {
         let (built, numbers) = (cuts.clone(), group.clone());
         let build =
             move || numbers.map(|number| Ok((number as u32, built.segment(number)?))).collect();
-        let rows: Vec<(u32, RecordBatch)> = self.workers.compute(build).await?;
+        let rows: Vec<(u32, RecordBatch)> = self.workers.lane(is_visit).compute(build).await?;
         let (cuts, members) = (&cuts.cuts[group], &state.members);
         let patience = if is_visit { Patience::BRIEF } else { Patience::LONG };
         let is_suspect = |node| {
