@@ -10,14 +10,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import psycopg
+import pyarrow as pa
 import pyarrow.parquet as pq
 
-from bench.peers.files import CATALOGS
+from bench.peers.files import CATALOGS, COLUMNS
 from bench.peers.pairs import concatenate
 from bench.peers.runners import Peer
 
-SCHEMA = "(id int8, ra float8, dec float8, mag float4)"
-WIRE_TYPES = {"id": ">i8", "ra": ">f8", "dec": ">f8", "mag": ">f4"}
+SQL_TYPES = {pa.int64(): "int8", pa.float64(): "float8", pa.float32(): "float4"}
 SETTINGS = {
     "listen_addresses": "127.0.0.1",
     "unix_socket_directories": "",
@@ -37,7 +37,7 @@ SETTINGS = {
 # OFFSET 0 stops the planner from flipping the join. One bytea costs the client nothing to parse.
 JOIN = """
     WITH a AS MATERIALIZED (
-        SELECT id, ra, dec FROM {outer} WHERE {before} AND id % {shares} = {share})
+        SELECT id, ra, dec FROM {outer} WHERE {before} AND mod(id, {shares}) = {share})
     SELECT string_agg(int8send(a.id) || int8send(b.id), '')
     FROM a, LATERAL (
         SELECT * FROM {inner} c WHERE q3c_join(a.ra, a.dec, c.ra, c.dec, {radius_deg}::float8)
@@ -51,22 +51,42 @@ def _free_port():
         return listener.getsockname()[1]
 
 
-def _create(connection, name, path):
-    """Make a table of a Parquet file or folder, through binary COPY."""
-    connection.execute(f"CREATE TABLE {name} {SCHEMA}")
+def create_table(connection, name, schema):
+    """Make an empty table for rows of this Arrow schema."""
+    columns = ", ".join(f"{field.name} {SQL_TYPES[field.type]}" for field in schema)
+    connection.execute(f"CREATE TABLE {name} ({columns})")
+
+
+def copy_rows(connection, name, table):
+    """Append an Arrow table through binary COPY."""
+    kinds = {
+        field.name: np.dtype(field.type.to_pandas_dtype()).newbyteorder(">")
+        for field in table.schema
+    }
     layout = [("fields", ">i2")]
-    for column, kind in WIRE_TYPES.items():
+    for column, kind in kinds.items():
         layout += [(f"{column}_bytes", ">i4"), (column, kind)]
     with connection.cursor().copy(f"COPY {name} FROM STDIN (FORMAT binary)") as stream:
         stream.write(b"PGCOPY\n\xff\r\n\0" + bytes(8))
-        for batch in pq.read_table(path).to_batches(100_000):
+        for batch in table.to_batches(100_000):
             rows = np.empty(len(batch), layout)
-            rows["fields"] = len(WIRE_TYPES)
-            for column, kind in WIRE_TYPES.items():
-                rows[f"{column}_bytes"] = np.dtype(kind).itemsize
+            rows["fields"] = len(kinds)
+            for column, kind in kinds.items():
+                rows[f"{column}_bytes"] = kind.itemsize
                 rows[column] = batch[column].to_numpy()
             stream.write(rows.tobytes())
         stream.write(b"\xff\xff")
+
+
+def unpack(packed):
+    """The pairs in the bytes that `JOIN` returns."""
+    return np.frombuffer(packed or b"", ">i8").astype(np.int64).reshape(-1, 2).T
+
+
+def _create(connection, name, path):
+    table = pq.read_table(path, columns=[*COLUMNS, "mag"])
+    create_table(connection, name, table.schema)
+    copy_rows(connection, name, table)
 
 
 class Runner(Peer):
@@ -84,9 +104,9 @@ class Runner(Peer):
             connection.execute(f"VACUUM ANALYZE {name}")
             connection.execute(f"SELECT pg_prewarm('{name}'), pg_prewarm('{name}_q3c')")
 
-        address = f"host=127.0.0.1 port={self._start()} user=bench dbname=postgres"
+        self.address = f"host=127.0.0.1 port={self._start()} user=bench dbname=postgres"
         count = max(len(CATALOGS), self.cores)
-        self.connections = [psycopg.connect(address, autocommit=True) for _ in range(count)]
+        self.connections = [psycopg.connect(self.address, autocommit=True) for _ in range(count)]
         self.pool = ThreadPoolExecutor(count)
         self.connections[0].execute("CREATE EXTENSION q3c; CREATE EXTENSION pg_prewarm")
         list(self.pool.map(load_one, CATALOGS, self.connections))
@@ -151,6 +171,6 @@ class Runner(Peer):
                 share=share,
             )
             (packed,) = self.connections[share].execute(query, binary=True).fetchone()
-            return np.frombuffer(packed or b"", ">i8").astype(np.int64).reshape(-1, 2).T
+            return unpack(packed)
 
         return concatenate(self.pool.map(match_share, range(len(self.connections))))

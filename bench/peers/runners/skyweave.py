@@ -6,7 +6,8 @@ from bench.peers.pairs import concatenate
 from bench.peers.runners import Peer
 
 
-def _ids(matches):
+def ids(matches):
+    """The pairs in a table of matches."""
     return matches["left_id"].to_numpy(), matches["right_id"].to_numpy()
 
 
@@ -21,14 +22,14 @@ class Runner(Peer):
             self.store.ingest(name, str(sky / name), key=name, timeout=600)
 
     def full(self, radius_arcsec):
-        return _ids(self.store.match(*CATALOGS, radius=radius_arcsec).to_arrow())
+        return ids(self.store.match(*CATALOGS, radius=radius_arcsec).to_arrow())
 
     def field(self, cone, radius_arcsec):
         region = skyweave.Cone(*cone)
-        return _ids(self.store.match(*CATALOGS, radius=radius_arcsec, region=region).to_arrow())
+        return ids(self.store.match(*CATALOGS, radius=radius_arcsec, region=region).to_arrow())
 
     def visit(self, path, cone, radius_arcsec):
         receipt = self.store.ingest(
             "night", str(path), key=path.name, match=list(CATALOGS), radius=radius_arcsec
         )
-        return concatenate(_ids(receipt.matches[name]) for name in CATALOGS)
+        return concatenate(ids(receipt.matches[name]) for name in CATALOGS)
