@@ -3,6 +3,7 @@
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
 PYTHON := .venv/bin/python
+VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
 RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
 
 # Every cargo command takes the whole workspace in one profile, so that DataFusion is built once.
@@ -52,5 +53,7 @@ tools:
 .venv/installed: requirements-dev.txt | tools
 	python3 -m venv .venv
 	$(PYTHON) -m pip install --quiet --disable-pip-version-check -r requirements-dev.txt
-	echo "$(CURDIR)/python" > "$$($(PYTHON) -c 'import site; print(site.getsitepackages()[0])')/skyweave.pth"
+	cd "$$($(PYTHON) -c 'import site; print(site.getsitepackages()[0])')" && \
+		echo "$(CURDIR)/python" > skyweave.pth && mkdir -p skyweave-$(VERSION).dist-info && \
+		printf 'Metadata-Version: 2.1\nName: skyweave\nVersion: $(VERSION)\n' > skyweave-$(VERSION).dist-info/METADATA
 	touch $@
