@@ -23,6 +23,9 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// is never answered, so this also bounds the time lost after an election.
 const HEDGE: Duration = Duration::from_millis(100);
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(10);
+/// No copy is sent this near the deadline. It would be cut off unanswered, and so leave in doubt a
+/// request that every member had refused.
+const LAST_ANSWERS: Duration = Duration::from_millis(750);
 
 /// When a call that begins now gives up.
 pub(super) fn deadline() -> Instant {
@@ -124,7 +127,8 @@ impl Members {
         let mut last_failure = "none answered".to_owned();
         let error = loop {
             let now = Instant::now();
-            if now >= deadline {
+            let is_winding_up = next_copy > began && now + LAST_ANSWERS >= deadline;
+            if now >= deadline || (is_winding_up && copies.is_empty()) {
                 break Error::Unavailable(format!(
                     "no quorum of the ledger served a request in {PATIENCE:?} ({last_failure}); \
                      check that most of its members are running and can be reached"
@@ -132,7 +136,9 @@ impl Members {
             }
             // Waits lengthen, so that copies do not bury a ledger that is only slow.
             let backoff = (now - began) / 16;
-            if now >= next_copy {
+            if is_winding_up {
+                next_copy = deadline;
+            } else if now >= next_copy {
                 let member = turn % self.clients.len();
                 let copy = request(self.clients[member].1.clone());
                 copies.push(async move { (member, copy.await) });
