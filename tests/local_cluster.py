@@ -18,8 +18,8 @@ BINARY = Path(sys.executable).with_name("skyweave")
 class Cluster:
     """Up for the length of a `with` block."""
 
-    def __init__(self, folder, *options):
-        self.folder, self.options = folder, options
+    def __init__(self, folder, *options, binary=BINARY):
+        self.folder, self.options, self.binary = folder, options, binary
 
     def __enter__(self):
         self.description = json.loads(self.command("up", "--json", *self.options))
@@ -29,7 +29,7 @@ class Cluster:
         self.command("down")
 
     def command(self, verb, *arguments):
-        line = [BINARY, "cluster", verb, "--dir", self.folder, *arguments]
+        line = [self.binary, "cluster", verb, "--dir", self.folder, *arguments]
         return subprocess.run(line, check=True, stdout=subprocess.PIPE, text=True).stdout
 
     def status(self):

@@ -1,0 +1,196 @@
+"""Checks a record against what Skyweave promises. Each violation bears one of these names.
+
+exact      An answer is the snapshot at its version: every pair once, no other, and every batch
+           whole or absent. A partial one lacks just the left rows inside `missing`.
+matches    A receipt has the pairs with all committed before it, and those inside its batch once.
+durable    An acknowledged batch keeps its receipt, whatever fails.
+fresh      A query reflects every ingest acknowledged before it began, or is at the version asked.
+ordered    Versions increase: no two batches share one, and none is slipped into the past.
+keys       A key holds one set of rows and gives one receipt. Other rows, and only they, conflict.
+refused    A batch that was only ever `Unavailable`, or that lacks a part, never appears.
+settled    `Unavailable` settles a key: its rows had not committed, and will not unless sent again.
+marked     Sky is missing only if the caller allows it, and only under faults beyond the promise.
+available  Without one rack and one more process, patient calls succeed, and nothing crashes.
+explicit   A call fails only with an error that the interface gives for it.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from tests.audit import reference
+from tests.audit.history import History, has_whole_receipt
+from tests.audit.record import PATIENT_SECONDS, Ingest, Lookup, Query
+
+
+class Violation(NamedTuple):
+    promise: str
+    detail: str
+    call: object = None
+
+
+def check(record):
+    history = History(record)
+    return [violation for each in CHECKS for violation in each(record, history)]
+
+
+def exact(record, history):
+    for query in record.only(Query):
+        if query.error is None:
+            question = query.question
+            left, right = (
+                history.snapshot(side, query.version) if isinstance(side, str) else side
+                for side in (question.left, question.right)
+            )
+            expected = reference.answer(question, left, right, query.missing)
+            if difference := reference.difference(query.answer, expected):
+                yield Violation("exact", difference, query)
+
+
+def matches(_, history):
+    for key, batch in history.batches.items():
+        radii = batch.parts[None].radii_arcsec if None in batch.parts else {}
+        expected = {}
+        for catalog, radius in radii.items():
+            before = history.snapshot(catalog, batch.version - 1)
+            expected[catalog] = reference.pairs_within(batch.rows, before, radius)
+            if catalog == key[0]:
+                inside = reference.once_each(reference.pairs_within(batch.rows, batch.rows, radius))
+                expected[catalog] = np.concatenate([expected[catalog], inside])
+        for call in filter(has_whole_receipt, history.calls_by_key[key]):
+            if call.matches.keys() != expected.keys():
+                yield Violation("matches", f"it has matches with {list(call.matches)}", call)
+                continue
+            for catalog, pairs in expected.items():
+                if difference := reference.difference(call.matches[catalog], pairs):
+                    yield Violation("matches", f"with {catalog}, {difference}", call)
+
+
+def durable(_, history):
+    for calls in history.calls_by_key.values():
+        since = min((call.ended for call in calls if has_whole_receipt(call)), default=math.inf)
+        for call in calls:
+            is_denial = call.error in (None, "NotFound") and not has_whole_receipt(call)
+            if call.began > since and is_denial:
+                yield Violation("durable", "an acknowledged batch has no receipt", call)
+
+
+def fresh(record, _):
+    receipts = list(filter(has_whole_receipt, record.calls))
+    for query in record.only(Query):
+        question = query.question
+        before = [call for call in receipts if call.ended < query.began]
+        if query.error == "NotFound":
+            at = math.inf if question.at is None else question.at
+            named = {side for side in (question.left, question.right) if isinstance(side, str)}
+            if named <= {call.catalog for call in before if call.version <= at}:
+                yield Violation("fresh", "an acknowledged catalog was not found", query)
+        elif query.version is not None and question.at is not None:
+            if query.version != question.at:
+                yield Violation("fresh", f"version {question.at} was asked for", query)
+        elif query.version is not None:
+            newest = max((call.version for call in before), default=0)
+            if query.version < newest:
+                yield Violation("fresh", f"version {newest} had been acknowledged", query)
+
+
+def ordered(record, history):
+    versions = [batch.version for batch in history.batches.values()]
+    if len(set(versions)) < len(versions):
+        yield Violation("ordered", "two batches share a version")
+    seen = [call for call in record.calls if call.version is not None]
+    for key, batch in history.batches.items():
+        known = min(call.ended for call in seen if call.version >= batch.version)
+        for taken in batch.parts.values():
+            hopeful = [call for call in _sendings(history, key, taken) if _may_commit(call)]
+            if min(call.began for call in hopeful) > known:
+                yield Violation("ordered", f"version {batch.version} had already passed", taken)
+
+
+def keys(_, history):
+    for key, calls in history.calls_by_key.items():
+        batch = history.batches.get(key)
+        for call in calls:
+            taken = batch and isinstance(call, Ingest) and batch.parts.get(call.part)
+            if call.error == "Conflict" and (not taken or taken.rows is call.rows):
+                yield Violation("keys", "no other rows hold this key", call)
+            if call.error is None and taken and taken.rows is not call.rows:
+                yield Violation("keys", "other rows hold this key", call)
+            receipt = (call.version, call.row_count)
+            if has_whole_receipt(call) and receipt != (batch.version, len(batch.rows)):
+                yield Violation("keys", f"not {len(batch.rows)} rows at {batch.version}", call)
+
+
+def refused(_, history):
+    for key, batch in history.batches.items():
+        part = next(iter(batch.parts), None)
+        if len(batch.parts) < (part[1] if part else 1):
+            yield Violation("refused", f"{key} appeared at version {batch.version}")
+
+
+def settled(_, history):
+    for key, batch in history.batches.items():
+        for taken in batch.parts.values():
+            sendings = _sendings(history, key, taken)
+            for call in sendings:
+                # What overlaps or follows a refusal may commit, unless a receipt came before it.
+                is_open = any(_may_commit(each) and each.ended > call.began for each in sendings)
+                was_taken = any(each.error is None and each.ended < call.began for each in sendings)
+                if call.error == "Unavailable" and (was_taken or not is_open):
+                    yield Violation("settled", f"it committed at version {batch.version}", call)
+
+
+def marked(record, _):
+    for query in record.only(Query):
+        if query.missing and not (query.question.allow_partial and _is_excused(record, query)):
+            yield Violation("marked", f"{len(query.missing)} ranges are missing", query)
+
+
+def available(record, _):
+    for call in record.calls:
+        is_patient = call.timeout_seconds >= PATIENT_SECONDS
+        has_failed = call.error in ("Unavailable", "OutcomeUnknown")
+        if is_patient and has_failed and not _is_excused(record, call):
+            yield Violation("available", "a patient call failed", call)
+    for crash in record.crashes:
+        yield Violation("available", f"a process is dead: {crash}")
+
+
+def explicit(record, _):
+    allowed = {
+        Ingest: ("Unavailable", "OutcomeUnknown", "Conflict"),
+        Lookup: ("Unavailable", "NotFound"),
+        Query: ("Unavailable", "NotFound"),
+    }
+    for call in record.calls:
+        if call.error and call.error not in allowed[type(call)]:
+            yield Violation("explicit", "this call has no such error", call)
+
+
+def _sendings(history, key, taken):
+    calls = history.calls_by_key[key]
+    return [call for call in calls if isinstance(call, Ingest) and call.rows is taken.rows]
+
+
+def _may_commit(call):
+    return call.error in (None, "OutcomeUnknown")
+
+
+def _is_excused(record, call):
+    return any(fault.overlaps(call) for fault in record.faults if not fault.is_promised)
+
+
+CHECKS = [
+    exact,
+    matches,
+    durable,
+    fresh,
+    ordered,
+    keys,
+    refused,
+    settled,
+    marked,
+    available,
+    explicit,
+]

@@ -1,0 +1,95 @@
+"""Makes calls through the public client, and writes each one down."""
+
+import time
+from contextlib import contextmanager
+
+import numpy as np
+import pyarrow as pa
+
+import skyweave
+from tests.audit.record import Ingest, Lookup, Query
+from tests.audit.reference import NO_PARTNER, PAIR
+from tests.audit.rows import ROW
+
+
+def _table(rows):
+    return pa.table({name: rows[name] for name in ROW.names})
+
+
+def _array(table, dtype):
+    array = np.empty(len(table), dtype)
+    for name in dtype.names:
+        array[name] = table[name].fill_null(NO_PARTNER).to_numpy()
+    return array
+
+
+def _note_receipt(call, receipt):
+    if receipt is not None:
+        call.version, call.row_count = receipt.version, receipt.rows
+        call.parts_awaited = receipt.parts_awaited
+        call.matches = {name: _array(pairs, PAIR) for name, pairs in receipt.matches.items()}
+
+
+def _read(result, question):
+    dtype = PAIR if question.right else ROW
+    if question.reading == "count":
+        return result.count()
+    if question.reading == "stream":
+        return _array(pa.Table.from_batches(result.batches(), result.schema), dtype)
+    return _array(result.to_arrow(), dtype)
+
+
+class Recorder:
+    def __init__(self, sky, record):
+        self.sky, self.record = sky, record
+
+    @contextmanager
+    def _recording(self, call):
+        call.began = time.monotonic()
+        try:
+            yield
+        except skyweave.Error as error:
+            call.error, call.message = type(error).__name__, str(error)
+        call.ended = time.monotonic()
+        self.record.calls.append(call)
+
+    def ingest(self, **fields):
+        call = Ingest(**fields)
+        with self._recording(call):
+            receipt = self.sky.ingest(
+                call.catalog,
+                _table(call.rows),
+                key=call.key,
+                radius=call.radii_arcsec or None,
+                part=call.part,
+                timeout=call.timeout_seconds,
+            )
+            _note_receipt(call, receipt)
+        return call
+
+    def look_up(self, **fields):
+        call = Lookup(**fields)
+        with self._recording(call):
+            receipt = self.sky.receipt(call.catalog, call.key, timeout=call.timeout_seconds)
+            _note_receipt(call, receipt)
+
+    def ask(self, question, **fields):
+        call = Query(question=question, **fields)
+        with self._recording(call):
+            result = self._result(question, call.timeout_seconds)
+            # A caller who looks at `missing` first must not be misled by what fails later.
+            call.version, call.missing = result.version, result.missing
+            call.answer = _read(result, question)
+
+    def _result(self, question, timeout_seconds):
+        options = {
+            "region": question.cone and skyweave.Cone(*question.cone),
+            "at": question.at,
+            "allow_partial": question.allow_partial,
+            "timeout": timeout_seconds,
+        }
+        if question.right is None:
+            return self.sky.search(question.left, **options)
+        left = question.left if isinstance(question.left, str) else _table(question.left)
+        options |= {"find": question.find, "k": question.k, "keep": question.keep}
+        return self.sky.match(left, question.right, question.radius_arcsec, **options)
