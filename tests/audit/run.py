@@ -15,6 +15,8 @@ from tests.audit.workload import MARGIN_ARCSEC, Client
 from tests.local_cluster import BINARY, Cluster
 
 ROLES = [Client.write] * 4 + [Client.read] * 4
+# Patient clients sit a disaster out, so it takes hasty ones to meet refusals.
+HASTES = [0, 0.4, 0.4, 1] * 2
 REST_SECONDS = 0.1
 ROUNDS_UNDER_A_FAULT = 5
 
@@ -31,7 +33,9 @@ def run(folder, seed, seconds, binary=BINARY, node_count=10, losses=LOSSES):
         recorders = itertools.cycle([lambda: recorder, lambda: Recorder(cluster.connect(), record)])
         visits = []
         clients = [
-            Client(f"client-{number}", next(recorders)(), universe, generator, visits)
+            Client(
+                f"client-{number}", next(recorders)(), universe, generator, visits, HASTES[number]
+            )
             for number, generator in enumerate(random.spawn(len(ROLES)))
         ]
         _work_under_faults(cluster, record, random, clients, seconds, losses)

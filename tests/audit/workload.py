@@ -8,16 +8,16 @@ from tests.audit.rows import FIELDS
 
 MARGIN_ARCSEC = 5
 VISITS_PER_NIGHT = 60
-SETTLING_ATTEMPTS = 8
+HASTY_ATTEMPTS, SETTLING_ATTEMPTS = 3, 10
 
 
 class Client:
-    """`visits` is a list shared by all clients, of the arguments of acknowledged visits."""
+    """All share `visits`, the acknowledged ones. `haste` is the chance of a short timeout."""
 
-    def __init__(self, name, recorder, universe, random, visits):
+    def __init__(self, name, recorder, universe, random, visits, haste):
         self.recorder, self.universe, self.random, self.visits = recorder, universe, random, visits
         self.keys = (f"{name}-{number}" for number in itertools.count())
-        self.rounds = 0
+        self.haste, self.rounds = haste, 0
 
     def write(self):
         actions = [self._visit] * 6 + [self._resend, self._reuse_key, self._race, self._load]
@@ -35,7 +35,7 @@ class Client:
 
     def _timeout(self):
         """Short ones run from before a call is sent to after it is answered."""
-        is_hasty = self.random.random() < 0.4
+        is_hasty = self.random.random() < self.haste
         seconds = 10 ** self.random.uniform(-2.3, 0.5) if is_hasty else PATIENT_SECONDS
         return {"timeout_seconds": seconds}
 
@@ -57,11 +57,11 @@ class Client:
 
     def _settle(self, batch):
         """Sends a batch until its fate is known, as the interface tells callers to."""
-        call = self.recorder.ingest(**batch, **self._timeout())
-        for _ in range(SETTLING_ATTEMPTS):
+        for attempt in range(SETTLING_ATTEMPTS):
+            timeout = self._timeout() if attempt < HASTY_ATTEMPTS else {}
+            call = self.recorder.ingest(**batch, **timeout)
             if call.error != "OutcomeUnknown":
                 break
-            call = self.recorder.ingest(**batch)
         return call
 
     def _visit(self):
