@@ -1,5 +1,7 @@
 """A disk that fills up or loses data gives an error or an exact account, never a wrong answer."""
 
+import time
+
 import astropy.units as u
 import mocpy
 import numpy as np
@@ -107,6 +109,21 @@ def test_a_partial_answer_lacks_exactly_what_it_says_is_missing(damaged):
     expected = brute_force.match(LEFT.filter(~is_missing), RIGHT, 3, keep="left")
     brute_force.assert_same(pairs.to_arrow(), expected)
     assert pairs.count() == len(expected)
+
+
+@pytest.mark.parametrize("how", ["overwritten", "emptied"])
+def test_damage_after_a_first_read_is_an_error_and_spares_what_was_read(tmp_path, how):
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("stars", {"id": [1], "ra": [10.0], "dec": [20.5]})
+        (pack,) = tmp_path.glob("segments/*.pack")
+        time.sleep(0.3)  # until a verdict on the file is worth keeping
+        before = sky.search("stars").to_arrow()
+        changed = pack.read_bytes().replace(np.float64(20.5).tobytes(), np.float64(21.5).tobytes())
+        with pack.open("r+b") as file:
+            file.write(changed) if how == "overwritten" else file.truncate(0)
+        with pytest.raises(skyweave.Unavailable, match="segments"):
+            sky.search("stars").to_arrow()
+        assert before["dec"].to_pylist() == [20.5]
 
 
 def test_a_query_away_from_the_damage_is_whole(damaged):

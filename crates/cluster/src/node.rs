@@ -13,7 +13,7 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
 use skyweave_protocol::{Connect, Greeting, Node, Ping, Stage, Work, race};
 use skyweave_query::{Piece, Slice};
-use skyweave_store::{Scratch, SegmentId, StagingId, Store, batch_bytes};
+use skyweave_store::{Scratch, SegmentId, StagingId, Store, batch_bytes, detach};
 
 use crate::peers::{PATIENCE, Peers};
 use crate::shelf::{Fetched, Shelf};
@@ -127,10 +127,9 @@ impl StorageNode {
     }
 
     async fn answer_from(&self, work: &Work, fetched: Fetched) -> Result<Piece> {
-        let shelf =
-            Shelf { store: Some(self.store.clone()), carried: work.carried.clone(), fetched };
+        let shelf = Shelf::new(Some(self.store.clone()), work.carried.clone(), fetched);
         let (task, units) = (work.task.clone(), work.units.clone());
-        self.workers.lane(task.is_receipt()).compute(move || task.answer(&units, &shelf)).await
+        self.workers.lane(task.is_receipt()).compute(move || shelf.answer(&task, &units)).await
     }
 }
 
@@ -184,7 +183,11 @@ impl Node for StorageNode {
 
     async fn read(&self, segment: SegmentId, columns: Vec<usize>) -> Result<Vec<ArrayRef>> {
         let store = self.store.clone();
-        blocking(move || store.read(segment, &columns)).await
+        let copy = move || {
+            let copies = store.read(segment, &columns)?.iter().map(detach).collect();
+            store.read(segment, &columns).and(copies)
+        };
+        blocking(copy).await
     }
 
     async fn metrics(&self) -> Result<String> {

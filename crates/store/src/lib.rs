@@ -9,8 +9,10 @@ mod pack;
 mod scratch;
 mod size;
 mod store;
+mod vintage;
 
 pub use id::{DiskId, SegmentId, StagingId};
+pub use mapped::detach;
 pub use scratch::Scratch;
 pub use size::{array_bytes, batch_bytes};
 pub use store::{Store, create_folder};

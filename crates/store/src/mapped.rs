@@ -8,11 +8,13 @@ use std::io;
 use std::ptr::NonNull;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::buffer::Buffer;
+use arrow::compute::concat;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::StreamEncoder;
 use memmap2::Mmap;
+use skyweave_error::{Error, Result};
 
 /// `rows` as the successive parts of a self-describing stream, whose length is a multiple of 64.
 pub(crate) fn encode(rows: &RecordBatch) -> io::Result<Vec<Buffer>> {
@@ -29,6 +31,11 @@ pub(crate) fn decode(mut stream: Buffer) -> io::Result<RecordBatch> {
         decoded => decoded,
     };
     rows.map_err(io::Error::other)?.ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
+}
+
+/// The same values in memory of their own, whatever happens to the file that they were in.
+pub fn detach(array: &ArrayRef) -> Result<ArrayRef> {
+    concat(&[array, &array.slice(0, 0)]).map_err(Error::internal)
 }
 
 /// The whole of a file that is finished and will never be written again.

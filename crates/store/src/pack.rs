@@ -10,14 +10,15 @@
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
-use std::sync::OnceLock;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::buffer::Buffer;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::mapped;
+use crate::vintage::{Stamp, Vintage};
 
 const MAGIC: &[u8; 6] = b"SKYWPK";
 const FORMAT: u16 = 1;
@@ -34,7 +35,7 @@ struct Column {
     bytes: Range<usize>,
     checksum: u64,
     #[serde(skip)]
-    checked: OnceLock<ArrayRef>,
+    checked: Mutex<Option<(Vintage, ArrayRef)>>,
 }
 
 /// Writes numbered segments to a new `file`. The caller syncs it.
@@ -54,7 +55,7 @@ pub(crate) fn write(file: &File, segments: &[(u32, RecordBatch)]) -> io::Result<
             columns.push(Column {
                 bytes: start..end,
                 checksum: checksum.digest(),
-                checked: OnceLock::new(),
+                checked: Mutex::default(),
             });
         }
         directory.push(Segment { number: *number, columns });
@@ -71,13 +72,15 @@ pub(crate) fn write(file: &File, segments: &[(u32, RecordBatch)]) -> io::Result<
 
 /// A pack that is open for reading.
 pub(crate) struct Pack {
+    /// The file as it was when it was opened. Once that differs, it must be opened again.
+    pub(crate) stamp: Stamp,
     bytes: Buffer,
     directory: Vec<Segment>,
 }
 
 impl Pack {
     pub(crate) fn open(file: &File) -> io::Result<Self> {
-        let bytes = mapped::map(file)?;
+        let (stamp, bytes) = (Stamp::of(&file.metadata()?), mapped::map(file)?);
         let cut_short = || io::Error::other("it is cut short");
         let (body, trailer) = bytes.split_last_chunk::<TRAILER_BYTES>().ok_or_else(cut_short)?;
         let [length, checksum, kind] = [0, 1, 2].map(|word| trailer.as_chunks::<8>().0[word]);
@@ -95,7 +98,7 @@ impl Pack {
             .filter(|directory| xxh3_64(directory) == u64::from_le_bytes(checksum))
             .ok_or_else(|| io::Error::other("its directory fails its checksum"))?;
         let directory = postcard::from_bytes(directory).map_err(io::Error::other)?;
-        Ok(Self { bytes, directory })
+        Ok(Self { stamp, bytes, directory })
     }
 
     /// The chosen columns of the segment with this `number`, if it is here.
@@ -104,15 +107,17 @@ impl Pack {
         else {
             return Ok(None);
         };
+        let vintage = self.stamp.vintage();
         let read = |&column: &usize| match self.directory[found].columns.get(column) {
-            Some(column) => self.checked(column),
+            Some(column) => self.checked(column, vintage),
             None => Err(io::Error::other(format!("it has no column {column}"))),
         };
         columns.iter().map(read).collect::<io::Result<_>>().map(Some)
     }
 
-    fn checked(&self, column: &Column) -> io::Result<ArrayRef> {
-        if let Some(array) = column.checked.get() {
+    fn checked(&self, column: &Column, vintage: Option<Vintage>) -> io::Result<ArrayRef> {
+        let mut checked = column.checked.lock();
+        if let Some((_, array)) = checked.as_ref().filter(|(then, _)| Some(*then) == vintage) {
             return Ok(array.clone());
         }
         if self
@@ -124,7 +129,8 @@ impl Pack {
         }
         let rows =
             mapped::decode(self.bytes.slice_with_length(column.bytes.start, column.bytes.len()))?;
-        Ok(column.checked.get_or_init(|| rows.column(0).clone()).clone())
+        *checked = vintage.map(|vintage| (vintage, rows.column(0).clone()));
+        Ok(rows.column(0).clone())
     }
 }
 

@@ -14,6 +14,7 @@ use skyweave_error::{Error, Result};
 use uuid::Uuid;
 
 use crate::pack::{self, Pack};
+use crate::vintage::Stamp;
 use crate::{DiskId, SegmentId, StagingId};
 
 /// Each open pack is a mapping, of which Linux allows a process 65,530.
@@ -95,6 +96,9 @@ impl Store {
     }
 
     /// The chosen columns of a segment, checked against their checksums.
+    ///
+    /// They are views of a file that may be damaged at any moment. So whatever is made of them must
+    /// be a copy, and is sound only if reading them once more afterwards succeeds too.
     pub fn read(&self, segment: SegmentId, columns: &[usize]) -> Result<Vec<ArrayRef>> {
         match self.read_indexed(segment, columns) {
             // Another process may have staged it since the folder was listed.
@@ -110,12 +114,7 @@ impl Store {
         let mut before = PackName { lowest: segment, salt: u32::MAX };
         let mut damage = None;
         while let Some(name) = { self.names.read().range(first..before).next_back().copied() } {
-            let open = || Pack::open(&File::open(self.path(name))?).map(Arc::new);
-            match self
-                .open
-                .get_or_insert_with(&name, open)
-                .and_then(|pack| pack.read(segment.number, columns))
-            {
+            match self.pack(name).and_then(|pack| pack.read(segment.number, columns)) {
                 Ok(Some(arrays)) => return Ok(arrays),
                 Ok(None) => {}
                 Err(cause) => {
@@ -128,6 +127,17 @@ impl Store {
         let problem = damage
             .unwrap_or_else(|| format!("segment {segment} is not in {}", self.folder.display()));
         Err(Error::Unavailable(format!("{problem}; restore the file from a copy")))
+    }
+
+    fn pack(&self, name: PackName) -> io::Result<Arc<Pack>> {
+        let path = self.path(name);
+        let stamp = Stamp::of(&fs::metadata(&path)?);
+        if let Some(pack) = self.open.get(&name).filter(|pack| pack.stamp == stamp) {
+            return Ok(pack);
+        }
+        let pack = Arc::new(Pack::open(&File::open(path)?)?);
+        self.open.insert(name, pack.clone());
+        Ok(pack)
     }
 
     /// Every staging that has segments here.

@@ -16,7 +16,7 @@ use skyweave_store::{Scratch, SegmentId};
 
 use super::Gateway;
 use crate::peers::{NodePeer, PATIENCE};
-use crate::shelf::Shelf;
+use crate::shelf::{Fetched, Shelf};
 use crate::workers::start;
 
 /// Any node can fetch what it lacks, so if this many fail, the data is what is unreachable.
@@ -85,7 +85,7 @@ impl Gateway {
             return self
                 .workers
                 .lane(false)
-                .compute(move || task.answer(&units, &Shelf { carried, ..Shelf::default() }))
+                .compute(move || Shelf::new(None, carried, Fetched::new()).answer(&task, &units))
                 .await;
         }
 

@@ -8,10 +8,10 @@ mod run;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
-use arrow::compute::{concat_batches, filter_record_batch};
+use arrow::compute::{concat_batches, filter};
 use skyweave_error::{Error, Result};
 use skyweave_sky::Angle;
-use skyweave_store::batch_bytes;
+use skyweave_store::{batch_bytes, detach};
 
 use crate::task::Output;
 use crate::{Find, Keep, Piece, Segments, Side, Slice, Task, Unit};
@@ -24,7 +24,7 @@ const PIECE_BYTES: usize = 16 << 20;
 const BYTES_PER_PAIR: usize = 16;
 
 impl Task {
-    /// Answers as much of `units` as fits in one piece.
+    /// Answers as much of `units` as fits in one piece, which shares no memory with the segments.
     pub fn answer(&self, units: &[Unit], segments: &dyn Segments) -> Result<Piece> {
         let mut whole = Piece::default();
         let mut bytes = 0;
@@ -68,10 +68,16 @@ impl Task {
     fn search(&self, run: &Run<'_>) -> Result<Piece> {
         let mut piece = Piece::default();
         self.add_rows(&mut piece, run.selected_rows(), || {
-            let all = self.batch(|_, column| run.column(column), None)?;
-            let Some(selected) = run.points().selected else { return Ok(all) };
-            filter_record_batch(&all, &BooleanArray::from(selected.to_vec()))
-                .map_err(Error::internal)
+            let selected =
+                run.points().selected.map(|selected| BooleanArray::from(selected.to_vec()));
+            let column = |_, column| match selected
+                .as_ref()
+                .filter(|selected| selected.false_count() > 0)
+            {
+                Some(selected) => filter(&run.column(column)?, selected).map_err(Error::internal),
+                None => detach(&run.column(column)?),
+            };
+            self.batch(column, None)
         })?;
         Ok(piece)
     }
