@@ -128,6 +128,13 @@ def test_damage_after_a_first_read_is_an_error_and_spares_what_was_read(tmp_path
 
 def test_a_query_away_from_the_damage_is_whole(damaged):
     # A damaged cell may be a whole northern face, and those reach the equator.
-    pairs = damaged.match("left", "right", radius=3, region=skyweave.Box(0, 360, -90, -30))
-    expected = brute_force.match(LEFT.filter(pc.field("dec") <= -30), RIGHT, 3)
+    pairs = damaged.match("left", "right", radius=3, region=skyweave.Box(0, 360, -90, -1))
+    expected = brute_force.match(LEFT.filter(pc.field("dec") <= -1), RIGHT, 3)
     brute_force.assert_same(pairs.to_arrow(), expected)
+
+
+def test_a_query_that_only_comes_near_the_damage_is_whole(damaged):
+    pairs = damaged.match("left", "right", radius=3, region=skyweave.Cone(0, 0, 1))
+    ra, dec = pc.field("ra"), pc.field("dec")
+    at_origin = LEFT.filter(((ra < 1) | (ra > 359)) & (dec > -1) & (dec < 1))
+    brute_force.assert_same(pairs.to_arrow(), brute_force.match(at_origin, RIGHT, 3))

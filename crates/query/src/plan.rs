@@ -34,7 +34,10 @@ impl Plan {
             region.is_none_or(|region| region.overlap(cell) != Overlap::None)
                 && self.sources[Side::Left as usize].overlapping(cell).next().is_some()
         };
-        self.tiling.cells(is_wanted).collect()
+        self.tiling
+            .cells(is_wanted)
+            .filter(|&cell| region.is_none_or(|region| region.may_touch(cell)))
+            .collect()
     }
 
     /// The units of `cell` in bundles, so that the many small ones of a night share a request.

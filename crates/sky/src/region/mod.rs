@@ -17,6 +17,9 @@ use rectangle::Rectangle;
 /// Testing this many rows one by one costs about as much as asking about four cells.
 const FEW_ROWS: usize = 64;
 
+/// Looking this many orders deeper tells a near miss from a touch to 1% of a cell's width.
+const CLOSER_ORDERS: u8 = 8;
+
 /// A part of the sky, its boundary included.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Region(Shape);
@@ -103,6 +106,21 @@ impl Region {
             Shape::Rectangle(rectangle) => rectangle.overlap(cell.centre(), spread),
             Shape::Polygon(polygon) => polygon.overlap(cell.centre(), spread),
             Shape::Moc(moc) => moc.overlap(cell.keys()),
+        }
+    }
+
+    /// False only if the region holds none of `cell`. It looks closer than [`Region::overlap`],
+    /// so that a query does not depend on cells that it merely comes near.
+    pub fn may_touch(&self, cell: Cell) -> bool {
+        self.may_touch_within(cell, Cell::DEEPEST_ORDER.min(cell.order() + CLOSER_ORDERS))
+    }
+
+    fn may_touch_within(&self, cell: Cell, deepest_order: u8) -> bool {
+        match self.overlap(cell) {
+            Overlap::Unsure if cell.order() < deepest_order => {
+                cell.children().any(|child| self.may_touch_within(child, deepest_order))
+            }
+            overlap => overlap != Overlap::None,
         }
     }
 
