@@ -5,23 +5,35 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::{DFSchema, DataFusionError};
-use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr as Sql, ExprWithAlias};
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Layout;
 
 use crate::{Condition, Side};
 
-/// Keeps the depth of an expression, and so of the stack that drops it, modest.
-const LONGEST_CONDITION_BYTES: usize = 1 << 16;
+/// Room for a list of tens of thousands of ids.
+const LONGEST_CONDITIONS_BYTES: usize = 1 << 20;
+
+/// An expression is no deeper than it has words and operators. Planning recurses on that depth, and
+/// takes time in its square, so a few thousand would overflow the stack of any process that tried.
+const MOST_WORDS: usize = 256;
 
 /// Column names such as `Gmag` keep their case.
 static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
     let mut config = SessionConfig::new();
     config.options_mut().sql_parser.enable_ident_normalization = false;
-    SessionStateBuilder::new().with_config(config).with_default_features().build()
+    let mut session =
+        SessionStateBuilder::new().with_config(config).with_default_features().build();
+    // A few characters of these can ask for any amount of memory.
+    for function in ["repeat", "replace"] {
+        let _ = session.deregister_udf(function);
+    }
+    session
 });
 
 /// One `AND` term of a condition, on one side's columns.
@@ -34,17 +46,45 @@ pub(crate) struct Filter {
     test: Arc<dyn PhysicalExpr>,
 }
 
+/// Refuses conditions that are too large to plan safely, without parsing them.
+pub(crate) fn check_size(conditions: &[Condition]) -> Result<()> {
+    if conditions.iter().map(|condition| condition.sql.len()).sum::<usize>()
+        > LONGEST_CONDITIONS_BYTES
+    {
+        return Err(invalid!(
+            "the conditions are over {LONGEST_CONDITIONS_BYTES} bytes long; shorten them"
+        ));
+    }
+    let mut words = conditions.len();
+    for Condition { sql, .. } in conditions {
+        let tokens = Tokenizer::new(&GenericDialect, sql).tokenize();
+        let mut tokens =
+            tokens.map_err(|cause| unusable(sql, &DataFusionError::Plan(cause.to_string())))?;
+        tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
+        // The items of a list, with their signs, add no depth.
+        let adds_depth = |pair: &&[Token]| {
+            !matches!(
+                pair,
+                [Token::Comma, Token::Minus]
+                    | [_, Token::Comma | Token::Number(..) | Token::SingleQuotedString(_)]
+            )
+        };
+        words += tokens.windows(2).filter(adds_depth).count();
+    }
+    if words > MOST_WORDS {
+        return Err(invalid!(
+            "the conditions have over {MOST_WORDS} words and operators; for many values, write 'id IN (1, 2, 3)'"
+        ));
+    }
+    Ok(())
+}
+
 impl Filter {
     /// The filters that `condition` puts on each of `sides`.
     pub(crate) fn compile(
         condition: &Condition,
         sides: &[(Side, &Layout)],
     ) -> Result<Vec<(Side, Self)>> {
-        if condition.sql.len() > LONGEST_CONDITION_BYTES {
-            return Err(invalid!(
-                "a condition is over {LONGEST_CONDITION_BYTES} bytes long; shorten it"
-            ));
-        }
         let sides =
             sides.iter().filter(|(side, _)| condition.side.is_none_or(|only| only == *side));
         let parsed = SESSION

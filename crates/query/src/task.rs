@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Layout, Version};
 
-use crate::filter::Filter;
+use crate::filter::{Filter, check_size};
 use crate::{Query, Side};
 
 /// A query and the facts that fix its meaning. The same binding gives the same task everywhere.
@@ -48,6 +48,7 @@ impl Task {
         }
         let sides: Vec<_> =
             [Side::Left, Side::Right].into_iter().zip(layouts.iter().map(AsRef::as_ref)).collect();
+        check_size(&query.conditions)?;
         let mut filters = Vec::new();
         for condition in &query.conditions {
             filters.extend(Filter::compile(condition, &sides)?);
