@@ -144,3 +144,9 @@ def test_the_list_of_catalogs_says_what_each_holds(sky, name):
     [found] = [catalog for catalog in sky.catalogs() if catalog.name == name]
     assert (found.rows, found.batches, found.version) == (300, 2, version)
     assert [found.id, found.ra, found.dec, "mag"] == found.schema.names == table.column_names
+
+
+def test_a_key_that_has_committed_is_never_called_unavailable(sky, name):
+    sky.ingest(name, crowds(1), key="visit")
+    with pytest.raises(skyweave.OutcomeUnknown):
+        sky.ingest(name, crowds(1), key="visit", timeout=1e-6)

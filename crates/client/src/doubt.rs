@@ -62,11 +62,15 @@ impl Doubt {
             .for_each(|attempt| *attempt = Attempt::Dead);
         match error {
             Error::Conflict(_) => error,
-            _ if attempts.contains(&Attempt::InDoubt) => Error::OutcomeUnknown(format!(
-                "the batch may have been committed ({error}); send it again with the key '{key}'"
-            )),
+            _ if attempts.contains(&Attempt::InDoubt) => in_doubt(&error, key),
             Error::OutcomeUnknown(problem) => Error::Unavailable(problem),
             _ => error,
         }
     }
+}
+
+pub(crate) fn in_doubt(cause: &Error, key: &str) -> Error {
+    Error::OutcomeUnknown(format!(
+        "the batch may have been committed ({cause}); send it again with the key '{key}'"
+    ))
 }

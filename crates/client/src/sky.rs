@@ -1,11 +1,13 @@
 //! The handle through which a store or a cluster is used.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::{
     CatalogSummary, Health, Ingest, MOST_ROWS_OF_A_VISIT, Metrics, Patience, Peer, Receipt, Service,
@@ -15,7 +17,7 @@ use skyweave_sky::TilingPolicy;
 use skyweave_wire::RemoteGateway;
 use tokio::task::spawn_blocking;
 
-use crate::doubt::Doubt;
+use crate::doubt::{Doubt, in_doubt};
 use crate::gateways::{GatewayPeer, Gateways, parse_url};
 use crate::input::locate;
 use crate::runtime::Runtime;
@@ -27,6 +29,9 @@ const QUERY_PERSISTENCE: Duration = Duration::from_secs(3);
 /// A visit is worth waiting for: it is tried until its timeout or, if it has none, for this long.
 const INGEST_PERSISTENCE: Duration = Duration::from_secs(30);
 
+/// An ingest that has failed, even by timing out, may take this long more to look up its key.
+const LAST_LOOK: Duration = Duration::from_millis(500);
+
 /// An embedded store or a cluster. It is cheap to clone and safe to share between threads.
 #[derive(Clone)]
 pub struct Sky(pub(crate) Arc<Connection>);
@@ -34,6 +39,8 @@ pub struct Sky(pub(crate) Arc<Connection>);
 pub(crate) struct Connection {
     pub(crate) gateways: Gateways,
     pub(crate) runtime: Runtime,
+    /// Catalogs and keys whose ingests ended in doubt, and might yet commit.
+    keys_in_doubt: Mutex<HashSet<(String, String)>>,
     /// Tells other processes that the embedded store is in use.
     _lock: Option<File>,
 }
@@ -62,7 +69,7 @@ impl Sky {
         let (gateway, lock) = runtime
             .wait(&mut Call::default(), skyweave_cluster::open_embedded(folder.as_ref(), tiling))?;
         let gateways = Gateways::Embedded(Peer::new("embedded", gateway));
-        Ok(Self(Arc::new(Connection { gateways, runtime, _lock: Some(lock) })))
+        Ok(Self::new(gateways, runtime, Some(lock)))
     }
 
     /// A cluster, at a url such as `grpc://host:port,host:port`. Nothing is sent until the first call.
@@ -82,7 +89,16 @@ impl Sky {
             runtime.wait(&mut Call::default(), async { addresses.iter().map(reach).collect() })?;
         // Clients start at different gateways, so that those who make one call each are spread too.
         let gateways = Gateways::Remote(all, (uuid::Uuid::new_v4().as_fields().0 as usize).into());
-        Ok(Self(Arc::new(Connection { gateways, runtime, _lock: None })))
+        Ok(Self::new(gateways, runtime, None))
+    }
+
+    fn new(gateways: Gateways, runtime: Runtime, lock: Option<File>) -> Self {
+        Self(Arc::new(Connection {
+            gateways,
+            runtime,
+            keys_in_doubt: Mutex::default(),
+            _lock: lock,
+        }))
     }
 
     /// Stores a batch atomically and durably, and matches it with all that was committed before it.
@@ -94,6 +110,7 @@ impl Sky {
         if let Gateways::Remote(..) = self.0.gateways {
             input.table = self.repeatable(input.table, &mut call)?;
         }
+        let may_be_resent = key.is_some();
         let ingest = Ingest {
             catalog,
             key: key.unwrap_or_else(|| uuid::Uuid::new_v4().to_string()),
@@ -113,7 +130,31 @@ impl Sky {
         let patience = if is_visit { Patience::BRIEF } else { Patience::LONG };
         let result =
             self.0.runtime.wait(&mut call, self.0.gateways.call(patience, persistence, attempt));
-        locate(result, &[input]).map_err(|error| doubt.conclude(error, &ingest.key))
+        let result =
+            locate(result, &[input]).map_err(|error| match doubt.conclude(error, &ingest.key) {
+                error @ Error::Unavailable(_) if may_be_resent && !self.is_unused(&ingest) => {
+                    in_doubt(&error, &ingest.key)
+                }
+                error => error,
+            });
+        let name = (ingest.catalog, ingest.key);
+        match &result {
+            Err(Error::OutcomeUnknown(_)) => self.0.keys_in_doubt.lock().insert(name),
+            Ok(_) => self.0.keys_in_doubt.lock().remove(&name),
+            Err(_) => false,
+        };
+        result
+    }
+
+    /// Whether no earlier call is known to have used this key. A caller who sends a key again to
+    /// settle a doubt takes `Unavailable` to be about the batch, and not just about this call.
+    fn is_unused(&self, Ingest { catalog, key, part, .. }: &Ingest) -> bool {
+        part.is_none()
+            && !self.0.keys_in_doubt.lock().contains(&(catalog.clone(), key.clone()))
+            && matches!(
+                self.receipt(catalog, key, Call::default().within(Some(LAST_LOOK))),
+                Ok(None)
+            )
     }
 
     /// The receipt for `key`. None means "not so far": only sending the key again settles a doubt.
