@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 
-use futures::future::join_all;
-use skyweave_error::Result;
+use futures::stream::{FuturesUnordered, StreamExt};
+use skyweave_error::{Error, Result};
 use skyweave_ledger::NodeId;
 use skyweave_query::Unit;
 use skyweave_sky::{Cell, Key};
@@ -34,18 +34,20 @@ impl Gateway {
             let wanted: Vec<_> = wanted.into_iter().collect();
             let peer = self.peers.get(&job.members.get(node).address)?;
             let held = peer.watch(peer.far.holds(wanted.clone())).await?;
-            Result::Ok(
-                wanted
-                    .into_iter()
-                    .zip(held)
-                    .filter_map(|((segment, _), is_held)| is_held.then_some(segment)),
-            )
+            let held = wanted.into_iter().zip(held).filter(|(_, is_held)| *is_held);
+            Ok::<_, Error>(held.map(|((segment, _), _)| segment))
         };
-        let replies = join_all(asks.into_iter().map(ask)).await;
-        let mut reachable: HashSet<SegmentId> = job.uploads.keys().copied().collect();
-        replies
-            .into_iter()
-            .for_each(|held: Result<_>| reachable.extend(held.into_iter().flatten()));
+        let mut unseen: HashSet<SegmentId> =
+            asks.values().flat_map(HashMap::keys).copied().collect();
+        let mut replies: FuturesUnordered<_> = asks.into_iter().map(ask).collect();
+        // A silent node is waited for only while it might hold the last copy of something.
+        while !unseen.is_empty()
+            && let Some(held) = replies.next().await
+        {
+            for segment in held.into_iter().flatten() {
+                unseen.remove(&segment);
+            }
+        }
 
         let mut missing: Vec<Range<Key>> = Vec::new();
         for cell in cells {
@@ -54,7 +56,7 @@ impl Gateway {
                 .units(cell)
                 .iter()
                 .flat_map(Unit::slices)
-                .any(|(_, slice)| !reachable.contains(&slice.segment))
+                .any(|(_, slice)| unseen.contains(&slice.segment))
             {
                 let before = missing.pop_if(|last| last.end == cell.keys().start);
                 missing.push(before.unwrap_or(cell.keys()).start..cell.keys().end);
