@@ -79,6 +79,15 @@ def test_an_endless_stream_is_let_go_when_its_call_ends(send):
     assert not reader.is_alive()
 
 
+@pytest.fixture
+def hears_ctrl_c():
+    """A shell starts its background jobs deaf to Ctrl-C, and Python leaves them so."""
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield
+    signal.signal(signal.SIGINT, before)
+
+
+@pytest.mark.usefixtures("hears_ctrl_c")
 def test_ctrl_c_stops_a_call_and_leaves_the_store_usable(sky, name, send, stall):
     with pytest.raises(KeyboardInterrupt):
         send(stream(lambda: (os.kill(os.getpid(), signal.SIGINT), stall())))
