@@ -95,7 +95,8 @@ def main() -> None:
     results["loads"], numbers = [], itertools.count()
 
     def new_night(load):
-        return make_night(arguments.skyweave, arguments.work, arguments.seed, next(numbers), load)
+        sky = [f"--seed={arguments.seed}", f"--scale={arguments.scale}"]
+        return make_night(arguments.skyweave, arguments.work, sky, next(numbers), load)
 
     with ExitStack() as stack:
         engines = load_engines(arguments, stack)

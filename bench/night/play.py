@@ -37,11 +37,18 @@ class Visit(NamedTuple):
     rows: pa.Table
 
 
-def make_night(binary: Path, work: Path, seed: int, number: int, load: Load) -> list[Visit]:
-    """The visits of `skyweave synth night`, spread evenly over the load's seconds."""
+def make_night(binary: Path, work: Path, sky: list[str], number: int, load: Load) -> list[Visit]:
+    """The visits of `skyweave synth night`, for the options in `sky`, spread evenly over the load."""
     with TemporaryDirectory(dir=work) as folder:
-        flags = [f"--seed={seed}", f"--night={number}", f"--visits={load.visits}"]
-        synth = [binary, "synth", "night", folder, f"--scale={load.detection_scale}", *flags]
+        flags = [*sky, f"--night={number}", f"--visits={load.visits}"]
+        synth = [
+            binary,
+            "synth",
+            "night",
+            folder,
+            f"--detection-scale={load.detection_scale}",
+            *flags,
+        ]
         subprocess.run(synth, check=True)
         schedule = csv.DictReader(Path(folder, "_schedule.csv").read_text().splitlines())
         interval_s = load.seconds / load.visits

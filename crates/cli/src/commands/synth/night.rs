@@ -29,13 +29,18 @@ pub(crate) struct SynthNight {
     /// How many visits
     #[arg(long, default_value_t = 1000)]
     visits: u32,
+    /// The size of a visit, where 1 is 40,000 rows on average [default: the sky's scale]
+    #[arg(long, value_name = "SCALE")]
+    detection_scale: Option<f64>,
 }
 
 impl SynthNight {
     pub(super) fn run(self) -> Result<()> {
         let SkyOptions { out, cone, .. } = &self.options;
         let usual = Night::new(self.options.sky()?, self.night);
-        let visits = Night { visit_count: self.visits, patch: *cone, ..usual }.visits()?;
+        let detection_scale = self.detection_scale.unwrap_or(usual.detection_scale);
+        let visits =
+            Night { visit_count: self.visits, detection_scale, patch: *cone, ..usual }.visits()?;
         let files = Files::new(visits.iter().map(|visit| visit.rows as u64).sum());
         visits.par_iter().enumerate().try_for_each(|(index, visit)| {
             files.write_rows(out.join(file_name(index)), iter::once(visit.detections()))
