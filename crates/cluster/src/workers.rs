@@ -8,7 +8,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
 /// Room for three of the largest visits at once.
-const VISITS_MEMORY_KIB: usize = 256 << 10;
+const VISITS_MEMORY_KIB: usize = 512 << 10;
 
 /// Enough to keep eight cores sorting, and small beside the 4 GiB of a small machine.
 const OTHERS_MEMORY_KIB: usize = 768 << 10;

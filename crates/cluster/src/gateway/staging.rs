@@ -24,6 +24,9 @@ use crate::workers::start;
 /// of its nodes one request and one sync.
 const GROUP_BYTES: usize = 32 << 20;
 
+/// A group is in memory once, and twice more for each of three nodes: packed, and then framed.
+const COPIES_ON_THE_WIRE: usize = 7;
+
 /// A node that answers greetings is slow only after a second, plus this long for each megabyte:
 /// during a bulk load, it shares its link among many loaders.
 const PATIENCE_PER_MEGABYTE: Duration = Duration::from_secs(2);
@@ -125,12 +128,13 @@ impl Gateway {
         state: &State,
         is_visit: bool,
     ) -> Result<Vec<Segment>> {
+        let copies = if state.members.iter().len() > 1 { COPIES_ON_THE_WIRE } else { 1 };
         let begin = |group: Range<usize>| {
             let (gateway, staging, cuts, state) =
                 (self.clone(), staging.clone(), cuts.clone(), state.clone());
             async move {
                 let bytes: usize = cuts.cuts[group.clone()].iter().map(|cut| cut.bytes).sum();
-                let memory = gateway.workers.lane(is_visit).reserve(bytes + bytes / 4).await?;
+                let memory = gateway.workers.lane(is_visit).reserve(copies * bytes).await?;
                 Ok(start(async move {
                     gateway
                         .stage_group(&staging, cuts, group, &state, is_visit)
