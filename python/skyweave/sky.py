@@ -12,7 +12,7 @@ from skyweave._arguments import flag, integer, radius_arcsec, text, timeout_seco
 from skyweave._call import Call
 from skyweave._question import Pairing, Question
 from skyweave._tables import Names, is_catalog_name, sending
-from skyweave.errors import InvalidInput
+from skyweave.errors import InvalidInput, OutcomeUnknown, Unavailable
 from skyweave.records import Catalog, Receipt
 from skyweave.regions import Region
 from skyweave.result import Result
@@ -144,7 +144,7 @@ class Sky:
         matches, part = _matches(match, radius), None if part is None else _part(part)
         with (
             Call(f"ingest {catalog}", self._seconds(timeout), self._shows(progress)) as call,
-            sending("table", table, names, lambda: self._names_in(catalog, call)) as rows,
+            sending("table", table, names, lambda: self._names_in(catalog, key, call)) as rows,
         ):
             return Receipt(**self._open().ingest(rows, catalog, key, matches, part, call))
 
@@ -266,8 +266,16 @@ class Sky:
     def _shows(self, progress: object) -> bool | None:
         return self._progress if progress is None else flag("progress", progress)
 
-    def _names_in(self, name: str, call: Call) -> Names:
-        for catalog in self.catalogs(timeout=call.seconds_left()):
+    def _names_in(self, name: str, key: str | None, call: Call) -> Names:
+        try:
+            catalogs = self.catalogs(timeout=call.seconds_left())
+        except Unavailable as error:
+            if key is None:
+                raise
+            raise OutcomeUnknown(
+                f"key '{key}' may have been used ({error}); send it again"
+            ) from error
+        for catalog in catalogs:
             if catalog.name == name:
                 return Names(catalog.id, catalog.ra, catalog.dec)
         return Names()

@@ -102,21 +102,34 @@ impl Sky {
     }
 
     /// Stores a batch atomically and durably, and matches it with all that was committed before it.
-    pub fn ingest(&self, batch: Batch, mut call: Call) -> Result<Receipt> {
-        let Batch { catalog, mut input, key, matches, part } = batch;
+    pub fn ingest(&self, batch: Batch, call: Call) -> Result<Receipt> {
+        let Batch { catalog, input, key, matches, part } = batch;
         if part.is_some() && key.is_none() {
             return Err(invalid!("a part has no key; give all the parts of a load the same one"));
         }
+        let may_be_resent = key.is_some();
+        let key = key.unwrap_or_else(|| uuid::Uuid::new_v4().to_string());
+        let ingest = Ingest { catalog, key, matches, part };
+        let result = match self.send(&ingest, input, call) {
+            Err(error @ Error::Unavailable(_)) if may_be_resent && !self.is_unused(&ingest) => {
+                Err(in_doubt(&error, &ingest.key))
+            }
+            result => result,
+        };
+        let name = (ingest.catalog, ingest.key);
+        match &result {
+            Err(Error::OutcomeUnknown(_)) => self.0.keys_in_doubt.lock().insert(name),
+            Ok(_) => self.0.keys_in_doubt.lock().remove(&name),
+            Err(_) => false,
+        };
+        result
+    }
+
+    /// Sends a batch to one gateway after another. Its errors speak only of these attempts.
+    fn send(&self, ingest: &Ingest, mut input: Input, mut call: Call) -> Result<Receipt> {
         if let Gateways::Remote(..) = self.0.gateways {
             input.table = self.repeatable(input.table, &mut call)?;
         }
-        let may_be_resent = key.is_some();
-        let ingest = Ingest {
-            catalog,
-            key: key.unwrap_or_else(|| uuid::Uuid::new_v4().to_string()),
-            matches,
-            part,
-        };
         let (doubt, progress) = (Doubt::default(), call.progress.clone());
         let attempt = |gateway: GatewayPeer| {
             let (gateway, ingest) = (gateway.far.clone(), ingest.clone());
@@ -125,25 +138,12 @@ impl Sky {
         };
         // The last round ends just before the timeout, so that the error can say what went wrong.
         let persistence = call.time_left().map_or(INGEST_PERSISTENCE, |left| left.mul_f64(0.9));
-        let is_visit =
-            part.is_none() && input.table.rows().is_some_and(|rows| rows <= MOST_ROWS_OF_A_VISIT);
-        let patience = if is_visit { Patience::BRIEF } else { Patience::LONG };
-        let result =
-            self.0.runtime.wait(&mut call, self.0.gateways.call(patience, persistence, attempt));
-        let result =
-            locate(result, &[input]).map_err(|error| match doubt.conclude(error, &ingest.key) {
-                error @ Error::Unavailable(_) if may_be_resent && !self.is_unused(&ingest) => {
-                    in_doubt(&error, &ingest.key)
-                }
-                error => error,
-            });
-        let name = (ingest.catalog, ingest.key);
-        match &result {
-            Err(Error::OutcomeUnknown(_)) => self.0.keys_in_doubt.lock().insert(name),
-            Ok(_) => self.0.keys_in_doubt.lock().remove(&name),
-            Err(_) => false,
-        };
-        result
+        let is_small = input.table.rows().is_some_and(|rows| rows <= MOST_ROWS_OF_A_VISIT);
+        let patience =
+            if is_small && ingest.part.is_none() { Patience::BRIEF } else { Patience::LONG };
+        let sent = self.0.gateways.call(patience, persistence, attempt);
+        let result = self.0.runtime.wait(&mut call, sent);
+        locate(result, &[input]).map_err(|error| doubt.conclude(error, &ingest.key))
     }
 
     /// Whether no earlier call is known to have used this key. A caller who sends a key again to
