@@ -38,7 +38,7 @@ class Visit(NamedTuple):
 
 
 def make_night(binary: Path, work: Path, sky: list[str], number: int, load: Load) -> list[Visit]:
-    """The visits of `skyweave synth night`, for the options in `sky`, spread evenly over the load."""
+    """The visits of `skyweave synth night` with the options `sky`, spread over the load."""
     with TemporaryDirectory(dir=work) as folder:
         flags = [*sky, f"--night={number}", f"--visits={load.visits}"]
         synth = [
