@@ -2,6 +2,7 @@
 
 exact      An answer is the snapshot at its version: every pair once, no other, and every batch
            whole or absent. A partial one lacks just the left rows inside `missing`.
+           What a stream yields before it raises is a part of that answer, with nothing twice.
 matches    A receipt has the pairs with all committed before it, and those inside its batch once.
 durable    An acknowledged batch keeps its receipt, whatever fails.
 fresh      A query reflects every ingest acknowledged before it began, or is at the version asked.
@@ -11,6 +12,7 @@ refused    A batch that was only ever `Unavailable`, or that lacks a part, never
 settled    `Unavailable` settles a key: its rows had not committed, and will not unless sent again.
 marked     Sky is missing only if the caller allows it, and only under faults beyond the promise.
 available  Without one rack and one more process, patient calls succeed, and nothing crashes.
+           Only a stream that has begun may raise, and only if a gateway is struck during it.
 explicit   A call fails only with an error that the interface gives for it.
 """
 
@@ -37,14 +39,17 @@ def check(record):
 
 def exact(record, history):
     for query in record.only(Query):
-        if query.error is None:
+        if query.error is None or query.fragment is not None:
             question = query.question
             left, right = (
                 history.snapshot(side, query.version) if isinstance(side, str) else side
                 for side in (question.left, question.right)
             )
             expected = reference.answer(question, left, right, query.missing)
-            if difference := reference.difference(query.answer, expected):
+            got = query.answer
+            if query.error:
+                got, expected = query.fragment, reference.among(expected, query.fragment)
+            if difference := reference.difference(got, expected):
                 yield Violation("exact", difference, query)
 
 
@@ -151,7 +156,7 @@ def available(record, _):
     for call in record.calls:
         is_patient = call.timeout_seconds >= PATIENT_SECONDS
         has_failed = call.error in ("Unavailable", "OutcomeUnknown")
-        if is_patient and has_failed and not _is_excused(record, call):
+        if is_patient and has_failed and not (_is_excused(record, call) or _was_cut(record, call)):
             yield Violation("available", "a patient call failed", call)
     for crash in record.crashes:
         yield Violation("available", f"a process is dead: {crash}")
@@ -179,6 +184,12 @@ def _may_commit(call):
 
 def _is_excused(record, call):
     return any(fault.overlaps(call) for fault in record.faults if not fault.is_promised)
+
+
+def _was_cut(record, call):
+    """Rows that a caller already holds cannot be taken back, so their stream cannot start again."""
+    has_begun = isinstance(call, Query) and call.fragment is not None
+    return has_begun and any(blow.overlaps(call) for blow in record.gateway_blows)
 
 
 CHECKS = [

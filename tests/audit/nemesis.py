@@ -138,9 +138,10 @@ class Nemesis:
 
     @contextmanager
     def _killed(self, names):
-        self._signal(names, signal.SIGKILL)
-        while any(_is_alive(self._process(name)) for name in names):
-            time.sleep(0.01)
+        with self._blow("kill", names):
+            self._signal(names, signal.SIGKILL)
+            while any(_is_alive(self._process(name)) for name in names):
+                time.sleep(0.01)
         yield
         # Together, for a ledger member may wait for its peers, and a gateway for the ledger.
         with ThreadPoolExecutor(len(names)) as pool:
@@ -154,11 +155,19 @@ class Nemesis:
 
     @contextmanager
     def _paused(self, names):
-        self._signal(names, signal.SIGSTOP)
+        with self._blow("pause", names):
+            self._signal(names, signal.SIGSTOP)
         try:
             yield
         finally:
             self._signal(names, signal.SIGCONT)
+
+    @contextmanager
+    def _blow(self, kind, names):
+        began = time.monotonic()
+        yield
+        if gateways := [name for name in self._names(role="gateway") if name in names]:
+            self.record.gateway_blows.append(Fault(kind, gateways, True, began, time.monotonic()))
 
     def _signal(self, names, number):
         for process in map(self._process, names):

@@ -59,6 +59,8 @@ class Query(Call):
     question: Question
     answer: np.ndarray | int | None = None
     missing: list[tuple[int, int]] | None = None
+    # What a stream had handed to its caller when it raised, if it had begun.
+    fragment: np.ndarray | None = None
 
 
 @dataclass
@@ -81,6 +83,8 @@ class Record:
     faults: list[Fault] = field(default_factory=list)
     # Processes that died unasked, or would not start, on a disk that nobody had damaged.
     crashes: list[str] = field(default_factory=list)
+    # The instants at which gateways were killed or frozen, rather than the outages that followed.
+    gateway_blows: list[Fault] = field(default_factory=list)
 
     def only(self, kind):
         return [call for call in self.calls if isinstance(call, kind)]

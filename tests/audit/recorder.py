@@ -30,13 +30,21 @@ def _note_receipt(call, receipt):
         call.matches = {name: _array(pairs, PAIR) for name, pairs in receipt.matches.items()}
 
 
-def _read(result, question):
-    dtype = PAIR if question.right else ROW
-    if question.reading == "count":
+def _read(result, query):
+    dtype = PAIR if query.question.right else ROW
+    if query.question.reading == "count":
         return result.count()
-    if question.reading == "stream":
-        return _array(pa.Table.from_batches(result.batches(), result.schema), dtype)
-    return _array(result.to_arrow(), dtype)
+    if query.question.reading == "table":
+        return _array(result.to_arrow(), dtype)
+    batches = []
+    try:
+        for batch in result.batches():
+            batches.append(batch)
+    except skyweave.Error:
+        if batches:
+            query.fragment = _array(pa.Table.from_batches(batches), dtype)
+        raise
+    return _array(pa.Table.from_batches(batches, result.schema), dtype)
 
 
 class Recorder:
@@ -79,7 +87,7 @@ class Recorder:
             result = self._result(question, call.timeout_seconds)
             # A caller who looks at `missing` first must not be misled by what fails later.
             call.version, call.missing = result.version, result.missing
-            call.answer = _read(result, question)
+            call.answer = _read(result, call)
 
     def _result(self, question, timeout_seconds):
         options = {

@@ -72,6 +72,13 @@ def answer(question, left, right, missing):
     return lone if question.keep == "unmatched" else np.concatenate([pairs, lone])
 
 
+def among(expected, fragment):
+    """The expected rows that a fragment names, so that any it adds or repeats is a difference."""
+    ids = [name for name in expected.dtype.names if name.endswith("id")]
+    named = set(fragment[ids].tolist())
+    return expected[np.array([each in named for each in expected[ids].tolist()], bool)]
+
+
 def difference(got, expected):
     """In words, or None if there is none. `got` is rows, pairs or their count."""
     if isinstance(got, int):

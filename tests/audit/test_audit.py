@@ -8,7 +8,7 @@ import pytest
 
 from tests.audit import checker, report
 from tests.audit.history import History, has_whole_receipt
-from tests.audit.record import Ingest, Lookup, Query
+from tests.audit.record import PATIENT_SECONDS, Fault, Ingest, Lookup, Query
 from tests.audit.reference import PAIR
 from tests.audit.run import run
 
@@ -132,6 +132,31 @@ def fail_with(error):
     return lambda record: later(record, last_search(record), error=error)
 
 
+def break_a_stream(fragment, blow_after_seconds=0.5):
+    """The stream lasts a second, and yields `fragment` of its true pairs."""
+
+    def tamper(record):
+        query = first(record, Query, has_pairs)
+        broken = {"error": "Unavailable", "answer": None, "fragment": fragment(query.answer.copy())}
+        later(record, query, timeout_seconds=PATIENT_SECONDS, **broken)
+        instant = record.calls[-1].began + blow_after_seconds
+        record.gateway_blows = [Fault("kill", ["a gateway"], True, instant, instant)]
+
+    return tamper
+
+
+def swap_partners(pairs):
+    pairs["right_id"] = pairs["left_id"]
+    return pairs
+
+
+def test_a_stream_may_break_with_its_gateway(record):
+    broken = replace(record, calls=list(record.calls))
+    break_a_stream(lambda pairs: pairs[::2])(broken)
+    history, broken.calls = History(broken), broken.calls[-1:]
+    assert [*checker.exact(broken, history), *checker.available(broken, history)] == []
+
+
 TAMPERINGS = {
     "a pair dropped": (checker.exact, alter_pairs(lambda pairs: pairs[1:])),
     "a pair twice": (checker.exact, alter_pairs(lambda pairs: np.append(pairs, pairs[:1]))),
@@ -139,6 +164,9 @@ TAMPERINGS = {
     "a wrong count": (checker.exact, miscount),
     "half a batch": (checker.exact, apply_half_a_batch),
     "pairs inside missing sky": (checker.exact, answer_for_missing_sky),
+    "a pair twice in a fragment": (checker.exact, break_a_stream(lambda pairs: pairs[[0, 0]])),
+    "false pairs in a fragment": (checker.exact, break_a_stream(swap_partners)),
+    "wrong separations in a fragment": (checker.exact, break_a_stream(shift_separations)),
     "a match dropped": (checker.matches, drop_a_match),
     "a receipt lost": (checker.durable, lose_a_receipt),
     "a stale answer": (checker.fresh, answer_from_the_past),
@@ -151,6 +179,8 @@ TAMPERINGS = {
     "a doubt settled wrongly": (checker.settled, refuse_a_batch_in_doubt_that_committed),
     "reachable sky marked": (checker.marked, mark_reachable_sky),
     "a needless refusal": (checker.available, fail_with("Unavailable")),
+    "a stream given up unbegun": (checker.available, break_a_stream(lambda _: None)),
+    "a stream broken long after a blow": (checker.available, break_a_stream(np.copy, -0.5)),
     "a strange error": (checker.explicit, fail_with("InvalidInput")),
 }
 
