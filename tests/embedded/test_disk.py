@@ -1,6 +1,6 @@
 """A disk that fills up or loses data gives an error or an exact account, never a wrong answer."""
 
-import time
+import mmap
 
 import astropy.units as u
 import mocpy
@@ -116,7 +116,6 @@ def test_damage_after_a_first_read_is_an_error_and_spares_what_was_read(tmp_path
     with skyweave.open(tmp_path) as sky:
         sky.ingest("stars", {"id": [1], "ra": [10.0], "dec": [20.5]})
         (pack,) = tmp_path.glob("segments/*.pack")
-        time.sleep(0.3)  # until a verdict on the file is worth keeping
         before = sky.search("stars").to_arrow()
         changed = pack.read_bytes().replace(np.float64(20.5).tobytes(), np.float64(21.5).tobytes())
         with pack.open("r+b") as file:
@@ -124,6 +123,20 @@ def test_damage_after_a_first_read_is_an_error_and_spares_what_was_read(tmp_path
         with pytest.raises(skyweave.Unavailable, match="segments"):
             sky.search("stars").to_arrow()
         assert before["dec"].to_pylist() == [20.5]
+
+
+def test_damage_that_leaves_no_trace_on_the_file_is_an_error(tmp_path):
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("stars", {"id": [1], "ra": [10.0], "dec": [20.5]})
+        (pack,) = tmp_path.glob("segments/*.pack")
+        with pack.open("r+b") as file, mmap.mmap(file.fileno(), 0) as bytes_:
+            # Once a mapped page is dirty, writing to it changes none of the file's times.
+            place = bytes_.find(np.float64(20.5).tobytes())
+            bytes_[place] ^= 0
+            assert sky.search("stars").to_arrow()["dec"].to_pylist() == [20.5]
+            bytes_[place] ^= 1
+            with pytest.raises(skyweave.Unavailable, match="checksum"):
+                sky.search("stars").to_arrow()
 
 
 def test_a_query_away_from_the_damage_is_whole(damaged):

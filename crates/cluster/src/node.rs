@@ -185,7 +185,7 @@ impl Node for StorageNode {
         let store = self.store.clone();
         let copy = move || {
             let copies = store.read(segment, &columns)?.iter().map(detach).collect();
-            store.read(segment, &columns).and(copies)
+            store.confirm(segment, &columns).and(copies)
         };
         blocking(copy).await
     }
@@ -199,7 +199,7 @@ impl Node for StorageNode {
         blocking(move || {
             Ok(segments
                 .iter()
-                .map(|(segment, columns)| store.read(*segment, columns).is_ok())
+                .map(|(segment, columns)| store.confirm(*segment, columns).is_ok())
                 .collect())
         })
         .await

@@ -35,7 +35,7 @@ impl Shelf {
         let piece = task.answer(units, &self);
         if let Some(store) = &self.store {
             for (segment, columns) in self.in_use.take() {
-                store.read(segment, &columns.into_keys().collect::<Vec<_>>())?;
+                store.confirm(segment, &columns.into_keys().collect::<Vec<_>>())?;
             }
         }
         piece

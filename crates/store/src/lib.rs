@@ -9,7 +9,6 @@ mod pack;
 mod scratch;
 mod size;
 mod store;
-mod vintage;
 
 pub use id::{DiskId, SegmentId, StagingId};
 pub use mapped::detach;

@@ -7,18 +7,18 @@
 //! Each column of each segment is an Arrow stream with a checksum of its own, so a match reads and
 //! checks only the few columns that it needs, however wide the catalog is.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::sync::OnceLock;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::buffer::Buffer;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::mapped;
-use crate::vintage::{Stamp, Vintage};
 
 const MAGIC: &[u8; 6] = b"SKYWPK";
 const FORMAT: u16 = 1;
@@ -35,7 +35,7 @@ struct Column {
     bytes: Range<usize>,
     checksum: u64,
     #[serde(skip)]
-    checked: Mutex<Option<(Vintage, ArrayRef)>>,
+    decoded: OnceLock<ArrayRef>,
 }
 
 /// Writes numbered segments to a new `file`. The caller syncs it.
@@ -55,7 +55,7 @@ pub(crate) fn write(file: &File, segments: &[(u32, RecordBatch)]) -> io::Result<
             columns.push(Column {
                 bytes: start..end,
                 checksum: checksum.digest(),
-                checked: Mutex::default(),
+                decoded: OnceLock::new(),
             });
         }
         directory.push(Segment { number: *number, columns });
@@ -70,17 +70,24 @@ pub(crate) fn write(file: &File, segments: &[(u32, RecordBatch)]) -> io::Result<
     out.flush()
 }
 
+/// When a column that has been read before is checked against its checksum.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Check {
+    Now,
+    /// The caller will ask again, once it has finished with the column.
+    Later,
+}
+
 /// A pack that is open for reading.
 pub(crate) struct Pack {
-    /// The file as it was when it was opened. Once that differs, it must be opened again.
-    pub(crate) stamp: Stamp,
+    inode: u64,
     bytes: Buffer,
     directory: Vec<Segment>,
 }
 
 impl Pack {
     pub(crate) fn open(file: &File) -> io::Result<Self> {
-        let (stamp, bytes) = (Stamp::of(&file.metadata()?), mapped::map(file)?);
+        let (inode, bytes) = (file.metadata()?.ino(), mapped::map(file)?);
         let cut_short = || io::Error::other("it is cut short");
         let (body, trailer) = bytes.split_last_chunk::<TRAILER_BYTES>().ok_or_else(cut_short)?;
         let [length, checksum, kind] = [0, 1, 2].map(|word| trailer.as_chunks::<8>().0[word]);
@@ -98,26 +105,37 @@ impl Pack {
             .filter(|directory| xxh3_64(directory) == u64::from_le_bytes(checksum))
             .ok_or_else(|| io::Error::other("its directory fails its checksum"))?;
         let directory = postcard::from_bytes(directory).map_err(io::Error::other)?;
-        Ok(Self { stamp, bytes, directory })
+        Ok(Self { inode, bytes, directory })
+    }
+
+    /// Whether this is still the whole of `file`. Reading past the end of a mapping is fatal.
+    pub(crate) fn is(&self, file: &Metadata) -> bool {
+        (self.inode, self.bytes.len() as u64) == (file.ino(), file.len())
     }
 
     /// The chosen columns of the segment with this `number`, if it is here.
-    pub(crate) fn read(&self, number: u32, columns: &[usize]) -> io::Result<Option<Vec<ArrayRef>>> {
+    pub(crate) fn read(
+        &self,
+        number: u32,
+        columns: &[usize],
+        check: Check,
+    ) -> io::Result<Option<Vec<ArrayRef>>> {
         let Ok(found) = self.directory.binary_search_by_key(&number, |segment| segment.number)
         else {
             return Ok(None);
         };
-        let vintage = self.stamp.vintage();
         let read = |&column: &usize| match self.directory[found].columns.get(column) {
-            Some(column) => self.checked(column, vintage),
+            Some(column) => self.column(column, check),
             None => Err(io::Error::other(format!("it has no column {column}"))),
         };
         columns.iter().map(read).collect::<io::Result<_>>().map(Some)
     }
 
-    fn checked(&self, column: &Column, vintage: Option<Vintage>) -> io::Result<ArrayRef> {
-        let mut checked = column.checked.lock();
-        if let Some((_, array)) = checked.as_ref().filter(|(then, _)| Some(*then) == vintage) {
+    fn column(&self, column: &Column, check: Check) -> io::Result<ArrayRef> {
+        // Damaged numbers are only wrong. Damaged offsets, of text or lists, would lead anywhere.
+        let is_harmless =
+            |array: &&ArrayRef| check == Check::Later && array.data_type().is_primitive();
+        if let Some(array) = column.decoded.get().filter(is_harmless) {
             return Ok(array.clone());
         }
         if self
@@ -127,10 +145,12 @@ impl Pack {
         {
             return Err(io::Error::other("a column fails its checksum"));
         }
+        if let Some(array) = column.decoded.get() {
+            return Ok(array.clone());
+        }
         let rows =
             mapped::decode(self.bytes.slice_with_length(column.bytes.start, column.bytes.len()))?;
-        *checked = vintage.map(|vintage| (vintage, rows.column(0).clone()));
-        Ok(rows.column(0).clone())
+        Ok(column.decoded.get_or_init(|| rows.column(0).clone()).clone())
     }
 }
 
@@ -162,11 +182,11 @@ mod tests {
         let mut file = tempfile::tempfile().unwrap();
         file.write_all(bytes).unwrap();
         let Ok(pack) = Pack::open(&file) else { return false };
-        assert_eq!(pack.read(5, &[0]).unwrap(), None);
+        assert_eq!(pack.read(5, &[0], Check::Now).unwrap(), None);
         let mut is_whole = true;
         for (number, rows) in segments() {
             for (index, column) in rows.columns().iter().enumerate() {
-                match pack.read(number, &[index]) {
+                match pack.read(number, &[index], Check::Now) {
                     Ok(found) => assert_eq!(found, Some(vec![column.clone()])),
                     Err(_) => is_whole = false,
                 }

@@ -13,8 +13,7 @@ use quick_cache::sync::Cache;
 use skyweave_error::{Error, Result};
 use uuid::Uuid;
 
-use crate::pack::{self, Pack};
-use crate::vintage::Stamp;
+use crate::pack::{self, Check, Pack};
 use crate::{DiskId, SegmentId, StagingId};
 
 /// Each open pack is a mapping, of which Linux allows a process 65,530.
@@ -95,31 +94,43 @@ impl Store {
         Ok(())
     }
 
-    /// The chosen columns of a segment, checked against their checksums.
+    /// The chosen columns of a segment, as views of a file that may be damaged at any moment.
     ///
-    /// They are views of a file that may be damaged at any moment. So whatever is made of them must
-    /// be a copy, and is sound only if reading them once more afterwards succeeds too.
+    /// Whatever is made of them must be a copy, and is sound only if [`Store::confirm`] then agrees.
     pub fn read(&self, segment: SegmentId, columns: &[usize]) -> Result<Vec<ArrayRef>> {
-        match self.read_indexed(segment, columns) {
+        self.find(segment, columns, Check::Later)
+    }
+
+    /// Succeeds if the chosen columns of a segment are here, and pass their checksums right now.
+    pub fn confirm(&self, segment: SegmentId, columns: &[usize]) -> Result<()> {
+        self.find(segment, columns, Check::Now).map(drop)
+    }
+
+    fn find(&self, segment: SegmentId, columns: &[usize], check: Check) -> Result<Vec<ArrayRef>> {
+        let find = || self.find_indexed(segment, columns, check);
+        match find() {
             // Another process may have staged it since the folder was listed.
-            Err(_) if self.is_shared => {
-                self.list().and_then(|()| self.read_indexed(segment, columns))
-            }
-            read => read,
+            Err(_) if self.is_shared => self.list().and_then(|()| find()),
+            found => found,
         }
     }
 
-    fn read_indexed(&self, segment: SegmentId, columns: &[usize]) -> Result<Vec<ArrayRef>> {
+    fn find_indexed(
+        &self,
+        segment: SegmentId,
+        columns: &[usize],
+        check: Check,
+    ) -> Result<Vec<ArrayRef>> {
         let first = PackName { lowest: segment.staging.segment(0), salt: 0 };
         let mut before = PackName { lowest: segment, salt: u32::MAX };
         let mut damage = None;
         while let Some(name) = { self.names.read().range(first..before).next_back().copied() } {
-            match self.pack(name).and_then(|pack| pack.read(segment.number, columns)) {
+            match self.pack(name).and_then(|pack| pack.read(segment.number, columns, check)) {
                 Ok(Some(arrays)) => return Ok(arrays),
                 Ok(None) => {}
                 Err(cause) => {
-                    damage = damage
-                        .or(Some(format!("cannot read {}: {cause}", self.path(name).display())))
+                    let problem = format!("cannot read {}: {cause}", self.path(name).display());
+                    damage = damage.or(Some(problem));
                 }
             }
             before = name;
@@ -131,8 +142,8 @@ impl Store {
 
     fn pack(&self, name: PackName) -> io::Result<Arc<Pack>> {
         let path = self.path(name);
-        let stamp = Stamp::of(&fs::metadata(&path)?);
-        if let Some(pack) = self.open.get(&name).filter(|pack| pack.stamp == stamp) {
+        let file = fs::metadata(&path)?;
+        if let Some(pack) = self.open.get(&name).filter(|pack| pack.is(&file)) {
             return Ok(pack);
         }
         let pack = Arc::new(Pack::open(&File::open(path)?)?);
