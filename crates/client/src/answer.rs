@@ -5,6 +5,7 @@ use std::path::Path;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::Result;
 use skyweave_ledger::Version;
@@ -137,7 +138,10 @@ impl Rows {
         let (answer, progress) = (&self.answer, self.call.progress.clone());
         let (reply, gateway, replies) = match std::mem::replace(&mut self.flow, Flow::Over) {
             Flow::NotBegun => answer.sky.ask(&mut self.call, |gateway| {
-                let mut replies = answer.run(&gateway, Want::Rows, &progress);
+                // Until a reply has rows, nothing has been handed over that forbids beginning again.
+                let replies = answer.run(&gateway, Want::Rows, &progress);
+                let mut replies =
+                    replies.try_skip_while(|reply| ready(Ok(reply.batches.is_empty()))).boxed();
                 async move { Ok((replies.try_next().await?, gateway, replies)) }
             })?,
             Flow::From(gateway, mut replies) => {
