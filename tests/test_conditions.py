@@ -10,6 +10,12 @@ HUGE = {
     "sums": "id" + "+1" * 20_000 + ">0",
     "brackets": "(" * 5000 + "id>0" + ")" * 5000,
     "negations": "not " * 5000 + "id>0",
+    "types": "arrow_cast(id, '" + "List(" * 3000 + "Int64" + ")" * 3000 + "') is null",
+    "casts": "cast(" * 40 + "id" + ")" * 40,
+    "cases": "case " * 100 + "id",
+    "ranges": "(id>0)" + " between false and true" * 25,
+    "padding": "lpad('x', 2000000000, 'y') = 'y'",
+    "joining": "'x' || 'y' = 'z'",
     "text": "repeat('x', 2000000000) = 'y'",
 }
 
@@ -25,3 +31,17 @@ def test_a_long_list_and_the_deepest_sum_allowed_are_answered(sky, stored):
     odd = ", ".join(str(number) for number in range(-9999, 10_000, 2))
     assert sky.search(stars, where=f"id in ({odd})").count() == 50
     assert sky.search(stars, where="id" + "+1" * 250 + ">339").count() == 10
+
+
+def test_arithmetic_functions_ranges_and_text_are_understood(sky, stored):
+    stars = stored(
+        {"id": [1, 2, 3], "ra": [1.0] * 3, "dec": [-5.5, 0.0, 7.0], "Name": ["a'b", "c", None]}
+    )
+    for condition, ids in {
+        "ABS(dec) BETWEEN 5 AND 6": [1],
+        "floor(dec) = -6 or sqrt(power(dec, 2)) >= 7e0": [1, 3],
+        "Name = 'a''b'": [1],
+        "not (Name is null) and upper(Name) like 'C%'": [2],
+        "id % 2 <> 0 and id & 2 = 2": [3],
+    }.items():
+        assert sorted(sky.search(stars, where=condition).to_arrow()["id"].to_pylist()) == ids

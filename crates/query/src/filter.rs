@@ -4,36 +4,22 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, DataFusionError};
-use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
+use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::prelude::SessionConfig;
+use datafusion::prelude::{Expr, SessionConfig};
 use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr as Sql, ExprWithAlias};
-use datafusion::sql::sqlparser::dialect::GenericDialect;
-use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Layout;
 
-use crate::{Condition, Side};
-
-/// Room for a list of tens of thousands of ids.
-const LONGEST_CONDITIONS_BYTES: usize = 1 << 20;
-
-/// An expression is no deeper than it has words and operators. Planning recurses on that depth, and
-/// takes time in its square, so a few thousand would overflow the stack of any process that tried.
-const MOST_WORDS: usize = 256;
+use crate::{Condition, Side, grammar};
 
 /// Column names such as `Gmag` keep their case.
 static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
     let mut config = SessionConfig::new();
     config.options_mut().sql_parser.enable_ident_normalization = false;
-    let mut session =
-        SessionStateBuilder::new().with_config(config).with_default_features().build();
-    // A few characters of these can ask for any amount of memory.
-    for function in ["repeat", "replace"] {
-        let _ = session.deregister_udf(function);
-    }
-    session
+    SessionStateBuilder::new().with_config(config).with_default_features().build()
 });
 
 /// One `AND` term of a condition, on one side's columns.
@@ -46,39 +32,6 @@ pub(crate) struct Filter {
     test: Arc<dyn PhysicalExpr>,
 }
 
-/// Refuses conditions that are too large to plan safely, without parsing them.
-pub(crate) fn check_size(conditions: &[Condition]) -> Result<()> {
-    if conditions.iter().map(|condition| condition.sql.len()).sum::<usize>()
-        > LONGEST_CONDITIONS_BYTES
-    {
-        return Err(invalid!(
-            "the conditions are over {LONGEST_CONDITIONS_BYTES} bytes long; shorten them"
-        ));
-    }
-    let mut words = conditions.len();
-    for Condition { sql, .. } in conditions {
-        let tokens = Tokenizer::new(&GenericDialect, sql).tokenize();
-        let mut tokens =
-            tokens.map_err(|cause| unusable(sql, &DataFusionError::Plan(cause.to_string())))?;
-        tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
-        // The items of a list, with their signs, add no depth.
-        let adds_depth = |pair: &&[Token]| {
-            !matches!(
-                pair,
-                [Token::Comma, Token::Minus]
-                    | [_, Token::Comma | Token::Number(..) | Token::SingleQuotedString(_)]
-            )
-        };
-        words += tokens.windows(2).filter(adds_depth).count();
-    }
-    if words > MOST_WORDS {
-        return Err(invalid!(
-            "the conditions have over {MOST_WORDS} words and operators; for many values, write 'id IN (1, 2, 3)'"
-        ));
-    }
-    Ok(())
-}
-
 impl Filter {
     /// The filters that `condition` puts on each of `sides`.
     pub(crate) fn compile(
@@ -87,8 +40,10 @@ impl Filter {
     ) -> Result<Vec<(Side, Self)>> {
         let sides =
             sides.iter().filter(|(side, _)| condition.side.is_none_or(|only| only == *side));
-        let parsed = SESSION
-            .sql_to_expr_with_alias(&condition.sql, &SESSION.config_options().sql_parser.dialect);
+        let parsed = SESSION.sql_to_expr_with_alias(
+            &grammar::restrict(&condition.sql)?,
+            &SESSION.config_options().sql_parser.dialect,
+        );
         let mut terms = match parsed.map_err(|cause| unusable(&condition.sql, &cause))? {
             ExprWithAlias { expr, alias: None } => vec![expr],
             _ => {
@@ -151,9 +106,15 @@ impl Filter {
             }
             logical => logical.map_err(unusable)?,
         };
-        if logical.is_volatile() {
+        // Planning writes the operand of a BETWEEN out twice, so nesting them would double it each time.
+        let is_between = |part: &Expr| Ok(matches!(part, Expr::Between(_)));
+        let is_nested = |part: &Expr| match part {
+            Expr::Between(between) => between.expr.exists(is_between),
+            _ => Ok(false),
+        };
+        if logical.exists(is_nested).map_err(unusable)? {
             return Err(invalid!(
-                "the condition '{sql}' changes from run to run; use only columns and constants"
+                "the condition '{sql}' has one BETWEEN inside another; join them with AND"
             ));
         }
         let used = logical.column_refs();

@@ -7,6 +7,7 @@
 
 mod answer;
 mod filter;
+mod grammar;
 mod plan;
 mod query;
 mod schedule;

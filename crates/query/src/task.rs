@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Layout, Version};
 
-use crate::filter::{Filter, check_size};
+use crate::filter::Filter;
+use crate::grammar::check_size;
 use crate::{Query, Side};
 
 /// A query and the facts that fix its meaning. The same binding gives the same task everywhere.
