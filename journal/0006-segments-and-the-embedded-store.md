@@ -12,8 +12,25 @@ Decoding 20M rows of Parquet takes 0.11 to 0.15 s on 8 cores, which is as long a
 rows of it. So segments are Arrow, read in place. The price is disk: 44 bytes a row for a table whose
 Parquet has 28, of which 16 are the key and the row's place in its batch.
 
-Each column has its own checksum, checked the first time that a process reads it. One checksum for a
-segment would make a match of a 150-column catalog read all 150.
+Each column has its own checksum. One for a whole segment would make a match of a 150-column catalog
+read all 150.
+
+## When a checksum is checked
+
+A mapped file is not a copy: its bytes can change after they were checked. Three designs were run.
+
+| design | full join, 20M x 7M | a small field | what an independent audit did to it |
+|---|--:|--:|---|
+| Once, at the first read | 0.43 CPU s | 1.4 ms | Flipped bytes under a running node: 41 wrong answers in one run |
+| Again if the file's stamp changes or a page is read from disk (commit `1b028e4`) | 0.44 CPU s | 1.3 ms | Wrote through a mapping, which changes no stamp: a wrong answer |
+| **Again after every use** | 0.55 CPU s | 2.4 ms | Nothing wrong in the same attack |
+
+(Single warm runs on 8 busy cores.) The last is also the simplest: a unit's piece is copied out, its
+columns are hashed, and only then is it released. Checking *after* use leaves no window. The cost is
+about a millisecond for each full segment that a unit touches, however few rows it probes, which falls
+hardest on small visits to dense cells. Checksums for blocks of rows would win that back.
+
+The wrong guess was that "immutable" described the file. It described only our own code.
 
 ## One file for each request, not an append-only log
 

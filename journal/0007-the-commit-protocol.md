@@ -25,7 +25,7 @@ segments that it wants.
 | a second match when a commit came in between | The match follows the commit, so there is nothing to redo |
 
 The last is a choice for simplicity, not speed. Matching while the rows are being staged would take
-the match off the critical path; 0012 has what that phase costs.
+the match off the critical path; 0011 has what that phase costs.
 
 ## Who knows that an ingest failed
 
@@ -36,6 +36,10 @@ the match off the critical path; 0012 has what that phase costs.
 - Now the client knows by itself. A gateway commits only a table whose closing message it has read.
   The client lets that message through a gate, and on giving up shuts the gate first. If no attempt
   got through without a verdict, the batch cannot commit. Otherwise the outcome is unknown.
+- That was still wrong, as an audit showed eleven times. It is true of the *call*, but someone who sends a
+  key again to settle a doubt reads it as true of the *batch*. So for a caller's own key the client now
+  says `Unavailable` only if it has no earlier doubt about that key and the ledger has just been seen not
+  to have it.
 
 The same gate makes it safe to race a silent gateway with another: both send one key, and the ledger
 takes the first.
