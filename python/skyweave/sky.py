@@ -190,7 +190,8 @@ class Sky:
                 `"unmatched"`. One with no partner has nulls on the right.
             columns: More columns: `"left_mag"`, `"right_mag"`, `"mag"` for each side that has it,
                 `"*"` for all, or `{"left": [...], "right": [...]}`.
-            where: Filters rows before matching: SQL with columns named in the same way, or
+            where: Filters rows before matching, by comparisons, arithmetic and common functions.
+                It is SQL with columns named in the same way, or
                 `{"left": "...", "right": "..."}`.
             id, ra, dec: The columns of a left table, and with `right_` those of a right one.
             at: The version to ask; by default the latest.

@@ -14,6 +14,7 @@ use skyweave_query::Query;
 use skyweave_sky::Key;
 
 use crate::call::SharedProgress;
+use crate::contiguous::contiguous;
 use crate::gateways::GatewayPeer;
 use crate::input::locate;
 use crate::{Call, Input, Sky};
@@ -81,7 +82,7 @@ impl Answer {
 
     /// All the rows, in memory. If a gateway fails half-way, this begins again on another.
     pub fn collect(&self, call: Call) -> Result<Vec<RecordBatch>> {
-        Ok(self.whole(Want::Rows, call)?.batches)
+        Ok(contiguous(self.whole(Want::Rows, call)?.batches))
     }
 
     /// The rows, computed only as fast as they are read. Once some have come, a failure is final.

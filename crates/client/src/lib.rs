@@ -24,6 +24,7 @@
 
 mod answer;
 mod call;
+mod contiguous;
 mod doubt;
 mod gateways;
 mod input;
