@@ -3,6 +3,7 @@
 //! NumPy and pandas need each column in one piece. Left to themselves they join it on one thread,
 //! and first touching that much memory can take longer than the match did.
 
+use std::panic::resume_unwind;
 use std::thread;
 
 use arrow::array::{Array, ArrayData, ArrayRef, RecordBatch, make_array};
@@ -14,15 +15,15 @@ use skyweave_store::batch_bytes;
 /// A larger answer stays in pieces, because joining holds it twice.
 const MOST_BYTES: usize = 1 << 30;
 
-/// Fewer words than this are not worth a thread.
-const WORDS_PER_THREAD: usize = 1 << 18;
+/// Fewer rows than this are not worth a thread.
+const ROWS_PER_THREAD: usize = 1 << 18;
 
 /// The same rows as one batch, if that is affordable and possible, and otherwise as they were.
 pub(crate) fn contiguous(batches: Vec<RecordBatch>) -> Vec<RecordBatch> {
     if batches.len() < 2 || batches.iter().map(batch_bytes).sum::<usize>() > MOST_BYTES {
         return batches;
     }
-    let join = |column: usize| {
+    let join = |&mut column: &mut usize| {
         let parts: Vec<&dyn Array> =
             batches.iter().map(|batch| batch.column(column).as_ref()).collect();
         let is_words = |part: &&dyn Array| {
@@ -30,7 +31,9 @@ pub(crate) fn contiguous(batches: Vec<RecordBatch>) -> Vec<RecordBatch> {
         };
         if parts.iter().all(is_words) { join_words(&parts) } else { concat(&parts) }
     };
-    let columns = (0..batches[0].num_columns()).map(join).collect::<Result<_, _>>();
+    let columns: Vec<usize> = (0..batches[0].num_columns()).collect();
+    let rows: usize = batches.iter().map(RecordBatch::num_rows).sum();
+    let columns = shared_out(columns, rows, join).into_iter().collect::<Result<_, _>>();
     let whole = columns.and_then(|columns| RecordBatch::try_new(batches[0].schema(), columns));
     whole.map_or(batches, |whole| vec![whole])
 }
@@ -46,23 +49,34 @@ fn join_words(parts: &[&dyn Array]) -> Result<ArrayRef, ArrowError> {
         (target, rest) = rest.split_at_mut(part.len());
         copies.push((target, &part.buffer::<u64>(0)[..part.len()]));
     }
-    let copy = |copies: &mut [(&mut [u64], &[u64])]| {
-        copies.iter_mut().for_each(|(to, from)| to.copy_from_slice(from))
-    };
-    if rows < 2 * WORDS_PER_THREAD {
-        copy(&mut copies);
-    } else {
-        let threads =
-            thread::available_parallelism().map_or(1, usize::from).min(rows / WORDS_PER_THREAD);
-        let share = copies.len().div_ceil(threads);
-        thread::scope(|scope| {
-            copies.chunks_mut(share).for_each(|share| drop(scope.spawn(|| copy(share))))
-        });
-    }
+    shared_out(copies, rows, |(to, from)| to.copy_from_slice(from));
     let joined = ArrayData::builder(parts[0].data_type().clone())
         .len(rows)
         .add_buffer(Buffer::from_vec(words));
     joined.build().map(make_array)
+}
+
+/// The results of `work` on `items`, in order, from as many threads as `rows` are worth.
+fn shared_out<Item: Send, T: Send>(
+    mut items: Vec<Item>,
+    rows: usize,
+    work: impl Fn(&mut Item) -> T + Sync,
+) -> Vec<T> {
+    if rows < 2 * ROWS_PER_THREAD {
+        return items.iter_mut().map(work).collect();
+    }
+    let threads =
+        thread::available_parallelism().map_or(1, usize::from).min(rows / ROWS_PER_THREAD);
+    let (share, work) = (items.len().div_ceil(threads).max(1), &work);
+    thread::scope(|scope| {
+        let spawn =
+            |share| scope.spawn(move || <[Item]>::iter_mut(share).map(work).collect::<Vec<_>>());
+        let threads: Vec<_> = items.chunks_mut(share).map(spawn).collect();
+        threads
+            .into_iter()
+            .flat_map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
+            .collect()
+    })
 }
 
 #[cfg(test)]
