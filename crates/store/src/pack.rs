@@ -16,12 +16,11 @@ use std::sync::OnceLock;
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::buffer::Buffer;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::mapped;
 
 const MAGIC: &[u8; 6] = b"SKYWPK";
-const FORMAT: u16 = 1;
+const FORMAT: u16 = 2;
 const TRAILER_BYTES: usize = 24;
 
 #[derive(Serialize, Deserialize)]
@@ -33,7 +32,7 @@ struct Segment {
 #[derive(Serialize, Deserialize)]
 struct Column {
     bytes: Range<usize>,
-    checksum: u64,
+    checksum: u32,
     #[serde(skip)]
     decoded: OnceLock<ArrayRef>,
 }
@@ -46,7 +45,7 @@ pub(crate) fn write(file: &File, segments: &[(u32, RecordBatch)]) -> io::Result<
     for (number, rows) in segments {
         let mut columns = Vec::new();
         for column in 0..rows.num_columns() {
-            let (start, mut checksum) = (end, Xxh3Default::new());
+            let (start, mut checksum) = (end, crc32fast::Hasher::new());
             for part in mapped::encode(&rows.project(&[column]).map_err(io::Error::other)?)? {
                 checksum.update(&part);
                 out.write_all(&part)?;
@@ -54,7 +53,7 @@ pub(crate) fn write(file: &File, segments: &[(u32, RecordBatch)]) -> io::Result<
             }
             columns.push(Column {
                 bytes: start..end,
-                checksum: checksum.digest(),
+                checksum: checksum.finalize(),
                 decoded: OnceLock::new(),
             });
         }
@@ -64,7 +63,7 @@ pub(crate) fn write(file: &File, segments: &[(u32, RecordBatch)]) -> io::Result<
     let directory = postcard::to_stdvec(&directory).map_err(io::Error::other)?;
     out.write_all(&directory)?;
     out.write_all(&(directory.len() as u64).to_le_bytes())?;
-    out.write_all(&xxh3_64(&directory).to_le_bytes())?;
+    out.write_all(&u64::from(crc32fast::hash(&directory)).to_le_bytes())?;
     out.write_all(MAGIC)?;
     out.write_all(&FORMAT.to_le_bytes())?;
     out.flush()
@@ -102,7 +101,9 @@ impl Pack {
         }
         let directory = (body.len().checked_sub(u64::from_le_bytes(length) as usize))
             .map(|start| &body[start..])
-            .filter(|directory| xxh3_64(directory) == u64::from_le_bytes(checksum))
+            .filter(|directory| {
+                u64::from(crc32fast::hash(directory)) == u64::from_le_bytes(checksum)
+            })
             .ok_or_else(|| io::Error::other("its directory fails its checksum"))?;
         let directory = postcard::from_bytes(directory).map_err(io::Error::other)?;
         Ok(Self { inode, bytes, directory })
@@ -141,7 +142,7 @@ impl Pack {
         if self
             .bytes
             .get(column.bytes.clone())
-            .is_none_or(|bytes| xxh3_64(bytes) != column.checksum)
+            .is_none_or(|bytes| crc32fast::hash(bytes) != column.checksum)
         {
             return Err(io::Error::other("a column fails its checksum"));
         }
