@@ -5,6 +5,7 @@
 
 mod embedded;
 mod gateway;
+mod hot;
 mod node;
 mod peers;
 mod shelf;
