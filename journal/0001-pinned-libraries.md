@@ -15,7 +15,7 @@ An empty crate with all of them in it, built on Rust 1.95 before any of our code
 | `datafusion-distributed` 5.0 | not published | 4.0.0 |
 | DataFusion 56, Arrow 60, PyO3 0.30 (the newest) | 4.0.0 needs DataFusion 55 | DataFusion 55.3.0, Arrow 59.3.3, PyO3 0.29.3 |
 | `etcd-client` 0.21.1 | shares tonic 0.14 with Flight; needs `protoc` | kept; the Makefile installs `protoc` |
-| `uuid` 1.30.1 | requires a helper crate that could not be resolved | 1.29.3, through `Cargo.lock` |
+| `uuid` 1.30.1 | requires another crate that could not be resolved | 1.29.3, through `Cargo.lock` |
 
 Together they are 459 packages and build in 3 min 23 s on 32 busy cores. The set is pinned with `=`
 in `Cargo.toml`, and moves as one.
