@@ -139,19 +139,6 @@ def test_damage_that_leaves_no_trace_on_the_file_is_an_error(tmp_path):
                 sky.search("stars").to_arrow()
 
 
-def test_visit_after_visit_is_matched_with_a_copy_that_damage_cannot_reach(tmp_path):
-    stars = crowds(1, rows=40_000)
-    visit = stars.filter((pc.field("dec") > 50) & (pc.field("dec") < 60)).slice(0, 20)
-    with skyweave.open(tmp_path) as sky:
-        sky.ingest("stars", stars)
-        (pack,) = tmp_path.glob("segments/*.pack")
-        for number in range(5):
-            if number == 4:
-                flip_bits(pack)
-            pairs = sky.ingest("night", visit, match="stars", radius=1).matches["stars"]
-            brute_force.assert_same(pairs, brute_force.match(visit, stars, 1))
-
-
 def test_a_query_away_from_the_damage_is_whole(damaged):
     # A damaged cell may be a whole northern face, and those reach the equator.
     pairs = damaged.match("left", "right", radius=3, region=skyweave.Box(0, 360, -90, -1))

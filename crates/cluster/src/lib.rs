@@ -5,7 +5,6 @@
 
 mod embedded;
 mod gateway;
-mod hot;
 mod node;
 mod peers;
 mod shelf;

@@ -15,7 +15,6 @@ use skyweave_protocol::{Connect, Greeting, Node, Ping, Stage, Work, race};
 use skyweave_query::{Piece, Slice};
 use skyweave_store::{Scratch, SegmentId, StagingId, Store, batch_bytes, detach};
 
-use crate::hot::Hot;
 use crate::peers::{PATIENCE, Peers};
 use crate::shelf::{Fetched, Shelf};
 use crate::workers::blocking;
@@ -37,7 +36,6 @@ pub struct StorageNode {
     name: String,
     rack: String,
     store: Arc<Store>,
-    hot: Arc<Hot>,
     workers: Workers,
     peers: Option<Peers>,
     spill: Arc<Scratch>,
@@ -69,7 +67,6 @@ impl StorageNode {
             name: name.to_owned(),
             rack: rack.to_owned(),
             store: Arc::new(Store::open(folder, connect.is_none())?),
-            hot: Arc::new(Hot::new()),
             workers,
             peers: connect.map(Peers::new),
             spill: Arc::new(Scratch::new(folder, 0)),
@@ -130,8 +127,7 @@ impl StorageNode {
     }
 
     async fn answer_from(&self, work: &Work, fetched: Fetched) -> Result<Piece> {
-        let shelf =
-            Shelf::new(Some((self.store.clone(), self.hot.clone())), work.carried.clone(), fetched);
+        let shelf = Shelf::new(Some(self.store.clone()), work.carried.clone(), fetched);
         let (task, units) = (work.task.clone(), work.units.clone());
         self.workers.lane(task.is_receipt()).compute(move || shelf.answer(&task, &units)).await
     }

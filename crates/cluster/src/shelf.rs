@@ -7,42 +7,35 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use skyweave_error::{Error, Result};
 use skyweave_query::{Piece, Segments, Task, Unit};
-use skyweave_store::{SegmentId, Store, detach};
-
-use crate::hot::{Columns, Hot};
+use skyweave_store::{SegmentId, Store};
 
 /// Segments from other nodes, each with the numbers of the columns that were fetched, in order.
 pub(crate) type Fetched = HashMap<SegmentId, (Vec<usize>, RecordBatch)>;
 
 /// Everywhere that the segments of some units are.
 pub(crate) struct Shelf {
-    disk: Option<(Arc<Store>, Arc<Hot>)>,
+    store: Option<Arc<Store>>,
     carried: HashMap<SegmentId, RecordBatch>,
     fetched: Fetched,
     /// The columns that have been read from the store so far.
-    in_use: RefCell<HashMap<SegmentId, Columns>>,
+    in_use: RefCell<HashMap<SegmentId, HashMap<usize, ArrayRef>>>,
 }
 
 impl Shelf {
     pub(crate) fn new(
-        disk: Option<(Arc<Store>, Arc<Hot>)>,
+        store: Option<Arc<Store>>,
         carried: HashMap<SegmentId, RecordBatch>,
         fetched: Fetched,
     ) -> Self {
-        Self { disk, carried, fetched, in_use: RefCell::default() }
+        Self { store, carried, fetched, in_use: RefCell::default() }
     }
 
     /// The piece for `units`, if all that it was made from is still sound when it is done.
     pub(crate) fn answer(self, task: &Task, units: &[Unit]) -> Result<Piece> {
         let piece = task.answer(units, &self);
-        if let Some((store, hot)) = &self.disk {
+        if let Some(store) = &self.store {
             for (segment, columns) in self.in_use.take() {
-                let copy = |(&number, column)| Ok((number, detach(column)?));
-                let is_wanted = task.is_receipt() && hot.wants(segment, &columns);
-                let copies =
-                    is_wanted.then(|| columns.iter().map(copy).collect::<Result<Columns>>());
                 store.confirm(segment, &columns.into_keys().collect::<Vec<_>>())?;
-                copies.into_iter().flatten().for_each(|copies| hot.keep(segment, copies));
             }
         }
         piece
@@ -70,10 +63,8 @@ impl Segments for Shelf {
         } else if let Some((present, rows)) = self.fetched.get(&segment) {
             let find = |column| rows.columns().get(present.binary_search(column).ok()?).cloned();
             columns.iter().map(find).collect()
-        } else if let Some((store, hot)) = &self.disk {
-            return hot
-                .get(segment, columns)
-                .map_or_else(|| self.stored(store, segment, columns), Ok);
+        } else if let Some(store) = &self.store {
+            return self.stored(store, segment, columns);
         } else {
             None
         };
