@@ -1,6 +1,7 @@
 """Dead, paused and emptied processes may cost time, but never a right answer."""
 
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -79,3 +80,11 @@ def test_a_batch_with_too_few_racks_to_stand_on_is_refused_whole(cluster, sky):
     assert sky.receipt("optical", "visit") is None
     assert sky.search("optical").count() == len(OPTICAL)
     assert sky.ingest("optical", crowds(3), key="visit").rows == 700
+
+
+def test_the_ledger_is_whole_as_soon_as_all_its_members_have_been_started(cluster):
+    members = cluster.processes(role="ledger")
+    cluster.send(members)
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda member: cluster.command("start", member["name"]), members))
+    assert cluster.status()["healthy"]

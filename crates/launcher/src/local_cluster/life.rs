@@ -27,7 +27,12 @@ impl Life {
 
     /// A paused process is alive, and a zombie is not.
     pub(super) fn is_alive(&self) -> bool {
-        observe(self.pid).is_some_and(|(life, has_ended)| life == *self && !has_ended)
+        observe(self.pid).is_some_and(|(life, stage)| life == *self && stage != Stage::Ended)
+    }
+
+    /// Whether it is alive and not paused.
+    pub(super) fn is_running(&self) -> bool {
+        observe(self.pid).is_some_and(|(life, stage)| life == *self && stage == Stage::Running)
     }
 
     /// Its processor time so far, if it is alive.
@@ -46,8 +51,15 @@ impl Life {
     }
 }
 
-/// Who has `pid` now, and whether it has ended.
-fn observe(pid: u32) -> Option<(Life, bool)> {
+#[derive(PartialEq, Eq)]
+enum Stage {
+    Running,
+    Paused,
+    Ended,
+}
+
+/// Who has `pid` now, and how it is.
+fn observe(pid: u32) -> Option<(Life, Stage)> {
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // The second field is the program's name in brackets, and may hold anything.
@@ -55,8 +67,12 @@ fn observe(pid: u32) -> Option<(Life, bool)> {
     let field = |number: usize| fields.get(number - 3).copied();
     let (state, threads, started) = (field(3)?, field(20)?, field(22)?);
     // The first thread is a zombie while the others, which still hold ports and locks, wind up.
-    let has_ended = matches!(state, "Z" | "X") && matches!(threads, "0" | "1");
-    Some((Life { pid, boot: boot.trim().into(), started_ticks: started.parse().ok()? }, has_ended))
+    let stage = match (state, threads) {
+        ("Z" | "X", "0" | "1") => Stage::Ended,
+        ("T", _) => Stage::Paused,
+        _ => Stage::Running,
+    };
+    Some((Life { pid, boot: boot.trim().into(), started_ticks: started.parse().ok()? }, stage))
 }
 
 #[cfg(test)]

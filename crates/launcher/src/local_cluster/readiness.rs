@@ -21,6 +21,9 @@ const START_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a restart waits for the others to take a process back, which they may be unable to do.
 const WELCOME_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// Two members rejoin one after the other, and a long ledger takes each of them some seconds.
+const REJOINING_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// Whether `is_done` came true in time.
 pub(super) fn wait_until(timeout: Duration, mut is_done: impl FnMut() -> bool) -> bool {
     let began = Instant::now();
@@ -68,6 +71,17 @@ impl LocalCluster {
     pub(super) fn await_one(&self, process: &Process) -> Result<()> {
         let alone = std::slice::from_ref(process);
         self.await_that(process, alone, || is_listening(process))?;
+        let members = || self.with_role(Role::Ledger);
+        let all_run = || {
+            members().all(|member| self.folder.life(member).is_some_and(|life| life.is_running()))
+        };
+        if process.role == Role::Ledger {
+            // After a cold start, members that were started earlier may still be rejoining. Until
+            // they vote, the ledger cannot lose a rack and one more, so the last to start waits.
+            wait_until(REJOINING_TIMEOUT, || {
+                !all_run() || self.voters().len() == members().count()
+            });
+        }
         if 2 * self.voters().len() > self.with_role(Role::Ledger).count() {
             wait_until(WELCOME_TIMEOUT, || !self.is_alive(process) || self.is_taken_back(process));
         }
