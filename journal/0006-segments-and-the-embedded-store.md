@@ -28,7 +28,8 @@ A mapped file is not a copy: its bytes can change after they were checked. Three
 (Single warm runs on 8 busy cores.) The last is also the simplest: a unit's piece is copied out, its
 columns are hashed, and only then is it released. Checking *after* use leaves no window. The cost is
 about a millisecond for each full segment that a unit touches, however few rows it probes, which falls
-hardest on small visits to dense cells. Checksums for blocks of rows would win that back.
+hardest on small visits to dense cells: 0011 has what it did to a cluster, and 0013 the cheaper
+checksum that followed. Checksums for blocks of rows would win back more.
 
 The wrong guess was that "immutable" described the file. It described only our own code.
 

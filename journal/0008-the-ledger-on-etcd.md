@@ -98,3 +98,12 @@ Unavailable:
   dies holds them up for 10 s. One that is cut off for longer may be removed, and must be restarted.
 - Nothing deletes entries, registers or the chunks of refused entries yet, and at 8 GiB etcd stops
   taking writes. Pins are compacted away after five minutes.
+
+## Found later, under load
+
+- **A request that every member had refused was reported as in doubt.** The last copy was sent just before
+  the deadline and cut off unanswered. No copy is now sent in the last 750 ms.
+- **Rejoining is a failure while it lasts.** After a cold start, two members are wiped and rejoin one after
+  the other, and meanwhile there are only four voters. An audit paused a rack and the leader in those few
+  seconds, and the ledger had no quorum until they woke. `cluster start` now waits for every vote. On real
+  machines the window remains; letting a member with a sound disk keep its vote would close it.
