@@ -35,7 +35,7 @@ p99 191, max 515.
 ## Where the time goes
 
 A median visit spends 0.7 ms being sorted and cut, 7 being staged, 11 committing, 6 matching and 3 on the
-sender's link. The tail is all in the match, and all in the run through the bulge, where queries for the
+sender's link. The tail is all in the match, and all in the run through the bulge, probably because queries for the
 telescope's field keep the same few nodes busy.
 
 ## What has changed since, and what that cost
