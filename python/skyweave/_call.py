@@ -3,6 +3,8 @@
 import sys
 import time
 
+from skyweave import _exiting
+
 _BAR_WIDTH = 24
 
 _QUIET_SECONDS = 1.0
@@ -18,11 +20,13 @@ class Call:
         self._drawn_width = 0
 
     def __enter__(self) -> "Call":
+        _exiting.enter()
         return self
 
     def __exit__(self, *_: object) -> None:
         if self._drawn_width:
             self._draw("")
+        _exiting.leave()
 
     def seconds_left(self) -> float | None:
         """The time to the deadline, if there is one."""
@@ -30,6 +34,7 @@ class Call:
 
     def show(self, sent: int, to_send: int | None, answered: int, share_answered: float) -> None:
         """Draws how many rows have gone in or, once any of the answer has come, out."""
+        _exiting.rest_if_due()
         if not self._is_visible():
             return
         if answered or share_answered:
