@@ -15,7 +15,9 @@ with 2 million detections in 36 s, and ten queries a second.
 
 The machines were 20 nodes, 5 gateways and 5 ledger members in 5 racks, each with one core and 4 GiB, and
 a sender with 8 cores. TLS and tokens were on. Their processors differ by up to a factor of two, and their
-network costs them CPU. **In every run below, every visit and query was checked and right, and none failed.**
+network costs them CPU. In every run below but two, every visit and query was checked and right, and none
+failed. For the baseline's night 8 and the private copies' night 6, the check's verdict was not read
+before the machines were released, so only their timings are known.
 
 ## Its figures
 
