@@ -2,26 +2,47 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use rusqlite::{Connection, ErrorCode, OptionalExtension, TransactionBehavior, ffi};
-use skyweave_error::{Error, Result};
+use rusqlite::TransactionBehavior::Immediate;
+use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, ffi};
+use skyweave_error::{Error, Result, invalid};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::{Log, Proposal, Version};
+use crate::log::check_reached;
+use crate::{Checkpoint, Log, Position, Stretch};
 
 /// A rollback journal holds no lock between transactions. A write-ahead log would save two syncs a
 /// commit, but its standing locks do not survive `fork`, which Python's users call freely.
-const SET_UP: &str = "
+const SETTINGS: &str = "
     PRAGMA journal_mode = TRUNCATE;
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
-    CREATE TABLE IF NOT EXISTS log (version INTEGER PRIMARY KEY, entry BLOB NOT NULL) STRICT;
-    CREATE TABLE IF NOT EXISTS registers (name TEXT PRIMARY KEY, version INTEGER NOT NULL) STRICT, WITHOUT ROWID;
 ";
 
-/// A [`Log`] on this machine's disk. Its versions count up from 1 with no gaps.
+const FORMAT: i64 = 1;
+
+/// A checkpoint has no checksum until all its chunks are stored, and only one at a time has one.
+/// The newest entry is never trimmed, so no position is used twice.
+const TABLES: &str = "
+    CREATE TABLE log (position INTEGER PRIMARY KEY, entry BLOB NOT NULL) STRICT;
+    CREATE TABLE checkpoints (
+        id INTEGER PRIMARY KEY AUTOINCREMENT,
+        position INTEGER NOT NULL,
+        trimmed INTEGER,
+        checksum INTEGER
+    ) STRICT;
+    CREATE TABLE chunks (checkpoint INTEGER NOT NULL, bytes BLOB NOT NULL) STRICT;
+";
+
+/// Each chunk is a transaction of its own, so that appends can pass between them.
+const CHUNK_BYTES: usize = 2 << 20;
+/// The longest that SQLite waits between two tries at a lock.
+const LONGEST_REST: Duration = Duration::from_millis(100);
+
+/// A [`Log`] on this machine's disk. Its positions count up from 1 with no gaps.
 pub struct EmbeddedLog {
     path: PathBuf,
     connection: Arc<Mutex<Connection>>,
@@ -31,13 +52,73 @@ impl EmbeddedLog {
     /// Opens the log at `path`, which is made if need be.
     pub fn open(path: &Path) -> Result<Self> {
         let open = || {
-            let connection = Connection::open(path)?;
+            let mut connection = Connection::open(path)?;
             connection.busy_timeout(Duration::from_secs(60))?;
-            connection.execute_batch(SET_UP)?;
-            Ok(connection)
+            if format_of(&connection)?.is_none_or(|format| format == FORMAT) {
+                connection.execute_batch(SETTINGS)?;
+                set_up(&mut connection)?;
+            }
+            Ok((format_of(&connection)?.unwrap_or_default(), connection))
         };
-        let connection = open().map_err(|cause| unavailable(path, &cause))?;
+        let (format, connection) = open().map_err(|cause| unavailable(path, &cause))?;
+        if format != FORMAT {
+            let remedy = if format > FORMAT { "upgrade Skyweave" } else { "make a new store" };
+            let path = path.display();
+            return Err(invalid!(
+                "the ledger {path} is in format {format}, not {FORMAT}; {remedy}"
+            ));
+        }
         Ok(Self { path: path.to_owned(), connection: Arc::new(Mutex::new(connection)) })
+    }
+
+    async fn store(&self, Checkpoint { position, state }: Checkpoint) -> Result<()> {
+        let begin = self.with(move |connection| {
+            let transaction = connection.transaction_with_behavior(Immediate)?;
+            if newest(&transaction)?.position >= position {
+                return Ok(None);
+            }
+            transaction
+                .execute("INSERT INTO checkpoints (position) VALUES (?)", [position.0 as i64])?;
+            let id = transaction.last_insert_rowid();
+            transaction.commit().map(|()| Some(id))
+        });
+        let Some(id) = begin.await? else { return Ok(()) };
+        let mut checksum = Xxh3::new();
+        for chunk in state.chunks(CHUNK_BYTES).map(<[u8]>::to_vec) {
+            checksum.update(&chunk);
+            let insert = "INSERT INTO chunks VALUES (?, ?)";
+            self.giving_way(move |connection| connection.execute(insert, (id, chunk))).await?;
+        }
+        let checksum = checksum.digest() as i64;
+        let finish = self.with(move |connection| {
+            let transaction = connection.transaction_with_behavior(Immediate)?;
+            let previous = newest(&transaction)?.position.0 as i64;
+            // A rival as new that finished first has deleted our row.
+            let publish = "UPDATE checkpoints SET trimmed = ?, checksum = ? WHERE id = ?";
+            if transaction.execute(publish, (previous, checksum, id))? > 0 {
+                let outdone = "DELETE FROM checkpoints WHERE position <= ? AND id != ?";
+                transaction.execute(outdone, (position.0 as i64, id))?;
+                transaction.execute("DELETE FROM log WHERE position <= ?", [previous])?;
+            }
+            transaction.commit()
+        });
+        finish.await
+    }
+
+    /// Works, and then rests for twice as long. Other processes only poll for the lock, and would
+    /// never find it free between one chunk and the next.
+    async fn giving_way<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Connection) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let began = Instant::now();
+        let done = self.with(work).await?;
+        tokio::time::sleep((2 * began.elapsed()).min(LONGEST_REST)).await;
+        Ok(done)
+    }
+
+    fn damaged(&self, how: &str) -> Error {
+        Error::Unavailable(format!("{} has {how}; restore it from a copy", self.path.display()))
     }
 
     async fn with<T: Send + 'static>(
@@ -52,22 +133,13 @@ impl EmbeddedLog {
 
 #[async_trait]
 impl Log for EmbeddedLog {
-    async fn append(&self, proposal: Proposal) -> Result<Option<Version>> {
+    async fn append(&self, entry: Vec<u8>) -> Result<Position> {
         let appended = self.with(move |connection| {
-            let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-            for (register, expected) in &proposal.expects {
-                let mut find = transaction.prepare_cached("SELECT version FROM registers WHERE name = ?")?;
-                if find.query_row([register], version_in).optional()? != *expected {
-                    return Ok(Ok(None));
-                }
-            }
-            transaction.execute("INSERT INTO log (entry) VALUES (?)", [&proposal.entry])?;
-            let version = transaction.last_insert_rowid();
-            for register in &proposal.sets {
-                transaction.execute("REPLACE INTO registers VALUES (?, ?)", (register, version))?;
-            }
+            let transaction = connection.transaction_with_behavior(Immediate)?;
+            transaction.execute("INSERT INTO log (entry) VALUES (?)", [entry])?;
+            let position = Position(transaction.last_insert_rowid() as u64);
             match transaction.commit() {
-                Ok(()) => Ok(Ok(Some(Version(version as u64)))),
+                Ok(()) => Ok(Ok(position)),
                 Err(cause) if is_rolled_back(&cause) => Err(cause),
                 Err(cause) => Ok(Err(Error::OutcomeUnknown(format!(
                     "the ledger failed as it committed ({cause}); check the disk and send the same key again"
@@ -77,33 +149,112 @@ impl Log for EmbeddedLog {
         appended.await?
     }
 
-    async fn pin(&self) -> Result<Version> {
-        let latest = "SELECT coalesce(max(version), 0) FROM log";
-        self.with(|connection| connection.prepare_cached(latest)?.query_row([], version_in)).await
+    async fn pin(&self) -> Result<Position> {
+        let head = "SELECT coalesce(max(position), 0) FROM log";
+        self.with(|connection| connection.prepare_cached(head)?.query_row([], position_in)).await
     }
 
-    async fn read(&self, after: Version, through: Version) -> Result<Vec<(Version, Vec<u8>)>> {
-        let between =
-            "SELECT version, entry FROM log WHERE version > ? AND version <= ? ORDER BY version";
-        let read = self.with(move |connection| {
-            let mut find = connection.prepare_cached(between)?;
-            let entry = |row: &rusqlite::Row<'_>| Ok((version_in(row)?, row.get(1)?));
-            find.query_map([after.0 as i64, through.0 as i64], entry)?
-                .collect::<Result<Vec<_>, _>>()
-        });
-        let entries = read.await?;
-        if !entries.iter().map(|(version, _)| version.0).eq(after.0 + 1..=through.0) {
-            let path = self.path.display();
-            return Err(Error::Unavailable(format!(
-                "{path} has lost entries; restore it from a copy"
-            )));
+    async fn read(&self, after: Position, through: Position) -> Result<Stretch> {
+        if through <= after {
+            return Ok(Stretch::default());
         }
-        Ok(entries)
+        let read = self.with(move |connection| {
+            let transaction = connection.transaction()?;
+            let Stored { position, id, trimmed, checksum } = newest(&transaction)?;
+            let is_needed = after < trimmed || (after.0 == 0 && position > after);
+            let state = is_needed.then(|| state_of(&transaction, id)).transpose()?;
+            let is_sound = state.as_ref().is_none_or(|state| xxh3_64(state) as i64 == checksum);
+            let start = if is_needed { position } else { after };
+            let entries = entries_between(&transaction, start, through)?;
+            let checkpoint = state.map(|state| Checkpoint { position, state });
+            Ok((Stretch { checkpoint, entries }, start, is_sound))
+        });
+        let (stretch, start, is_sound) = read.await?;
+        if !is_sound {
+            return Err(self.damaged("a damaged checkpoint"));
+        }
+        if !stretch.entries.iter().map(|(position, _)| position.0).eq(start.0 + 1..=through.0) {
+            return Err(self.damaged("lost entries"));
+        }
+        Ok(stretch)
+    }
+
+    async fn fold(&self, checkpoint: Checkpoint) -> Result<()> {
+        check_reached(checkpoint.position, self.pin().await?)?;
+        self.store(checkpoint).await?;
+        let one_orphan = "DELETE FROM chunks WHERE rowid =
+            (SELECT rowid FROM chunks WHERE checkpoint NOT IN (SELECT id FROM checkpoints))";
+        while self.giving_way(|connection| connection.execute(one_orphan, [])).await? > 0 {}
+        Ok(())
     }
 }
 
-fn version_in(row: &rusqlite::Row<'_>) -> rusqlite::Result<Version> {
-    row.get(0).map(|version: i64| Version(version as u64))
+/// The file's format, or `None` if it is still empty.
+fn format_of(connection: &Connection) -> rusqlite::Result<Option<i64>> {
+    let format = "SELECT user_version FROM pragma_user_version
+        WHERE user_version != 0 OR EXISTS (SELECT * FROM sqlite_schema)";
+    connection.query_row(format, [], |row| row.get(0)).optional()
+}
+
+fn set_up(connection: &mut Connection) -> rusqlite::Result<()> {
+    if format_of(connection)?.is_some() {
+        return Ok(());
+    }
+    let transaction = connection.transaction_with_behavior(Immediate)?;
+    // Another process may have got the lock first.
+    if format_of(&transaction)?.is_none() {
+        transaction.execute_batch(TABLES)?;
+        transaction.pragma_update(None, "user_version", FORMAT)?;
+    }
+    transaction.commit()
+}
+
+/// A finished checkpoint's row. All is zero before the first.
+#[derive(Default)]
+struct Stored {
+    position: Position,
+    id: i64,
+    /// The entries through here are gone.
+    trimmed: Position,
+    checksum: i64,
+}
+
+fn newest(connection: &Connection) -> rusqlite::Result<Stored> {
+    let finished =
+        "SELECT position, id, trimmed, checksum FROM checkpoints WHERE checksum NOT NULL";
+    let found = connection.prepare_cached(finished)?.query_row([], |row| {
+        let trimmed = Position(row.get::<_, i64>(2)? as u64);
+        Ok(Stored { position: position_in(row)?, id: row.get(1)?, trimmed, checksum: row.get(3)? })
+    });
+    Ok(found.optional()?.unwrap_or_default())
+}
+
+fn state_of(connection: &Connection, checkpoint: i64) -> rusqlite::Result<Vec<u8>> {
+    let mut find =
+        connection.prepare("SELECT bytes FROM chunks WHERE checkpoint = ? ORDER BY rowid")?;
+    let (mut chunks, mut state) = (find.query([checkpoint])?, Vec::new());
+    while let Some(chunk) = chunks.next()? {
+        state.extend_from_slice(chunk.get_ref(0)?.as_blob()?);
+    }
+    Ok(state)
+}
+
+fn entries_between(
+    connection: &Connection,
+    after: Position,
+    through: Position,
+) -> rusqlite::Result<Vec<(Position, Vec<u8>)>> {
+    let between =
+        "SELECT position, entry FROM log WHERE position > ? AND position <= ? ORDER BY position";
+    let entry = |row: &Row<'_>| Ok((position_in(row)?, row.get(1)?));
+    connection
+        .prepare_cached(between)?
+        .query_map([after.0 as i64, through.0 as i64], entry)?
+        .collect()
+}
+
+fn position_in(row: &Row<'_>) -> rusqlite::Result<Position> {
+    row.get(0).map(|position: i64| Position(position as u64))
 }
 
 /// These failures come before the journal is cut, which is the moment of commit.

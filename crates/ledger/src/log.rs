@@ -1,35 +1,61 @@
 //! What Skyweave asks of the system that orders its entries.
 
 use async_trait::async_trait;
-use skyweave_error::Result;
+use skyweave_error::{Error, Result};
 
-use crate::Version;
+use crate::Position;
 
-/// An entry, and the conditions under which it may join the log.
-///
-/// Conditions speak of *registers*: names that each remember the version of the last entry that
-/// set them. Entries that share no register never hold each other up.
-#[derive(Clone, Debug)]
-pub struct Proposal {
-    /// The encoded entry.
-    pub entry: Vec<u8>,
-    /// What each of these registers must hold. `None` means that it was never set.
-    pub expects: Vec<(String, Option<Version>)>,
-    /// The registers that this entry sets.
-    pub sets: Vec<String>,
+/// What stands for the beginning of a log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Checkpoint {
+    /// The last place that it covers.
+    pub position: Position,
+    /// The state after every entry through `position`. The log does not look inside.
+    pub state: Vec<u8>,
+}
+
+/// What a follower must apply, in order, to catch up.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stretch {
+    /// If present, this replaces all that the follower knew.
+    pub checkpoint: Option<Checkpoint>,
+    /// The entries that come next.
+    pub entries: Vec<(Position, Vec<u8>)>,
 }
 
 /// A durable, totally ordered log.
 #[async_trait]
 pub trait Log: Send + Sync {
-    /// Appends an entry and sets its registers atomically, or returns `None` if a condition fails.
+    /// Appends an entry at most once.
     ///
-    /// `OutcomeUnknown` means that the entry may be in the log. After any other error it is not.
-    async fn append(&self, proposal: Proposal) -> Result<Option<Version>>;
+    /// `OutcomeUnknown` means that it may be in the log, or may yet land. After any other error it
+    /// is not there and never will be.
+    async fn append(&self, entry: Vec<u8>) -> Result<Position>;
 
-    /// A version no older than any append that returned before this call began.
-    async fn pin(&self) -> Result<Version>;
+    /// The position of an entry (0 if there is none) no older than any append that returned before
+    /// this call began.
+    async fn pin(&self) -> Result<Position>;
 
-    /// Every entry later than `after` and no later than `through`, in order.
-    async fn read(&self, after: Version, through: Version) -> Result<Vec<(Version, Vec<u8>)>>;
+    /// What takes a follower at `after` to at least `through`, with never a gap.
+    ///
+    /// That is every entry later than `after` and no later than `through`. If some of those have
+    /// been folded away, or `after` is 0 and there is a checkpoint, it is the newest checkpoint,
+    /// which may be beyond `through`, and the entries from there to `through`. A follower that is
+    /// already at `through` gets nothing.
+    async fn read(&self, after: Position, through: Position) -> Result<Stretch>;
+
+    /// Stores a checkpoint unless there is one as new, and deletes what that makes needless.
+    ///
+    /// The entries since the checkpoint before it are kept, for followers that are a little behind.
+    async fn fold(&self, checkpoint: Checkpoint) -> Result<()>;
+}
+
+/// Refuses a checkpoint that would hide entries yet to be appended.
+pub(crate) fn check_reached(checkpoint: Position, head: Position) -> Result<()> {
+    if checkpoint > head {
+        return Err(Error::Unavailable(format!(
+            "the ledger has gone back from position {checkpoint} to {head}; restore its newest copy"
+        )));
+    }
+    Ok(())
 }

@@ -1,96 +1,106 @@
-//! Appending an entry exactly once, however many copies of its transaction are sent.
+//! Appending an entry at most once, however many copies of its transaction are sent.
 //!
-//! Every test that the transaction makes is one that, once failed, fails for ever: the entry's key
-//! stays taken, and the head and the registers only rise. So the first answer to any copy settles
-//! all of them, those still in flight included, and no fence has to be written.
+//! Once the transaction's tests have failed, they fail for ever: the head only rises, a claim never
+//! gets its revision back, and the entry's key stays taken until the head has left its shelf far
+//! behind. So the first answer to any copy stops all of them, and no fence has to be written. That
+//! answer also shows whether another copy got in first, unless the shelf has since been trimmed.
 
-use std::collections::BTreeSet;
-use std::sync::atomic::Ordering;
+use std::cmp::Ordering::{Greater, Less};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use etcd_client::CompareOp::{Equal, Greater, Less};
-use etcd_client::{Compare, GetOptions, Txn, TxnOp};
 use skyweave_error::{Error, Result};
 use tokio::time::Instant;
-use uuid::Uuid;
 
+use super::EtcdLog;
 use super::keys::SLACK;
-use super::members::{Unanswered, deadline};
-use super::{EtcdLog, version_found};
-use crate::{Log, Proposal, Version};
+use super::members::{Answered, Unanswered, deadline};
+use super::protocol::{Operation, Range, Test, Transaction};
+use super::values::{Body, Manifest};
+use crate::Position;
+
+/// Bounds the size of a page of entries.
+const MOST_INLINE_BYTES: usize = 64 << 10;
+/// A head that was seen longer ago than this may be on a trimmed shelf, where a hedged append
+/// would end in needless doubt.
+const HEAD_KEEPS_FOR: Duration = Duration::from_secs(10);
 
 impl EtcdLog {
-    pub(super) async fn append_once(&self, proposal: Proposal) -> Result<Option<Version>> {
-        if !self.expects_only_the_past(&proposal).await? {
-            return Ok(None);
+    pub(super) async fn append_once(&self, entry: Vec<u8>) -> Result<Position> {
+        let overtaken =
+            || Error::Unavailable("the ledger kept overtaking an append; try again".into());
+        let (body, upload) = if entry.len() <= MOST_INLINE_BYTES {
+            (Body::Inline(&entry).encode()?, None)
+        } else {
+            let upload = self.upload(&entry).await?.ok_or_else(overtaken)?;
+            (Body::Blob(upload.blob.clone()).encode()?, Some(upload))
+        };
+        if self.head_seen.lock().is_none_or(|seen| seen.elapsed() > HEAD_KEEPS_FOR) {
+            let found = self.members.read(&[Range::key(&self.keys.head())], 0).await?;
+            self.see_head(found.revision_in(0));
         }
-        let body = self.pack(&proposal.entry).await?;
-        let (append, last_try) = (Uuid::new_v4(), deadline());
+        let (name, last_try) = (self.new_name(), deadline());
         // Each shelf gets the full time, so that giving up on a busy ledger leaves no doubt.
         while Instant::now() < last_try {
-            let shelf = self.head.load(Ordering::Relaxed);
-            let transaction = self.transaction(&proposal, &body, shelf, append);
-            let response =
-                self.members.transact(&transaction, deadline()).await.map_err(unsettled)?;
-            let committed = if response.succeeded() {
-                let header = response.header().ok_or_else(|| {
-                    Error::OutcomeUnknown(
-                        "the ledger gave no version; send the same key again".into(),
-                    )
-                })?;
-                Some(Version(header.revision() as u64))
-            } else {
-                version_found(&response, 0)
-            };
-            if let Some(version) = committed {
-                self.hear_of(version);
-                return Ok(committed);
+            let shelf = self.head.load(Relaxed);
+            let mut transaction = self.filing(shelf, &name, &body);
+            if let Some(upload) = &upload {
+                upload.publish_in(&mut transaction);
             }
-            let head = version_found(&response, 1).unwrap_or_default();
-            self.hear_of(head);
-            if head.0 < shelf {
+            let Answered { answer, others_in_doubt } =
+                self.members.transact_by(deadline(), &transaction).await.map_err(unsettled)?;
+            let head = answer.revision_in(0);
+            if answer.passed {
+                self.see_head(answer.revision);
+                if upload.is_none() {
+                    self.recent.lock().remember(Position(head), Position(answer.revision), entry);
+                }
+                return Ok(Position(answer.revision));
+            }
+            self.see_head(head);
+            if let Some(filed) = answer.first(1) {
+                return Ok(Position(filed.revision));
+            }
+            if head < shelf {
                 // What a ledger that forgets will do with the other copies cannot be known.
                 return Err(Error::OutcomeUnknown(format!(
-                    "the ledger has gone back from version {shelf} to {head}; restore its newest copy"
+                    "the ledger has gone back from position {shelf} to {head}; restore its newest copy"
                 )));
             }
-            if head.0 < shelf + SLACK {
-                return Ok(None);
+            let is_intact = Manifest::decode(answer.first(2)).is_ok_and(|it| it.floor <= shelf);
+            if others_in_doubt && !is_intact {
+                return Err(Error::OutcomeUnknown(
+                    "the ledger was folded while an answer was lost; send the same key again"
+                        .into(),
+                ));
+            }
+            if head < shelf + SLACK {
+                // The shelf was good, so the claim is gone.
+                break;
             }
         }
-        Err(Error::Unavailable("other appends kept overtaking this one; try again".into()))
+        Err(overtaken())
     }
 
-    /// A register could yet rise to a version in the future, and a failed test then pass.
-    async fn expects_only_the_past(&self, proposal: &Proposal) -> Result<bool> {
-        let expected = || proposal.expects.iter().filter_map(|(_, version)| *version);
-        // etcd would take version 0 to mean "never set", but no entry has it.
-        if expected().any(|version| version.0 == 0) {
-            return Ok(false);
+    fn filing(&self, shelf: u64, name: &str, body: &[u8]) -> Transaction {
+        let (head, entry) = (self.keys.head(), self.keys.entry(shelf, name));
+        Transaction {
+            tests: vec![
+                Test::written_at(&entry, 0),
+                Test { key: head.clone(), order: Greater, revision: shelf as i64 - 1 },
+                Test { key: head.clone(), order: Less, revision: (shelf + SLACK) as i64 },
+            ],
+            otherwise: vec![
+                Operation::get(&head),
+                Operation::Get(Range::key(&entry).without_values()),
+                Operation::get(&self.keys.manifest()),
+            ],
+            then: vec![
+                Operation::get(&head),
+                Operation::touch(&head),
+                Operation::Put { key: entry, value: body.into() },
+            ],
         }
-        let newest = expected().max().unwrap_or_default();
-        Ok(newest.0 <= self.head.load(Ordering::Relaxed) || newest <= self.pin().await?)
-    }
-
-    fn transaction(&self, proposal: &Proposal, body: &[u8], shelf: u64, append: Uuid) -> Txn {
-        let keys = &self.keys;
-        let entry = keys.entry(shelf, append);
-        let mut tests = vec![
-            Compare::mod_revision(&*entry, Equal, 0),
-            Compare::mod_revision(keys.head(), Greater, shelf as i64 - 1),
-            Compare::mod_revision(keys.head(), Less, (shelf + SLACK) as i64),
-        ];
-        tests.extend(proposal.expects.iter().map(|(name, version)| {
-            Compare::mod_revision(keys.register(name), Equal, version.unwrap_or_default().0 as i64)
-        }));
-        let mut writes = vec![TxnOp::put(&*entry, body, None), TxnOp::put(keys.head(), [], None)];
-        // etcd refuses a transaction that writes a key twice.
-        let sets: BTreeSet<_> = proposal.sets.iter().collect();
-        writes.extend(sets.into_iter().map(|name| TxnOp::put(keys.register(name), [], None)));
-        let reasons = [
-            TxnOp::get(entry, Some(GetOptions::new().with_keys_only())),
-            TxnOp::get(keys.head(), None),
-        ];
-        Txn::new().when(tests).and_then(writes).or_else(reasons)
     }
 }
 

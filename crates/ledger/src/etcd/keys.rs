@@ -1,20 +1,17 @@
 //! How the log is laid out in etcd's keys, so that a read need not scan it.
 //!
-//! An entry cannot be named by its version, which is not known until it commits. It is filed on a
-//! *shelf* instead: the version of the newest entry that its appender had heard of. Every append
+//! An entry cannot be named by its position, which is not known until it commits. It is filed on a
+//! *shelf* instead: the position of the newest entry that its appender had heard of. Every append
 //! rewrites the key `head`, and commits only if
 //!
 //! ```text
-//! shelf <= version of head < shelf + SLACK
+//! shelf <= position of head < shelf + SLACK
 //! ```
 //!
-//! So an entry's shelf is below its own version, and less than [`SLACK`] below the version of any
+//! So an entry's shelf is below its own position, and less than [`SLACK`] below the position of any
 //! earlier entry. Appends that race all pass this test, as they would not pass a test for equality.
 //!
-//! Only `head`, `pin` and registers are ever rewritten, and no old revision is ever read, so
-//! compaction takes nothing that the log needs.
-
-use uuid::Uuid;
+//! No old revision is ever read, so compaction takes nothing that the log needs.
 
 /// How many revisions an appender may be behind before it has to try again. A read passes over at
 /// most this many entries that it does not want.
@@ -38,8 +35,8 @@ impl Keys {
         format!("{}/pin", self.prefix)
     }
 
-    pub(super) fn register(&self, name: &str) -> String {
-        format!("{}/registers/{name}", self.prefix)
+    pub(super) fn manifest(&self) -> String {
+        format!("{}/manifest", self.prefix)
     }
 
     /// Sorts after the entries of all lower shelves, and before those of this one.
@@ -47,12 +44,24 @@ impl Keys {
         format!("{}/entries/{shelf:016x}/", self.prefix)
     }
 
-    pub(super) fn entry(&self, shelf: u64, append: Uuid) -> String {
-        format!("{}{}", self.shelf(shelf), append.simple())
+    pub(super) fn entry(&self, shelf: u64, name: &str) -> String {
+        self.shelf(shelf) + name
     }
 
-    pub(super) fn chunk(&self, hash: &[u8]) -> String {
-        let digits: String = hash.iter().map(|byte| format!("{byte:02x}")).collect();
-        format!("{}/chunks/{digits}", self.prefix)
+    pub(super) fn claims(&self) -> String {
+        format!("{}/claims/", self.prefix)
+    }
+
+    /// Where a revoked claim is kept until its blob's chunks have been deleted.
+    pub(super) fn revoked(&self) -> String {
+        format!("{}/revoked/", self.prefix)
+    }
+
+    pub(super) fn chunks(&self, blob: &str) -> String {
+        format!("{}/chunks/{blob}/", self.prefix)
+    }
+
+    pub(super) fn chunk(&self, blob: &str, number: usize) -> String {
+        format!("{}{number:08x}", self.chunks(blob))
     }
 }

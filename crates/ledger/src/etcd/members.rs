@@ -1,22 +1,15 @@
 //! Getting an answer from whichever of etcd's members can give one.
 
-use std::error::Error as _;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
-use std::{io, iter};
 
-use etcd_client::{
-    Certificate, Client, ConnectOptions, GetOptions, GetResponse, Identity, KvClient, TlsOptions,
-    Txn, TxnResponse,
-};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use skyweave_error::{Error, Result, invalid};
 use tokio::time::{Instant, sleep_until};
-use tonic::Code;
 
-use super::EtcdAccess;
-use crate::Version;
+use super::protocol::{Answer, EtcdMember, Failure, Range, Transaction};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 /// Silence for this long brings in the next member. A request that went to a leader who then died
@@ -45,80 +38,61 @@ impl From<Unanswered> for Error {
     }
 }
 
-/// A client for each member.
+/// The first answer to any copy of a request.
+pub(super) struct Answered {
+    pub(super) answer: Answer,
+    /// Whether another copy may have run as well.
+    pub(super) others_in_doubt: bool,
+}
+
+/// All the members, asked as one.
 pub(super) struct Members {
-    clients: Vec<(String, KvClient)>,
+    members: Vec<Arc<dyn EtcdMember>>,
     last_to_answer: AtomicUsize,
 }
 
 impl Members {
-    pub(super) async fn new(access: &EtcdAccess) -> Result<Self> {
-        if access.endpoints.is_empty() {
-            return Err(invalid!("the ledger has no endpoints; give its members' addresses"));
-        }
-        let mut options = ConnectOptions::new()
-            .with_require_leader(true)
-            .with_connect_timeout(Duration::from_secs(2))
-            // etcd hangs up on a client that pings more often than every five seconds.
-            .with_keep_alive(Duration::from_secs(6), Duration::from_secs(3))
-            .with_keep_alive_while_idle(false);
-        if let Some(tls) = &access.tls {
-            let mutual = TlsOptions::new()
-                .ca_certificate(Certificate::from_pem(&tls.authority_pem))
-                .identity(Identity::from_pem(&tls.certificate_pem, &tls.key_pem));
-            options = options.with_tls(match &tls.server_name {
-                Some(name) => mutual.domain_name(name),
-                None => mutual,
-            });
-        }
-        let mut clients = Vec::new();
-        for endpoint in &access.endpoints {
-            let client = Client::connect([endpoint], Some(options.clone())).await.map_err(|cause| {
-                invalid!("cannot use the ledger at {endpoint} ({cause}); check the address and the certificates")
-            })?;
-            clients
-                .push((endpoint.clone(), client.kv_client().max_decoding_message_size(usize::MAX)));
-        }
-        Ok(Self { clients, last_to_answer: AtomicUsize::default() })
+    pub(super) fn new(members: Vec<Arc<dyn EtcdMember>>) -> Self {
+        Self { members, last_to_answer: AtomicUsize::default() }
     }
 
-    /// Runs a transaction that does no harm if it runs many times.
-    pub(super) async fn transact(
+    /// Runs a transaction that does no harm if it runs many times, or late.
+    pub(super) async fn transact(&self, transaction: &Transaction) -> Result<Answer> {
+        Ok(self.transact_by(deadline(), transaction).await?.answer)
+    }
+
+    /// The same, for a caller who has a deadline or must know what became of the other copies.
+    pub(super) async fn transact_by(
         &self,
-        transaction: &Txn,
         deadline: Instant,
-    ) -> Result<TxnResponse, Unanswered> {
-        self.ask(deadline, |mut client| async move { Ok(client.txn(transaction.clone()).await?) })
-            .await
+        transaction: &Transaction,
+    ) -> Result<Answered, Unanswered> {
+        self.ask(deadline, |member| member.transact(transaction)).await
     }
 
-    /// Reads keys that never change from any member that has `reached` the version given.
-    pub(super) async fn get(
-        &self,
-        key: &[u8],
-        options: GetOptions,
-        reached: Version,
-    ) -> Result<GetResponse> {
-        let options = &options.with_serializable();
-        let get = |mut client: KvClient| async move {
-            let response = client.get(key, Some(options.clone())).await?;
-            let revision = response.header().map_or(0, |header| header.revision() as u64);
-            if revision < reached.0 {
-                return Err(Failure::Refused(format!(
-                    "it is at version {revision}, not {reached}"
-                )));
+    /// Reads from any member that has `reached` the revision given.
+    pub(super) async fn read(&self, ranges: &[Range], reached: u64) -> Result<Answer> {
+        let read = self.ask(deadline(), |member| async move {
+            match member.read(ranges).await? {
+                Answer { revision, .. } if revision < reached => {
+                    Err(Failure::Refused(format!("it is at revision {revision}, not {reached}")))
+                }
+                answer => Ok(answer),
             }
-            Ok(response)
-        };
-        Ok(self.ask(deadline(), get).await?)
+        });
+        Ok(read.await?.answer)
     }
 
     /// Sends a request to one member after another, withdrawing none, until a copy is answered.
-    async fn ask<T, F: Future<Output = Result<T, Failure>>>(
-        &self,
+    async fn ask<'a, F: Future<Output = Result<Answer, Failure>>>(
+        &'a self,
         deadline: Instant,
-        request: impl Fn(KvClient) -> F,
-    ) -> Result<T, Unanswered> {
+        request: impl Fn(&'a dyn EtcdMember) -> F,
+    ) -> Result<Answered, Unanswered> {
+        if self.members.is_empty() {
+            let error = invalid!("the ledger has no members; give their addresses");
+            return Err(Unanswered { error, in_doubt: false });
+        }
         let began = Instant::now();
         let mut turn = self.last_to_answer.load(Ordering::Relaxed);
         let mut next_copy = began;
@@ -139,8 +113,8 @@ impl Members {
             if is_winding_up {
                 next_copy = deadline;
             } else if now >= next_copy {
-                let member = turn % self.clients.len();
-                let copy = request(self.clients[member].1.clone());
+                let member = turn % self.members.len();
+                let copy = request(&*self.members[member]);
                 copies.push(async move { (member, copy.await) });
                 turn += 1;
                 next_copy = now + HEDGE + backoff;
@@ -153,7 +127,10 @@ impl Members {
             let cause = match answer {
                 Ok(answer) => {
                     self.last_to_answer.store(member, Ordering::Relaxed);
-                    return Ok(answer);
+                    return Ok(Answered {
+                        answer,
+                        others_in_doubt: in_doubt || !copies.is_empty(),
+                    });
                 }
                 Err(Failure::Hopeless(error)) => break error,
                 Err(Failure::Refused(cause)) => cause,
@@ -162,45 +139,9 @@ impl Members {
                     cause
                 }
             };
-            last_failure = format!("{}: {cause}", self.clients[member].0);
+            last_failure = format!("{}: {cause}", self.members[member].name());
             next_copy = next_copy.min(Instant::now() + PAUSE_AFTER_REFUSAL + backoff);
         };
         Err(Unanswered { error, in_doubt: in_doubt || !copies.is_empty() })
-    }
-}
-
-/// What became of one copy of a request.
-enum Failure {
-    /// It had no effect, and another member may do better.
-    Refused(String),
-    /// It had no effect, and every member would say the same.
-    Hopeless(Error),
-    /// It may have had its effect.
-    Lost(String),
-}
-
-impl From<etcd_client::Error> for Failure {
-    fn from(error: etcd_client::Error) -> Self {
-        let etcd_client::Error::GRpcStatus(status) = error else {
-            return Self::Lost(error.to_string());
-        };
-        let causes = || iter::successors(status.source(), |&cause| cause.source());
-        let message = causes().last().map_or(status.message().to_owned(), ToString::to_string);
-        let never_connected = causes().any(|cause| {
-            let kind = cause.downcast_ref().map(io::Error::kind);
-            cause.is::<tonic::ConnectError>() || kind == Some(io::ErrorKind::ConnectionRefused)
-        });
-        match status.code() {
-            Code::InvalidArgument => Self::Hopeless(invalid!(
-                "the ledger refused a request ({message}); send less at once"
-            )),
-            Code::PermissionDenied => Self::Hopeless(Error::Denied(format!(
-                "the ledger refused a request ({message}); grant the right to write under its prefix"
-            ))),
-            // A member checks for a leader before it proposes anything. A full database, though,
-            // can be reported for a transaction that was applied.
-            _ if never_connected || message == "etcdserver: no leader" => Self::Refused(message),
-            _ => Self::Lost(message),
-        }
     }
 }

@@ -1,116 +1,131 @@
-//! The log of a cluster, on etcd. Its versions are etcd's revisions, so they have gaps.
+//! The log of a cluster, on etcd. Its positions are etcd's revisions, so they have gaps.
 //!
-//! [`keys`] explains how entries are filed, on which both [`append`] and [`read`] rest.
+//! [`keys`] explains how entries are filed, on which [`append`], [`read`] and [`fold`] all rest.
+//! Only [`grpc`] touches the network, and the only clock is tokio's.
 
 mod append;
-mod body;
+mod blob;
+mod fold;
+mod grpc;
 mod keys;
 mod members;
+pub mod protocol;
 mod read;
+mod recent;
+mod values;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
-use etcd_client::{KeyValue, Txn, TxnOp, TxnOpResponse, TxnResponse};
+use parking_lot::Mutex;
 use skyweave_error::Result;
+use tokio::time::Instant;
+use uuid::Uuid;
 
+pub use self::grpc::{EtcdAccess, EtcdTls};
 use self::keys::Keys;
 use self::members::{Members, deadline};
-use crate::{Log, Proposal, Version};
+use self::protocol::{Answer, EtcdMember, Operation, Transaction};
+use crate::log::check_reached;
+use crate::{Checkpoint, Log, Position, Stretch};
 
-/// Where a ledger's etcd is, and how to be let in.
-#[derive(Clone)]
-pub struct EtcdAccess {
-    /// The members' client addresses, each as `host:port` or a URL.
-    pub endpoints: Vec<String>,
-    /// The log touches no key outside `{prefix}/`.
-    pub prefix: String,
-    /// Credentials for mutual TLS, or `None` for plain text.
-    pub tls: Option<EtcdTls>,
-}
-
-/// Credentials for mutual TLS with etcd.
-#[derive(Clone)]
-pub struct EtcdTls {
-    /// The authority that signed the members' certificates.
-    pub authority_pem: Vec<u8>,
-    /// The certificate to show them.
-    pub certificate_pem: Vec<u8>,
-    /// That certificate's private key.
-    pub key_pem: Vec<u8>,
-    /// The name to expect in their certificates, if not each endpoint's host.
-    pub server_name: Option<String>,
-}
-
-/// A [`Log`] on etcd. A call moves from member to member, and gives up after five seconds.
+/// A [`Log`] on etcd. A request moves from member to member, and gives up after five seconds.
 pub struct EtcdLog {
     members: Members,
     keys: Keys,
-    /// The version of the newest entry that this handle has heard of.
+    identity: u128,
+    names_made: AtomicU64,
+    /// The position of the newest entry that this handle has heard of.
     head: AtomicU64,
+    /// When a member last said which entry is the newest.
+    head_seen: Mutex<Option<Instant>>,
     pins_sent: AtomicU64,
     /// The last pin to succeed: its number among those sent, and its answer.
-    last_pin: tokio::sync::Mutex<(u64, Version)>,
-    bookmark: parking_lot::Mutex<read::Bookmark>,
+    last_pin: tokio::sync::Mutex<(u64, Position)>,
+    bookmark: Mutex<read::Bookmark>,
+    recent: Mutex<recent::Recent>,
 }
 
 impl EtcdLog {
     /// Prepares to use the log. No member is contacted until a call needs one.
     pub async fn connect(access: EtcdAccess) -> Result<Self> {
-        Ok(Self {
-            members: Members::new(&access).await?,
-            keys: Keys::under(&access.prefix),
-            head: AtomicU64::default(),
-            pins_sent: AtomicU64::default(),
-            last_pin: Default::default(),
-            bookmark: Default::default(),
-        })
+        Ok(Self::over(access.members().await?, &access.prefix))
     }
 
-    fn hear_of(&self, head: Version) {
-        self.head.fetch_max(head.0, Ordering::Relaxed);
+    /// The log under `{prefix}/` in the etcd that has these members.
+    pub fn over(members: Vec<Arc<dyn EtcdMember>>, prefix: &str) -> Self {
+        Self {
+            members: Members::new(members),
+            keys: Keys::under(prefix),
+            identity: Uuid::new_v4().as_u128(),
+            names_made: AtomicU64::default(),
+            head: AtomicU64::default(),
+            head_seen: Mutex::default(),
+            pins_sent: AtomicU64::default(),
+            last_pin: Default::default(),
+            bookmark: Mutex::default(),
+            recent: Mutex::default(),
+        }
+    }
+
+    /// Replaces the one random thing about a handle, so that a run can be replayed. No other handle
+    /// on this log may ever have the same identity.
+    #[must_use]
+    pub fn with_identity(self, identity: u128) -> Self {
+        Self { identity, ..self }
+    }
+
+    /// A name that no other entry or claim has.
+    fn new_name(&self) -> String {
+        format!("{:032x}{:x}", self.identity, self.names_made.fetch_add(1, Ordering::Relaxed))
+    }
+
+    fn hear_of(&self, entry: u64) {
+        self.head.fetch_max(entry, Ordering::Relaxed);
+    }
+
+    fn see_head(&self, head: u64) {
+        self.hear_of(head);
+        *self.head_seen.lock() = Some(Instant::now());
+    }
+
+    /// Reads a key beside a write, and so through consensus. A mere read can be stale (etcd#20418).
+    async fn read_newest(&self, key: &str, deadline: Instant) -> Result<Answer> {
+        let then = vec![Operation::get(key), Operation::touch(&self.keys.pin())];
+        let read = Transaction { then, ..Transaction::default() };
+        Ok(self.members.transact_by(deadline, &read).await?.answer)
     }
 }
 
 #[async_trait]
 impl Log for EtcdLog {
-    async fn append(&self, proposal: Proposal) -> Result<Option<Version>> {
-        self.append_once(proposal).await
+    async fn append(&self, entry: Vec<u8>) -> Result<Position> {
+        self.append_once(entry).await
     }
 
-    /// Answers with the newest entry's version, so that pins alone give followers nothing to read.
-    async fn pin(&self) -> Result<Version> {
+    /// Answers with the newest entry's position, so that pins alone give followers nothing to read.
+    async fn pin(&self) -> Result<Position> {
         let deadline = deadline();
         let sent_before = self.pins_sent.load(Ordering::SeqCst);
         // The lock is fair, so whoever holds it has an earlier deadline than ours.
         let mut last_pin = self.last_pin.lock().await;
         if last_pin.0 <= sent_before {
             let number = self.pins_sent.fetch_add(1, Ordering::SeqCst) + 1;
-            // The put sends this through consensus. A mere read can be stale (etcd#20418).
-            let pin = Txn::new().and_then([
-                TxnOp::get(self.keys.head(), None),
-                TxnOp::put(self.keys.pin(), [], None),
-            ]);
-            let head = version_found(&self.members.transact(&pin, deadline).await?, 0);
-            *last_pin = (number, head.unwrap_or_default());
-            self.hear_of(last_pin.1);
+            let head = self.read_newest(&self.keys.head(), deadline).await?.revision_in(0);
+            *last_pin = (number, Position(head));
+            self.see_head(head);
         }
         Ok(last_pin.1)
     }
 
-    async fn read(&self, after: Version, through: Version) -> Result<Vec<(Version, Vec<u8>)>> {
+    async fn read(&self, after: Position, through: Position) -> Result<Stretch> {
         self.read_between(after, through).await
     }
-}
 
-fn version_of(pair: &KeyValue) -> Version {
-    Version(pair.mod_revision() as u64)
-}
-
-/// The version of the key that a transaction's operation number `place` asked for, if it exists.
-fn version_found(response: &TxnResponse, place: usize) -> Option<Version> {
-    match response.op_responses().get(place) {
-        Some(TxnOpResponse::Get(found)) => found.kvs().first().map(version_of),
-        _ => None,
+    async fn fold(&self, checkpoint: Checkpoint) -> Result<()> {
+        check_reached(checkpoint.position, self.pin().await?)?;
+        let manifest = self.publish(&checkpoint).await?;
+        self.sweep(&manifest).await
     }
 }

@@ -1,105 +1,185 @@
 //! Reading a stretch of the log from just the shelves that can hold it.
+//!
+//! Pages may come from different members, and a fold may pass between any two. So each comes with
+//! the manifest of the same moment, which says whether anything wanted could be missing from it.
 
-use etcd_client::{GetOptions, KeyValue, SortOrder, SortTarget};
-use skyweave_error::Result;
+use futures::future::try_join_all;
+use skyweave_error::{Error, Result};
 
+use super::EtcdLog;
 use super::keys::SLACK;
-use super::{EtcdLog, version_of};
-use crate::Version;
+use super::protocol::{Page, Pair, Range, successor};
+use super::values::{Body, Manifest};
+use crate::{Checkpoint, Position, Stretch};
 
 const PAGE_ENTRIES: u64 = 1024;
+/// Large entries are fetched together, so that a follower keeps up with many appenders.
+const ENTRIES_AT_ONCE: usize = 30;
+/// Only two folds in the course of one try can spoil it.
+const MOST_TRIES: usize = 16;
 
 /// Where the last read ended, which is where a follower's next read begins.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Bookmark {
-    last_entry: Version,
-    through: Version,
+    last_entry: Position,
+    through: Position,
+}
+
+/// Why a try at reading stopped.
+pub(super) enum Interruption {
+    /// Some of what it wanted has been folded away.
+    Trimmed,
+    Failed(Error),
+}
+
+impl From<Error> for Interruption {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
 }
 
 impl EtcdLog {
-    pub(super) async fn read_between(
+    pub(super) async fn read_between(&self, after: Position, through: Position) -> Result<Stretch> {
+        if through <= after {
+            return Ok(Stretch::default());
+        }
+        for tries in 0..MOST_TRIES {
+            let read = if tries == 0 && after.0 > 0 {
+                let entries = self.entries(after, through).await;
+                entries.map(|entries| Stretch { checkpoint: None, entries })
+            } else {
+                self.start_afresh(after, through).await
+            };
+            match read {
+                Ok(stretch) => return Ok(stretch),
+                Err(Interruption::Failed(error)) => return Err(error),
+                Err(Interruption::Trimmed) => {}
+            }
+        }
+        Err(Error::Unavailable("folds of the ledger kept overtaking a read; try again".into()))
+    }
+
+    /// Reads from the newest checkpoint, if that is ahead of the follower.
+    async fn start_afresh(
         &self,
-        after: Version,
-        through: Version,
-    ) -> Result<Vec<(Version, Vec<u8>)>> {
+        after: Position,
+        through: Position,
+    ) -> Result<Stretch, Interruption> {
+        let Manifest { position, state, revision, .. } = self.newest_manifest().await?;
+        let entries = self.entries(after.max(position), through).await?;
+        let mut checkpoint = None;
+        if position > after {
+            checkpoint =
+                Some(Checkpoint { position, state: self.download(&state, revision).await? });
+        }
+        Ok(Stretch { checkpoint, entries })
+    }
+
+    async fn entries(
+        &self,
+        after: Position,
+        through: Position,
+    ) -> Result<Vec<(Position, Vec<u8>)>, Interruption> {
         if through <= after {
             return Ok(Vec::new());
         }
+        if let Some(entries) = self.recent.lock().between(after, through) {
+            *self.bookmark.lock() = Bookmark { last_entry: through, through };
+            return Ok(entries);
+        }
         let earlier = self.last_entry_through(after).await?;
         let mut pairs = self.scan(earlier.0.saturating_sub(SLACK), after, through).await?;
-        pairs.sort_unstable_by_key(version_of);
-        let last_entry = pairs.last().map_or(earlier, version_of);
+        pairs.sort_unstable_by_key(|pair| pair.revision);
         let mut entries = Vec::with_capacity(pairs.len());
-        for pair in pairs {
-            let version = version_of(&pair);
-            entries.push((version, self.unpack(version, pair.value()).await?));
+        for pairs in pairs.chunks(ENTRIES_AT_ONCE) {
+            entries.extend(try_join_all(pairs.iter().map(|pair| self.entry_in(pair))).await?);
         }
-        self.hear_of(last_entry);
+        let last_entry = entries.last().map_or(earlier, |entry| entry.0);
+        self.hear_of(last_entry.0);
         *self.bookmark.lock() = Bookmark { last_entry, through };
         Ok(entries)
     }
 
-    /// The version of one of the last entries up to `version`, or 0 if there is none. Any entry up
+    async fn entry_in(&self, pair: &Pair) -> Result<(Position, Vec<u8>), Interruption> {
+        let entry = match Body::decode(pair)? {
+            Body::Inline(entry) => entry.to_vec(),
+            Body::Blob(blob) => self.download(&blob, pair.revision).await?,
+        };
+        Ok((Position(pair.revision), entry))
+    }
+
+    /// The position of one of the last entries up to `position`, or 0 if none is left. Any entry up
     /// to there would give a correct read, and a late one gives a cheap read.
-    async fn last_entry_through(&self, version: Version) -> Result<Version> {
+    pub(super) async fn last_entry_through(&self, position: Position) -> Result<Position> {
         let bookmark = *self.bookmark.lock();
-        if (bookmark.last_entry..=bookmark.through).contains(&version) {
+        if (bookmark.last_entry..=bookmark.through).contains(&position) {
             return Ok(bookmark.last_entry);
         }
-        let (mut end, mut shelves) = (version.0, SLACK);
+        let (mut end, mut shelves) = (position.0, SLACK);
         while end > 0 {
             let start = end.saturating_sub(shelves);
-            let newest = GetOptions::new()
-                .with_range(self.keys.shelf(end))
-                .with_max_mod_revision(version.0 as i64)
-                .with_sort(SortTarget::Mod, SortOrder::Descend)
-                .with_limit(1)
-                .with_keys_only();
-            let found =
-                self.members.get(self.keys.shelf(start).as_bytes(), newest, version).await?;
-            if let Some(pair) = found.kvs().first() {
-                return Ok(version_of(pair));
+            let range = Range::between(self.keys.shelf(start), self.keys.shelf(end));
+            let found = self.members.read(&[range.without_values()], position.0).await?;
+            let positions = found.into_first_page().pairs.into_iter().map(|pair| pair.revision);
+            if let Some(last) = positions.filter(|found| *found <= position.0).max() {
+                return Ok(Position(last));
             }
             (end, shelves) = (start, shelves.saturating_mul(2));
         }
-        Ok(Version(0))
+        Ok(Position(0))
     }
 
-    /// The entries between two versions that are on `first_shelf` or above, in no useful order.
+    /// The entries between two positions that are on `first_shelf` or above, in no useful order.
     ///
     /// etcd walks the whole of a range whatever the limit, so a page asks for few shelves, and for
     /// more only while they turn out to be sparse.
     async fn scan(
         &self,
         first_shelf: u64,
-        after: Version,
-        through: Version,
-    ) -> Result<Vec<KeyValue>> {
+        after: Position,
+        through: Position,
+    ) -> Result<Vec<Pair>, Interruption> {
         let mut wanted = Vec::new();
-        let mut from = self.keys.shelf(first_shelf).into_bytes();
+        let mut start = self.keys.shelf(first_shelf);
         let (mut end, mut shelves) = (first_shelf + PAGE_ENTRIES, PAGE_ENTRIES);
         // A filter makes etcd load the whole range too, and only the first page has much to drop.
-        let mut filter = GetOptions::new().with_min_mod_revision(after.0 as i64 + 1);
+        let mut filter = after.0 + 1;
         loop {
-            let options = std::mem::take(&mut filter)
-                .with_range(self.keys.shelf(end.min(through.0)))
-                .with_limit(PAGE_ENTRIES as i64);
-            let mut page = self.members.get(&from, options, through).await?;
-            let pairs = page.take_kvs();
-            let last_key = pairs.last().filter(|_| page.more()).map(|pair| pair.key().to_vec());
+            let range = Range {
+                least_revision: std::mem::take(&mut filter),
+                limit: Some(PAGE_ENTRIES),
+                ..Range::between(start, self.keys.shelf(end.min(through.0)))
+            };
+            let Page { pairs, more } = self.page_after(after, range, through.0).await?;
+            let rest = pairs.last().filter(|_| more).map(|pair| successor(&pair.key));
             let sparse = (pairs.len() as u64) < PAGE_ENTRIES / 4;
-            let between = |pair: &KeyValue| after < version_of(pair) && version_of(pair) <= through;
+            let between = |pair: &Pair| after.0 < pair.revision && pair.revision <= through.0;
             wanted.extend(pairs.into_iter().filter(between));
-            if let Some(last_key) = last_key {
-                from = [&last_key[..], &[0]].concat();
+            if let Some(rest) = rest {
+                start = rest;
                 shelves = (shelves / 2).max(PAGE_ENTRIES);
             } else if end < through.0 {
-                from = self.keys.shelf(end).into_bytes();
+                start = self.keys.shelf(end);
                 shelves = shelves.saturating_mul(if sparse { 4 } else { 1 });
                 end = end.saturating_add(shelves);
             } else {
                 return Ok(wanted);
             }
         }
+    }
+
+    /// A page from a member that has `reached` a revision and still has all that came `after`.
+    pub(super) async fn page_after(
+        &self,
+        after: Position,
+        range: Range,
+        reached: u64,
+    ) -> Result<Page, Interruption> {
+        let answer =
+            self.members.read(&[range, Range::key(&self.keys.manifest())], reached).await?;
+        if Manifest::decode(answer.first(1))?.trimmed > after {
+            return Err(Interruption::Trimmed);
+        }
+        Ok(answer.into_first_page())
     }
 }

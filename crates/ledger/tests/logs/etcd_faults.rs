@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use skyweave_error::Error;
-use skyweave_ledger::{Log, Proposal, Version};
+use skyweave_ledger::{Log, Position};
 use tokio::time::sleep;
 
 use crate::etcd_members::{Etcd, free_addresses, log_at};
-use crate::plain;
 use crate::relay::Relay;
 
 /// Injures the leader three times while writers append and a follower reads. No call may fail, and
@@ -24,25 +23,21 @@ async fn outlast_leaders(injure: fn(&mut Etcd, usize), heal: fn(&mut Etcd, usize
     }
     let (acknowledged, done) = (RefCell::new(Vec::new()), Cell::new(false));
     let write = async |writer: usize| {
-        let (mut held, mut number) = (None, 0);
+        let mut number = 0;
         while !done.get() {
             number += 1;
-            let mut proposal = plain(format!("{writer} {number}"));
-            if writer.is_multiple_of(2) {
-                proposal.expects.push((writer.to_string(), held));
-                proposal.sets.push(writer.to_string());
-            }
-            held = logs[writer % 5].append(proposal.clone()).await.unwrap();
-            acknowledged.borrow_mut().push((held.expect("it has no rival"), proposal.entry));
+            let entry = format!("{writer} {number}").into_bytes();
+            let position = logs[writer % 5].append(entry.clone()).await.unwrap();
+            acknowledged.borrow_mut().push((position, entry));
         }
     };
     let follow = async {
-        let (mut followed, mut through) = (Vec::new(), Version(0));
+        let (mut followed, mut through) = (Vec::new(), Position(0));
         while !done.get() {
-            let promised = acknowledged.borrow().last().map_or(Version(0), |entry| entry.0);
+            let promised = acknowledged.borrow().last().map_or(Position(0), |entry| entry.0);
             let pinned = logs[0].pin().await.unwrap();
             assert!(pinned >= promised.max(through));
-            followed.extend(logs[3].read(through, pinned).await.unwrap());
+            followed.extend(logs[3].read(through, pinned).await.unwrap().entries);
             through = pinned;
         }
         (followed, through)
@@ -70,9 +65,9 @@ async fn outlast_leaders(injure: fn(&mut Etcd, usize), heal: fn(&mut Etcd, usize
     let mut acknowledged = acknowledged.into_inner();
     acknowledged.sort();
     let last = logs[0].pin().await.unwrap();
-    followed.extend(logs[3].read(through, last).await.unwrap());
+    followed.extend(logs[3].read(through, last).await.unwrap().entries);
     assert!(followed == acknowledged);
-    assert!(logs[1].read(Version(0), last).await.unwrap() == acknowledged);
+    assert!(logs[1].read(Position(0), last).await.unwrap().entries == acknowledged);
 }
 
 #[tokio::test]
@@ -90,23 +85,21 @@ async fn the_log_is_what_was_acknowledged_when_leaders_are_paused() {
 }
 
 #[tokio::test]
-async fn an_append_whose_answer_is_lost_learns_its_version() {
+async fn an_append_whose_answer_is_lost_learns_its_position() {
     let etcd = Etcd::start(1).await;
-    let claim =
-        Proposal { expects: vec![("key".into(), None)], sets: vec!["key".into()], ..plain("b") };
     let mut appended = Vec::new();
-    for proposal in [plain("a"), claim] {
+    for entry in [b"a".to_vec(), b"b".to_vec()] {
         let relay = Relay::to(&etcd.endpoints[0]).await;
         let log = log_at(&[relay.address.clone(), etcd.endpoints[0].clone()], "sky").await;
         log.pin().await.unwrap();
         relay.pass_answers.send_replace(false);
         let before = etcd.client(0).await.status().await.unwrap().header().unwrap().revision();
-        let version = log.append(proposal.clone()).await.unwrap().unwrap();
-        assert_eq!(version.0, before as u64 + 1, "a later copy committed too");
-        appended.push((version, proposal.entry));
+        let position = log.append(entry.clone()).await.unwrap();
+        assert_eq!(position.0, before as u64 + 1, "a later copy committed too");
+        appended.push((position, entry));
     }
     let log = etcd.log().await;
-    assert_eq!(log.read(Version(0), log.pin().await.unwrap()).await.unwrap(), appended);
+    assert_eq!(log.read(Position(0), log.pin().await.unwrap()).await.unwrap().entries, appended);
 }
 
 #[tokio::test]
@@ -117,49 +110,49 @@ async fn a_copy_that_arrives_after_its_append_returned_does_nothing() {
     log.pin().await.unwrap();
     // The delayed copy is sent to a shelf that has gone stale, and its retry to another.
     let rival = etcd.log().await;
-    join_all((0..200).map(|_| rival.append(plain("rival")))).await;
+    join_all((0..200).map(|_| rival.append("rival".into()))).await;
     let before = rival.pin().await.unwrap();
     relay.pass_requests.send_replace(false);
-    let version = log.append(plain("once")).await.unwrap().unwrap();
+    let position = log.append("once".into()).await.unwrap();
     relay.pass_requests.send_replace(true);
     sleep(Duration::from_secs(1)).await;
-    let read = log.read(before, log.pin().await.unwrap()).await.unwrap();
-    assert_eq!(read, [(version, b"once".to_vec())]);
+    let read = log.read(before, log.pin().await.unwrap()).await.unwrap().entries;
+    assert_eq!(read, [(position, b"once".to_vec())]);
 }
 
 #[tokio::test]
-async fn a_read_waits_for_its_last_version() {
+async fn a_read_waits_for_its_last_position() {
     let etcd = Etcd::start(1).await;
     let log = etcd.log().await;
-    let first = log.append(plain("a")).await.unwrap().unwrap();
+    let first = log.append("a".into()).await.unwrap();
     let late = async {
         sleep(Duration::from_millis(300)).await;
-        log.append(plain("b")).await.unwrap().unwrap()
+        log.append("b".into()).await.unwrap()
     };
-    let (read, second) = tokio::join!(log.read(first, Version(first.0 + 1)), late);
-    assert_eq!(read.unwrap(), [(second, b"b".to_vec())]);
+    let (read, second) = tokio::join!(log.read(first, Position(first.0 + 1)), late);
+    assert_eq!(read.unwrap().entries, [(second, b"b".to_vec())]);
 }
 
 #[tokio::test]
 async fn without_a_quorum_calls_fail_and_tell_the_truth() {
     let mut etcd = Etcd::start(5).await;
     let log = etcd.log().await;
-    let before = log.append(plain("before")).await.unwrap().unwrap();
+    let before = log.append("before".into()).await.unwrap();
     let leader = etcd.leader().await;
     let lost = [1, 2, 3].map(|step| (leader + step) % 5);
     lost.iter().for_each(|member| etcd.kill(*member));
 
     // The leader has not noticed yet, and takes this one into its own log.
     let at_leader = log_at(&etcd.endpoints[leader..=leader], "sky").await;
-    let (doubtful, pin) = tokio::join!(at_leader.append(plain("doubtful")), log.pin());
+    let (doubtful, pin) = tokio::join!(at_leader.append("doubtful".into()), log.pin());
     assert!(matches!(pin, Err(Error::Unavailable(why)) if why.contains("quorum")));
-    let refused = log.append(plain("refused")).await;
+    let refused = log.append("refused".into()).await;
     assert!(matches!(refused, Err(Error::Unavailable(_))), "{refused:?}");
 
     lost.iter().for_each(|member| etcd.restart(*member));
     etcd.leader().await;
-    let after = log.append(plain("after")).await.unwrap().unwrap();
-    let mut read = log.read(Version(0), log.pin().await.unwrap()).await.unwrap();
+    let after = log.append("after".into()).await.unwrap();
+    let mut read = log.read(Position(0), log.pin().await.unwrap()).await.unwrap().entries;
     match doubtful {
         Err(Error::OutcomeUnknown(_)) => read.retain(|entry| entry.1 != b"doubtful"),
         other => assert!(matches!(other, Err(Error::Unavailable(_)))),
@@ -174,13 +167,16 @@ async fn an_append_that_was_sent_and_never_answered_is_of_unknown_outcome() {
     let log = log_at(std::slice::from_ref(&relay.address), "sky").await;
     log.pin().await.unwrap();
     relay.pass_answers.send_replace(false);
-    assert!(matches!(log.append(plain("a")).await, Err(Error::OutcomeUnknown(_))));
+    assert!(matches!(log.append("a".into()).await, Err(Error::OutcomeUnknown(_))));
     let direct = etcd.log().await;
-    assert_eq!(direct.read(Version(0), direct.pin().await.unwrap()).await.unwrap().len(), 1);
+    assert_eq!(
+        direct.read(Position(0), direct.pin().await.unwrap()).await.unwrap().entries.len(),
+        1
+    );
 }
 
 #[tokio::test]
 async fn connecting_needs_no_member() {
     let log = log_at(&free_addresses(3), "sky").await;
-    assert!(matches!(log.append(plain("a")).await, Err(Error::Unavailable(_))));
+    assert!(matches!(log.append("a".into()).await, Err(Error::Unavailable(_))));
 }

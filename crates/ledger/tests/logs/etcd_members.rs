@@ -94,8 +94,11 @@ impl Drop for Etcd {
 }
 
 pub(crate) async fn log_at(endpoints: &[String], prefix: &str) -> Arc<EtcdLog> {
-    let access = EtcdAccess { endpoints: endpoints.to_vec(), prefix: prefix.into(), tls: None };
-    Arc::new(EtcdLog::connect(access).await.unwrap())
+    Arc::new(EtcdLog::connect(access(endpoints, prefix)).await.unwrap())
+}
+
+pub(crate) fn access(endpoints: &[String], prefix: &str) -> EtcdAccess {
+    EtcdAccess { endpoints: endpoints.to_vec(), prefix: prefix.into(), tls: None }
 }
 
 /// Each call has a loopback host to itself, so nobody takes a port while its member is down.

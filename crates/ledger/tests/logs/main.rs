@@ -3,13 +3,18 @@
 #![allow(clippy::unwrap_used, clippy::expect_used, clippy::panic)]
 
 mod contract;
+mod embedded_file;
 mod etcd_faults;
+mod etcd_folding;
 mod etcd_members;
 mod etcd_sharing;
+mod gate;
 mod relay;
 
-use skyweave_ledger::Proposal;
+use skyweave_ledger::{Checkpoint, Position};
 
-fn plain(entry: impl Into<Vec<u8>>) -> Proposal {
-    Proposal { entry: entry.into(), expects: Vec::new(), sets: Vec::new() }
+/// A checkpoint whose bytes differ from chunk to chunk, and from those of any other position.
+fn checkpoint_at(position: Position, bytes: usize) -> Checkpoint {
+    let state = (0..bytes as u64).map(|place| ((place + position.0) % 251) as u8).collect();
+    Checkpoint { position, state }
 }
