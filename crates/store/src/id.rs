@@ -1,4 +1,4 @@
-//! The names of disks, and of segments, which are the same on every disk that holds them.
+//! The names of clusters, disks and epochs, and of segments, which are the same on every disk.
 
 use std::fmt;
 use std::str::FromStr;
@@ -6,7 +6,36 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-/// A store's identity. A folder that is wiped comes back as another disk.
+/// A time by the cluster's own reckoning. A store only compares them.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Epoch(pub u64);
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(out)
+    }
+}
+
+/// A cluster's identity, which keeps its disks from serving another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterId(pub Uuid);
+
+impl ClusterId {
+    /// An id that has never been used.
+    pub fn fresh() -> Self {
+        Self(Uuid::new_v4())
+    }
+}
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.simple().fmt(out)
+    }
+}
+
+/// A store's identity. A folder that is wiped while it is closed comes back as another disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskId(pub Uuid);
 

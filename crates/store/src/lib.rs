@@ -3,15 +3,26 @@
 //! A store does not know which segments are visible, or what their columns mean. It keeps what it
 //! is given, and returns exactly that or an error.
 
+mod disk;
+mod folder;
 mod id;
+mod label;
 mod mapped;
 mod pack;
+mod packs;
+mod reader;
+mod reading;
 mod scratch;
+mod scrub;
 mod size;
 mod store;
+mod sweep;
 
-pub use id::{DiskId, SegmentId, StagingId};
+pub use disk::{Disk, DiskFile, Space, Stamp};
+pub use folder::create_folder;
+pub use id::{ClusterId, DiskId, Epoch, SegmentId, StagingId};
 pub use mapped::detach;
+pub use reading::Reading;
 pub use scratch::Scratch;
 pub use size::{array_bytes, batch_bytes};
-pub use store::{Store, create_folder};
+pub use store::{Store, Usage};

@@ -1,4 +1,4 @@
-//! A pack: the file that holds the segments of one request to stage.
+//! A pack: a file that holds some segments of one staging.
 //!
 //! ```text
 //! column | column | ... | directory | its length | its checksum | "SKYWPK" | format
@@ -7,150 +7,197 @@
 //! Each column of each segment is an Arrow stream with a checksum of its own, so a match reads and
 //! checks only the few columns that it needs, however wide the catalog is.
 
-use std::fs::{File, Metadata};
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter, ErrorKind, Write};
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
 use std::sync::OnceLock;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::buffer::Buffer;
 use serde::{Deserialize, Serialize};
 
-use crate::mapped;
+use crate::reader::Reader;
+use crate::{DiskFile, Stamp, mapped};
 
 const MAGIC: &[u8; 6] = b"SKYWPK";
 const FORMAT: u16 = 2;
-const TRAILER_BYTES: usize = 24;
+const TRAILER_BYTES: u64 = 24;
+
+/// The error for bytes that were read, and are not what was written.
+pub(crate) fn damaged(problem: &str) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, problem)
+}
+
+/// Whether an error is proof of damage. Any other may pass, or comes of a newer format.
+pub(crate) fn is_damage(cause: &io::Error) -> bool {
+    cause.kind() == ErrorKind::InvalidData
+}
+
+/// The segments of a pack, in order of number.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Directory(pub(crate) Vec<Segment>);
 
 #[derive(Serialize, Deserialize)]
-struct Segment {
-    number: u32,
-    columns: Vec<Column>,
+pub(crate) struct Segment {
+    pub(crate) number: u32,
+    pub(crate) columns: Vec<Column>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Column {
-    bytes: Range<usize>,
+pub(crate) struct Column {
+    pub(crate) bytes: Range<u64>,
     checksum: u32,
     #[serde(skip)]
     decoded: OnceLock<ArrayRef>,
 }
 
-/// Writes numbered segments to a new `file`. The caller syncs it.
-pub(crate) fn write(file: &File, segments: &[(u32, RecordBatch)]) -> io::Result<()> {
-    let mut out = BufWriter::with_capacity(1 << 18, file);
-    let mut directory = Vec::new();
-    let mut end = 0;
-    for (number, rows) in segments {
-        let mut columns = Vec::new();
-        for column in 0..rows.num_columns() {
-            let (start, mut checksum) = (end, crc32fast::Hasher::new());
-            for part in mapped::encode(&rows.project(&[column]).map_err(io::Error::other)?)? {
-                checksum.update(&part);
-                out.write_all(&part)?;
-                end += part.len();
-            }
-            columns.push(Column {
-                bytes: start..end,
-                checksum: checksum.finalize(),
-                decoded: OnceLock::new(),
-            });
-        }
-        directory.push(Segment { number: *number, columns });
-    }
-    directory.sort_unstable_by_key(|segment| segment.number);
-    let directory = postcard::to_stdvec(&directory).map_err(io::Error::other)?;
-    out.write_all(&directory)?;
-    out.write_all(&(directory.len() as u64).to_le_bytes())?;
-    out.write_all(&u64::from(crc32fast::hash(&directory)).to_le_bytes())?;
-    out.write_all(MAGIC)?;
-    out.write_all(&FORMAT.to_le_bytes())?;
-    out.flush()
-}
-
-/// When a column that has been read before is checked against its checksum.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Check {
-    Now,
-    /// The caller will ask again, once it has finished with the column.
-    Later,
-}
-
-/// A pack that is open for reading.
-pub(crate) struct Pack {
-    inode: u64,
-    bytes: Buffer,
-    directory: Vec<Segment>,
-}
-
-impl Pack {
-    pub(crate) fn open(file: &File) -> io::Result<Self> {
-        let (inode, bytes) = (file.metadata()?.ino(), mapped::map(file)?);
-        let cut_short = || io::Error::other("it is cut short");
-        let (body, trailer) = bytes.split_last_chunk::<TRAILER_BYTES>().ok_or_else(cut_short)?;
-        let [length, checksum, kind] = [0, 1, 2].map(|word| trailer.as_chunks::<8>().0[word]);
+impl Directory {
+    pub(crate) fn read(reader: &mut Reader) -> io::Result<Self> {
+        let cut_short = || damaged("it is cut short");
+        let end = reader.stamp.bytes.checked_sub(TRAILER_BYTES).ok_or_else(cut_short)?;
+        let mut bytes = Vec::new();
+        reader.pass(end..end + TRAILER_BYTES, |part| bytes.write_all(part))?;
+        let [length, checksum, kind] = [0, 1, 2].map(|word| bytes.as_chunks::<8>().0[word]);
         if !kind.starts_with(MAGIC) {
             return Err(cut_short());
         }
         let format = u16::from_le_bytes([kind[6], kind[7]]);
         if format != FORMAT {
-            return Err(io::Error::other(format!(
-                "it has format {format}, and this Skyweave reads {FORMAT}"
-            )));
+            return Err(io::Error::new(
+                if format > FORMAT { ErrorKind::Unsupported } else { ErrorKind::InvalidData },
+                format!("it has format {format}, and this Skyweave reads {FORMAT}"),
+            ));
         }
-        let directory = (body.len().checked_sub(u64::from_le_bytes(length) as usize))
-            .map(|start| &body[start..])
-            .filter(|directory| {
-                u64::from(crc32fast::hash(directory)) == u64::from_le_bytes(checksum)
-            })
-            .ok_or_else(|| io::Error::other("its directory fails its checksum"))?;
-        let directory = postcard::from_bytes(directory).map_err(io::Error::other)?;
-        Ok(Self { inode, bytes, directory })
+        let start = end.checked_sub(u64::from_le_bytes(length)).ok_or_else(cut_short)?;
+        bytes.clear();
+        let found = reader.pass(start..end, |part| bytes.write_all(part))?;
+        (postcard::from_bytes(&bytes).ok())
+            .filter(|_| u64::from(found) == u64::from_le_bytes(checksum))
+            .ok_or_else(|| damaged("its directory fails its checksum"))
     }
 
-    /// Whether this is still the whole of `file`. Reading past the end of a mapping is fatal.
-    pub(crate) fn is(&self, file: &Metadata) -> bool {
-        (self.inode, self.bytes.len() as u64) == (file.ino(), file.len())
+    pub(crate) fn segment(&self, number: u32) -> Option<&Segment> {
+        self.0.binary_search_by_key(&number, |segment| segment.number).ok().map(|at| &self.0[at])
+    }
+}
+
+impl Segment {
+    pub(crate) fn bytes(&self) -> u64 {
+        self.columns.iter().map(|column| column.bytes.end - column.bytes.start).sum()
+    }
+}
+
+impl Column {
+    pub(crate) fn expect(&self, checksum: u32) -> io::Result<()> {
+        if checksum == self.checksum { Ok(()) } else { Err(damaged("a column fails its checksum")) }
+    }
+}
+
+/// Writes segments, in order of number, to a new file. The caller syncs it.
+pub(crate) struct Writer<'a> {
+    out: BufWriter<Appender<'a>>,
+    directory: Directory,
+}
+
+struct Appender<'a> {
+    file: &'a dyn DiskFile,
+    end: u64,
+}
+
+impl Write for Appender<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write_at(bytes, self.end)?;
+        self.end += bytes.len() as u64;
+        Ok(bytes.len())
     }
 
-    /// The chosen columns of the segment with this `number`, if it is here.
-    pub(crate) fn read(
-        &self,
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl<'a> Writer<'a> {
+    pub(crate) fn new(file: &'a dyn DiskFile) -> Self {
+        let out = BufWriter::with_capacity(1 << 18, Appender { file, end: 0 });
+        Self { out, directory: Directory(Vec::new()) }
+    }
+
+    pub(crate) fn encode(&mut self, number: u32, rows: &RecordBatch) -> io::Result<()> {
+        self.add(number, 0..rows.num_columns(), |out, column| {
+            let mut checksum = crc32fast::Hasher::new();
+            for part in mapped::encode(&rows.project(&[column]).map_err(io::Error::other)?)? {
+                checksum.update(&part);
+                out.write_all(&part)?;
+            }
+            Ok(checksum.finalize())
+        })
+    }
+
+    /// Copies a segment of another pack as it is, and fails if it is damaged.
+    pub(crate) fn copy(&mut self, segment: &Segment, from: &mut Reader) -> io::Result<()> {
+        self.add(segment.number, &segment.columns, |out, column| {
+            from.copy(column, |part| out.write_all(part)).map(|()| column.checksum)
+        })
+    }
+
+    fn add<C>(
+        &mut self,
         number: u32,
-        columns: &[usize],
-        check: Check,
-    ) -> io::Result<Option<Vec<ArrayRef>>> {
-        let Ok(found) = self.directory.binary_search_by_key(&number, |segment| segment.number)
-        else {
-            return Ok(None);
-        };
-        let read = |&column: &usize| match self.directory[found].columns.get(column) {
-            Some(column) => self.column(column, check),
-            None => Err(io::Error::other(format!("it has no column {column}"))),
-        };
-        columns.iter().map(read).collect::<io::Result<_>>().map(Some)
+        columns: impl IntoIterator<Item = C>,
+        mut write: impl FnMut(&mut dyn Write, C) -> io::Result<u32>,
+    ) -> io::Result<()> {
+        let end = |out: &BufWriter<Appender>| out.get_ref().end + out.buffer().len() as u64;
+        let columns = columns.into_iter().map(|column| {
+            let start = end(&self.out);
+            let checksum = write(&mut self.out, column)?;
+            Ok(Column { bytes: start..end(&self.out), checksum, decoded: OnceLock::new() })
+        });
+        self.directory.0.push(Segment { number, columns: columns.collect::<io::Result<_>>()? });
+        Ok(())
     }
 
-    fn column(&self, column: &Column, check: Check) -> io::Result<ArrayRef> {
+    pub(crate) fn finish(mut self) -> io::Result<Directory> {
+        let directory = postcard::to_stdvec(&self.directory).map_err(io::Error::other)?;
+        self.out.write_all(&directory)?;
+        self.out.write_all(&(directory.len() as u64).to_le_bytes())?;
+        self.out.write_all(&u64::from(crc32fast::hash(&directory)).to_le_bytes())?;
+        self.out.write_all(MAGIC)?;
+        self.out.write_all(&FORMAT.to_le_bytes())?;
+        self.out.flush().map(|()| self.directory)
+    }
+}
+
+/// A pack that is mapped for reading.
+pub(crate) struct Pack {
+    pub(crate) stamp: Stamp,
+    pub(crate) directory: Directory,
+    bytes: Buffer,
+}
+
+impl Pack {
+    pub(crate) fn open(file: Box<dyn DiskFile>) -> io::Result<Self> {
+        let mut reader = Reader::cached(file)?;
+        let directory = Directory::read(&mut reader)?;
+        Ok(Self { stamp: reader.stamp, directory, bytes: reader.file.map()? })
+    }
+
+    /// Checks a column in the mapping, which is where its array points.
+    pub(crate) fn verify(&self, column: &Column) -> io::Result<()> {
+        let bytes = self.bytes.get(column.bytes.start as usize..column.bytes.end as usize);
+        column.expect(crc32fast::hash(bytes.ok_or_else(|| damaged("it is cut short"))?))
+    }
+
+    /// A column's values, which the caller must verify once it has finished with them.
+    pub(crate) fn array(&self, column: &Column) -> io::Result<ArrayRef> {
         // Damaged numbers are only wrong. Damaged offsets, of text or lists, would lead anywhere.
-        let is_harmless =
-            |array: &&ArrayRef| check == Check::Later && array.data_type().is_primitive();
-        if let Some(array) = column.decoded.get().filter(is_harmless) {
-            return Ok(array.clone());
-        }
-        if self
-            .bytes
-            .get(column.bytes.clone())
-            .is_none_or(|bytes| crc32fast::hash(bytes) != column.checksum)
-        {
-            return Err(io::Error::other("a column fails its checksum"));
+        if !column.decoded.get().is_some_and(|array| array.data_type().is_primitive()) {
+            self.verify(column)?;
         }
         if let Some(array) = column.decoded.get() {
             return Ok(array.clone());
         }
-        let rows =
-            mapped::decode(self.bytes.slice_with_length(column.bytes.start, column.bytes.len()))?;
+        let Range { start, end } = column.bytes;
+        let stream = self.bytes.slice_with_length(start as usize, (end - start) as usize);
+        let rows = mapped::decode(stream)?;
         Ok(column.decoded.get_or_init(|| rows.column(0).clone()).clone())
     }
 }
@@ -168,12 +215,14 @@ mod tests {
         let ids: ArrayRef = Arc::new(Int64Array::from(vec![1, 2, 3]));
         let names: ArrayRef = Arc::new(StringArray::from(vec![Some("Vega"), None, Some("Mira")]));
         let rows = RecordBatch::try_from_iter([("id", ids), ("name", names)]).unwrap();
-        [(7, rows.slice(1, 2)), (4, rows)]
+        [(4, rows.slice(1, 2)), (7, rows)]
     }
 
     fn packed() -> Vec<u8> {
         let (mut file, mut bytes) = (tempfile::tempfile().unwrap(), Vec::new());
-        write(&file, &segments()).unwrap();
+        let mut writer = Writer::new(&file);
+        segments().iter().try_for_each(|(number, rows)| writer.encode(*number, rows)).unwrap();
+        writer.finish().unwrap();
         file.rewind().and_then(|()| file.read_to_end(&mut bytes)).unwrap();
         bytes
     }
@@ -182,13 +231,13 @@ mod tests {
     fn is_readable(bytes: &[u8]) -> bool {
         let mut file = tempfile::tempfile().unwrap();
         file.write_all(bytes).unwrap();
-        let Ok(pack) = Pack::open(&file) else { return false };
-        assert_eq!(pack.read(5, &[0], Check::Now).unwrap(), None);
+        let Ok(pack) = Pack::open(Box::new(file)) else { return false };
+        assert!(pack.directory.segment(5).is_none());
         let mut is_whole = true;
         for (number, rows) in segments() {
             for (index, column) in rows.columns().iter().enumerate() {
-                match pack.read(number, &[index], Check::Now) {
-                    Ok(found) => assert_eq!(found, Some(vec![column.clone()])),
+                match pack.array(&pack.directory.segment(number).unwrap().columns[index]) {
+                    Ok(found) => assert_eq!(&found, column),
                     Err(_) => is_whole = false,
                 }
             }

@@ -1,19 +1,24 @@
 //! Room for rows that are needed for a while: memory up to a budget, and then the disk.
 
+use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::RecordBatch;
+use arrow::buffer::Buffer;
+use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 
 use crate::{batch_bytes, mapped};
 
-/// One user's share of the scratch space. Dropping it gives its part of the budget back.
+/// One user's share of the scratch space. Dropping it gives back its memory and its files.
 pub struct Scratch {
     space: Arc<Space>,
     held_bytes: AtomicUsize,
+    /// Each file with its checksum. It outlives its rows, for what was made of them may too.
+    spilled: Mutex<Vec<(Buffer, u32)>>,
 }
 
 struct Space {
@@ -25,16 +30,23 @@ impl Scratch {
     /// Space that spills to `folder` once all its shares together hold `memory_bytes`.
     pub fn new(folder: &Path, memory_bytes: usize) -> Self {
         let space = Space { folder: folder.to_owned(), free_bytes: memory_bytes.into() };
-        Self { space: Arc::new(space), held_bytes: 0.into() }
+        Self { space: Arc::new(space), held_bytes: 0.into(), spilled: Mutex::default() }
+    }
+
+    /// Space that never spills.
+    pub fn in_memory() -> Self {
+        Self::new(Path::new(""), usize::MAX)
     }
 
     /// Another share of the same space.
     #[must_use]
     pub fn share(&self) -> Self {
-        Self { space: self.space.clone(), held_bytes: 0.into() }
+        Self { space: self.space.clone(), held_bytes: 0.into(), spilled: Mutex::default() }
     }
 
-    /// The same rows, either where they were or in a file that has no name and goes when they do.
+    /// The same rows, either where they were or in a file that has no name.
+    ///
+    /// Whatever is made of them is sound only if [`Scratch::confirm`] then agrees.
     pub fn keep(&self, rows: RecordBatch) -> Result<RecordBatch> {
         let bytes = batch_bytes(&rows);
         if self
@@ -46,13 +58,32 @@ impl Scratch {
             self.held_bytes.fetch_add(bytes, Relaxed);
             return Ok(rows);
         }
-        self.spill(&rows).map_err(|cause| Error::writing(&self.space.folder, &cause))
+        tempfile::tempfile_in(&self.space.folder)
+            .and_then(|file| self.spill(&file, &rows))
+            .map_err(|cause| Error::writing(&self.space.folder, &cause))
     }
 
-    fn spill(&self, rows: &RecordBatch) -> io::Result<RecordBatch> {
-        let mut file = tempfile::tempfile_in(&self.space.folder)?;
-        mapped::encode(rows)?.iter().try_for_each(|part| file.write_all(part))?;
-        mapped::decode(mapped::map(&file)?)
+    /// Succeeds if every file that this share spilled still has the bytes that were written.
+    pub fn confirm(&self) -> Result<()> {
+        let spilled = self.spilled.lock().clone();
+        if spilled.iter().all(|(bytes, checksum)| crc32fast::hash(bytes) == *checksum) {
+            return Ok(());
+        }
+        Err(Error::Unavailable(format!(
+            "a scratch file in {} fails its checksum; check the disk and try again",
+            self.space.folder.display()
+        )))
+    }
+
+    fn spill(&self, mut file: &File, rows: &RecordBatch) -> io::Result<RecordBatch> {
+        let mut checksum = crc32fast::Hasher::new();
+        for part in mapped::encode(rows)? {
+            checksum.update(&part);
+            file.write_all(&part)?;
+        }
+        let bytes = mapped::map(file)?;
+        self.spilled.lock().push((bytes.clone(), checksum.finalize()));
+        mapped::decode(bytes)
     }
 }
 
@@ -64,6 +95,8 @@ impl Drop for Scratch {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::FileExt;
+
     use arrow::array::{ArrayRef, Int64Array};
 
     use super::*;
@@ -75,6 +108,23 @@ mod tests {
         let kept = scratch.keep(rows.clone()).unwrap();
         assert_eq!(kept, rows);
         !Arc::ptr_eq(kept.column(0), rows.column(0))
+    }
+
+    #[test]
+    fn space_in_memory_never_spills() {
+        assert!(!spills(&Scratch::in_memory()));
+    }
+
+    #[test]
+    fn a_damaged_spill_fails_its_own_share_even_after_its_rows_are_gone() {
+        let (scratch, file) = (Scratch::in_memory(), tempfile::tempfile().unwrap());
+        let ids: ArrayRef = Arc::new(Int64Array::from_iter_values(0..200));
+        let share = scratch.share();
+        share.spill(&file, &RecordBatch::try_from_iter([("id", ids)]).unwrap()).unwrap();
+        assert_eq!(share.confirm(), Ok(()));
+        file.write_all_at(&[0xff], 1000).unwrap();
+        assert!(matches!(share.confirm(), Err(Error::Unavailable(_))));
+        assert_eq!(scratch.confirm(), Ok(()));
     }
 
     #[test]

@@ -1,51 +1,44 @@
-//! The folder of packs, and the index that finds a segment's pack.
+//! The store: opening it, and adding to it.
 
-use std::collections::BTreeSet;
-use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::path::Path;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
-use parking_lot::{Mutex, RwLock};
-use quick_cache::sync::Cache;
+use arrow::array::RecordBatch;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
-use uuid::Uuid;
 
-use crate::pack::{self, Check, Pack};
-use crate::{DiskId, SegmentId, StagingId};
+use crate::folder::Folder;
+use crate::label::Label;
+use crate::packs::Packs;
+use crate::scrub::Scrub;
+use crate::{ClusterId, Disk, DiskId, Epoch, SegmentId, StagingId, batch_bytes, create_folder};
 
-/// Each open pack is a mapping, of which Linux allows a process 65,530.
-const MOST_OPEN_PACKS: usize = 16_384;
+/// Freeing part of a pack takes room for the rest, so staging leaves a 32nd of a disk, up to this.
+const MOST_RESERVE_BYTES: u64 = 256 << 20;
 
-/// A pack is named for its lowest segment, so the index is rebuilt from a listing alone.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct PackName {
-    lowest: SegmentId,
-    /// Tells apart two packs that start at the same segment.
-    salt: u32,
-}
+const POSITION_FILE: &str = "highest-position";
 
-impl PackName {
-    fn parse(file_name: &str) -> Option<Self> {
-        let mut parts = file_name.strip_suffix(".pack")?.split('-');
-        let staging: StagingId = parts.next()?.parse().ok()?;
-        Some(Self {
-            lowest: staging.segment(parts.next()?.parse().ok()?),
-            salt: parts.next()?.parse().ok()?,
-        })
-    }
-}
-
-/// The segments in one folder.
+/// The segments on one disk.
 pub struct Store {
-    is_shared: bool,
-    folder: PathBuf,
-    disk: DiskId,
-    names: RwLock<BTreeSet<PackName>>,
-    open: Cache<PackName, Arc<Pack>>,
-    highest_version: Mutex<File>,
+    pub(crate) packs: Arc<Packs>,
+    pub(crate) scrub: Mutex<Scrub>,
+    pub(crate) sweeping: Mutex<()>,
+    noting_position: Mutex<()>,
+    label: Label,
+}
+
+/// How much a store holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// The size of all packs.
+    pub stored_bytes: u64,
+    /// What the disk has left, the reserve included.
+    pub free_bytes: u64,
+    /// The size of the packs that were there at opening, and that no scrub has reached yet.
+    pub unchecked_bytes: u64,
 }
 
 impl Store {
@@ -54,184 +47,120 @@ impl Store {
     /// If it `is_shared` with other processes, each miss costs a listing of the folder.
     pub fn open(folder: &Path, is_shared: bool) -> Result<Self> {
         create_folder(folder)?;
-        let path = folder.join("highest-version");
-        let highest_version =
-            File::options().read(true).write(true).create(true).truncate(false).open(&path);
-        let store = Self {
-            is_shared,
-            folder: folder.to_owned(),
-            disk: identify(folder).map_err(|cause| Error::writing(folder, &cause))?,
-            names: RwLock::default(),
-            open: Cache::new(MOST_OPEN_PACKS),
-            highest_version: Mutex::new(
-                highest_version.map_err(|cause| Error::writing(&path, &cause))?,
-            ),
-        };
-        store.list()?;
-        Ok(store)
+        Self::on(Arc::new(Folder { path: folder.to_owned(), is_shared }))
+    }
+
+    /// Opens the store on `disk`.
+    pub fn on(disk: Arc<dyn Disk>) -> Result<Self> {
+        Ok(Self {
+            label: Label::read(&*disk)?,
+            packs: Arc::new(Packs::on(disk.clone()).map_err(|cause| unlisted(&*disk, &cause))?),
+            scrub: Mutex::default(),
+            sweeping: Mutex::default(),
+            noting_position: Mutex::default(),
+        })
     }
 
     /// Which disk this is.
     pub fn disk(&self) -> DiskId {
-        self.disk
+        self.label.id
     }
 
-    /// Stores numbered segments. When this returns, they survive a loss of power.
-    pub fn stage(&self, staging: StagingId, segments: &[(u32, RecordBatch)]) -> Result<()> {
-        let Some(lowest) = segments.iter().map(|(number, _)| *number).min() else { return Ok(()) };
-        let name =
-            PackName { lowest: staging.segment(lowest), salt: Uuid::new_v4().as_fields().0 >> 1 };
-        let path = self.path(name);
-        let file = File::create_new(&path).map_err(|cause| Error::writing(&path, &cause))?;
-        let written = pack::write(&file, segments)
-            .and_then(|()| file.sync_data())
-            .and_then(|()| File::open(&self.folder)?.sync_all());
-        if let Err(cause) = written {
-            let _ = fs::remove_file(&path);
-            return Err(Error::writing(&path, &cause));
-        }
-        self.names.write().insert(name);
-        Ok(())
+    /// Labels a new disk as this node's for good, and refuses one that is another's.
+    pub fn claim(&self, cluster: ClusterId, node: &str) -> Result<()> {
+        self.label.claim(&*self.packs.disk, cluster, node)
     }
 
-    /// The chosen columns of a segment, as views of a file that may be damaged at any moment.
+    /// Writes segments, even those that are here. When this returns, they survive a loss of power.
     ///
-    /// Whatever is made of them must be a copy, and is sound only if [`Store::confirm`] then agrees.
-    pub fn read(&self, segment: SegmentId, columns: &[usize]) -> Result<Vec<ArrayRef>> {
-        self.find(segment, columns, Check::Later)
-    }
+    /// No sweep with a fence at or before `epoch` touches them.
+    pub fn stage(&self, epoch: Epoch, segments: &[(SegmentId, RecordBatch)]) -> Result<()> {
+        let disk = &*self.packs.disk;
+        let failed = |path: &Path, cause| match Error::writing(path, &cause) {
+            // The path is not the caller's to mend.
+            Error::InvalidInput(message) => Error::Unavailable(message),
+            other => other,
+        };
+        self.label.restore(disk)?;
+        let bytes: usize = segments.iter().map(|(_, rows)| batch_bytes(rows)).sum();
+        self.expect_room(bytes as u64).map_err(|cause| failed(disk.path(), cause))?;
 
-    /// Succeeds if the chosen columns of a segment are here, and pass their checksums right now.
-    pub fn confirm(&self, segment: SegmentId, columns: &[usize]) -> Result<()> {
-        self.find(segment, columns, Check::Now).map(drop)
-    }
-
-    fn find(&self, segment: SegmentId, columns: &[usize], check: Check) -> Result<Vec<ArrayRef>> {
-        let find = || self.find_indexed(segment, columns, check);
-        match find() {
-            // Another process may have staged it since the folder was listed.
-            Err(_) if self.is_shared => self.list().and_then(|()| find()),
-            found => found,
+        let unique: BTreeMap<_, _> = segments.iter().map(|(id, rows)| (*id, rows)).collect();
+        let mut drafts = self.packs.drafts();
+        for group in Vec::from_iter(unique).chunk_by(|a, b| a.0.staging == b.0.staging) {
+            let (first, last) = (group[0].0, group[group.len() - 1].0);
+            let name = self.packs.fresh_name(first.staging, first.number..=last.number, epoch);
+            let written = drafts.write(name, |pack| {
+                group.iter().try_for_each(|(id, rows)| pack.encode(id.number, rows))
+            });
+            written.map_err(|cause| failed(&disk.path().join(name.to_string()), cause))?;
         }
+        // The folder may have been emptied or swapped since the first look.
+        self.label.restore(disk)?;
+        drafts.publish().map(drop).map_err(|cause| failed(disk.path(), cause))
     }
 
-    fn find_indexed(
-        &self,
-        segment: SegmentId,
-        columns: &[usize],
-        check: Check,
-    ) -> Result<Vec<ArrayRef>> {
-        let first = PackName { lowest: segment.staging.segment(0), salt: 0 };
-        let mut before = PackName { lowest: segment, salt: u32::MAX };
-        let mut damage = None;
-        while let Some(name) = { self.names.read().range(first..before).next_back().copied() } {
-            match self.pack(name).and_then(|pack| pack.read(segment.number, columns, check)) {
-                Ok(Some(arrays)) => return Ok(arrays),
-                Ok(None) => {}
-                Err(cause) => {
-                    let problem = format!("cannot read {}: {cause}", self.path(name).display());
-                    damage = damage.or(Some(problem));
-                }
-            }
-            before = name;
+    fn expect_room(&self, bytes: u64) -> io::Result<()> {
+        let space = self.packs.disk.space()?;
+        let reserve_bytes = (space.total_bytes / 32).min(MOST_RESERVE_BYTES);
+        if space.total_bytes == 0 || bytes + reserve_bytes <= space.free_bytes {
+            return Ok(());
         }
-        let problem = damage
-            .unwrap_or_else(|| format!("segment {segment} is not in {}", self.folder.display()));
-        Err(Error::Unavailable(format!("{problem}; restore the file from a copy")))
-    }
-
-    fn pack(&self, name: PackName) -> io::Result<Arc<Pack>> {
-        let path = self.path(name);
-        let file = fs::metadata(&path)?;
-        if let Some(pack) = self.open.get(&name).filter(|pack| pack.is(&file)) {
-            return Ok(pack);
-        }
-        let pack = Arc::new(Pack::open(&File::open(path)?)?);
-        self.open.insert(name, pack.clone());
-        Ok(pack)
-    }
-
-    /// Every staging that has segments here.
-    pub fn stagings(&self) -> BTreeSet<StagingId> {
-        self.names.read().iter().map(|name| name.lowest.staging).collect()
+        let problem = format!(
+            "{bytes} bytes are needed, and {reserve_bytes} of the {} left are in reserve",
+            space.free_bytes
+        );
+        Err(io::Error::new(ErrorKind::StorageFull, problem))
     }
 
     /// Deletes the segments of a staging whose commit has become impossible.
     pub fn discard(&self, staging: StagingId) {
-        let all = PackName { lowest: staging.segment(0), salt: 0 }..=PackName {
-            lowest: staging.segment(u32::MAX),
-            salt: u32::MAX,
-        };
-        let names: Vec<_> = self.names.write().extract_if(all, |_| true).collect();
-        for name in names {
-            self.open.remove(&name);
-            // A pack that cannot be deleted only wastes space, and the next collection finds it again.
-            let _ = fs::remove_file(self.path(name));
+        for name in self.packs.names_of(staging) {
+            // A pack that cannot be deleted only wastes space, and a sweep finds it again.
+            let _ = self.packs.remove(name);
         }
     }
 
-    /// A version that the ledger is known to have reached. A ledger behind it has lost commits.
-    pub fn highest_version(&self) -> u64 {
-        let mut bytes = [0; 8];
-        let read = self.highest_version.lock().read_exact_at(&mut bytes, 0);
-        read.map_or(0, |()| u64::from_le_bytes(bytes))
-    }
-
-    /// Remembers that the ledger has reached `version`. This is a last defence, so it is not synced.
-    pub fn note_version(&self, version: u64) {
-        if version > self.highest_version() {
-            let _ = self.highest_version.lock().write_all_at(&version.to_le_bytes(), 0);
+    /// How much is here, and how much room is left.
+    pub fn usage(&self) -> Usage {
+        Usage {
+            stored_bytes: self.packs.bytes(|_| true),
+            free_bytes: self.packs.disk.space().unwrap_or_default().free_bytes,
+            unchecked_bytes: self.packs.bytes(|notes| notes.is_unchecked),
         }
     }
 
-    fn path(&self, name: PackName) -> PathBuf {
-        self.folder.join(format!("{}-{}.pack", name.lowest, name.salt))
+    /// A position that the ledger is known to have reached. A ledger behind it has lost commits.
+    pub fn highest_position(&self) -> u64 {
+        let _alone = self.noting_position.lock();
+        self.stored_position().unwrap_or(0)
     }
 
-    fn list(&self) -> Result<()> {
-        let entries = fs::read_dir(&self.folder).and_then(Iterator::collect::<io::Result<Vec<_>>>);
-        let entries = entries.map_err(|cause| {
-            Error::Unavailable(format!(
-                "cannot list {} ({cause}); check the disk",
-                self.folder.display()
-            ))
-        })?;
-        let names = entries.iter().filter_map(|entry| PackName::parse(entry.file_name().to_str()?));
-        self.names.write().extend(names);
-        Ok(())
+    /// Remembers that the ledger has reached `position`. This is a last defence, so it is not synced.
+    pub fn note_position(&self, position: u64) {
+        let _alone = self.noting_position.lock();
+        if position > self.stored_position().unwrap_or(0) {
+            let file = self.packs.disk.create(POSITION_FILE);
+            let _ = file.and_then(|file| file.write_at(seal(position).as_flattened(), 0));
+        }
+    }
+
+    fn stored_position(&self) -> Option<u64> {
+        let mut words = [[0; 8]; 2];
+        self.packs.disk.open(POSITION_FILE).ok()?.read_at(words.as_flattened_mut(), 0).ok()?;
+        Some(u64::from_le_bytes(words[0])).filter(|&position| seal(position) == words)
+    }
+
+    pub(crate) fn list(&self) -> Result<()> {
+        self.packs.list().map_err(|cause| unlisted(&*self.packs.disk, &cause))
     }
 }
 
-/// Reads the disk's id, after giving it one if it is new.
-fn identify(folder: &Path) -> io::Result<DiskId> {
-    let path = folder.join("disk-id");
-    if !path.exists() {
-        let mut new = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(0o666))
-            .tempfile_in(folder)?;
-        write!(new, "{}", Uuid::new_v4())?;
-        new.as_file().sync_all()?;
-        // If another process got there first, its id is the one.
-        let _ = new.persist_noclobber(&path);
-        File::open(folder)?.sync_all()?;
-    }
-    fs::read_to_string(path)?.parse().map(DiskId).map_err(io::Error::other)
+/// A position and its checksum.
+fn seal(position: u64) -> [[u8; 8]; 2] {
+    [position, crc32fast::hash(&position.to_le_bytes()).into()].map(u64::to_le_bytes)
 }
 
-/// Makes `folder` and its parents, so that they survive a loss of power.
-pub fn create_folder(folder: &Path) -> Result<()> {
-    let create = || {
-        let folder = std::path::absolute(folder)?;
-        let new: Vec<_> = folder.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
-        fs::create_dir_all(&folder)?;
-        new.iter()
-            .filter_map(|new| new.parent())
-            .try_for_each(|parent| File::open(parent)?.sync_all())
-    };
-    create().map_err(|cause| match cause.kind() {
-        io::ErrorKind::AlreadyExists => {
-            Error::writing(folder, &io::ErrorKind::NotADirectory.into())
-        }
-        _ => Error::writing(folder, &cause),
-    })
+fn unlisted(disk: &dyn Disk, cause: &io::Error) -> Error {
+    Error::Unavailable(format!("cannot list {} ({cause}); check the disk", disk.path().display()))
 }

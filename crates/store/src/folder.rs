@@ -1,0 +1,170 @@
+//! A disk that is a folder of the real file system.
+
+use std::any::Any;
+use std::fs::{self, File, Metadata};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use arrow::buffer::Buffer;
+use skyweave_error::{Error, Result};
+use uuid::Uuid;
+
+use crate::{Disk, DiskFile, Space, Stamp, mapped};
+
+pub(crate) struct Folder {
+    pub(crate) path: PathBuf,
+    pub(crate) is_shared: bool,
+}
+
+impl Folder {
+    fn writable(&self, name: &str) -> io::Result<File> {
+        let path = self.path.join(name);
+        let open =
+            || File::options().read(true).write(true).create(true).truncate(false).open(&path);
+        match open() {
+            // A node outlives the loss of its folder. A shared one went with its ledger.
+            Err(cause) if cause.kind() == ErrorKind::NotFound && !self.is_shared => {
+                create_durably(&self.path).and_then(|()| open())
+            }
+            opened => opened,
+        }
+    }
+}
+
+impl Disk for Folder {
+    fn path(&self) -> &Path {
+        &self.path
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        match fs::read_dir(&self.path) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            entries => {
+                entries?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+            }
+        }
+    }
+
+    fn stamp(&self, name: &str) -> io::Result<Stamp> {
+        fs::metadata(self.path.join(name)).map(stamp)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        Ok(Box::new(File::open(self.path.join(name))?))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        Ok(Box::new(self.writable(name)?))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        File::open(&self.path)?.sync_all()
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let device = rustix::fs::statvfs(&self.path)?;
+        Ok(Space {
+            total_bytes: device.f_blocks.saturating_mul(device.f_frsize),
+            free_bytes: device.f_bavail.saturating_mul(device.f_frsize),
+        })
+    }
+
+    fn fresh_id(&self) -> Uuid {
+        Uuid::new_v4()
+    }
+
+    fn is_shared(&self) -> bool {
+        self.is_shared
+    }
+
+    fn lock(&self, name: &str) -> io::Result<Box<dyn Any>> {
+        if !self.is_shared {
+            return Ok(Box::new(()));
+        }
+        let file = self.writable(name)?;
+        file.lock()?;
+        Ok(Box::new(Locked(file)))
+    }
+}
+
+struct Locked(File);
+
+impl Drop for Locked {
+    /// Closing would not be enough, for a child of `fork` may have the descriptor too.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
+impl DiskFile for File {
+    fn stamp(&self) -> io::Result<Stamp> {
+        self.metadata().map(stamp)
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn read_uncached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        use rustix::fs::{OFlags, fcntl_setfl};
+
+        // A direct read must be of whole blocks, into memory that is aligned like them.
+        const BLOCK_BYTES: usize = 4096;
+        let lead = (offset % BLOCK_BYTES as u64) as usize;
+        let wanted = lead..lead + buffer.len();
+        let length = wanted.end.next_multiple_of(BLOCK_BYTES);
+        let mut memory = vec![0; length + BLOCK_BYTES];
+        let start = memory.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+        let blocks = &mut memory[start..][..length];
+        let read = fcntl_setfl(self, OFlags::DIRECT)
+            .map_err(io::Error::from)
+            .and_then(|()| FileExt::read_at(self, blocks, offset - lead as u64));
+        fcntl_setfl(self, OFlags::empty())?;
+        match read {
+            Ok(bytes) if bytes >= wanted.end => {
+                buffer.copy_from_slice(&blocks[wanted]);
+                Ok(())
+            }
+            Err(cause) if cause.kind() != ErrorKind::InvalidInput => Err(cause),
+            // The read was short, or this file system has no direct reads.
+            _ => self.read_exact_at(buffer, offset),
+        }
+    }
+
+    fn map(&self) -> io::Result<Buffer> {
+        mapped::map(self)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}
+
+fn stamp(file: Metadata) -> Stamp {
+    Stamp { inode: file.ino(), bytes: file.len() }
+}
+
+/// Makes `folder` and its parents, so that they survive a loss of power.
+pub fn create_folder(folder: &Path) -> Result<()> {
+    create_durably(folder).map_err(|cause| match cause.kind() {
+        ErrorKind::AlreadyExists => Error::writing(folder, &ErrorKind::NotADirectory.into()),
+        _ => Error::writing(folder, &cause),
+    })
+}
+
+fn create_durably(folder: &Path) -> io::Result<()> {
+    let folder = std::path::absolute(folder)?;
+    let new: Vec<_> = folder.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
+    fs::create_dir_all(&folder)?;
+    new.iter().filter_map(|new| new.parent()).try_for_each(|parent| File::open(parent)?.sync_all())
+}

@@ -1,0 +1,346 @@
+//! The packs on a disk, and what is known of each.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::io::{self, ErrorKind};
+use std::ops::{Bound, RangeInclusive};
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use quick_cache::sync::Cache;
+
+use crate::pack::{Directory, Pack, Writer, is_damage};
+use crate::reader::Reader;
+use crate::{Disk, Epoch, SegmentId, StagingId, Stamp};
+
+/// Each open pack is a mapping, of which Linux allows a process 65,530.
+const MOST_OPEN_PACKS: usize = 16_384;
+
+/// A pack's name says what could be in it, and since when, even if none of its bytes can be read.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct PackName {
+    pub(crate) staging: StagingId,
+    lowest: u32,
+    highest: u32,
+    pub(crate) epoch: Epoch,
+    /// Tells apart two packs of the same segments.
+    salt: u64,
+}
+
+impl PackName {
+    /// The segments that could be in the pack.
+    pub(crate) fn span(self) -> RangeInclusive<SegmentId> {
+        self.staging.segment(self.lowest)..=self.staging.segment(self.highest)
+    }
+
+    /// All names of a staging's packs that begin at or before the segment with this `number`.
+    fn up_to(staging: StagingId, number: u32) -> RangeInclusive<Self> {
+        Self { staging, lowest: 0, highest: 0, epoch: Epoch(0), salt: 0 }..=Self {
+            staging,
+            lowest: number,
+            highest: u32::MAX,
+            epoch: Epoch(u64::MAX),
+            salt: u64::MAX,
+        }
+    }
+
+    fn parse(file_name: &str) -> Option<Self> {
+        let mut parts = file_name.strip_suffix(".pack")?.splitn(5, '-');
+        let name = Self {
+            staging: parts.next()?.parse().ok()?,
+            lowest: parts.next()?.parse().ok()?,
+            highest: parts.next()?.parse().ok()?,
+            epoch: Epoch(parts.next()?.parse().ok()?),
+            salt: parts.next()?.parse().ok()?,
+        };
+        (name.lowest <= name.highest).then_some(name)
+    }
+}
+
+impl fmt::Display for PackName {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { staging, lowest, highest, epoch, salt } = self;
+        write!(out, "{staging}-{lowest}-{highest}-{epoch}-{salt}.pack")
+    }
+}
+
+/// What a pack's directory said when it was last read.
+#[derive(Clone, Default)]
+pub(crate) enum Contents {
+    #[default]
+    Unknown,
+    /// The number and the bytes of each segment.
+    Segments(Arc<[(u32, u64)]>),
+    /// It was damaged, or could not be made out.
+    Unreadable,
+}
+
+impl From<&Directory> for Contents {
+    fn from(directory: &Directory) -> Self {
+        Self::Segments(directory.0.iter().map(|each| (each.number, each.bytes())).collect())
+    }
+}
+
+/// What is known of a pack. This decides where to look, and never on its own what to delete.
+#[derive(Clone, Default)]
+pub(crate) struct Notes {
+    pub(crate) stamp: Stamp,
+    pub(crate) contents: Contents,
+    /// The numbers of segments that have failed a check.
+    pub(crate) damaged: BTreeSet<u32>,
+    /// It was here when the store was opened, and no scrub has reached it.
+    pub(crate) is_unchecked: bool,
+    /// Its writer may yet fail and remove it, so nothing may rely on it.
+    is_draft: bool,
+}
+
+impl Notes {
+    /// The segments that are not known to be damaged.
+    pub(crate) fn sound(&self) -> impl Iterator<Item = u32> {
+        let segments = if let Contents::Segments(all) = &self.contents { &all[..] } else { &[] };
+        segments.iter().map(|(number, _)| *number).filter(|number| !self.damaged.contains(number))
+    }
+}
+
+pub(crate) struct Packs {
+    pub(crate) disk: Arc<dyn Disk>,
+    notes: RwLock<BTreeMap<PackName, Notes>>,
+    open: Cache<PackName, Arc<Pack>>,
+}
+
+impl Packs {
+    pub(crate) fn on(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let packs = Self { disk, notes: RwLock::default(), open: Cache::new(MOST_OPEN_PACKS) };
+        packs.list()?;
+        packs.notes.write().values_mut().for_each(|notes| notes.is_unchecked = true);
+        Ok(packs)
+    }
+
+    /// Learns of packs that something else has put in the folder.
+    pub(crate) fn list(&self) -> io::Result<()> {
+        for name in self.disk.list()?.iter().filter_map(|name| PackName::parse(name)) {
+            if !self.notes.read().contains_key(&name) {
+                let stamp = self.disk.stamp(&name.to_string()).unwrap_or_default();
+                self.notes.write().entry(name).or_insert(Notes { stamp, ..Notes::default() });
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn names(&self) -> Vec<PackName> {
+        self.notes.read().iter().filter_map(finished).collect()
+    }
+
+    pub(crate) fn names_of(&self, staging: StagingId) -> Vec<PackName> {
+        self.notes.read().range(PackName::up_to(staging, u32::MAX)).filter_map(finished).collect()
+    }
+
+    pub(crate) fn name_after(&self, last: Option<PackName>) -> Option<PackName> {
+        let rest = (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        self.notes.read().range(rest).find_map(finished)
+    }
+
+    pub(crate) fn bytes(&self, counts: impl Fn(&Notes) -> bool) -> u64 {
+        self.notes
+            .read()
+            .values()
+            .filter(|notes| counts(notes))
+            .map(|notes| notes.stamp.bytes)
+            .sum()
+    }
+
+    /// The best pack to look in next for `segment`, and whether its copy is known to be damaged.
+    ///
+    /// A pack's successor is here before the pack goes, so asking afresh each time misses nothing.
+    pub(crate) fn next_for(
+        &self,
+        segment: SegmentId,
+        tried: &[PackName],
+    ) -> Option<(PackName, bool)> {
+        let (all, mut suspect) = (self.notes.read(), None);
+        for (name, notes) in all.range(PackName::up_to(segment.staging, segment.number)).rev() {
+            if name.highest < segment.number || notes.is_draft || tried.contains(name) {
+                continue;
+            }
+            match &notes.contents {
+                Contents::Segments(held)
+                    if held.binary_search_by_key(&segment.number, |each| each.0).is_err() => {}
+                Contents::Unreadable => suspect = Some((*name, true)),
+                _ if notes.damaged.contains(&segment.number) => suspect = Some((*name, true)),
+                _ => return Some((*name, false)),
+            }
+        }
+        suspect
+    }
+
+    pub(crate) fn note<T>(
+        &self,
+        name: PackName,
+        change: impl FnOnce(&mut Notes) -> T,
+    ) -> Option<T> {
+        self.notes.write().get_mut(&name).map(change)
+    }
+
+    /// Passes on the outcome of using a segment, and remembers it if it is proof of damage.
+    pub(crate) fn noting<T>(
+        &self,
+        name: PackName,
+        number: u32,
+        used: io::Result<T>,
+    ) -> io::Result<T> {
+        if used.as_ref().is_err_and(is_damage) {
+            self.note(name, |notes| notes.damaged.insert(number));
+        }
+        used
+    }
+
+    /// What is known of a pack as its file is now, unless that is gone. Reads no column.
+    pub(crate) fn survey(&self, name: PackName) -> Option<Notes> {
+        let _ = self.stamp(name);
+        let notes = self.notes.read().get(&name).cloned()?;
+        if !matches!(notes.contents, Contents::Unknown) {
+            return Some(notes);
+        }
+        let _ = self.read(name);
+        self.notes.read().get(&name).cloned()
+    }
+
+    /// Opens a pack for ordinary reads, with its directory as it is now.
+    pub(crate) fn read(&self, name: PackName) -> io::Result<(Reader, Directory)> {
+        let mut reader = Reader::cached(self.disk.open(&name.to_string())?)?;
+        let directory = Directory::read(&mut reader);
+        self.note_directory(name, reader.stamp, directory.as_ref());
+        Ok((reader, directory?))
+    }
+
+    pub(crate) fn map(&self, name: PackName) -> io::Result<Arc<Pack>> {
+        let stamp = self.stamp(name)?;
+        if let Some(pack) = self.open.get(&name).filter(|pack| pack.stamp == stamp) {
+            return Ok(pack);
+        }
+        let pack = Pack::open(self.disk.open(&name.to_string())?);
+        self.note_directory(name, stamp, pack.as_ref().map(|pack| &pack.directory));
+        let pack = Arc::new(pack?);
+        self.open.insert(name, pack.clone());
+        // If a sweep has removed it meanwhile, the mapping must not hold on to its space.
+        if !self.notes.read().contains_key(&name) {
+            self.open.remove(&name);
+        }
+        Ok(pack)
+    }
+
+    fn note_directory(&self, name: PackName, stamp: Stamp, read: Result<&Directory, &io::Error>) {
+        let contents = match read {
+            Ok(directory) => directory.into(),
+            Err(cause) if is_damage(cause) || cause.kind() == ErrorKind::Unsupported => {
+                Contents::Unreadable
+            }
+            Err(_) => return,
+        };
+        self.note(name, |notes| (notes.stamp, notes.contents) = (stamp, contents));
+    }
+
+    /// Looks at a pack's file, and forgets what was known of it if it has changed or gone.
+    pub(crate) fn stamp(&self, name: PackName) -> io::Result<Stamp> {
+        let stamp = self.disk.stamp(&name.to_string()).inspect_err(|cause| {
+            if cause.kind() == ErrorKind::NotFound {
+                self.forget(name);
+            }
+        })?;
+        if self.notes.read().get(&name).is_some_and(|notes| notes.stamp != stamp) {
+            self.open.remove(&name);
+            self.note(name, |notes| {
+                *notes = Notes { stamp, is_unchecked: notes.is_unchecked, ..Notes::default() };
+            });
+        }
+        Ok(stamp)
+    }
+
+    /// Deletes a pack, and says how large it was.
+    pub(crate) fn remove(&self, name: PackName) -> io::Result<u64> {
+        match self.disk.remove(&name.to_string()) {
+            Err(cause) if cause.kind() != ErrorKind::NotFound => Err(cause),
+            removed => Ok(self.forget(name).filter(|_| removed.is_ok()).unwrap_or(0)),
+        }
+    }
+
+    fn forget(&self, name: PackName) -> Option<u64> {
+        let notes = self.notes.write().remove(&name);
+        self.open.remove(&name);
+        notes.map(|notes| notes.stamp.bytes)
+    }
+
+    /// A name that no pack has had, for the segments with these `numbers`.
+    pub(crate) fn fresh_name(
+        &self,
+        staging: StagingId,
+        numbers: RangeInclusive<u32>,
+        epoch: Epoch,
+    ) -> PackName {
+        let ((lowest, highest), (high, low)) =
+            (numbers.into_inner(), self.disk.fresh_id().as_u64_pair());
+        PackName { staging, lowest, highest, epoch, salt: high ^ low }
+    }
+
+    pub(crate) fn drafts(&self) -> Drafts<'_> {
+        Drafts { packs: self, written: Vec::new() }
+    }
+}
+
+fn finished((name, notes): (&PackName, &Notes)) -> Option<PackName> {
+    (!notes.is_draft).then_some(*name)
+}
+
+/// New packs, which nothing sees until all are durable. Dropped before that, they are deleted.
+pub(crate) struct Drafts<'a> {
+    packs: &'a Packs,
+    written: Vec<(PackName, Notes)>,
+}
+
+impl Drafts<'_> {
+    pub(crate) fn write(
+        &mut self,
+        name: PackName,
+        fill: impl FnOnce(&mut Writer) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.packs.notes.write().insert(name, Notes { is_draft: true, ..Notes::default() });
+        let write = || {
+            let file = self.packs.disk.create(&name.to_string())?;
+            let mut writer = Writer::new(&*file);
+            fill(&mut writer)?;
+            let contents = Contents::from(&writer.finish()?);
+            file.sync()?;
+            Ok(Notes { stamp: file.stamp()?, contents, ..Notes::default() })
+        };
+        let notes = write().inspect_err(|_: &io::Error| self.abandon(name))?;
+        self.written.push((name, notes));
+        Ok(())
+    }
+
+    /// Makes the packs durable and visible, and says how large they are.
+    pub(crate) fn publish(mut self) -> io::Result<u64> {
+        self.packs.disk.sync_folder()?;
+        let bytes = self.written.iter().map(|(_, notes)| notes.stamp.bytes).sum();
+        self.packs.notes.write().extend(self.written.drain(..));
+        Ok(bytes)
+    }
+
+    fn abandon(&self, name: PackName) {
+        // If the file cannot be deleted, a sweep's listing finds it.
+        let _ = self.packs.disk.remove(&name.to_string());
+        self.packs.forget(name);
+    }
+}
+
+impl Drop for Drafts<'_> {
+    fn drop(&mut self) {
+        for &(name, _) in &self.written {
+            // Another process cannot tell a whole pack from a draft, and may rely on it by now.
+            if self.packs.disk.is_shared() {
+                self.packs.forget(name);
+            } else {
+                self.abandon(name);
+            }
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Finding a sound copy of a segment, and checking the very bytes that were used.
+
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+use skyweave_error::{Error, Result};
+
+use crate::pack::{Column, Pack, damaged};
+use crate::packs::{Contents, PackName, Packs};
+use crate::reader::Reader;
+use crate::{SegmentId, Store, detach};
+
+/// One listing can miss both a pack that another process is rewriting and its successor.
+const LISTINGS_AT_A_MISS: usize = 2;
+
+/// Some columns of one copy of a segment.
+pub struct Reading {
+    /// Views of a file that may be damaged at any moment.
+    ///
+    /// Whatever is made of them must be a copy, and is sound only if [`Reading::confirm`] then agrees.
+    pub arrays: Vec<ArrayRef>,
+    source: Source,
+}
+
+/// The mapping that a reading's arrays point into, which outlives the pack's name.
+struct Source {
+    packs: Arc<Packs>,
+    name: PackName,
+    pack: Arc<Pack>,
+    number: u32,
+    columns: Vec<usize>,
+}
+
+impl Reading {
+    /// Succeeds if the arrays pass their checksums right now. If not, the next read prefers
+    /// another copy.
+    pub fn confirm(&self) -> Result<()> {
+        let Source { packs, name, number, .. } = &self.source;
+        let verified = packs.noting(*name, *number, self.source.verify());
+        verified.map_err(|cause| unreadable(packs, *name, &cause))
+    }
+}
+
+impl Source {
+    fn columns(&self) -> impl Iterator<Item = &Column> {
+        let segment = self.pack.directory.segment(self.number).into_iter();
+        segment.flat_map(|segment| self.columns.iter().map(|&column| &segment.columns[column]))
+    }
+
+    fn arrays(&self) -> io::Result<Vec<ArrayRef>> {
+        self.columns().map(|column| self.pack.array(column)).collect()
+    }
+
+    fn verify(&self) -> io::Result<()> {
+        // Reading past the end of a mapped file is fatal. Reading one that has no name is not.
+        match self.packs.stamp(self.name) {
+            Ok(now) if now.inode == self.pack.stamp.inode && now != self.pack.stamp => {
+                Err(damaged("it is cut short"))
+            }
+            Err(cause) if cause.kind() != ErrorKind::NotFound => Err(cause),
+            _ => self.columns().try_for_each(|column| self.pack.verify(column)),
+        }
+    }
+}
+
+impl Store {
+    /// The chosen columns of a segment, in place.
+    pub fn read(&self, segment: SegmentId, columns: &[usize]) -> Result<Reading> {
+        self.find(segment, Some(columns), |source| Ok(Reading { arrays: source.arrays()?, source }))
+    }
+
+    /// Succeeds if the chosen columns of a segment, or all, are here and sound right now.
+    pub fn check(&self, segment: SegmentId, columns: Option<&[usize]>) -> Result<()> {
+        self.find(segment, columns, |source| source.verify())
+    }
+
+    /// The chosen columns of a segment, or all, checked and in memory of their own.
+    pub fn copy(&self, segment: SegmentId, columns: Option<&[usize]>) -> Result<Vec<ArrayRef>> {
+        self.find(segment, columns, |source| {
+            let copies = source.arrays()?.iter().map(detach).collect();
+            source.verify().map(|()| copies)
+        })?
+    }
+
+    /// Those of `segments` that are absent, or known to be damaged in every copy. Reads no column.
+    pub fn lacks(&self, segments: &[SegmentId]) -> Vec<SegmentId> {
+        let mut lacking: BTreeSet<_> = segments.iter().copied().collect();
+        let mut surveyed = BTreeSet::new();
+        // A sweep may replace packs meanwhile, so this goes on until no new one turns up.
+        for listings in 0.. {
+            let known = surveyed.len();
+            for name in self.packs.names() {
+                if lacking.range(name.span()).next().is_none() || !surveyed.insert(name) {
+                    continue;
+                }
+                let Some(notes) = self.packs.survey(name) else { continue };
+                if matches!(notes.contents, Contents::Unknown) {
+                    // An error that may pass is no evidence. If it lasts, the scrub says so.
+                    lacking.extract_if(name.span(), |_| true).for_each(drop);
+                }
+                for number in notes.sound() {
+                    lacking.remove(&name.staging.segment(number));
+                }
+            }
+            if lacking.is_empty() || (listings >= LISTINGS_AT_A_MISS && surveyed.len() == known) {
+                break;
+            }
+            let _ = self.packs.list();
+        }
+        segments.iter().copied().filter(|segment| lacking.contains(segment)).collect()
+    }
+
+    /// What `attempt` makes of the first copy on which it succeeds.
+    fn find<T>(
+        &self,
+        segment: SegmentId,
+        columns: Option<&[usize]>,
+        attempt: impl Fn(Source) -> io::Result<T>,
+    ) -> Result<T> {
+        let mut failure = None;
+        let listings = if self.packs.disk.is_shared() { LISTINGS_AT_A_MISS } else { 0 };
+        for round in 0..=listings {
+            if round > 0 {
+                self.list()?;
+            }
+            let mut tried = Vec::new();
+            while let Some((name, is_suspect)) = self.packs.next_for(segment, &tried) {
+                let source = self.source(name, segment.number, columns, is_suspect);
+                let outcome = source.and_then(|source| source.map(&attempt).transpose());
+                match self.packs.noting(name, segment.number, outcome) {
+                    Ok(Some(found)) => return Ok(found),
+                    Ok(None) => {}
+                    Err(cause) => failure = failure.or(Some(unreadable(&self.packs, name, &cause))),
+                }
+                tried.push(name);
+            }
+        }
+        Err(failure.unwrap_or_else(|| {
+            Error::Unavailable(format!(
+                "segment {segment} is not in {}; restore the file from a copy",
+                self.packs.disk.path().display()
+            ))
+        }))
+    }
+
+    fn source(
+        &self,
+        name: PackName,
+        number: u32,
+        columns: Option<&[usize]>,
+        is_suspect: bool,
+    ) -> io::Result<Option<Source>> {
+        let pack = self.packs.map(name)?;
+        let Some(segment) = pack.directory.segment(number) else { return Ok(None) };
+        let count = segment.columns.len();
+        let columns = columns.map_or_else(|| (0..count).collect(), <[usize]>::to_vec);
+        if let Some(column) = columns.iter().find(|&&column| column >= count) {
+            return Err(io::Error::other(format!("it has no column {column}")));
+        }
+        let source = Source { packs: self.packs.clone(), name, pack, number, columns };
+        if is_suspect {
+            // These columns may be sound, but they may also be on a bad sector.
+            Reader::cached(self.packs.disk.open(&name.to_string())?)?.verify(source.columns())?;
+        }
+        Ok(Some(source))
+    }
+}
+
+fn unreadable(packs: &Packs, name: PackName, cause: &io::Error) -> Error {
+    let path = packs.disk.path().join(name.to_string());
+    Error::Unavailable(format!(
+        "cannot read {}: {cause}; restore the file from a copy",
+        path.display()
+    ))
+}

@@ -1,0 +1,177 @@
+//! Freeing the segments that nothing needs, and the copies that are one too many.
+//!
+//! What is known of the packs picks those worth a look. Whether anything goes is then decided from
+//! their bytes, read afresh.
+
+use std::collections::{BTreeSet, HashMap};
+use std::io;
+
+use skyweave_error::{Error, Result};
+
+use crate::pack::{Segment, is_damage};
+use crate::packs::{Contents, Notes, PackName, Packs};
+use crate::reader::Reader;
+use crate::{Epoch, SegmentId, Store};
+
+/// A pack is rewritten once more than one part in this many is dead.
+const PARTS: u64 = 8;
+
+impl Store {
+    /// Frees what is in packs from before `fence` and not in `keep`, and says how many bytes that was.
+    ///
+    /// A pack that gives any trouble is left as it is, for the next sweep.
+    pub fn sweep(&self, fence: Epoch, keep: &BTreeSet<SegmentId>) -> Result<u64> {
+        // Two sweeps at once could each delete one copy in favour of the other.
+        let _alone = self.sweeping.lock();
+        let disk = &self.packs.disk;
+        let _alone =
+            disk.lock("sweep.lock").map_err(|cause| Error::writing(disk.path(), &cause))?;
+        self.list()?;
+
+        let mut sweep = Sweep { packs: &self.packs, keep, copies: HashMap::new() };
+        let mut old = Vec::new();
+        for name in self.packs.names() {
+            let Some(notes) = self.packs.survey(name) else { continue };
+            for number in notes.sound() {
+                sweep.copies.entry(name.staging.segment(number)).or_default().push(name);
+            }
+            if name.epoch < fence {
+                old.push((name, notes));
+            }
+        }
+        old.retain(|(name, notes)| sweep.verdict(*name, notes) != Verdict::Leave);
+        // Deleting comes first, because it makes the room that rewriting needs.
+        old.sort_by_cached_key(|(name, notes)| sweep.verdict(*name, notes));
+        Ok(old.into_iter().filter_map(|(name, _)| sweep.shrink(name).ok()).sum())
+    }
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Verdict {
+    Delete,
+    Rewrite,
+    Leave,
+}
+
+struct Sweep<'a> {
+    packs: &'a Packs,
+    keep: &'a BTreeSet<SegmentId>,
+    /// The packs in which each segment is thought to be sound.
+    copies: HashMap<SegmentId, Vec<PackName>>,
+}
+
+impl Sweep<'_> {
+    /// What would become of a pack if all the copies that are thought to be sound were.
+    fn verdict(&self, name: PackName, notes: &Notes) -> Verdict {
+        self.judge(name, notes, |segment| self.substitutes(name, segment).next().is_none())
+    }
+
+    /// What should become of a pack, given of which kept segments it has the last copy.
+    fn judge(&self, name: PackName, notes: &Notes, is_last: impl Fn(SegmentId) -> bool) -> Verdict {
+        let segments = match &notes.contents {
+            Contents::Segments(segments) => segments,
+            Contents::Unreadable if !self.keep.range(name.span()).any(|&kept| is_last(kept)) => {
+                return Verdict::Delete;
+            }
+            _ => return Verdict::Leave,
+        };
+        let (live, dead): (Vec<_>, Vec<_>) = segments.iter().partition(|(number, _)| {
+            let segment = name.staging.segment(*number);
+            self.keep.contains(&segment) && is_last(segment)
+        });
+        let bytes = |some: &[(u32, u64)]| some.iter().map(|(_, bytes)| bytes).sum::<u64>();
+        let has_damage =
+            |some: &[(u32, u64)]| some.iter().any(|each| notes.damaged.contains(&each.0));
+        if live.is_empty() {
+            Verdict::Delete
+        } else if !has_damage(&live)
+            && (has_damage(&dead) || bytes(&dead) * PARTS > bytes(segments))
+        {
+            Verdict::Rewrite
+        } else {
+            Verdict::Leave
+        }
+    }
+
+    /// A copy of an earlier epoch will not do: a delayed sweep that does not keep it may yet come.
+    fn substitutes(&self, name: PackName, segment: SegmentId) -> impl Iterator<Item = PackName> {
+        let copies = self.copies.get(&segment).into_iter().flatten().copied();
+        copies.filter(move |other| *other != name && other.epoch >= name.epoch)
+    }
+
+    /// The kept segments in the span of a pack that have a sound and durable substitute right now.
+    fn replaced(&self, name: PackName) -> io::Result<BTreeSet<SegmentId>> {
+        let kept = || self.keep.range(name.span()).copied();
+        let others: BTreeSet<_> = kept().flat_map(|kept| self.substitutes(name, kept)).collect();
+        let is_held =
+            |segment: &SegmentId| match self.packs.note(name, |notes| notes.contents.clone()) {
+                Some(Contents::Segments(held)) => {
+                    held.binary_search_by_key(&segment.number, |each| each.0).is_ok()
+                }
+                _ => true,
+            };
+        let mut wanted: BTreeSet<_> = kept().filter(is_held).collect();
+        let mut replaced = BTreeSet::new();
+        for other in others {
+            let Ok((reader, directory)) = self.packs.read(other) else { continue };
+            // Its writer may have died before it synced.
+            reader.file.sync()?;
+            let mut reader = Reader::uncached(reader.file)?;
+            for Segment { number, columns } in &directory.0 {
+                let segment = other.staging.segment(*number);
+                if wanted.contains(&segment)
+                    && self.packs.noting(other, *number, reader.verify(columns)).is_ok()
+                {
+                    wanted.remove(&segment);
+                    replaced.insert(segment);
+                }
+            }
+        }
+        if !replaced.is_empty() {
+            self.packs.disk.sync_folder()?;
+        }
+        Ok(replaced)
+    }
+
+    /// Deletes or rewrites a pack if its bytes bear out that it should be, and says what that freed.
+    fn shrink(&self, name: PackName) -> io::Result<u64> {
+        let (opened, contents) = match self.packs.read(name) {
+            Ok((reader, directory)) => {
+                let contents = Contents::from(&directory);
+                (Some((reader, directory)), contents)
+            }
+            Err(cause) if is_damage(&cause) => (None, Contents::Unreadable),
+            Err(cause) => return Err(cause),
+        };
+        let Some(mut notes) = self.packs.survey(name) else { return Ok(0) };
+        notes.contents = contents;
+        let replaced = self.replaced(name)?;
+        let is_last = |segment| !replaced.contains(&segment);
+        match (self.judge(name, &notes, is_last), opened) {
+            (Verdict::Delete, _) => self.packs.remove(name),
+            (Verdict::Rewrite, Some((mut reader, mut directory))) => {
+                directory.0.retain(|each| {
+                    let segment = name.staging.segment(each.number);
+                    self.keep.contains(&segment) && is_last(segment)
+                });
+                self.rewrite(name, &mut reader, &directory.0)
+            }
+            _ => Ok(0),
+        }
+    }
+
+    fn rewrite(&self, name: PackName, reader: &mut Reader, live: &[Segment]) -> io::Result<u64> {
+        let space = self.packs.disk.space()?;
+        if space.total_bytes > 0 && space.free_bytes < live.iter().map(Segment::bytes).sum() {
+            return Ok(0);
+        }
+        let numbers = live[0].number..=live[live.len() - 1].number;
+        let mut drafts = self.packs.drafts();
+        drafts.write(self.packs.fresh_name(name.staging, numbers, name.epoch), |pack| {
+            live.iter()
+                .try_for_each(|each| self.packs.noting(name, each.number, pack.copy(each, reader)))
+        })?;
+        let written_bytes = drafts.publish()?;
+        Ok(self.packs.remove(name)?.saturating_sub(written_bytes))
+    }
+}

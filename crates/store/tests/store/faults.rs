@@ -1,0 +1,123 @@
+//! Losses of power, failed operations and a full disk.
+
+use skyweave_store::ClusterId;
+
+use crate::memory::Memory;
+use crate::*;
+
+fn open(disk: &Memory) -> Store {
+    Store::on(Arc::new(disk.clone())).unwrap()
+}
+
+/// The operations that `run` makes.
+fn operations(disk: &Memory, run: impl FnOnce()) -> Vec<&'static str> {
+    let before = disk.0.lock().operations.len();
+    run();
+    disk.0.lock().operations[before..].to_vec()
+}
+
+/// A store on a copy of `disk`, where `count` operations fail after `first` have succeeded.
+fn failing(disk: &Memory, first: usize, count: usize) -> (Memory, Store) {
+    let disk = disk.fork(0..0);
+    let store = open(&disk);
+    let first = disk.0.lock().operations.len() + first;
+    disk.0.lock().failing = first..first + count;
+    (disk, store)
+}
+
+#[test]
+fn a_stage_is_durable_for_one_file_and_two_syncs() {
+    let (disk, cluster) = (Memory::default(), ClusterId::fresh());
+    let store = open(&disk);
+    store.claim(cluster, "a").unwrap();
+    assert!(open(&disk.after_power_loss(false)).claim(cluster, "b").is_err());
+    let mut made = operations(&disk, || stage(&store, 1, 0..3).unwrap());
+    made.retain(|operation| !["stamp", "space", "write"].contains(operation));
+    assert_eq!(made, ["create", "sync", "sync folder"]);
+    let after = open(&disk.after_power_loss(false));
+    assert_eq!((after.disk(), readable(&after, 0..3)), (store.disk(), vec![0, 1, 2]));
+}
+
+#[test]
+fn a_stage_that_fails_anywhere_leaves_nothing() {
+    let disk = Memory::default();
+    open(&disk);
+    for first in 0..20 {
+        let (disk, store) = failing(&disk, first, 1);
+        match stage(&store, 1, [0, 100]) {
+            Ok(()) => {
+                assert_eq!(readable(&open(&disk.after_power_loss(false)), [0, 100]), [0, 100])
+            }
+            Err(_) => assert_eq!((store.usage().stored_bytes, disk.0.lock().names.len()), (0, 1)),
+        }
+    }
+}
+
+#[test]
+fn a_sweep_that_fails_or_loses_power_anywhere_loses_nothing_and_the_next_one_finishes() {
+    let (disk, kept) = (Memory::default(), [1, 2, 100, 200, 201]);
+    let store = open(&disk);
+    stage(&store, 1, [0, 1, 2, 3, 100, 200, 201, 300]).unwrap();
+    stage(&store, 1, [200]).unwrap();
+    let (whole, store) = failing(&disk, 0, 0);
+    let steps = operations(&whole, || assert!(sweep(&store, 2, kept) > 0)).len();
+    for (first, count) in (0..=steps).flat_map(|first| [(first, 1), (first, 1 << 20)]) {
+        let (disk, failed) = failing(&disk, first, count);
+        let _ = failed.sweep(Epoch(2), &ids(kept));
+        for disk in [disk.fork(0..0), disk.after_power_loss(false), disk.after_power_loss(true)] {
+            let after = open(&disk);
+            assert_eq!(readable(&after, kept), kept, "step {first}");
+            sweep(&after, 2, kept);
+            assert_eq!(readable(&after, 0..301), kept, "step {first}");
+            assert_eq!(readable(&open(&disk.after_power_loss(true)), kept), kept, "step {first}");
+        }
+    }
+}
+
+#[test]
+fn a_copy_whose_writer_died_is_synced_before_another_goes_for_it() {
+    let disk = Memory::default();
+    stage(&open(&disk), 1, [0]).unwrap();
+    for first in 0..10 {
+        let (disk, store) = failing(&disk, first, 1 << 20);
+        let _ = stage(&store, 2, [0]);
+        let disk = disk.fork(0..0);
+        sweep(&open(&disk), 2, [0]);
+        assert_eq!(readable(&open(&disk.after_power_loss(true)), [0]), [0], "step {first}");
+    }
+}
+
+#[test]
+fn a_full_disk_refuses_and_can_still_be_swept() {
+    let disk = Memory::default();
+    disk.0.lock().total_bytes = 500_000;
+    let store = open(&disk);
+    let mut pairs = (0..).map(|pair| (pair, stage(&store, 1, [2 * pair, 2 * pair + 1])));
+    let (pairs, refusal) = pairs.find_map(|(pair, staged)| Some((pair, staged.err()?))).unwrap();
+    assert!(refusal.to_string().contains("the disk is full"), "{refusal}");
+    assert_eq!(disk.0.lock().names.len(), 1 + pairs as usize);
+    assert!(store.usage().free_bytes > 12_000);
+
+    let kept: Vec<_> = (0..pairs).map(|pair| 2 * pair).collect();
+    let overfull = disk.fork(0..0);
+    overfull.0.lock().total_bytes = store.usage().stored_bytes;
+    for disk in [&disk, &overfull] {
+        let store = open(disk);
+        sweep(&store, 2, kept[..kept.len() - 1].to_vec());
+        assert_eq!(readable(&store, 0..2 * pairs), kept[..kept.len() - 1]);
+    }
+}
+
+#[test]
+fn idle_sweeps_and_lacks_open_nothing_and_scrubs_map_nothing() {
+    let disk = Memory::default();
+    let store = open(&disk);
+    stage(&store, 1, (0..10).chain([100])).unwrap();
+    stage(&store, 2, [0]).unwrap();
+    let made = operations(&disk, || {
+        sweep(&store, 2, (0..10).chain([100]));
+        store.lacks(&[id(0), id(50), id(100)]);
+    });
+    assert!(made.iter().all(|operation| ["list", "stamp"].contains(operation)), "{made:?}");
+    assert!(!operations(&disk, || assert!(scrub_all(&store) > 0)).contains(&"map"));
+}

@@ -1,0 +1,68 @@
+//! A disk's identity, its owner, and the position that it remembers.
+
+use skyweave_error::Error;
+use skyweave_store::ClusterId;
+
+use crate::*;
+
+#[test]
+fn a_disk_serves_only_the_node_that_first_claimed_it() {
+    let (real, ours, theirs) = (Real::new(), ClusterId::fresh(), ClusterId::fresh());
+    real.store.claim(ours, "rack/a").unwrap();
+    for store in [&real.store, &real.reopen()] {
+        for (cluster, node) in [(theirs, "rack/a"), (ours, "rack%2Fa")] {
+            let Err(Error::InvalidInput(message)) = store.claim(cluster, node) else { panic!() };
+            assert!([ours, cluster].iter().all(|id| message.contains(&id.to_string())));
+        }
+        assert_eq!(store.claim(ours, "rack/a"), Ok(()));
+    }
+}
+
+#[test]
+fn nonsense_in_every_other_file_costs_neither_the_identity_nor_the_packs() {
+    let (real, cluster) = (Real::new(), ClusterId::fresh());
+    real.store.claim(cluster, "a").unwrap();
+    real.store.note_position(7);
+    real.store.note_position(5);
+    assert_eq!(real.reopen().highest_position(), 7);
+    let others = real.files();
+    real.pack(1, [0]);
+    others.iter().for_each(|file| writable(file).write_all_at(&[0xff], 6).unwrap());
+    let store = real.reopen();
+    assert_eq!((store.disk(), readable(&store, [0])), (real.store.disk(), vec![0]));
+    assert!(store.claim(cluster, "b").is_err());
+    assert_eq!(store.highest_position(), 0);
+    store.note_position(8);
+    assert_eq!(store.highest_position(), 8);
+}
+
+#[test]
+fn a_folder_that_is_wiped_while_open_gets_its_identity_back() {
+    let (real, cluster) = (Real::new(), ClusterId::fresh());
+    real.store.claim(cluster, "a").unwrap();
+    real.pack(1, [0]);
+    fs::remove_dir_all(real.folder.path()).unwrap();
+    assert_eq!(real.store.lacks(&[id(0)]), [id(0)]);
+    stage(&real.store, 1, [1]).unwrap();
+    let store = real.reopen();
+    assert_eq!((store.disk(), readable(&store, 0..2)), (real.store.disk(), vec![1]));
+    assert!(store.claim(cluster, "b").is_err());
+}
+
+#[test]
+fn a_folder_that_becomes_another_disk_while_open_takes_nothing() {
+    let real = Real::new();
+    fs::remove_dir_all(real.folder.path()).unwrap();
+    assert_ne!(real.reopen().disk(), real.store.disk());
+    assert!(matches!(stage(&real.store, 1, [0]), Err(Error::Unavailable(_))));
+    assert_eq!(real.files().len(), 1);
+}
+
+#[test]
+fn a_disk_of_a_newer_format_is_refused() {
+    let real = Real::new();
+    let label = real.files().pop_first().unwrap();
+    fs::rename(&label, label.to_str().unwrap().replace("disk-v2", "disk-v3")).unwrap();
+    let refusal = Store::open(real.folder.path(), false).err().unwrap();
+    assert!(matches!(refusal, Error::InvalidInput(message) if message.contains("newer")));
+}
