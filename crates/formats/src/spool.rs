@@ -2,7 +2,8 @@
 
 use std::env::temp_dir;
 use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufWriter, Read, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ use crate::batch::{Batches, assemble};
 use crate::source::{Memory, Selection, Source};
 
 const IN_MEMORY_BYTES: usize = 64 << 20;
+const BLOCK_BYTES: usize = 1 << 18;
 
 pub(crate) fn keep(schema: SchemaRef, mut batches: Batches) -> Result<Arc<dyn Source>> {
     let (mut held, mut held_bytes) = (Vec::new(), 0);
@@ -34,7 +36,9 @@ pub(crate) fn keep(schema: SchemaRef, mut batches: Batches) -> Result<Arc<dyn So
         other => Error::internal(other),
     };
     let file = tempfile::tempfile().map_err(|cause| Error::writing(&temp_dir(), &cause))?;
-    let mut writer = StreamWriter::try_new_buffered(&file, &schema).map_err(failed)?;
+    let mut blocks = Blocks { file, written: Vec::new() };
+    let buffered = BufWriter::with_capacity(BLOCK_BYTES, &mut blocks);
+    let mut writer = StreamWriter::try_new(buffered, &schema).map_err(failed)?;
     let mut rows = 0;
     for batch in held.into_iter().map(Ok).chain(batches) {
         let batch = batch?;
@@ -42,8 +46,9 @@ pub(crate) fn keep(schema: SchemaRef, mut batches: Batches) -> Result<Arc<dyn So
         writer.write(&compact(&batch)?).map_err(failed)?;
     }
     writer.finish().map_err(failed)?;
+    writer.flush().map_err(failed)?;
     drop(writer);
-    Ok(Arc::new(Spool { schema, rows, file: Arc::new(file) }))
+    Ok(Arc::new(Spool { schema, rows, blocks: Arc::new(blocks) }))
 }
 
 /// Without this, each slice of a view column would be written with the text of all the others.
@@ -60,7 +65,7 @@ fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
 struct Spool {
     schema: SchemaRef,
     rows: u64,
-    file: Arc<File>,
+    blocks: Arc<Blocks>,
 }
 
 impl Source for Spool {
@@ -79,23 +84,89 @@ impl Source for Spool {
                 temp_dir().display()
             ))
         };
-        let cursor = BufReader::new(Cursor { file: self.file.clone(), offset: 0 });
+        let cursor = Cursor::new(self.blocks.clone());
         let reader = StreamReader::try_new(cursor, None).map_err(failed)?;
         let schema = self.schema();
         Ok(Box::new(reader.map(move |batch| selection.take(&batch.map_err(failed)?, &schema))))
     }
 }
 
-/// A reader with a position of its own, since all readers share one descriptor.
+/// A file, with the length and the checksum of each write to it.
+struct Blocks {
+    file: File,
+    written: Vec<(usize, u32)>,
+}
+
+impl Write for Blocks {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let block = &bytes[..bytes.len().min(BLOCK_BYTES)];
+        self.file.write_all(block)?;
+        self.written.push((block.len(), crc32fast::hash(block)));
+        Ok(block.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// A reader that gives out only checked bytes. It has a position of its own, since all readers
+/// share one descriptor.
 struct Cursor {
-    file: Arc<File>,
-    offset: u64,
+    blocks: Arc<Blocks>,
+    next_block: usize,
+    next_offset: u64,
+    block: Vec<u8>,
+    unread: Range<usize>,
+}
+
+impl Cursor {
+    fn new(blocks: Arc<Blocks>) -> Self {
+        Self { blocks, next_block: 0, next_offset: 0, block: vec![0; BLOCK_BYTES], unread: 0..0 }
+    }
 }
 
 impl Read for Cursor {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let bytes = self.file.read_at(buffer, self.offset)?;
-        self.offset += bytes as u64;
+        if self.unread.is_empty()
+            && let Some(&(length, checksum)) = self.blocks.written.get(self.next_block)
+        {
+            let block = &mut self.block[..length];
+            // Arrow would take an unexpected end of the file for the end of the stream.
+            self.blocks.file.read_exact_at(block, self.next_offset).map_err(io::Error::other)?;
+            if crc32fast::hash(block) != checksum {
+                return Err(io::Error::other("it fails its checksum"));
+            }
+            self.next_block += 1;
+            self.next_offset += length as u64;
+            self.unread = 0..length;
+        }
+        let bytes = (&self.block[self.unread.clone()]).read(buffer)?;
+        self.unread.start += bytes;
         Ok(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flipped_byte_or_a_lost_end_is_an_error_and_never_the_end_of_the_stream() {
+        let written = vec![7; 2 * BLOCK_BYTES + 5];
+        let mut blocks = Blocks { file: tempfile::tempfile().unwrap(), written: Vec::new() };
+        blocks.write_all(&written).unwrap();
+        let blocks = Arc::new(blocks);
+        let read = || {
+            let mut bytes = Vec::new();
+            let outcome = Cursor::new(blocks.clone()).read_to_end(&mut bytes);
+            assert!(written.starts_with(&bytes));
+            outcome.map_err(|cause| cause.kind())
+        };
+        assert_eq!(read(), Ok(written.len()));
+        blocks.file.set_len(2 * BLOCK_BYTES as u64).unwrap();
+        assert_eq!(read(), Err(io::ErrorKind::Other));
+        blocks.file.write_all_at(&[8], BLOCK_BYTES as u64 + 9).unwrap();
+        assert_eq!(read(), Err(io::ErrorKind::Other));
     }
 }
