@@ -121,3 +121,15 @@ fn idle_sweeps_and_lacks_open_nothing_and_scrubs_map_nothing() {
     assert!(made.iter().all(|operation| ["list", "stamp"].contains(operation)), "{made:?}");
     assert!(!operations(&disk, || assert!(scrub_all(&store) > 0)).contains(&"map"));
 }
+
+#[test]
+fn a_copy_made_since_opening_has_its_name_synced_before_another_goes_for_it() {
+    let disk = Memory::default();
+    let store = open(&disk);
+    stage(&store, 1, [0]).unwrap();
+    let synced_names = disk.0.lock().synced_names.clone();
+    stage(&open(&disk), 2, [0]).unwrap();
+    disk.0.lock().synced_names = synced_names;
+    assert!(sweep(&store, 2, [0]) > 0);
+    assert_eq!(readable(&open(&disk.after_power_loss(true)), [0]), [0]);
+}

@@ -1,5 +1,6 @@
 //! What a sweep frees, and what it must not.
 
+use std::sync::Barrier;
 use std::thread;
 
 use crate::*;
@@ -116,5 +117,29 @@ fn kept_segments_are_always_there_while_others_sweep_and_stage() {
         }
         churners.into_iter().for_each(|churner| churner.join().unwrap());
         assert_eq!(readable(&open(), 0..8), [3, 4, 5]);
+    }
+}
+
+#[test]
+fn two_sweeps_never_each_delete_a_copy_for_the_other() {
+    for is_shared in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Arc::new(Store::open(folder.path(), is_shared).unwrap());
+        let store = open();
+        let stores = [store.clone(), if is_shared { open() } else { store.clone() }];
+        for first in (0..30).map(|round| 100 * round) {
+            let start = Barrier::new(2);
+            thread::scope(|scope| {
+                for (store, own) in stores.iter().zip([first + 1, first + 2]) {
+                    let start = &start;
+                    scope.spawn(move || {
+                        stage(store, 1, [first, own]).unwrap();
+                        start.wait();
+                        sweep(store, 2, [first, own]);
+                    });
+                }
+            });
+            assert_eq!(readable(&store, [first]), [first], "shared: {is_shared}");
+        }
     }
 }
