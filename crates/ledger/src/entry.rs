@@ -1,37 +1,59 @@
-//! The entries of the log, and the conditions under which each may be appended.
+//! The entries of the log.
+//!
+//! The log takes any entry. Whether it takes effect is decided as it is applied, by every follower
+//! alike, from the entries before it. One that no longer fits is void.
 
 use std::iter::Sum;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skyweave_error::{Error, Result};
 use skyweave_sky::{Cell, Radius};
-use xxhash_rust::xxh3::xxh3_64;
+use skyweave_store::{ClusterId, Epoch};
 
-use crate::{Layout, Member, Proposal, Segment, Version};
+use crate::{Beat, Holders, Layout, Member, NodeId, Nodes, Segment, SegmentKey, Term, Version};
 
-const FORMAT: u8 = 1;
-
-/// Something that happened.
+/// Something that is proposed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Entry {
-    /// A batch became visible.
-    Commit(Arc<Commit>),
-    /// One part of a bulk load is staged, but not yet visible.
-    Stage(Part, Arc<Commit>),
-    /// All the parts of a bulk load became visible, as one batch.
-    Publish {
-        /// The catalog's name.
-        catalog: String,
-        /// The load's key.
-        key: String,
-        /// Which catalog of that name the parts were cut for.
-        target: Target,
-    },
+    /// Names the cluster, unless it has a name.
+    Found(ClusterId),
     /// These nodes joined, or came back at another address or with another disk.
     Join(Vec<Member>),
-    /// These cells are about to get this many rows, and need nodes if they have none yet.
+    /// These cells are about to get this many bytes, and need nodes if they have none yet.
     Place(Vec<(Cell, u64)>),
+    /// Makes a batch visible, or adds a part to a bulk load, which its last part makes visible.
+    Commit(Commit),
+    /// Something that a user or an operator asks for, of what there was at this version.
+    Change(Change, Version),
+    /// Work that began in this epoch goes on, and still needs what it has staged or planned on.
+    Hold(Epoch),
+    /// The process with this name takes over as steward, if the term is still as it saw it.
+    Claim(String, Term),
+    /// A decision of the steward, if the term with this number has not ended.
+    Decide(u64, Decision),
+}
+
+/// A batch whose segments, margins included, are all safely staged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Commit {
+    /// The catalog's name.
+    pub catalog: String,
+    /// The sender's name for the batch, unique in its catalog.
+    pub key: String,
+    /// Set if these rows are only one part of the batch.
+    pub part: Option<Part>,
+    /// A version that its sender knew of. It is void if the catalog was dropped after that.
+    pub as_of: Version,
+    /// Which columns the segments were cut with.
+    pub target: Target,
+    /// Tells a batch that is sent again from another with the same key.
+    pub fingerprint: Fingerprint,
+    /// When the segments were staged. Once the fence has passed that, they may have been collected.
+    pub epoch: Epoch,
+    /// The batch's segments, whose versions are yet to be set.
+    pub segments: Vec<Segment>,
+    /// The catalogs that its receipt has matches against, and at what radius.
+    pub matches: Vec<(String, Radius)>,
 }
 
 /// One of the parts of a bulk load, which different machines may send at once.
@@ -43,28 +65,11 @@ pub struct Part {
     pub count: u32,
 }
 
-/// A batch whose segments, margins included, are all safely staged.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Commit {
-    /// The catalog's name.
-    pub catalog: String,
-    /// Which catalog of that name the batch was cut for or, for a part, which load it belongs to.
-    pub target: Target,
-    /// The sender's name for the batch, unique in its catalog.
-    pub key: String,
-    /// Tells a batch that is sent again from another with the same key.
-    pub fingerprint: Fingerprint,
-    /// The batch's segments.
-    pub segments: Vec<Segment>,
-    /// The catalogs that its receipt has matches against, and at what radius.
-    pub matches: Vec<(String, Radius)>,
-}
-
-/// The catalog or the load that an entry adds to.
+/// The catalog that a batch was cut for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Target {
-    /// One that this entry creates.
-    New(Arc<Layout>),
+    /// Any that has these columns. If there is none of the name, the batch creates it.
+    Like(Arc<Layout>),
     /// The one that was created at this version.
     Existing(Version),
 }
@@ -87,60 +92,61 @@ impl Sum for Fingerprint {
     }
 }
 
-impl Entry {
-    pub(crate) fn proposal(&self) -> Result<Proposal> {
-        let claim = |register: String| (register, None);
-        let add_to = |register: String, target: &Target| match *target {
-            Target::New(_) => claim(register),
-            Target::Existing(created) => (register, Some(created)),
-        };
-        let expects = match self {
-            Self::Commit(commit) => {
-                let Commit { catalog, key, target, .. } = &**commit;
-                vec![
-                    claim(format!("key/{catalog}/{key}")),
-                    add_to(format!("catalog/{catalog}"), target),
-                ]
-            }
-            // A load's first part claims its key, so no ordinary batch can take that meanwhile.
-            Self::Stage(Part { index, .. }, commit) => {
-                let Commit { catalog, key, target, .. } = &**commit;
-                vec![
-                    claim(format!("part/{index}/{catalog}/{key}")),
-                    add_to(format!("key/{catalog}/{key}"), target),
-                ]
-            }
-            Self::Publish { catalog, key, target } => {
-                vec![
-                    claim(format!("published/{catalog}/{key}")),
-                    add_to(format!("catalog/{catalog}"), target),
-                ]
-            }
-            Self::Join(_) | Self::Place(_) => Vec::new(),
-        };
-        let unset = expects.iter().filter(|(_, version)| version.is_none());
-        let sets = unset.map(|(register, _)| register.clone()).collect();
-        Ok(Proposal { entry: self.encode()?, expects, sets })
-    }
+/// A change that brings no rows. Making one twice is the same as making it once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Takes a batch out of all later versions, or gives up a bulk load that is not whole yet.
+    Retract {
+        /// The catalog's name.
+        catalog: String,
+        /// The batch's key, which stays used.
+        key: String,
+    },
+    /// Takes the catalog with this name out of all later versions, which frees the name.
+    Drop(String),
+    /// Forgets the versions before this one, without waiting for them to grow old.
+    Expire(Version),
+    /// Has the node with this name emptied, so that it can be taken away.
+    Drain(String),
+    /// Puts the node with this name back in service, if it is draining or has left.
+    Serve(String),
+}
 
-    fn encode(&self) -> Result<Vec<u8>> {
-        let mut bytes = postcard::to_extend(self, vec![FORMAT]).map_err(Error::internal)?;
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        Ok(bytes)
-    }
+/// What the steward decides. Each item of a list stands or falls alone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Decision {
+    /// Time has passed.
+    Beat(Beat),
+    /// Segments have new copies, written in this epoch, or can do without some.
+    Move(Epoch, Vec<Move>),
+    /// Segments give way to others with the same rows, written in this epoch.
+    Replace(Epoch, Vec<Replacement>),
+    /// Cells get other nodes, after which each node is to hold about this many bytes.
+    Assign(Vec<(Cell, Nodes)>, Vec<u64>),
+    /// A node that was draining holds nothing any more.
+    Release(NodeId),
+}
 
-    pub(crate) fn decode(version: Version, bytes: &[u8]) -> Result<Self> {
-        let refuse = |problem: &str| {
-            Error::Unavailable(format!("version {version} of the ledger {problem}"))
-        };
-        let checked = bytes
-            .split_last_chunk()
-            .filter(|(body, sum)| xxh3_64(body) == u64::from_le_bytes(**sum));
-        match checked.ok_or_else(|| refuse("fails its checksum; restore the ledger from a copy"))?.0
-        {
-            [FORMAT, body @ ..] => postcard::from_bytes(body).ok(),
-            _ => None,
-        }
-        .ok_or_else(|| refuse("was written by a newer Skyweave; upgrade this one"))
-    }
+/// A change to the disks that hold a segment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Move {
+    /// When the segment's catalog or load was created.
+    pub owner: Version,
+    /// The segment.
+    pub segment: SegmentKey,
+    /// Disks that have confirmed it.
+    pub added: Holders,
+    /// Disks that may give it up, provided that the rest are safe.
+    pub removed: Holders,
+}
+
+/// Segments of one cell that were merged, or divided among its children.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Replacement {
+    /// When their catalog was created.
+    pub owner: Version,
+    /// The segments that go, all of which must still be there.
+    pub old: Vec<SegmentKey>,
+    /// The segments that come, all of which must be safe.
+    pub new: Vec<Segment>,
 }

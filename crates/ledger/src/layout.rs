@@ -11,6 +11,7 @@ use crate::schema_bytes;
 /// The columns of a catalog, fixed by its first batch.
 ///
 /// A segment has these columns and then two more: each row's key, and its place in its batch.
+/// One that was merged from several batches has a third: each row's version.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
     /// The columns that the catalog's users see.
@@ -37,7 +38,12 @@ impl Layout {
         self.key() + 1
     }
 
-    /// The columns of a segment.
+    /// Which column of a segment of mixed versions holds each row's.
+    pub fn version(&self) -> usize {
+        self.key() + 2
+    }
+
+    /// The columns of a segment of one version.
     pub fn segment_schema(&self) -> SchemaRef {
         let added =
             ["_key", "_place"].map(|name| Arc::new(Field::new(name, DataType::UInt64, false)));

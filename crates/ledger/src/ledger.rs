@@ -1,29 +1,61 @@
-//! Following a log: proposing entries, and reading the state at a pinned version.
+//! Following a log: proposing entries, reading the state, and folding it into checkpoints.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use skyweave_error::{Error, Result};
-use tokio::sync::Mutex;
 
-use crate::{Entry, Log, State, Version};
+use crate::codec::{decode, encode};
+use crate::{Checkpoint, Entry, Log, Position, State, Version};
+
+/// A proposer asks for its verdict at once, unless it was paused, and then it is left in doubt.
+const MOST_VERDICTS: usize = 1 << 14;
+
+/// About what the log spends on an entry besides its bytes.
+const BYTES_PER_ENTRY: usize = 200;
 
 /// A log, and as much of its state as this process has read.
 pub struct Ledger {
     log: Arc<dyn Log>,
     state: RwLock<State>,
-    reading: Mutex<()>,
+    reading: tokio::sync::Mutex<()>,
+    /// What became of the latest entries.
+    verdicts: Mutex<BTreeMap<Position, Result<Version>>>,
+    growth: Mutex<Growth>,
+}
+
+/// The size of the last checkpoint that this process read or wrote, and of the entries since.
+#[derive(Default)]
+struct Growth {
+    checkpoint_bytes: usize,
+    entry_bytes: usize,
 }
 
 impl Ledger {
-    /// Starts to follow `log` from its beginning.
+    /// Starts to follow `log` from its newest checkpoint.
     pub fn new(log: Arc<dyn Log>) -> Self {
-        Self { log, state: RwLock::default(), reading: Mutex::default() }
+        let (state, reading, verdicts, growth) = Default::default();
+        Self { log, state, reading, verdicts, growth }
     }
 
-    /// Appends `entry`, or returns `None` if an entry that conflicts with it came first.
-    pub async fn propose(&self, entry: &Entry) -> Result<Option<Version>> {
-        self.log.append(entry.proposal()?).await
+    /// Appends `entry`. Gives the first version that shows its effect, and a state that has it.
+    ///
+    /// After `OutcomeUnknown` it may have taken effect, or may yet. After any other error it never will.
+    pub async fn propose(&self, entry: &Entry) -> Result<(Version, State)> {
+        let known = self.state.read().position;
+        let position = self.log.append(encode(entry)?).await?;
+        let unread = |cause: &dyn std::fmt::Display| {
+            Error::OutcomeUnknown(format!(
+                "the ledger took the request, but what came of it is not known ({cause}); send the same again"
+            ))
+        };
+        if position <= known {
+            return Err(unread(&format_args!("it has gone back from position {known}")));
+        }
+        let state = self.through(position).await.map_err(|error| unread(&error))?;
+        let verdict = self.verdicts.lock().remove(&position);
+        Ok((verdict.ok_or_else(|| unread(&"the log has moved on"))??, state))
     }
 
     /// The state as far as it has been read, which may be behind the log.
@@ -33,29 +65,72 @@ impl Ledger {
 
     /// A state that has every entry acknowledged before this call began.
     pub async fn latest(&self) -> Result<State> {
-        let known = self.state.read().version;
+        let known = self.state.read().position;
         let pinned = self.log.pin().await?;
         if pinned < known {
             return Err(Error::Unavailable(format!(
-                "the ledger has gone back from version {known} to {pinned}; restore its newest copy"
+                "the ledger has gone back from position {known} to {pinned}; restore its newest copy"
             )));
         }
         self.through(pinned).await
     }
 
-    /// A state that has every entry up to `version`, which the log has reached.
-    pub async fn through(&self, version: Version) -> Result<State> {
-        if self.state.read().version < version {
+    /// The state to fold the log into, if the entries outweigh `least_bytes` and the last
+    /// checkpoint too. So checkpoints at most double what is written.
+    pub fn due_for_folding(&self, least_bytes: usize) -> Option<State> {
+        let growth = self.growth.lock();
+        (growth.entry_bytes > growth.checkpoint_bytes.max(least_bytes)).then(|| self.known())
+    }
+
+    /// Stores a checkpoint, which lets the entries before it go.
+    pub async fn fold(&self, checkpoint: Checkpoint) -> Result<()> {
+        let checkpoint_bytes = checkpoint.state.len();
+        self.log.fold(checkpoint).await?;
+        *self.growth.lock() = Growth { checkpoint_bytes, entry_bytes: 0 };
+        Ok(())
+    }
+
+    /// A state that has every entry up to `position`, which the log has reached.
+    async fn through(&self, position: Position) -> Result<State> {
+        if self.state.read().position < position {
             let _alone = self.reading.lock().await;
-            let mut state = self.known();
-            if state.version < version {
-                for (version, entry) in self.log.read(state.version, version).await? {
-                    state.apply(version, Entry::decode(version, &entry)?)?;
-                }
-                state.version = version;
+            let state = self.known();
+            if state.position < position {
+                let state = self.read(state, position).await?;
                 *self.state.write() = state;
             }
         }
         Ok(self.known())
+    }
+
+    async fn read(&self, mut state: State, through: Position) -> Result<State> {
+        let stretch = self.log.read(state.position, through).await?;
+        if let Some(Checkpoint { state: bytes, .. }) = stretch.checkpoint {
+            state = decode(&bytes, "the ledger's checkpoint")?;
+            *self.growth.lock() = Growth { checkpoint_bytes: bytes.len(), entry_bytes: 0 };
+        }
+        for (position, bytes) in stretch.entries {
+            let entry = decode(&bytes, format_args!("entry {position} of the ledger"))?;
+            let verdict = state.apply(position, entry);
+            self.growth.lock().entry_bytes += bytes.len() + BYTES_PER_ENTRY;
+            let mut verdicts = self.verdicts.lock();
+            verdicts.insert(position, verdict);
+            if verdicts.len() > MOST_VERDICTS {
+                verdicts.pop_first();
+            }
+        }
+        if state.position < through {
+            return Err(Error::Unavailable(format!(
+                "the ledger has lost entry {through}; restore its newest copy"
+            )));
+        }
+        Ok(state)
+    }
+}
+
+impl Checkpoint {
+    /// The checkpoint of `state`.
+    pub fn of(state: &State) -> Result<Self> {
+        Ok(Self { position: state.position, state: encode(state)? })
     }
 }

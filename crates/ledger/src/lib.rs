@@ -1,8 +1,12 @@
 //! The ledger: the ordered log that makes batches visible, and the state that the log builds.
 //!
-//! A [`Log`] only orders opaque entries and checks their conditions. What entries mean is decided
-//! once, in [`Entry`] and [`State`], for every kind of log. A [`Ledger`] joins the two.
+//! A [`Log`] only orders opaque entries. What they mean, and when they are void, is decided once,
+//! in [`State::apply`], for every kind of log. A [`Ledger`] joins the two.
 
+mod calendar;
+mod catalog;
+mod catalogs;
+mod codec;
 mod embedded;
 mod entry;
 mod etcd;
@@ -17,15 +21,18 @@ mod segments;
 mod state;
 mod version;
 
+pub use calendar::{Beat, Calendar};
+pub use catalog::{Batch, Catalog, Snapshot};
+pub use catalogs::{Catalogs, Load, conflict};
 pub use embedded::EmbeddedLog;
-pub use entry::{Commit, Entry, Fingerprint, Part, Target};
+pub use entry::{Change, Commit, Decision, Entry, Fingerprint, Move, Part, Replacement, Target};
 pub use etcd::{EtcdAccess, EtcdLog, EtcdTls, protocol as etcd_protocol};
 pub use layout::Layout;
 pub use ledger::Ledger;
 pub use log::{Checkpoint, Log, Stretch};
-pub use members::{Holder, Holders, Member, Members, NodeId, Nodes};
+pub use members::{Holder, Holders, Member, Members, NodeId, Nodes, Status};
 pub use placement::Placement;
 pub use position::Position;
-pub use segments::{Segment, SegmentIndex};
-pub use state::{Catalog, Load, State};
-pub use version::Version;
+pub use segments::{Segment, SegmentIndex, SegmentKey};
+pub use state::{State, Term};
+pub use version::{Version, Versions};

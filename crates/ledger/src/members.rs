@@ -1,6 +1,9 @@
 //! The nodes of a cluster, and the rule for where enough copies stand.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result, invalid};
 use skyweave_store::DiskId;
 use smallvec::SmallVec;
 
@@ -16,7 +19,7 @@ pub type Nodes = SmallVec<[NodeId; 4]>;
 pub struct Holder {
     /// The node that had the disk.
     pub node: NodeId,
-    /// How many other disks that node had had before it.
+    /// How many other disks that node had had before it first had this one.
     pub generation: u32,
 }
 
@@ -36,22 +39,39 @@ pub struct Member {
     pub disk: DiskId,
 }
 
-#[derive(Clone, Debug)]
+/// What a node is there for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Status {
+    /// It takes its share of the cells.
+    Serving,
+    /// Its copies count, but it gets no more.
+    Draining,
+    /// It holds nothing, and may be taken away.
+    Left,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Node {
     member: Member,
+    status: Status,
+    /// Every disk that it has had. One that was only unmounted comes back with all its copies.
+    disks: Vec<DiskId>,
     generation: u32,
     rack: usize,
 }
 
 /// Every node that has joined.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Members {
     nodes: Vec<Node>,
+    /// How many nodes have not left: in all, and in each rack.
+    size: usize,
     nodes_in_rack: Vec<usize>,
 }
 
 impl Members {
-    /// Every node.
+    /// Every node, even those that have left.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (NodeId, &Member)> {
         self.nodes.iter().enumerate().map(|(index, node)| (NodeId(index as u32), &node.member))
     }
@@ -66,9 +86,32 @@ impl Members {
         Holder { node, generation: self.nodes[node.0 as usize].generation }
     }
 
-    /// How many racks there are.
+    /// What `node` is there for.
+    pub fn status(&self, node: NodeId) -> Status {
+        self.nodes[node.0 as usize].status
+    }
+
+    /// The nodes that take cells.
+    pub fn serving(&self) -> impl Iterator<Item = NodeId> {
+        self.iter().map(|(node, _)| node).filter(|&node| self.status(node) == Status::Serving)
+    }
+
+    /// How many racks have nodes that take cells.
     pub fn racks(&self) -> usize {
-        self.nodes_in_rack.len()
+        self.serving().map(|node| self.rack(node)).collect::<BTreeSet<_>>().len()
+    }
+
+    /// The nodes that still have the disks of `holders`.
+    pub fn having(&self, holders: &[Holder]) -> Nodes {
+        let is_there = |holder: &&Holder| {
+            self.holder(holder.node) == **holder && self.status(holder.node) != Status::Left
+        };
+        holders.iter().filter(is_there).map(|holder| holder.node).collect()
+    }
+
+    /// Whether those of `holders` that are still there are safe.
+    pub fn keep_safe(&self, holders: &[Holder]) -> bool {
+        self.is_safe(&self.having(holders))
     }
 
     /// Whether losing any one rack and any one more node leaves one of these distinct `copies`.
@@ -77,14 +120,14 @@ impl Members {
     pub fn is_safe(&self, copies: &[NodeId]) -> bool {
         let survives_without = |rack: usize| {
             let elsewhere = copies.len() - self.copies_in(rack, copies);
-            elsewhere >= 2.min(self.nodes.len() - self.nodes_in_rack[rack])
+            elsewhere >= 2.min(self.size - self.nodes_in_rack[rack])
         };
-        copies.len() >= self.nodes.len().clamp(1, 3)
+        copies.len() >= self.size.clamp(1, 3)
             && copies.iter().all(|&node| survives_without(self.rack(node)))
     }
 
     /// Adds nodes to `copies` until they are safe, and says whether that was possible. It takes the
-    /// cheapest of the least used racks, and never a node that has no `cost`.
+    /// cheapest serving node of the least used racks, and never one that has no `cost`.
     pub fn make_safe<Cost: Ord>(
         &self,
         copies: &mut Nodes,
@@ -93,10 +136,7 @@ impl Members {
         while !self.is_safe(copies) {
             // A third copy in a rack adds nothing, unless that rack is nearly the whole cluster.
             let is_useful = |node| copies.len() < 3 || self.copies_in(self.rack(node), copies) < 2;
-            let others = self
-                .iter()
-                .map(|(node, _)| node)
-                .filter(|&node| !copies.contains(&node) && is_useful(node));
+            let others = self.serving().filter(|&node| !copies.contains(&node) && is_useful(node));
             let offers = others.filter_map(|node| {
                 Some((self.copies_in(self.rack(node), copies), cost(node)?, node))
             });
@@ -116,22 +156,63 @@ impl Members {
 
     pub(crate) fn join(&mut self, members: Vec<Member>) {
         for member in members {
-            match self.nodes.iter_mut().find(|node| node.member.name == member.name) {
-                Some(node) => {
-                    node.generation += u32::from(node.member.disk != member.disk);
-                    node.member = member;
-                }
-                None => self.nodes.push(Node { member, generation: 0, rack: 0 }),
+            let Ok(node) = self.called(&member.name) else {
+                let (status, disks) = (Status::Serving, vec![member.disk]);
+                self.nodes.push(Node { member, status, disks, generation: 0, rack: 0 });
+                continue;
+            };
+            if !node.disks.contains(&member.disk) {
+                node.disks.push(member.disk);
             }
+            node.generation = node.disks.iter().take_while(|&&of| of != member.disk).count() as u32;
+            node.member = member;
         }
-        let mut racks: Vec<String> =
-            self.nodes.iter().map(|node| node.member.rack.clone()).collect();
-        racks.sort_unstable();
-        self.nodes_in_rack = racks.chunk_by(PartialEq::eq).map(<[_]>::len).collect();
-        racks.dedup();
+        self.count();
+    }
+
+    pub(crate) fn drain(&mut self, name: &str) -> Result<()> {
+        let mut after = self.clone();
+        let node = after.called(name)?;
+        if node.status != Status::Serving {
+            return Ok(());
+        }
+        node.status = Status::Draining;
+        let loses_a_needed_rack = after.racks() < self.racks().min(3);
+        if loses_a_needed_rack || !after.make_safe(&mut Nodes::new(), |_| Some(())) {
+            return Err(invalid!(
+                "the other nodes could not keep every row safe without '{name}'; join another first"
+            ));
+        }
+        *self = after;
+        Ok(())
+    }
+
+    pub(crate) fn serve(&mut self, name: &str) -> Result<()> {
+        self.called(name)?.status = Status::Serving;
+        self.count();
+        Ok(())
+    }
+
+    pub(crate) fn release(&mut self, node: NodeId) {
+        if self.status(node) == Status::Draining {
+            self.nodes[node.0 as usize].status = Status::Left;
+            self.count();
+        }
+    }
+
+    fn called(&mut self, name: &str) -> Result<&mut Node> {
+        let node = self.nodes.iter_mut().find(|node| node.member.name == name);
+        node.ok_or_else(|| Error::NotFound(format!("there is no node '{name}'; check its name")))
+    }
+
+    fn count(&mut self) {
+        let racks: BTreeSet<_> = self.nodes.iter().map(|node| node.member.rack.clone()).collect();
+        self.nodes_in_rack = vec![0; racks.len()];
         for node in &mut self.nodes {
-            node.rack = racks.partition_point(|rack| *rack < node.member.rack);
+            node.rack = racks.iter().take_while(|rack| **rack < node.member.rack).count();
+            self.nodes_in_rack[node.rack] += usize::from(node.status != Status::Left);
         }
+        self.size = self.nodes_in_rack.iter().sum();
     }
 }
 

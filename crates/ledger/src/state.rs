@@ -1,166 +1,235 @@
-//! The state that the log builds: catalogs, batches, the tiling, nodes and placement.
+//! The state that the log builds, and the conditions under which each entry takes effect.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use imbl::OrdMap;
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 use skyweave_sky::{Cell, Tiling};
-use skyweave_store::StagingId;
+use skyweave_store::{ClusterId, Epoch, SegmentId};
 
-use crate::{Commit, Entry, Layout, Members, Part, Placement, SegmentIndex, Target, Version};
+use crate::{
+    Calendar, Catalogs, Change, Commit, Decision, Entry, Holders, Members, Move, NodeId, Placement,
+    Position, Replacement, Segment, Version, conflict,
+};
 
-/// Everything in the log up to a version. Cloning is cheap, and any older snapshot is a filter.
-#[derive(Clone, Debug, Default)]
+/// Everything in the log up to a position. Cloning is cheap, and any older snapshot is a filter.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct State {
-    /// No entry up to this version is missing, and none after it is here.
-    pub version: Version,
+    /// No entry up to this position is missing, and none after it is here.
+    pub position: Position,
+    /// The name that this cluster's disks are labelled with.
+    pub cluster: Option<ClusterId>,
     /// No cell of it is larger than a segment's or a placed cell that it overlaps.
     pub tiling: Tiling,
-    /// The catalogs by name.
-    pub catalogs: OrdMap<String, Catalog>,
-    /// The bulk loads, by catalog and key. One is visible once it is also a batch of its catalog.
-    pub loads: OrdMap<(String, String), Load>,
+    /// The catalogs.
+    pub catalogs: Catalogs,
     /// The nodes.
     pub members: Arc<Members>,
     /// Which nodes each cell's rows go to.
     pub placement: Placement,
+    /// What time it is.
+    pub calendar: Calendar,
+    /// Who the steward is.
+    pub term: Term,
+    /// Copies that no new query reads, but that one which began by then may still be reading.
+    retired: Vector<(Epoch, SegmentId, Holders)>,
 }
 
-/// A bulk load of which some parts are staged.
-#[derive(Clone, Debug)]
-pub struct Load {
-    /// The version of the part that came first.
-    pub created: Version,
-    /// The columns of every part.
-    pub layout: Arc<Layout>,
-    /// How many parts it is to have.
-    pub count: u32,
-    /// The parts so far, by index.
-    pub parts: OrdMap<u32, (Version, Arc<Commit>)>,
-}
-
-/// A named set of rows that grows by batches.
-#[derive(Clone, Debug)]
-pub struct Catalog {
-    /// The version of its first batch.
-    pub created: Version,
-    /// Its columns.
-    pub layout: Arc<Layout>,
-    /// Its batches by key.
-    pub batches: OrdMap<String, (Version, Arc<Commit>)>,
-    /// Its segments by cell.
-    pub segments: SegmentIndex,
-}
-
-impl Load {
-    /// How many parts are still to come.
-    pub fn parts_awaited(&self) -> u32 {
-        self.count - self.parts.len() as u32
-    }
+/// One process's time as steward.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Term {
+    /// How many terms have begun.
+    pub number: u64,
+    /// The process's name.
+    pub steward: Option<String>,
+    /// Its last beat.
+    pub last_heard: Position,
 }
 
 impl State {
-    /// The catalog called `name`, which must have existed at version `at`.
-    pub fn catalog(&self, name: &str, at: Version) -> Result<&Catalog> {
-        match self.catalogs.get(name) {
-            Some(catalog) if catalog.created <= at => Ok(catalog),
-            Some(Catalog { created, .. }) => Err(Error::NotFound(format!(
-                "there was no catalog '{name}' at version {at}; ask for version {created} or later"
-            ))),
-            None if self.catalogs.is_empty() => Err(Error::NotFound(format!(
-                "there is no catalog '{name}', or any other; ingest it first"
-            ))),
-            None => {
-                let names: Vec<_> = self.catalogs.keys().take(20).map(String::as_str).collect();
-                let names = names.join(", ");
-                Err(Error::NotFound(format!(
-                    "there is no catalog '{name}'; ingest it, or use one of: {names}"
-                )))
-            }
-        }
+    /// The latest version.
+    pub fn version(&self) -> Version {
+        self.catalogs.version
     }
 
-    /// The batch that was committed to `catalog` under `key`.
-    pub fn batch(&self, catalog: &str, key: &str) -> Option<&(Version, Arc<Commit>)> {
-        self.catalogs.get(catalog)?.batches.get(key)
+    /// Succeeds if `version` has been made and has not expired.
+    pub fn check_version(&self, version: Version) -> Result<()> {
+        let (oldest, latest) = (self.calendar.horizon, self.version());
+        Err(Error::NotFound(if version > latest {
+            format!("there is no version {version} yet; the latest is {latest}")
+        } else if version < oldest {
+            format!("version {version} has expired; the oldest that is kept is {oldest}")
+        } else {
+            return Ok(());
+        }))
     }
 
-    /// The bulk load of `catalog` that has `key`.
-    pub fn load(&self, catalog: &str, key: &str) -> Option<&Load> {
-        self.loads.get(&(catalog.to_owned(), key.to_owned()))
+    /// Succeeds if `change` would take effect now, so that a mistaken one need not enter the log.
+    pub fn check_change(&self, change: &Change, as_of: Version) -> Result<()> {
+        self.clone().change(change.clone(), as_of).map(drop)
     }
 
     /// About how many rows of all catalogs are at home in `cell`.
     pub fn estimate_rows(&self, cell: Cell) -> u64 {
-        self.catalogs.values().map(|catalog| catalog.segments.estimate_rows(cell)).sum()
+        self.catalogs.iter().map(|catalog| catalog.segments.estimate_rows(cell)).sum()
     }
 
-    /// The stagings that hold rows of a catalog or of a load. No other can ever be read.
-    pub fn live_stagings(&self) -> BTreeSet<StagingId> {
-        let batches = self.catalogs.values().flat_map(|catalog| catalog.batches.values());
-        let parts = self.loads.values().flat_map(|load| load.parts.values());
-        batches
-            .chain(parts)
-            .flat_map(|(_, commit)| &commit.segments)
-            .map(|segment| segment.id.staging)
-            .collect()
+    /// Every copy that must stay. Any other that was written before the fence is garbage for ever.
+    ///
+    /// A node keeps what it has confirmed on any of its disks, for an earlier one may come back.
+    pub fn kept(&self) -> impl Iterator<Item = (NodeId, SegmentId)> {
+        let live = self.catalogs.segments().map(|(_, segment)| (segment.id, &segment.holders));
+        let retired = self.retired.iter().map(|(_, id, holders)| (*id, holders));
+        live.chain(retired).flat_map(|(id, holders)| holders.iter().map(move |of| (of.node, id)))
     }
 
-    pub(crate) fn apply(&mut self, version: Version, entry: Entry) -> Result<()> {
+    /// Whether any copy is being kept only for the sake of queries that may be under way.
+    pub fn has_retired(&self) -> bool {
+        !self.retired.is_empty()
+    }
+
+    /// Applies the entry at `position`, and gives the first version that shows its effect. If it
+    /// is void, this says why, and changes nothing but the position.
+    pub fn apply(&mut self, position: Position, entry: Entry) -> Result<Version> {
+        self.position = position;
         match entry {
-            Entry::Commit(commit) => self.commit(version, commit)?,
-            Entry::Stage(part, commit) => self.stage(version, part, commit)?,
-            Entry::Publish { catalog, key, target } => {
-                let load = self.load(&catalog, &key).ok_or_else(|| orphan(version))?;
-                let parts = || load.parts.values().map(|(_, part)| part);
-                let fingerprint = parts().map(|part| part.fingerprint).sum();
-                let segments = parts().flat_map(|part| part.segments.clone()).collect();
-                let whole =
-                    Commit { catalog, target, key, fingerprint, segments, matches: Vec::new() };
-                self.commit(version, Arc::new(whole))?;
-            }
+            Entry::Found(cluster) => self.cluster = self.cluster.or(Some(cluster)),
             Entry::Join(members) => Arc::make_mut(&mut self.members).join(members),
-            Entry::Place(cells) => self.placement.place(cells, &mut self.tiling, &self.members),
+            Entry::Place(cells) => {
+                self.placement.place(cells, self.calendar.now, &mut self.tiling, &self.members);
+            }
+            Entry::Commit(commit) => return self.commit(commit),
+            Entry::Change(change, as_of) => return self.change(change, as_of),
+            Entry::Hold(since) => self.calendar.hold(since),
+            Entry::Claim(name, seen) if seen == self.term => {
+                let number = seen.number + 1;
+                self.term = Term { number, steward: Some(name), last_heard: position };
+            }
+            Entry::Decide(term, decision) if term == self.term.number => self.decide(decision)?,
+            Entry::Claim(..) | Entry::Decide(..) => {
+                return Err(Error::Conflict("another process is the steward".into()));
+            }
+        }
+        Ok(self.version())
+    }
+
+    fn commit(&mut self, commit: Commit) -> Result<Version> {
+        let Commit { catalog, key, part, segments, as_of, .. } = &commit;
+        self.catalogs.check_not_dropped(catalog, *as_of)?;
+        match self.catalogs.earlier(catalog, key, *part)? {
+            Some((version, fingerprint)) if fingerprint == commit.fingerprint => {
+                return Ok(version);
+            }
+            Some(_) => return Err(conflict(catalog, key)),
+            None => self.calendar.admit(commit.epoch)?,
+        }
+        if !segments.iter().all(|segment| self.members.keep_safe(&segment.holders)) {
+            return Err(Error::Unavailable(
+                "nothing was applied, for a disk was lost while the batch was staged; send it again"
+                    .into(),
+            ));
+        }
+        let cells: Vec<Cell> = segments.iter().map(|segment| segment.cell).collect();
+        let version = self.catalogs.commit(commit)?;
+        cells.into_iter().for_each(|cell| self.tiling.refine_to(cell));
+        Ok(version)
+    }
+
+    fn change(&mut self, change: Change, as_of: Version) -> Result<Version> {
+        let (version, freed) = match change {
+            Change::Retract { catalog, key } => self.catalogs.retract(&catalog, &key, as_of)?,
+            Change::Drop(catalog) => self.catalogs.drop(&catalog, as_of)?,
+            Change::Expire(horizon) => {
+                self.check_version(horizon.max(self.calendar.horizon))?;
+                self.expire(horizon);
+                return Ok(self.calendar.horizon);
+            }
+            Change::Drain(node) => {
+                Arc::make_mut(&mut self.members).drain(&node)?;
+                return Ok(self.version());
+            }
+            Change::Serve(node) => {
+                Arc::make_mut(&mut self.members).serve(&node)?;
+                return Ok(self.version());
+            }
+        };
+        self.retire(freed);
+        Ok(version)
+    }
+
+    fn decide(&mut self, decision: Decision) -> Result<()> {
+        match decision {
+            Decision::Beat(beat) => {
+                self.term.last_heard = self.position;
+                let horizon = self.calendar.beat(beat, self.catalogs.version);
+                let fence = self.calendar.fence;
+                let unneeded = self.retired.iter().take_while(|(since, ..)| *since < fence).count();
+                self.retired = self.retired.skip(unneeded);
+                self.expire(horizon);
+            }
+            Decision::Move(epoch, moves) => {
+                self.calendar.admit(epoch)?;
+                moves.into_iter().for_each(|moved| self.move_copies(moved));
+            }
+            Decision::Replace(epoch, replacements) => {
+                self.calendar.admit(epoch)?;
+                replacements.into_iter().for_each(|replacement| self.replace(replacement));
+            }
+            Decision::Assign(cells, bytes_on_node) => {
+                self.placement.assign(cells, bytes_on_node, &mut self.tiling);
+            }
+            Decision::Release(node) => {
+                let is_needed =
+                    self.placement.names(node) || self.kept().any(|(holder, _)| holder == node);
+                if !is_needed {
+                    Arc::make_mut(&mut self.members).release(node);
+                }
+            }
         }
         Ok(())
     }
 
-    fn stage(&mut self, version: Version, part: Part, commit: Arc<Commit>) -> Result<()> {
-        let name = (commit.catalog.clone(), commit.key.clone());
-        if let Target::New(layout) = &commit.target {
-            let load = Load {
-                created: version,
-                layout: layout.clone(),
-                count: part.count,
-                parts: OrdMap::new(),
-            };
-            self.loads.insert(name.clone(), load);
+    fn move_copies(&mut self, Move { owner, segment, added, removed }: Move) {
+        let index = self.catalogs.segments_mut(owner);
+        let Some(Segment { id, holders, .. }) = index.and_then(|index| index.get_mut(segment))
+        else {
+            return;
+        };
+        for holder in added {
+            if !holders.contains(&holder) {
+                holders.push(holder);
+            }
         }
-        self.loads
-            .get_mut(&name)
-            .ok_or_else(|| orphan(version))?
-            .parts
-            .insert(part.index, (version, commit));
-        Ok(())
+        let (going, staying): (Holders, Holders) =
+            holders.iter().copied().partition(|holder| removed.contains(holder));
+        if !going.is_empty() && self.members.keep_safe(&staying) {
+            *holders = staying;
+            self.retired.push_back((self.calendar.now, *id, going));
+        }
     }
 
-    fn commit(&mut self, version: Version, commit: Arc<Commit>) -> Result<()> {
-        if let Target::New(layout) = &commit.target {
-            let (batches, segments) = Default::default();
-            let catalog = Catalog { created: version, layout: layout.clone(), batches, segments };
-            self.catalogs.insert(commit.catalog.clone(), catalog);
+    fn replace(&mut self, Replacement { owner, old, new }: Replacement) {
+        let Some(index) = self.catalogs.segments_mut(owner) else { return };
+        if old.iter().all(|&key| index.get(key).is_some())
+            && new.iter().all(|segment| self.members.keep_safe(&segment.holders))
+        {
+            let freed = old.into_iter().filter_map(|key| index.remove(key)).collect();
+            new.into_iter().for_each(|segment| index.insert(segment));
+            self.retire(freed);
         }
-        let catalog = self.catalogs.get_mut(&commit.catalog).ok_or_else(|| orphan(version))?;
-        for segment in &commit.segments {
-            self.tiling.refine_to(segment.cell);
-            catalog.segments.insert(version, segment.clone());
-        }
-        catalog.batches.insert(commit.key.clone(), (version, commit));
-        Ok(())
     }
-}
 
-fn orphan(version: Version) -> Error {
-    Error::internal(format!("version {version} adds to something that was never created"))
+    fn expire(&mut self, horizon: Version) {
+        if horizon > self.calendar.horizon {
+            self.calendar.horizon = horizon;
+            let freed = self.catalogs.expire(horizon);
+            self.retire(freed);
+        }
+    }
+
+    fn retire(&mut self, segments: Vec<Segment>) {
+        let now = self.calendar.now;
+        self.retired.extend(segments.into_iter().map(|segment| (now, segment.id, segment.holders)));
+    }
 }

@@ -1,6 +1,7 @@
 //! The adaptive tiling that all catalogs share, and the decision of when a cell splits.
 
 use imbl::HashSet;
+use serde::{Deserialize, Serialize};
 
 use crate::{Angle, Cell, Key, Radius};
 
@@ -18,7 +19,7 @@ const FACE_EDGE: Angle = Angle::from_degrees(58.632);
 ///
 /// A tiling is only ever refined. Two batches that refine it at once therefore never conflict, and
 /// whatever cell a segment was cut for contains the cells that tile it later. Cloning is cheap.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tiling {
     split: HashSet<Cell>,
 }
@@ -38,6 +39,11 @@ impl Tiling {
     pub fn cut_at(&mut self, key: Key) {
         let order = Cell::DEEPEST_ORDER.saturating_sub((key.trailing_zeros() / 2) as u8);
         self.refine_to(Cell::containing(key, order));
+    }
+
+    /// Whether `cell` has given way to its children.
+    pub fn is_split(&self, cell: Cell) -> bool {
+        self.split.contains(&cell)
     }
 
     /// The cell that is the home of `key`.

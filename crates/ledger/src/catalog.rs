@@ -1,0 +1,132 @@
+//! A catalog: its batches, its segments, and which of their rows a version shows.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use skyweave_sky::{Cell, Radius};
+
+use crate::{Fingerprint, Layout, Segment, SegmentIndex, Version, Versions};
+
+/// A field that lies on a corner of large cells needs four, and so this leaves it a close fit.
+const MOST_CELLS_OF_A_FOOTPRINT: usize = 12;
+
+/// A named set of rows that grows by batches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Catalog {
+    /// Its name, which another may take once it is dropped.
+    pub name: String,
+    /// The version of its first batch.
+    pub created: Version,
+    /// The first version that no longer has it.
+    pub dropped: Option<Version>,
+    /// Its columns.
+    pub layout: Arc<Layout>,
+    /// Its batches by key, retracted ones too.
+    pub batches: OrdMap<String, Batch>,
+    /// The version of each retracted batch, and the first version that no longer has it.
+    pub retracted: OrdMap<Version, Version>,
+    /// Its segments by cell.
+    pub segments: SegmentIndex,
+}
+
+/// What is remembered of a batch. Its rows are in whichever segments have its version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    /// The first version that has it.
+    pub version: Version,
+    /// Tells it from another batch that is sent with its key.
+    pub fingerprint: Fingerprint,
+    /// The same for each of its parts, if it came in parts.
+    pub parts: Vec<Fingerprint>,
+    /// The catalogs that its receipt has matches against, until its version expires.
+    pub matches: Vec<(String, Radius)>,
+    /// A few cells that hold all its rows, until its version expires.
+    pub footprint: Vec<Cell>,
+}
+
+/// Some segments, and which of their rows count. Cloning is cheap.
+#[derive(Clone, Debug, Default)]
+pub struct Snapshot {
+    /// The segments, some of which may have no row that counts.
+    pub segments: SegmentIndex,
+    /// Only rows of these versions count,
+    pub versions: Versions,
+    /// and none of these, which are in order.
+    pub retracted: Vec<Version>,
+}
+
+impl Catalog {
+    pub(crate) fn new(name: &str, created: Version, layout: Arc<Layout>) -> Self {
+        let (dropped, batches, retracted, segments) = Default::default();
+        Self { name: name.to_owned(), created, dropped, layout, batches, retracted, segments }
+    }
+
+    /// Whether `version` has this catalog.
+    pub fn is_in(&self, version: Version) -> bool {
+        self.created <= version && self.dropped.is_none_or(|dropped| version < dropped)
+    }
+
+    /// Its rows at `version`.
+    pub fn at(&self, version: Version) -> Snapshot {
+        Snapshot {
+            segments: self.segments.clone(),
+            versions: Versions::through(version),
+            retracted: self.retracted_by(version),
+        }
+    }
+
+    /// The rows of one of its batches.
+    pub fn only(&self, batch: &Batch) -> Snapshot {
+        let near = batch.footprint.iter().flat_map(|&cell| self.segments.overlapping(cell));
+        let segments = near.filter(|segment| segment.versions.contains(batch.version));
+        Snapshot {
+            segments: segments.cloned().collect(),
+            versions: Versions::only(batch.version),
+            retracted: Vec::new(),
+        }
+    }
+
+    /// The versions of the batches that had been retracted by `version`, in order.
+    pub fn retracted_by(&self, version: Version) -> Vec<Version> {
+        let earlier = self.retracted.iter().filter(|(_, retraction)| **retraction <= version);
+        earlier.map(|(batch, _)| *batch).collect()
+    }
+
+    /// Forgets what only versions before `horizon` need, and gives up the segments of that kind.
+    pub(crate) fn expire(&mut self, horizon: Version) -> Vec<Segment> {
+        for (key, batch) in &self.batches.clone() {
+            if batch.version < horizon && !(batch.footprint.is_empty() && batch.matches.is_empty())
+            {
+                let bare = Batch { matches: Vec::new(), footprint: Vec::new(), ..batch.clone() };
+                self.batches.insert(key.clone(), bare);
+            }
+        }
+        let retracted = self.retracted_by(horizon);
+        let is_dead = |segment: &&Segment| {
+            !segment.versions.is_mixed()
+                && retracted.binary_search(&segment.versions.oldest).is_ok()
+        };
+        let dead: Vec<_> = self.segments.iter().filter(is_dead).map(Segment::key).collect();
+        dead.into_iter().filter_map(|key| self.segments.remove(key)).collect()
+    }
+}
+
+/// A few cells that hold all the home rows of `segments`.
+pub(crate) fn footprint(segments: &[Segment]) -> Vec<Cell> {
+    let homes = segments.iter().filter(|segment| segment.home_rows > 0);
+    let mut cells: Vec<Cell> = homes.map(|segment| segment.cell).collect();
+    cells.sort_unstable();
+    let mut order = cells.iter().map(|cell| cell.order()).max().unwrap_or(0);
+    loop {
+        cells.dedup_by(|later, earlier| earlier.contains(*later));
+        if cells.len() <= MOST_CELLS_OF_A_FOOTPRINT {
+            cells.shrink_to_fit();
+            return cells;
+        }
+        order -= 1;
+        for cell in &mut cells {
+            *cell = Cell::containing(cell.keys().start, order.min(cell.order()));
+        }
+    }
+}

@@ -1,0 +1,290 @@
+//! All the catalogs and their versions: what commits, retractions and drops do.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result, invalid};
+
+use crate::catalog::footprint;
+use crate::{
+    Batch, Catalog, Commit, Fingerprint, Layout, Part, Segment, SegmentIndex, Target, Version,
+    Versions,
+};
+
+/// The catalogs of every version that has not expired, and the loads that are on their way.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Catalogs {
+    /// The latest version.
+    pub version: Version,
+    by_creation: OrdMap<Version, Catalog>,
+    loads: OrdMap<(String, String), Load>,
+    last_dropped: OrdMap<String, Version>,
+}
+
+/// A bulk load of which only some parts are in.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Load {
+    /// The version of the part that came first.
+    pub created: Version,
+    /// The columns of every part.
+    pub layout: Arc<Layout>,
+    count: u32,
+    parts: OrdMap<u32, (Version, Fingerprint)>,
+    segments: SegmentIndex,
+}
+
+impl Load {
+    /// How many parts are still to come.
+    pub fn parts_awaited(&self) -> u32 {
+        self.count - self.parts.len() as u32
+    }
+}
+
+impl Catalogs {
+    /// The catalogs that the latest version has, oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = &Catalog> {
+        self.by_creation.values().filter(|catalog| catalog.dropped.is_none())
+    }
+
+    /// The catalog called `name`, if the latest version has one.
+    pub fn get(&self, name: &str) -> Option<&Catalog> {
+        self.iter().find(|catalog| catalog.name == name)
+    }
+
+    /// The catalog that was called `name` at `version`.
+    pub fn at(&self, name: &str, version: Version) -> Result<&Catalog> {
+        let mut called = self.by_creation.values().filter(|catalog| catalog.name == name);
+        called.find(|catalog| catalog.is_in(version)).ok_or_else(|| {
+            let names: Vec<_> = self.iter().take(20).map(|other| other.name.as_str()).collect();
+            Error::NotFound(match self.get(name) {
+                Some(Catalog { created, .. }) => format!(
+                    "there was no catalog '{name}' at version {version}; ask for version {created} or later"
+                ),
+                None if names.is_empty() => {
+                    format!("there is no catalog '{name}', or any other; ingest it first")
+                }
+                None => format!(
+                    "there is no catalog '{name}'; ingest it, or use one of: {}",
+                    names.join(", ")
+                ),
+            })
+        })
+    }
+
+    /// The unfinished bulk load of `catalog` that has `key`.
+    pub fn load(&self, catalog: &str, key: &str) -> Option<&Load> {
+        self.loads.get(&(catalog.to_owned(), key.to_owned()))
+    }
+
+    /// Every segment that must be kept, with the version that created its catalog or its load.
+    pub fn segments(&self) -> impl Iterator<Item = (Version, &Segment)> {
+        let catalogs = self.by_creation.values().map(|of| (of.created, &of.segments));
+        let loads = self.loads.values().map(|of| (of.created, &of.segments));
+        catalogs.chain(loads).flat_map(|(owner, index)| index.iter().map(move |of| (owner, of)))
+    }
+
+    /// Succeeds unless a catalog called `name` was dropped after `as_of`.
+    ///
+    /// An attempt at a batch may linger after another has committed it. Without this, it could
+    /// bring the batch back after the drop, in a new catalog of the same name.
+    pub fn check_not_dropped(&self, name: &str, as_of: Version) -> Result<()> {
+        match self.last_dropped.get(name).filter(|dropped| **dropped > as_of) {
+            None => Ok(()),
+            Some(dropped) => Err(Error::Unavailable(format!(
+                "catalog '{name}' was dropped at version {dropped}; send the batch again to create it anew"
+            ))),
+        }
+    }
+
+    /// The version and the fingerprint of what is stored under a key, or under one part of it.
+    pub fn earlier(
+        &self,
+        catalog: &str,
+        key: &str,
+        part: Option<Part>,
+    ) -> Result<Option<(Version, Fingerprint)>> {
+        let batch = self.get(catalog).and_then(|catalog| catalog.batches.get(key));
+        match (batch, self.load(catalog, key), part) {
+            (None, None, _) => Ok(None),
+            (Some(batch), _, None) if batch.parts.is_empty() => {
+                Ok(Some((batch.version, batch.fingerprint)))
+            }
+            (Some(batch), _, Some(part)) if batch.parts.len() == part.count as usize => {
+                Ok(batch.parts.get(part.index as usize).map(|&stored| (batch.version, stored)))
+            }
+            (_, Some(load), Some(part)) if load.count == part.count => {
+                Ok(load.parts.get(&part.index).copied())
+            }
+            _ => Err(conflict(catalog, key)),
+        }
+    }
+
+    pub(crate) fn segments_mut(&mut self, owner: Version) -> Option<&mut SegmentIndex> {
+        if let Some(catalog) = self.by_creation.get_mut(&owner) {
+            return Some(&mut catalog.segments);
+        }
+        let name = self.loads.iter().find(|(_, load)| load.created == owner)?.0.clone();
+        Some(&mut self.loads.get_mut(&name)?.segments)
+    }
+
+    /// Adds a batch or a part whose key is unused.
+    pub(crate) fn commit(&mut self, commit: Commit) -> Result<Version> {
+        let layout = self.layout_for(&commit)?;
+        let Commit { catalog, key, part, fingerprint, segments, matches, .. } = commit;
+        for (matched, _) in matches.iter().filter(|(matched, _)| *matched != catalog) {
+            self.at(matched, self.version)?;
+        }
+        let version = self.next_version();
+        let footprint = Vec::new();
+        let mut batch = Batch { version, fingerprint, parts: Vec::new(), matches, footprint };
+        let Some(Part { index, count }) = part else {
+            self.publish(&catalog, key, layout, batch, segments);
+            return Ok(version);
+        };
+        let name = (catalog, key);
+        let mut load = self.loads.remove(&name).unwrap_or_else(|| {
+            let (parts, segments) = Default::default();
+            Load { created: version, layout, count, parts, segments }
+        });
+        load.parts.insert(index, (version, fingerprint));
+        segments.into_iter().for_each(|segment| load.segments.insert(segment));
+        if load.parts_awaited() > 0 {
+            self.loads.insert(name, load);
+        } else {
+            batch.parts = load.parts.values().map(|(_, part)| *part).collect();
+            batch.fingerprint = batch.parts.iter().copied().sum();
+            let segments = load.segments.iter().cloned().collect();
+            self.publish(&name.0, name.1, load.layout, batch, segments);
+        }
+        Ok(version)
+    }
+
+    /// Segments can join a catalog or a load only if they were cut with its very columns.
+    fn layout_for(&self, commit: &Commit) -> Result<Arc<Layout>> {
+        let Commit { catalog: name, key, target, .. } = commit;
+        let catalog = self.get(name);
+        let layout = match (target, catalog) {
+            (Target::Like(layout), _) => layout,
+            (Target::Existing(created), Some(catalog)) if catalog.created == *created => {
+                &catalog.layout
+            }
+            (Target::Existing(_), _) => {
+                return Err(Error::Unavailable(format!(
+                    "the batch was cut for a catalog '{name}' that has been dropped; send it again"
+                )));
+            }
+        };
+        let joined = [catalog.map(|of| &of.layout), self.load(name, key).map(|of| &of.layout)];
+        match joined.into_iter().flatten().find(|theirs| *theirs != layout) {
+            None => Ok(layout.clone()),
+            Some(theirs) => Err(invalid!(
+                "catalog '{name}' was created meanwhile with other columns ({}); send the batch again with those",
+                theirs.column_names()
+            )),
+        }
+    }
+
+    fn publish(
+        &mut self,
+        name: &str,
+        key: String,
+        layout: Arc<Layout>,
+        batch: Batch,
+        segments: Vec<Segment>,
+    ) {
+        let created = self.get(name).map_or(batch.version, |catalog| catalog.created);
+        let catalog =
+            self.by_creation.entry(created).or_insert_with(|| Catalog::new(name, created, layout));
+        let versions = Versions::only(batch.version);
+        catalog.batches.insert(key, Batch { footprint: footprint(&segments), ..batch });
+        for segment in segments {
+            catalog.segments.insert(Segment { versions, ..segment });
+        }
+    }
+
+    /// Retracts what had `key` at `as_of`. Gives the first version without it, and freed segments.
+    pub(crate) fn retract(
+        &mut self,
+        name: &str,
+        key: &str,
+        as_of: Version,
+    ) -> Result<(Version, Vec<Segment>)> {
+        if self.load(name, key).is_some_and(|load| load.created <= as_of) {
+            let freed = self.give_up_loads(name, as_of, |other| other == key);
+            return Ok((self.next_version(), freed));
+        }
+        let catalog = self.at(name, as_of)?;
+        let batch = catalog.batches.get(key).map(|batch| batch.version);
+        let batch = batch.filter(|version| *version <= as_of).ok_or_else(|| {
+            Error::NotFound(format!("catalog '{name}' has no batch '{key}'; check the key"))
+        })?;
+        if let Some(earlier) = catalog.retracted.get(&batch).copied().or(catalog.dropped) {
+            return Ok((earlier, Vec::new()));
+        }
+        let (created, version) = (catalog.created, self.next_version());
+        self.by_creation[&created].retracted.insert(batch, version);
+        Ok((version, Vec::new()))
+    }
+
+    /// Drops what was called `name` at `as_of`. Gives the first version without it, and freed segments.
+    pub(crate) fn drop(&mut self, name: &str, as_of: Version) -> Result<(Version, Vec<Segment>)> {
+        let loads = self.loads.len();
+        let freed = self.give_up_loads(name, as_of, |_| true);
+        let version = match self.at(name, as_of) {
+            Ok(Catalog { dropped: Some(earlier), .. }) => *earlier,
+            Ok(&Catalog { created, .. }) => {
+                let version = self.next_version();
+                self.by_creation[&created].dropped = Some(version);
+                version
+            }
+            Err(_) if self.loads.len() < loads => self.next_version(),
+            Err(absent) => return Err(absent),
+        };
+        let last = self.last_dropped.entry(name.to_owned()).or_default();
+        *last = version.max(*last);
+        Ok((version, freed))
+    }
+
+    fn give_up_loads(
+        &mut self,
+        name: &str,
+        as_of: Version,
+        is_meant: impl Fn(&str) -> bool,
+    ) -> Vec<Segment> {
+        let mut freed = Vec::new();
+        for (whose, load) in &self.loads.clone() {
+            if whose.0 == name && is_meant(&whose.1) && load.created <= as_of {
+                freed.extend(load.segments.iter().cloned());
+                self.loads.remove(whose);
+            }
+        }
+        freed
+    }
+
+    /// Forgets the versions before `horizon`, and gives the segments that only they needed.
+    pub(crate) fn expire(&mut self, horizon: Version) -> Vec<Segment> {
+        let mut freed = Vec::new();
+        for (created, mut catalog) in std::mem::take(&mut self.by_creation) {
+            if catalog.dropped.is_some_and(|dropped| dropped <= horizon) {
+                freed.extend(catalog.segments.iter().cloned());
+            } else {
+                freed.extend(catalog.expire(horizon));
+                self.by_creation.insert(created, catalog);
+            }
+        }
+        freed
+    }
+
+    fn next_version(&mut self) -> Version {
+        self.version.0 += 1;
+        self.version
+    }
+}
+
+/// The error for a key that is sent with other data than it was first.
+pub fn conflict(catalog: &str, key: &str) -> Error {
+    Error::Conflict(format!(
+        "key '{key}' of catalog '{catalog}' was used with other data; choose a new key"
+    ))
+}

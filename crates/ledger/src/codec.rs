@@ -1,0 +1,55 @@
+//! The bytes of entries and checkpoints: a format, the value, and a checksum.
+
+use std::fmt::Display;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use skyweave_error::{Error, Result};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Followers must agree on what every entry does, so this rises with any change to that, too.
+const FORMAT: u8 = 2;
+
+pub(crate) fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
+    let mut bytes = postcard::to_extend(value, vec![FORMAT]).map_err(Error::internal)?;
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    Ok(bytes)
+}
+
+/// The value in `bytes`, which a message calls `what`.
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8], what: impl Display) -> Result<T> {
+    let refuse = |problem: &str| Error::Unavailable(format!("{what} {problem}"));
+    let checked =
+        bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body) == u64::from_le_bytes(**sum));
+    match checked.ok_or_else(|| refuse("fails its checksum; restore it from a copy"))?.0 {
+        [FORMAT, body @ ..] => postcard::from_bytes(body).map_err(Error::internal),
+        [format, ..] if *format < FORMAT => {
+            Err(refuse("was written by an older Skyweave; back it up with that, and restore it"))
+        }
+        _ => Err(refuse("was written by a newer Skyweave; upgrade this one")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_flipped_byte_is_refused() {
+        let whole = encode(&(7_u64, "visit")).unwrap();
+        assert_eq!(decode(&whole, "it"), Ok((7_u64, "visit".to_owned())));
+        for place in 0..whole.len() {
+            let mut damaged = whole.clone();
+            damaged[place] ^= 4;
+            assert!(decode::<(u64, String)>(&damaged, "it").is_err());
+        }
+    }
+
+    #[test]
+    fn a_newer_format_is_refused_by_name() {
+        let mut newer = vec![FORMAT + 1, 7];
+        newer.extend(xxh3_64(&newer).to_le_bytes());
+        let refusal = decode::<u8>(&newer, "it").unwrap_err().to_string();
+        assert_eq!(refusal, "it was written by a newer Skyweave; upgrade this one");
+    }
+}
