@@ -70,13 +70,15 @@ pub trait DiskFile: Send {
     fn sync(&self) -> io::Result<()>;
 }
 
-/// Enough to tell that a file has been replaced or cut short.
+/// Enough to tell that a file has been replaced, cut short or written to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stamp {
     /// Differs between two files that exist at once.
     pub inode: u64,
     /// The file's length.
     pub bytes: u64,
+    /// Changes when the file is written to. Rot changes nothing, and only a scrub finds that.
+    pub written: i64,
 }
 
 /// The room on a [`Disk`].

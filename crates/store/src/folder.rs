@@ -151,7 +151,8 @@ impl DiskFile for File {
 }
 
 fn stamp(file: Metadata) -> Stamp {
-    Stamp { inode: file.ino(), bytes: file.len() }
+    let written = file.mtime().wrapping_mul(1_000_000_000).wrapping_add(file.mtime_nsec());
+    Stamp { inode: file.ino(), bytes: file.len(), written }
 }
 
 /// Makes `folder` and its parents, so that they survive a loss of power.

@@ -88,7 +88,7 @@ pub(crate) struct Notes {
     pub(crate) contents: Contents,
     /// The numbers of segments that have failed a check.
     pub(crate) damaged: BTreeSet<u32>,
-    /// It was here when the store was opened, and no scrub has reached it.
+    /// It was here when the store was opened, or has been tampered with, and no scrub has reached it.
     pub(crate) is_unchecked: bool,
     /// Its writer may yet fail and remove it, so nothing may rely on it.
     is_draft: bool,
@@ -237,7 +237,10 @@ impl Packs {
             }
             Err(_) => return,
         };
-        self.note(name, |notes| (notes.stamp, notes.contents) = (stamp, contents));
+        self.note(name, |notes| {
+            notes.is_unchecked |= notes.stamp != stamp;
+            (notes.stamp, notes.contents) = (stamp, contents);
+        });
     }
 
     /// Looks at a pack's file, and forgets what was known of it if it has changed or gone.
@@ -250,7 +253,7 @@ impl Packs {
         if self.notes.read().get(&name).is_some_and(|notes| notes.stamp != stamp) {
             self.open.remove(&name);
             self.note(name, |notes| {
-                *notes = Notes { stamp, is_unchecked: notes.is_unchecked, ..Notes::default() };
+                *notes = Notes { stamp, is_unchecked: true, ..Notes::default() };
             });
         }
         Ok(stamp)

@@ -37,7 +37,7 @@ pub struct Usage {
     pub stored_bytes: u64,
     /// What the disk has left, the reserve included.
     pub free_bytes: u64,
-    /// The size of the packs that were there at opening, and that no scrub has reached yet.
+    /// The size of the packs that no scrub has reached since opening, or since their files changed.
     pub unchecked_bytes: u64,
 }
 

@@ -124,7 +124,11 @@ struct File(Memory, usize);
 
 impl DiskFile for File {
     fn stamp(&self) -> io::Result<Stamp> {
-        Ok(Stamp { inode: self.1 as u64, bytes: self.0.0.lock().files[self.1].len() as u64 })
+        Ok(Stamp {
+            inode: self.1 as u64,
+            bytes: self.0.0.lock().files[self.1].len() as u64,
+            written: 0,
+        })
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
