@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, DataFusionError};
@@ -130,11 +130,21 @@ impl Filter {
         Ok(Some(Self { columns, schema: schema.inner().clone(), test, sql }))
     }
 
-    /// Sets aside the rows for which the condition is false or null.
-    pub(crate) fn narrow(&self, columns: Vec<ArrayRef>, selected: &mut [bool]) -> Result<()> {
+    /// Sets aside the rows for which the condition is false or null. It is tried only on those that
+    /// are `shown`, so that a row of another version cannot make it fail.
+    pub(crate) fn narrow(
+        &self,
+        columns: Vec<ArrayRef>,
+        shown: Option<&BooleanArray>,
+        selected: &mut [bool],
+    ) -> Result<()> {
         let options = RecordBatchOptions::new().with_row_count(Some(selected.len()));
         let rows = RecordBatch::try_new_with_options(self.schema.clone(), columns, &options);
-        let passed = self.test.evaluate(&rows.map_err(Error::internal)?);
+        let rows = rows.map_err(Error::internal)?;
+        let passed = match shown {
+            Some(shown) => self.test.evaluate_selection(&rows, shown),
+            None => self.test.evaluate(&rows),
+        };
         let passed = passed.and_then(|passed| passed.into_array(selected.len()));
         let passed = passed.map_err(|cause| unusable(&self.sql, &cause))?;
         for (selected, passed) in selected.iter_mut().zip(passed.as_boolean()) {

@@ -18,4 +18,4 @@ pub use plan::Plan;
 pub use query::{Condition, Find, Join, Keep, Query, Side, Source};
 pub use schedule::schedule;
 pub use task::{Binding, Task};
-pub use unit::{Piece, Segments, Slice, Unit};
+pub use unit::{Piece, Segments, Shown, Slice, Unit};

@@ -3,10 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use skyweave_ledger::{Segment, SegmentIndex, Version};
+use skyweave_ledger::{Segment, Snapshot};
 use skyweave_sky::{Angle, Cell, EVERY_KEY, Key, Overlap, Tiling};
 
-use crate::{Find, Keep, Side, Slice, Task, Unit};
+use crate::{Find, Keep, Shown, Side, Slice, Task, Unit};
 
 /// This many left rows are a few milliseconds of work, which dwarfs the cost of a request.
 const ROWS_PER_BUNDLE: usize = 100_000;
@@ -18,12 +18,10 @@ const ROWS_PER_SLICE: usize = 50;
 pub struct Plan {
     /// What to do.
     pub task: Arc<Task>,
-    /// Segments that are newer than this do not exist.
-    pub version: Version,
     /// A tiling at least as fine as the cells of all the segments.
     pub tiling: Tiling,
-    /// The segments of each of the query's sources.
-    pub sources: Vec<SegmentIndex>,
+    /// The rows of each of the query's sources.
+    pub sources: Vec<Snapshot>,
 }
 
 impl Plan {
@@ -32,7 +30,7 @@ impl Plan {
         let region = self.task.binding().query.region.as_ref();
         let is_wanted = |cell| {
             region.is_none_or(|region| region.overlap(cell) != Overlap::None)
-                && self.sources[Side::Left as usize].overlapping(cell).next().is_some()
+                && self.sources[Side::Left as usize].segments.overlapping(cell).next().is_some()
         };
         self.tiling
             .cells(is_wanted)
@@ -62,9 +60,10 @@ impl Plan {
     pub fn units(&self, cell: Cell) -> Vec<Unit> {
         // Left is home rows only. Their copies in other cells' margins own no pairs.
         let with_home_rows = self.sources[Side::Left as usize]
+            .segments
             .containing(cell)
-            .filter(|(_, segment)| segment.home_rows > 0);
-        let left = self.slices(with_home_rows, |_| cell.keys());
+            .filter(|segment| segment.home_rows > 0);
+        let left = self.slices(Side::Left, with_home_rows, |_| cell.keys());
         let (mut right, mut rivals, mut kinds) = (Vec::new(), Vec::new(), &[false][..]);
         if let Some(join) = &self.task.binding().query.join {
             let radius = join.radius.angle();
@@ -90,34 +89,45 @@ impl Plan {
 
     /// Slices that hold every row of a side within `distance` of `cell`, and no row twice.
     fn within(&self, distance: Angle, cell: Cell, side: Side) -> Vec<Slice> {
-        let index = &self.sources[side as usize];
+        let index = &self.sources[side as usize].segments;
         if distance <= self.task.layout(side).margin.angle() {
-            return self.slices(index.containing(cell), |_| EVERY_KEY);
+            return self.slices(side, index.containing(cell), |_| EVERY_KEY);
         }
         // The margins are too thin, so they are ignored: each row is read at its home instead.
         let mut segments: Vec<_> = (cell
             .surroundings(distance)
             .flat_map(|around| index.overlapping(around)))
-        .filter(|(_, segment)| segment.home_rows > 0 && segment.cell.may_be_within(distance, cell))
+        .filter(|segment| segment.home_rows > 0 && segment.cell.may_be_within(distance, cell))
         .collect();
         // The cell's own segments go first, for they have most of the nearest neighbours.
-        segments.sort_unstable_by_key(|(_, segment)| (!segment.cell.contains(cell), segment.id));
-        segments.dedup_by_key(|(_, segment)| segment.id);
-        self.slices(segments.into_iter(), |segment| segment.cell.keys())
+        segments.sort_unstable_by_key(|segment| (!segment.cell.contains(cell), segment.id));
+        segments.dedup_by_key(|segment| segment.id);
+        self.slices(side, segments.into_iter(), |segment| segment.cell.keys())
     }
 
+    /// A slice of each segment that may have rows in the side's snapshot.
     fn slices<'a>(
         &self,
-        segments: impl Iterator<Item = (Version, &'a Segment)>,
+        side: Side,
+        segments: impl Iterator<Item = &'a Segment>,
         keys: impl Fn(&Segment) -> Range<Key>,
     ) -> Vec<Slice> {
-        let slice = |(version, segment): (Version, &Segment)| Slice {
-            segment: segment.id,
-            version,
-            keys: keys(segment),
-            rows: 0..segment.home_rows + segment.margin_rows,
-            holders: segment.holders.clone(),
+        let snapshot = &self.sources[side as usize];
+        let slice = |segment: &Segment| {
+            let versions = snapshot.versions.shared_with(segment.versions)?;
+            let retracted =
+                snapshot.retracted.iter().filter(|&&version| versions.contains(version));
+            let shown = Shown { versions, retracted: retracted.copied().collect() };
+            let is_whole = versions == segment.versions && shown.retracted.is_empty();
+            (versions.is_mixed() || shown.retracted.is_empty()).then(|| Slice {
+                segment: segment.id,
+                versions: segment.versions,
+                shown: (!is_whole).then(|| Box::new(shown)),
+                keys: keys(segment),
+                rows: 0..segment.rows(),
+                holders: segment.holders.clone(),
+            })
         };
-        segments.filter(|(version, _)| *version <= self.version).map(slice).collect()
+        segments.filter_map(slice).collect()
     }
 }

@@ -9,7 +9,7 @@ use skyweave_ledger::{Layout, Version};
 
 use crate::filter::Filter;
 use crate::grammar::check_size;
-use crate::{Query, Side};
+use crate::{Query, Side, Slice};
 
 /// A query and the facts that fix its meaning. The same binding gives the same task everywhere.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,6 +92,13 @@ impl Task {
         }));
         columns.sort_unstable();
         columns.dedup();
+        columns
+    }
+
+    /// The same for one slice of that side, whose segment may have a column of versions too.
+    pub fn columns_of(&self, side: Side, slice: &Slice) -> Vec<usize> {
+        let mut columns = self.columns_read(side);
+        columns.extend(slice.versions.is_mixed().then(|| self.layout(side).version()));
         columns
     }
 

@@ -5,8 +5,8 @@ use std::ops::Range;
 use arrow::array::{ArrayRef, RecordBatch};
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
-use skyweave_ledger::{Holders, Version};
-use skyweave_sky::Key;
+use skyweave_ledger::{Holders, Version, Versions};
+use skyweave_sky::{Cell, Key};
 use skyweave_store::SegmentId;
 
 use crate::Side;
@@ -16,14 +16,31 @@ use crate::Side;
 pub struct Slice {
     /// The segment.
     pub segment: SegmentId,
-    /// The version that committed it. With a row's place in its batch, this is the row's identity.
-    pub version: Version,
+    /// The versions that committed its rows. With a row's place in its batch, that is its identity.
+    pub versions: Versions,
+    /// Which of those the query sees, if it does not see them all.
+    pub shown: Option<Box<Shown>>,
     /// A cell's keys, to take its home rows only; or every key, to take the margin too.
     pub keys: Range<Key>,
     /// Divides what keys cannot, such as a pile at one position.
     pub rows: Range<u32>,
     /// Where the segment is. An upload's is nowhere, and travels with the unit.
     pub holders: Holders,
+}
+
+/// Some of the versions of a segment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shown {
+    /// These,
+    pub versions: Versions,
+    /// but not these, which are in order.
+    pub retracted: Vec<Version>,
+}
+
+impl Shown {
+    pub(crate) fn contains(&self, version: Version) -> bool {
+        self.versions.contains(version) && self.retracted.binary_search(&version).is_err()
+    }
 }
 
 /// Some left rows, all at home in one cell, and everything that they may match.
@@ -42,6 +59,13 @@ pub struct Unit {
 }
 
 impl Unit {
+    /// The cell that the left rows are at home in.
+    pub fn cell(&self) -> Cell {
+        let Range { start, end } = self.left.keys;
+        let spare_orders = (end.saturating_sub(start).trailing_zeros() / 2) as u8;
+        Cell::containing(start, Cell::DEEPEST_ORDER.saturating_sub(spare_orders))
+    }
+
     /// Every slice that the unit reads, with the side whose source it is from.
     pub fn slices(&self) -> impl Iterator<Item = (Side, &Slice)> {
         let left = std::iter::once(&self.left).chain(&self.rivals).map(|slice| (Side::Left, slice));

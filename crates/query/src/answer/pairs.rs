@@ -63,10 +63,12 @@ impl Job<'_> {
     }
 
     fn join(&self, right: &Run<'_>, prober: Side, enough: usize) -> Result<Pairs> {
-        if !self.task.is_self_match() || right.slice.version < self.task.binding().left_since {
+        let left_since = self.task.binding().left_since;
+        if !self.task.is_self_match() || right.slice.versions.newest < left_since {
             return Ok(self.join_if(right, prober, enough, |_, _| true));
         }
-        // Each pair is also met the other way round, unless a filter keeps one row off its side.
+        // Each pair is also met the other way round, unless one row is kept off its side, by a
+        // filter or by being older than a receipt's batch.
         let (left_ranks, right_ranks) = (self.left.ranks()?, right.ranks()?);
         let (may_be_right, may_be_left) =
             (self.left.passing(Side::Right)?, right.passing(Side::Left)?);
@@ -75,6 +77,7 @@ impl Job<'_> {
         };
         Ok(self.join_if(right, prober, enough, |left_row, right_row| {
             left_ranks.of(left_row) < right_ranks.of(right_row)
+                || right_ranks.identity(right_row).0 < left_since
                 || !(passes(&may_be_right, left_row) && passes(&may_be_left, right_row))
         }))
     }

@@ -27,23 +27,31 @@ enum Ids {
 /// The ranks of a run's rows.
 pub(super) struct Ranks {
     ids: Ids,
+    /// Every row's version, unless there are `versions`.
     version: Version,
+    versions: Option<ScalarBuffer<u64>>,
     places: ScalarBuffer<u64>,
 }
 
 impl Ranks {
-    pub(super) fn new(ids: &ArrayRef, version: Version, places: ScalarBuffer<u64>) -> Result<Self> {
+    pub(super) fn new(
+        ids: &ArrayRef,
+        version: Version,
+        versions: Option<ScalarBuffer<u64>>,
+        places: ScalarBuffer<u64>,
+    ) -> Result<Self> {
         let ids = match ids.data_type() {
             DataType::Utf8 => Ids::Text(ids.as_string().clone()),
             DataType::UInt64 => Ids::Unsigned(values::<UInt64Type>(ids)?),
             _ => Ids::Signed(values::<Int64Type>(ids)?),
         };
-        Ok(Self { ids, version, places })
+        Ok(Self { ids, version, versions, places })
     }
 
     #[inline]
     pub(super) fn identity(&self, row: usize) -> Identity {
-        (self.version, self.places[row])
+        let version = self.versions.as_ref().map_or(self.version, |of| Version(of[row]));
+        (version, self.places[row])
     }
 
     #[inline]

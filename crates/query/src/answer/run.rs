@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, Float64Type, UInt64Type};
 use skyweave_error::{Error, Result};
+use skyweave_ledger::Version;
 use skyweave_sky::{Key, Points, Region, rows_in};
 use skyweave_store::array_bytes;
 
@@ -56,13 +57,18 @@ impl<'a> Run<'a> {
         Ok(Self { task, side, slice, segments, rows, keys, ra_deg, dec_deg, selected: None })
     }
 
-    /// Which rows pass the filters of `side`, if it has any.
+    /// Which rows are in the snapshot and pass the filters of `side`, unless that is sure to be all.
     pub(super) fn passing(&self, side: Side) -> Result<Option<Vec<bool>>> {
-        let mut passing = None;
+        let mut passing: Option<Vec<bool>> = None;
+        if let (Some(shown), Some(versions)) = (&self.slice.shown, self.versions()?) {
+            passing = Some(versions.iter().map(|&of| shown.contains(Version(of))).collect());
+        }
+        let shown = passing.clone().map(BooleanArray::from);
         for filter in self.task.filters(side) {
             let columns =
                 filter.columns.iter().map(|&column| self.column(column)).collect::<Result<_>>()?;
-            filter.narrow(columns, passing.get_or_insert_with(|| vec![true; self.rows.len()]))?;
+            let passing = passing.get_or_insert_with(|| vec![true; self.rows.len()]);
+            filter.narrow(columns, shown.as_ref(), passing)?;
         }
         Ok(passing)
     }
@@ -113,7 +119,13 @@ impl<'a> Run<'a> {
     pub(super) fn ranks(&self) -> Result<Ranks> {
         let layout = self.task.layout(self.side);
         let places = values::<UInt64Type>(&self.column(layout.place())?)?;
-        Ranks::new(&self.column(layout.id)?, self.slice.version, places)
+        Ranks::new(&self.column(layout.id)?, self.slice.versions.oldest, self.versions()?, places)
+    }
+
+    /// Each row's version, if the segment has several.
+    fn versions(&self) -> Result<Option<ScalarBuffer<u64>>> {
+        let column = self.slice.versions.is_mixed().then(|| self.task.layout(self.side).version());
+        column.map(|column| values::<UInt64Type>(&self.column(column)?)).transpose()
     }
 
     /// The mean size of what one of these rows adds to a row of the answer.
