@@ -7,8 +7,9 @@ use arrow::array::{AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{concat, take_record_batch};
 use arrow::datatypes::UInt64Type;
 use skyweave_error::{Error, Result};
+use skyweave_ledger::{Holders, Segment, Versions};
 use skyweave_sky::{Cell, Radius, Tiling, margin_copies, rows_in};
-use skyweave_store::{Scratch, batch_bytes};
+use skyweave_store::{Scratch, SegmentId, batch_bytes};
 
 use crate::{Run, sort};
 
@@ -140,6 +141,13 @@ impl Cuts {
 }
 
 impl Cut {
+    /// The segment that this makes, which has no version until it is committed.
+    pub fn as_segment(&self, id: SegmentId, holders: Holders) -> Segment {
+        let Self { cell, home_rows, margin_rows, bytes, .. } = *self;
+        let (versions, bytes) = (Versions::default(), bytes as u64);
+        Segment { id, cell, versions, home_rows, margin_rows, bytes, holders }
+    }
+
     fn empty(cell: Cell) -> Self {
         Self { cell, home_rows: 0, margin_rows: 0, bytes: 0, pieces: Vec::new() }
     }

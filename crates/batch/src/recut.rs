@@ -1,0 +1,115 @@
+//! Making new segments from old: merging those of a cell, or dividing them among its children.
+//!
+//! This needs no other rows, for a cell's home and margin contain its children's. And it gives the
+//! same rows in the same order on any machine, so each replica can do it for itself.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array, UInt64Array};
+use arrow::compute::{concat, take};
+use arrow::datatypes::{DataType, Field, Schema, UInt64Type};
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{Layout, Segment, Version, Versions};
+use skyweave_sky::{Cell, Tiling, margin_copies, rows_in};
+use skyweave_store::SegmentId;
+
+use crate::sort;
+
+/// Which segments to make from which.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recipe {
+    /// The columns and the margin of their catalog.
+    pub layout: Arc<Layout>,
+    /// Segments that were all cut for one cell.
+    pub old: Vec<Segment>,
+    /// Cells that tile that cell, and the name of the segment for each.
+    pub new: Vec<(Cell, SegmentId)>,
+    /// The rows of these versions, which are in order, are left out: nothing can ask for them.
+    pub purged: Vec<Version>,
+}
+
+/// One new segment.
+pub struct Recut {
+    /// Its cell.
+    pub cell: Cell,
+    /// Its name.
+    pub id: SegmentId,
+    /// How many of its rows are at home in the cell.
+    pub home_rows: u32,
+    /// Its rows in order of key, margin included.
+    pub rows: RecordBatch,
+}
+
+impl Recipe {
+    /// The versions that the new segments may have rows of.
+    pub fn versions(&self) -> Versions {
+        self.old.iter().map(|old| old.versions).reduce(Versions::spanning).unwrap_or_default()
+    }
+
+    /// The new segments that have any rows, given every column of each old one.
+    pub fn follow(&self, old: &[Vec<ArrayRef>]) -> Result<Vec<Recut>> {
+        let columns = self.gather(old)?;
+        let words = |column: usize| columns[column].as_primitive::<UInt64Type>().values();
+        let (keys, versions) = (words(self.layout.key()), words(self.layout.version()));
+        let is_kept =
+            |&row: &u32| self.purged.binary_search(&Version(versions[row as usize])).is_err();
+        let order: Vec<u32> = sort::order(keys).values().iter().copied().filter(is_kept).collect();
+        let keys: Vec<_> = order.iter().map(|&row| keys[row as usize]).collect();
+
+        let mut tiling = Tiling::default();
+        self.new.iter().for_each(|(cell, _)| tiling.refine_to(*cell));
+        let is_divided = self.new.len() > 1;
+        let copies =
+            if is_divided { margin_copies(&keys, &tiling, self.layout.margin) } else { Vec::new() };
+        let schema = self.schema();
+        let mut recuts = Vec::new();
+        for &(cell, id) in &self.new {
+            let home = rows_in(&keys, cell.keys());
+            let mut chosen: Vec<usize> =
+                if is_divided { home.clone() } else { 0..keys.len() }.collect();
+            let margin = &copies[copies.partition_point(|(of, _)| *of < cell)..];
+            chosen.extend(margin.iter().take_while(|(of, _)| *of == cell).map(|(_, row)| row));
+            chosen.sort();
+            if !chosen.is_empty() {
+                let rows = UInt32Array::from_iter_values(chosen.into_iter().map(|row| order[row]));
+                let taken = columns[..schema.fields().len()].iter().map(|of| take(of, &rows, None));
+                let rows = (taken.collect::<Result<_, _>>())
+                    .and_then(|taken| RecordBatch::try_new(schema.clone(), taken))
+                    .map_err(Error::internal)?;
+                recuts.push(Recut { cell, id, home_rows: home.len() as u32, rows });
+            }
+        }
+        Ok(recuts)
+    }
+
+    /// The old segments end to end, with a column of versions whether or not they had one.
+    fn gather(&self, old: &[Vec<ArrayRef>]) -> Result<Vec<ArrayRef>> {
+        let last = self.layout.version();
+        let mut whole = Vec::new();
+        for (segment, columns) in self.old.iter().zip(old) {
+            let rows = segment.rows() as usize;
+            if columns.len() != last + usize::from(segment.versions.is_mixed())
+                || columns.iter().any(|column| column.len() != rows)
+            {
+                return Err(Error::internal(format!("segment {} is misshapen", segment.id)));
+            }
+            let versions = || Arc::new(UInt64Array::from_value(segment.versions.oldest.0, rows));
+            let versions = columns.get(last).cloned().unwrap_or_else(|| versions());
+            whole.push([&columns[..last], &[versions]].concat());
+        }
+        let column = |column: usize| {
+            let pieces: Vec<&dyn Array> = whole.iter().map(|of| of[column].as_ref()).collect();
+            concat(&pieces).map_err(Error::internal)
+        };
+        (0..=last).map(column).collect()
+    }
+
+    fn schema(&self) -> Arc<Schema> {
+        let mut fields = self.layout.segment_schema().fields().to_vec();
+        if self.versions().is_mixed() {
+            fields.push(Arc::new(Field::new("_version", DataType::UInt64, false)));
+        }
+        Arc::new(Schema::new(fields))
+    }
+}
