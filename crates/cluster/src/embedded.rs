@@ -1,17 +1,20 @@
 //! The embedded store: a gateway, a node and a ledger in one process, over one folder.
 //!
 //! Several processes may have the folder open at once. They are then simply several gateways.
+//! Nothing runs in the background: the steward's work is done by whichever opens the store alone.
 
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{EmbeddedLog, Ledger};
+use skyweave_protocol::Connect;
 use skyweave_sky::TilingPolicy;
-use skyweave_store::create_folder;
+use skyweave_store::{Epoch, Scratch, Store, create_folder};
 
-use crate::{Gateway, Settings, StorageNode, Workers};
+use crate::{Gateway, Settings, StorageNode, Upkeep, Workers};
 
 const NODE: &str = "embedded";
 const LEDGER_FILE: &str = "ledger.sqlite";
@@ -33,33 +36,47 @@ pub async fn open_embedded(folder: &Path, tiling: TilingPolicy) -> Result<(Arc<G
         lock.lock_shared().map_err(cannot_lock)?;
     }
 
-    let workers = Workers::default();
-    let node =
-        Arc::new(StorageNode::open(NODE, NODE, &folder.join("segments"), workers.clone(), None)?);
+    let (segments, workers) = (folder.join("segments"), Workers::default());
+    let store = Arc::new(Store::open(&segments, true)?);
+    let no_other: Connect =
+        Arc::new(|_| Err(Error::Unavailable("an embedded store has no other copy".into())));
+    let spill = Scratch::new(&segments, 0);
+    let node = StorageNode::new(NODE, NODE, store.clone(), spill, workers.clone(), no_other);
     let ledger = Ledger::new(Arc::new(EmbeddedLog::open(&folder.join(LEDGER_FILE))?));
-    let highest_version = node.store().highest_version();
+    let highest_position = store.highest_position();
     let state = ledger.latest().await?;
-    if state.version.0 < highest_version {
+    if state.position.0 < highest_position {
         return Err(Error::Unavailable(format!(
-            "the ledger in {} ends at version {}, but the store has seen {highest_version}; restore its newest copy",
+            "the ledger in {} ends at position {}, but the store has seen {highest_position}; restore its newest copy",
             folder.display(),
-            state.version
+            state.position
         )));
-    }
-    if is_alone {
-        // With no other process here, whatever is staged and not committed never will be.
-        node.store()
-            .stagings()
-            .difference(&state.live_stagings())
-            .for_each(|&dead| node.store().discard(dead));
-        lock.lock_shared().map_err(cannot_lock)?;
     }
 
     let settings = Settings {
+        name: NODE.to_owned(),
         nodes: vec![NODE.to_owned()],
-        scratch: folder,
         tiling,
+        // A store does not know how long it has been closed, so versions stay until told to go.
+        upkeep: Upkeep { keep_versions: Duration::MAX, ..Upkeep::default() },
         accepts_weaker_promise: true,
     };
-    Ok((Gateway::new(ledger, Arc::new(move |_| Ok(node.clone())), workers, settings), lock))
+    let scratch = Scratch::new(&folder, Gateway::SCRATCH_MEMORY_BYTES);
+    let gateway =
+        Gateway::new(ledger, Arc::new(move |_| Ok(node.clone())), scratch, workers, settings);
+    if is_alone {
+        if state.cluster.is_some()
+            && let Err(error) = tidy(&gateway, &store).await
+        {
+            tracing::warn!(%error, "cannot tidy the store");
+        }
+        lock.lock_shared().map_err(cannot_lock)?;
+    }
+    Ok((gateway, lock))
+}
+
+/// With no other process here, whatever is staged and not committed never will be.
+async fn tidy(gateway: &Gateway, store: &Store) -> Result<()> {
+    let state = gateway.steward().tidy_alone().await?;
+    store.sweep(Epoch(u64::MAX), &state.kept().map(|(_, segment)| segment).collect()).map(drop)
 }

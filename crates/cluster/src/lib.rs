@@ -1,17 +1,23 @@
-//! The node and the gateway, apart or in one process.
+//! The node, the gateway and the steward, apart or in one process.
 //!
 //! A [`StorageNode`] keeps segments and answers units. A [`Gateway`] keeps nothing: it follows the
-//! ledger, stages and commits batches, and plans queries. An embedded store is one of each.
+//! ledger, stages and commits batches, and plans queries. One gateway at a time is also the
+//! steward, which repairs, recuts, moves and collects. An embedded store is one of each.
 
+mod census;
 mod embedded;
 mod gateway;
+mod leases;
 mod node;
 mod peers;
+mod roster;
 mod shelf;
+mod steward;
 pub mod telemetry;
 mod workers;
 
 pub use embedded::{lacks_embedded, open_embedded};
 pub use gateway::{Gateway, Settings};
 pub use node::StorageNode;
+pub use steward::Upkeep;
 pub use workers::Workers;

@@ -7,10 +7,22 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use skyweave_error::{Error, Result};
 use skyweave_query::{Piece, Segments, Task, Unit};
-use skyweave_store::{SegmentId, Store};
+use skyweave_store::{Reading, Scratch, SegmentId, Store};
 
 /// Segments from other nodes, each with the numbers of the columns that were fetched, in order.
-pub(crate) type Fetched = HashMap<SegmentId, (Vec<usize>, RecordBatch)>;
+pub(crate) type Fetched = HashMap<SegmentId, (Vec<usize>, Arc<Kept>)>;
+
+/// Rows in scratch space. Whatever is made of them is sound only if `scratch` then confirms them.
+pub(crate) struct Kept {
+    pub(crate) rows: RecordBatch,
+    pub(crate) scratch: Scratch,
+}
+
+impl Kept {
+    pub(crate) fn new(rows: RecordBatch, scratch: Scratch) -> Result<Arc<Self>> {
+        Ok(Arc::new(Self { rows: scratch.keep(rows)?, scratch }))
+    }
+}
 
 /// Everywhere that the segments of some units are.
 pub(crate) struct Shelf {
@@ -18,7 +30,8 @@ pub(crate) struct Shelf {
     carried: HashMap<SegmentId, RecordBatch>,
     fetched: Fetched,
     /// The columns that have been read from the store so far.
-    in_use: RefCell<HashMap<SegmentId, HashMap<usize, ArrayRef>>>,
+    in_use: RefCell<HashMap<(SegmentId, usize), ArrayRef>>,
+    readings: RefCell<Vec<Reading>>,
 }
 
 impl Shelf {
@@ -27,17 +40,14 @@ impl Shelf {
         carried: HashMap<SegmentId, RecordBatch>,
         fetched: Fetched,
     ) -> Self {
-        Self { store, carried, fetched, in_use: RefCell::default() }
+        Self { store, carried, fetched, in_use: RefCell::default(), readings: RefCell::default() }
     }
 
     /// The piece for `units`, if all that it was made from is still sound when it is done.
     pub(crate) fn answer(self, task: &Task, units: &[Unit]) -> Result<Piece> {
         let piece = task.answer(units, &self);
-        if let Some(store) = &self.store {
-            for (segment, columns) in self.in_use.take() {
-                store.confirm(segment, &columns.into_keys().collect::<Vec<_>>())?;
-            }
-        }
+        self.readings.take().iter().try_for_each(Reading::confirm)?;
+        self.fetched.values().try_for_each(|(_, kept)| kept.scratch.confirm())?;
         piece
     }
 
@@ -48,11 +58,15 @@ impl Shelf {
         columns: &[usize],
     ) -> Result<Vec<ArrayRef>> {
         let mut in_use = self.in_use.borrow_mut();
-        let known = in_use.entry(segment).or_default();
-        if !columns.iter().all(|column| known.contains_key(column)) {
-            known.extend(columns.iter().copied().zip(store.read(segment, columns)?));
+        let mut unread = columns.to_vec();
+        unread.retain(|&column| !in_use.contains_key(&(segment, column)));
+        if !unread.is_empty() {
+            let reading = store.read(segment, &unread)?;
+            let names = unread.into_iter().map(|column| (segment, column));
+            in_use.extend(names.zip(reading.arrays.iter().cloned()));
+            self.readings.borrow_mut().push(reading);
         }
-        Ok(columns.iter().map(|column| known[column].clone()).collect())
+        Ok(columns.iter().map(|&column| in_use[&(segment, column)].clone()).collect())
     }
 }
 
@@ -60,8 +74,9 @@ impl Segments for Shelf {
     fn read(&self, segment: SegmentId, columns: &[usize]) -> Result<Vec<ArrayRef>> {
         let found = if let Some(rows) = self.carried.get(&segment) {
             columns.iter().map(|&column| rows.columns().get(column).cloned()).collect()
-        } else if let Some((present, rows)) = self.fetched.get(&segment) {
-            let find = |column| rows.columns().get(present.binary_search(column).ok()?).cloned();
+        } else if let Some((present, kept)) = self.fetched.get(&segment) {
+            let find =
+                |column| kept.rows.columns().get(present.binary_search(column).ok()?).cloned();
             columns.iter().map(find).collect()
         } else if let Some(store) = &self.store {
             return self.stored(store, segment, columns);

@@ -13,6 +13,10 @@ const VISITS_MEMORY_KIB: usize = 512 << 10;
 /// Enough to keep eight cores sorting, and small beside the 4 GiB of a small machine.
 const OTHERS_MEMORY_KIB: usize = 768 << 10;
 
+/// Such a thread gets about a tenth of a core that is busy, so it is slow but never stuck.
+#[cfg(target_os = "linux")]
+const BACKGROUND_NICENESS: i32 = 10;
+
 /// Visits have a lane of their own. They share the cores with queries and bulk loads, as the
 /// operating system sees fit, but never queue behind them.
 #[derive(Clone)]
@@ -23,11 +27,56 @@ pub struct Workers {
 
 impl Default for Workers {
     fn default() -> Self {
-        Self { visits: Lane::new(VISITS_MEMORY_KIB), others: Lane::new(OTHERS_MEMORY_KIB) }
+        Self::on(Threads::Pooled, std::thread::available_parallelism().map_or(1, usize::from))
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Threads {
+    Pooled,
+    Inline,
+}
+
 impl Workers {
+    /// Workers that do everything on the calling thread, so that a simulation can be repeated.
+    pub fn inline() -> Self {
+        Self::on(Threads::Inline, 2)
+    }
+
+    fn on(threads: Threads, cores: usize) -> Self {
+        let [visits, others] =
+            [VISITS_MEMORY_KIB, OTHERS_MEMORY_KIB].map(|kib| Lane::new(threads, cores, kib));
+        Self { visits, others }
+    }
+
+    /// Runs work that mostly waits for the disk, and so need not queue for a core.
+    pub(crate) async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.others.threads.run(work).await
+    }
+
+    /// Runs work that nobody is waiting for, on a thread that gives way to all the others.
+    pub(crate) async fn in_background<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        if self.others.threads == Threads::Inline {
+            return work();
+        }
+        // A thread cannot take its priority back, so this is not one of the pool's.
+        let (sender, result) = tokio::sync::oneshot::channel();
+        let thread = std::thread::Builder::new().name("background".into()).spawn(|| {
+            // Only on Linux is a priority the thread's own, and not the whole process's.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::process::nice(BACKGROUND_NICENESS);
+            let _ = sender.send(work());
+        });
+        thread.map_err(Error::internal)?;
+        result.await.map_err(Error::internal)?
+    }
+
     pub(crate) fn cores(&self) -> usize {
         self.others.cores
     }
@@ -40,6 +89,7 @@ impl Workers {
 /// Runs computations off the async threads, in turn, and no more at once than there are cores.
 #[derive(Clone)]
 pub(crate) struct Lane {
+    threads: Threads,
     cores: usize,
     idle: Arc<Semaphore>,
     memory_kib: usize,
@@ -47,10 +97,9 @@ pub(crate) struct Lane {
 }
 
 impl Lane {
-    fn new(memory_kib: usize) -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    fn new(threads: Threads, cores: usize, memory_kib: usize) -> Self {
         let [idle, free_kib] = [cores, memory_kib].map(|permits| Arc::new(Semaphore::new(permits)));
-        Self { cores, idle, memory_kib, free_kib }
+        Self { threads, cores, idle, memory_kib, free_kib }
     }
 
     /// Waits for a core, and computes on it.
@@ -59,11 +108,12 @@ impl Lane {
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let core = self.idle.clone().acquire_owned().await.map_err(Error::internal)?;
-        blocking(move || {
-            let _core = core;
-            work()
-        })
-        .await
+        self.threads
+            .run(move || {
+                let _core = core;
+                work()
+            })
+            .await
     }
 
     /// Waits until `bytes` of working memory are free, and holds them until the permit is dropped.
@@ -73,11 +123,16 @@ impl Lane {
     }
 }
 
-/// Runs work that mostly waits for the disk, and so need not queue for a core.
-pub(crate) async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
-    tokio::task::spawn_blocking(work).await.map_err(Error::internal)?
+impl Threads {
+    async fn run<T: Send + 'static>(
+        self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        match self {
+            Self::Pooled => tokio::task::spawn_blocking(work).await.map_err(Error::internal)?,
+            Self::Inline => work(),
+        }
+    }
 }
 
 /// Starts `work` now, whether or not the result is being polled. Dropping the result stops it.

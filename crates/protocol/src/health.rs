@@ -1,15 +1,34 @@
 //! How a cluster and its processes are doing.
 
 use serde::{Deserialize, Serialize};
-use skyweave_ledger::Member;
+use skyweave_ledger::{Member, Status, Version};
+use skyweave_store::Usage;
 
 /// How a cluster is, as one gateway sees it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Health {
     /// Every node that has joined.
     pub nodes: Vec<NodeHealth>,
-    /// How many segments lack the copies, on disks that answer, to survive a rack and a node.
+    /// The gateway that is the steward, or last was.
+    pub steward: Option<String>,
+    /// The latest version.
+    pub version: Version,
+    /// The oldest version that can be asked for.
+    pub oldest_version: Version,
+    /// How many segments there are.
+    pub segments: u64,
+    /// How many lack the sound copies, on disks that answer, to survive a rack and a node.
     pub endangered_segments: u64,
+    /// How many have no such copy at all.
+    pub unreachable_segments: u64,
+}
+
+impl Health {
+    /// Whether all data is fully replicated, on disks that have been checked since they came back.
+    pub fn is_healthy(&self) -> bool {
+        self.endangered_segments == 0
+            && self.nodes.iter().all(|node| node.usage.unchecked_bytes == 0)
+    }
 }
 
 /// How one node is.
@@ -17,8 +36,12 @@ pub struct Health {
 pub struct NodeHealth {
     /// Who it is.
     pub member: Member,
-    /// Whether it answered just now, with that disk.
-    pub is_answering: bool,
+    /// What it is there for.
+    pub status: Status,
+    /// Why it did not answer just now with that disk, if it did not.
+    pub trouble: Option<String>,
+    /// How full its disk is.
+    pub usage: Usage,
     /// How many rows its disk holds, margins included.
     pub rows: u64,
 }

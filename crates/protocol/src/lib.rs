@@ -3,14 +3,16 @@
 //! Each contract is a trait. In an embedded store the calls are direct; in a cluster the same calls
 //! cross the wire, and neither side can tell.
 
+mod chores;
 mod health;
 mod node;
 mod peer;
 mod service;
 mod timings;
 
+pub use chores::{Errand, Made, Stock, Sweep};
 pub use health::{Health, Metrics, NodeHealth};
-pub use node::{Connect, Greeting, Node, Stage, Work};
+pub use node::{Addresses, Connect, Greeting, Hello, Node, Stage, Wanted, Work};
 pub use peer::{Patience, Peer, Ping, race};
 pub use service::{
     CatalogSummary, Heading, Ingest, MOST_ROWS_OF_A_VISIT, Matches, Prepared, Receipt, Reply, Rows,

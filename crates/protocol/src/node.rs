@@ -6,34 +6,47 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
+use skyweave_batch::Recipe;
 use skyweave_error::Result;
-use skyweave_ledger::{NodeId, Version};
+use skyweave_ledger::{NodeId, Position, Segment};
 use skyweave_query::{Piece, Task, Unit};
-use skyweave_store::{DiskId, SegmentId, StagingId};
+use skyweave_store::{ClusterId, DiskId, Epoch, SegmentId, StagingId};
 
-use crate::Ping;
+use crate::{Errand, Made, Ping, Stock, Sweep};
 
 /// A node, near or far. It knows nothing of the ledger or of other nodes but what a call tells it.
 #[async_trait]
 pub trait Node: Ping {
-    /// Tells the node a version that the ledger has reached, and asks who it is.
-    async fn greet(&self, version: Version) -> Result<Greeting>;
+    /// Asks who the node is. It refuses if its disk belongs to another cluster or another node.
+    async fn greet(&self, hello: Hello) -> Result<Greeting>;
 
     /// Stores segments, so that they survive a loss of power.
     async fn stage(&self, stage: Stage) -> Result<()>;
 
-    /// Says how a staging ended: with a commit at this version, or with none and no chance of one.
-    /// Nothing depends on this arriving.
-    fn settle(&self, staging: StagingId, version: Option<Version>);
+    /// Says how a staging ended: with a commit that the ledger had by this position, or with none
+    /// and no chance of one. Nothing depends on this arriving.
+    fn settle(&self, staging: StagingId, position: Option<Position>);
 
     /// Answers units from exactly the segments that they name, or fails.
     async fn answer(&self, work: Work) -> Result<Piece>;
 
-    /// The chosen columns of a segment on this node's disk.
-    async fn read(&self, segment: SegmentId, columns: Vec<usize>) -> Result<Vec<ArrayRef>>;
+    /// Columns of a segment on this node's disk.
+    async fn read(&self, wanted: Wanted) -> Result<Vec<ArrayRef>>;
 
-    /// For each segment, whether its chosen columns are on this node's disk and sound.
-    async fn holds(&self, segments: Vec<(SegmentId, Vec<usize>)>) -> Result<Vec<bool>>;
+    /// For each segment, whether those columns are on this node's disk and sound right now.
+    async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>>;
+
+    /// How the node's disk is, given the segments that should be on it.
+    async fn take_stock(&self, expected: Vec<SegmentId>) -> Result<Stock>;
+
+    /// Fetches whole segments from their holders, and says which of them it now has durably.
+    async fn copy(&self, errand: Errand<Segment>) -> Result<Vec<bool>>;
+
+    /// Makes and durably stores new segments. Any node makes the same, or says that it could not.
+    async fn recut(&self, errand: Errand<Recipe>) -> Result<Vec<Option<Vec<Made>>>>;
+
+    /// Frees garbage.
+    async fn sweep(&self, sweep: Sweep) -> Result<()>;
 
     /// Its process's metrics, in Prometheus's text format.
     async fn metrics(&self) -> Result<String>;
@@ -41,6 +54,18 @@ pub trait Node: Ping {
 
 /// Gives the node at an address, without waiting to reach it.
 pub type Connect = Arc<dyn Fn(&str) -> Result<Arc<dyn Node>> + Send + Sync>;
+
+/// A segment, and which of its columns, if not all.
+pub type Wanted = (SegmentId, Option<Vec<usize>>);
+
+/// Who is greeting a node.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    /// The cluster. A new disk joins the first that greets it.
+    pub cluster: ClusterId,
+    /// A position that its ledger has reached.
+    pub position: Position,
+}
 
 /// Who a node is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,8 +76,10 @@ pub struct Greeting {
     pub rack: String,
     /// The disk that it has now.
     pub disk: DiskId,
-    /// The highest version that it has ever been told of.
-    pub highest_version: Version,
+    /// Changes whenever the process starts, and so may have been given an older disk.
+    pub incarnation: u64,
+    /// The highest position that it has ever been told of.
+    pub highest_position: Position,
 }
 
 /// Segments to store.
@@ -60,6 +87,8 @@ pub struct Greeting {
 pub struct Stage {
     /// The disk that the commit will name. A node that now has another refuses.
     pub disk: DiskId,
+    /// When the attempt began.
+    pub epoch: Epoch,
     /// The attempt that they belong to.
     pub staging: StagingId,
     /// Each segment's number and rows.
@@ -76,5 +105,8 @@ pub struct Work {
     /// The uploaded segments that the units name.
     pub carried: HashMap<SegmentId, RecordBatch>,
     /// Where the holders of the other segments are, the likeliest to answer first.
-    pub addresses: Vec<(NodeId, String)>,
+    pub addresses: Addresses,
 }
+
+/// Where some nodes are.
+pub type Addresses = Vec<(NodeId, String)>;

@@ -95,6 +95,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
     pub async fn watch<T>(self: &Arc<Self>, call: impl Future<Output = Result<T>>) -> Result<T> {
         let _counted = Counted::new(&self.calls);
         let result = tokio::select! {
+            biased;
             result = call => result,
             () = self.silent_for(GIVE_UP_AFTER) => Err(self.silence()),
         };
@@ -108,6 +109,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
     /// Ends when `patience` does.
     pub async fn overdue(self: &Arc<Self>, patience: Patience) {
         tokio::select! {
+            biased;
             () = sleep(patience.at_most) => {}
             () = self.silent_for(patience.silence) => self.note_silence(patience.silence),
         }
@@ -193,6 +195,7 @@ pub async fn race<Far: Ping + ?Sized, T, Call: Future<Output = Result<T>>>(
             }
         };
         tokio::select! {
+            biased;
             ended = running.next() => match ended {
                 Some(Err(error)) if error.may_pass() => failure = failure.or(Some(error)),
                 Some(result) => return result,

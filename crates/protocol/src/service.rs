@@ -10,7 +10,7 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use skyweave_batch::ColumnNames;
 use skyweave_error::Result;
-use skyweave_ledger::{Layout, Part, Version, schema_bytes};
+use skyweave_ledger::{Change, Layout, Part, Version, schema_bytes};
 use skyweave_query::Query;
 use skyweave_sky::{Key, Radius};
 
@@ -30,6 +30,15 @@ pub trait Service: Ping {
 
     /// Every catalog, at the latest version.
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>>;
+
+    /// The latest version.
+    async fn version(self: Arc<Self>) -> Result<Version>;
+
+    /// Changes what there was at version `as_of`, and gives the first version that shows it.
+    async fn change(self: Arc<Self>, change: Change, as_of: Version) -> Result<Version>;
+
+    /// Puts the running node at `address` in service, and gives its name.
+    async fn join(self: Arc<Self>, address: String) -> Result<String>;
 
     /// Which nodes answer, and whether every segment is safe. It fails until batches can be taken.
     async fn health(self: Arc<Self>) -> Result<Health>;
@@ -77,6 +86,8 @@ pub struct Ingest {
     pub matches: Vec<(String, Radius)>,
     /// Set if these rows are only one part of the batch, which is visible once all parts are in.
     pub part: Option<Part>,
+    /// Any version that the sender knows of. If the catalog was dropped since, this is refused.
+    pub as_of: Version,
 }
 
 /// Proof that a batch is stored, with its matches.
@@ -90,8 +101,10 @@ pub struct Receipt {
     pub rows: u64,
     /// How many parts of a bulk load are still to come. The batch is visible if this is 0.
     pub parts_awaited: u32,
-    /// Its pairs with everything that was committed before it, by catalog.
+    /// Its pairs with everything that was committed before it, by catalog, until it expires.
     pub matches: Vec<Matches>,
+    /// Whether its version has expired, so that it has no matches any more.
+    pub has_expired: bool,
     /// Where the gateway's time went.
     pub timings: Timings,
 }
@@ -118,7 +131,7 @@ pub struct CatalogSummary {
     pub layout: Arc<Layout>,
     /// The version of its newest batch.
     pub version: Version,
-    /// How many batches it has.
+    /// How many batches it has, besides those that were retracted.
     pub batches: u64,
     /// How many rows it has.
     pub rows: u64,

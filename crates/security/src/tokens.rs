@@ -23,7 +23,7 @@ const REMEDY: &str = "ask the cluster's operator for one from `skyweave token`";
 pub enum Right {
     /// Query catalogs.
     Read,
-    /// Add batches. This does not imply [`Right::Read`].
+    /// Add batches, and retract them. This does not imply [`Right::Read`].
     Ingest,
     /// Anything.
     Admin,

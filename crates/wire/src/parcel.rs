@@ -12,7 +12,7 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_store::batch_bytes;
 
 /// The first byte of every note. Two processes that differ in it refuse each other.
-const PROTOCOL: u8 = 1;
+const PROTOCOL: u8 = 2;
 
 /// Packs a note and its batches. Neighbouring batches with one schema share an Arrow stream.
 pub(crate) fn pack(note: &impl Serialize, batches: &[RecordBatch]) -> Result<FlightData> {

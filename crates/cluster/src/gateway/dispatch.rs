@@ -12,11 +12,12 @@ use skyweave_ledger::{Members, NodeId, Placement, State};
 use skyweave_protocol::{Reply, Work, race};
 use skyweave_query::{Piece, Plan, Unit, schedule};
 use skyweave_sky::Cell;
-use skyweave_store::{Scratch, SegmentId};
+use skyweave_store::SegmentId;
 
 use super::Gateway;
+use crate::leases::Lease;
 use crate::peers::{NodePeer, PATIENCE};
-use crate::shelf::{Fetched, Shelf};
+use crate::shelf::{Fetched, Kept, Shelf};
 use crate::workers::start;
 
 /// Any node can fetch what it lacks, so if this many fail, the data is what is unreachable.
@@ -29,18 +30,17 @@ const MOST_PIECES_OF_ROWS: usize = 48;
 pub(super) struct Job {
     pub(super) plan: Plan,
     pub(super) members: Arc<Members>,
-    pub(super) uploads: HashMap<SegmentId, RecordBatch>,
-    /// The room that the uploads take.
-    pub(super) scratch: Vec<Arc<Scratch>>,
-}
-
-impl Job {
-    pub(super) fn new(plan: Plan, state: &State) -> Self {
-        Self { plan, members: state.members.clone(), uploads: HashMap::new(), scratch: Vec::new() }
-    }
+    pub(super) uploads: HashMap<SegmentId, Arc<Kept>>,
+    _lease: Lease,
 }
 
 impl Gateway {
+    /// A job whose segments, as `state` has them, stay where they are for as long as it lives.
+    pub(super) fn job(&self, plan: Plan, state: &State) -> Job {
+        let (members, uploads) = (state.members.clone(), HashMap::new());
+        Job { plan, members, uploads, _lease: self.roster.lease(state) }
+    }
+
     /// The answer for the left rows of `cells`.
     pub(super) fn dispatch(
         self: &Arc<Self>,
@@ -69,11 +69,27 @@ impl Gateway {
     }
 
     async fn answer(self: Arc<Self>, job: Arc<Job>, units: Vec<Unit>) -> Result<Piece> {
-        let mut carried = HashMap::new();
+        let named = units.iter().flat_map(Unit::slices).map(|(_, slice)| slice.segment);
+        let uploads: HashMap<_, _> = named
+            .filter_map(|segment| Some((segment, job.uploads.get(&segment)?.clone())))
+            .collect();
+        let carried = uploads.iter().map(|(segment, kept)| (*segment, kept.rows.clone())).collect();
+        let piece = self.send(&job, units, carried).await?;
+        if !uploads.is_empty() {
+            let confirm = move || uploads.values().try_for_each(|kept| kept.scratch.confirm());
+            self.workers.blocking(confirm).await?;
+        }
+        Ok(piece)
+    }
+
+    async fn send(
+        &self,
+        job: &Job,
+        units: Vec<Unit>,
+        carried: HashMap<SegmentId, RecordBatch>,
+    ) -> Result<Piece> {
         let mut rows_held: BTreeMap<NodeId, usize> = BTreeMap::new();
         for (_, slice) in units.iter().flat_map(Unit::slices) {
-            carried
-                .extend(job.uploads.get(&slice.segment).map(|rows| (slice.segment, rows.clone())));
             for &holder in &slice.holders {
                 let is_same_disk = job.members.holder(holder.node) == holder;
                 *rows_held.entry(holder.node).or_default() +=
@@ -92,7 +108,7 @@ impl Gateway {
         let sky = units.first().map_or(0..0, |unit| unit.left.keys.clone());
         let mut ranked = Vec::new();
         for (node, rows) in rows_held {
-            let peer = self.peers.get(&job.members.get(node).address)?;
+            let peer = self.roster.peer(&job.members, node)?;
             let affinity =
                 Placement::affinity(Cell::containing(sky.start, Cell::DEEPEST_ORDER), node);
             ranked.push((

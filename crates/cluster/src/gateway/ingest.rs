@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use skyweave_batch::{Cuts, Intake, Purpose};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Entry, State};
-use skyweave_protocol::{Ingest, Receipt, Rows, Stopwatch};
+use skyweave_ledger::{Commit, Entry, Fingerprint, State, Target, Version, conflict};
+use skyweave_protocol::{Heading, Ingest, Receipt, Rows, Stopwatch};
 
 use super::Gateway;
-use super::commit::{Staged, conflict, earlier};
+use super::commit::Stored;
 use super::sorting::{Incoming, Sorted};
 use super::staging::Staging;
 
@@ -17,6 +17,14 @@ const PLACES_PER_PART: u64 = 1 << 40;
 
 const MOST_PARTS: u32 = 1 << 20;
 
+/// A batch that fits its catalog, as `state` has it.
+struct Admitted {
+    state: State,
+    intake: Intake,
+    /// What is stored under its key already.
+    earlier: Option<(Version, Fingerprint)>,
+}
+
 impl Gateway {
     pub(super) async fn take_batch(
         self: &Arc<Self>,
@@ -24,10 +32,8 @@ impl Gateway {
         rows: Rows,
     ) -> Result<Receipt> {
         let mut stopwatch = Stopwatch::start();
-        let staged = self.stage_batch(ingest, rows, &mut stopwatch).await?;
-        let state = self.commit(ingest, staged).await?;
-        stopwatch.lap("commit");
-        let receipt = self.receipt_of(ingest, &state).await;
+        let stored = self.store(ingest, rows, &mut stopwatch).await?;
+        let receipt = self.receipt_of(ingest, stored).await;
         stopwatch.lap("match");
         let receipt = receipt.map_err(|error| {
             Error::OutcomeUnknown(format!(
@@ -40,67 +46,80 @@ impl Gateway {
         Ok(Receipt { timings, ..receipt })
     }
 
-    /// Everything before the commit. Whatever fails here, nothing has been applied.
-    async fn stage_batch(
+    /// Commits the batch, unless the same is there already.
+    async fn store(
         self: &Arc<Self>,
         ingest: &Ingest,
         rows: Rows,
         stopwatch: &mut Stopwatch,
-    ) -> Result<Staged> {
+    ) -> Result<Stored> {
         check(ingest)?;
         self.enrol().await?;
-        let state = self.state_for(ingest).await?;
-        let is_resent = earlier(&state, ingest).is_some()
-            || state.batch(&ingest.catalog, &ingest.key).is_some();
-        let load = ingest.part.and_then(|_| state.load(&ingest.catalog, &ingest.key));
-        let known = load
-            .map(|load| &load.layout)
-            .or(state.catalogs.get(&ingest.catalog).map(|catalog| &catalog.layout));
-        let purpose = known.map_or(Purpose::Create(self.settings.tiling.margin), Purpose::Append);
-        let intake = match Intake::new(&rows.heading.schema, &rows.heading.names, purpose) {
-            Err(_) if is_resent => return Err(conflict(ingest)),
-            intake => Arc::new(intake?),
+        let Admitted { state, intake, earlier } = self.admit_batch(ingest, &rows.heading).await?;
+        let target = match state.catalogs.get(&ingest.catalog) {
+            Some(catalog) if catalog.layout == intake.layout => Target::Existing(catalog.created),
+            _ => Target::Like(intake.layout.clone()),
         };
-        let first_place = ingest.part.map_or(0, |part| u64::from(part.index) * PLACES_PER_PART);
-        let (layout, staging) = (intake.layout.clone(), Staging::new());
         let incoming = Incoming {
-            intake,
+            intake: Arc::new(intake),
             batches: rows.batches,
             table: 0,
-            first_place,
+            first_place: ingest.part.map_or(0, |part| u64::from(part.index) * PLACES_PER_PART),
             may_be_visit: ingest.part.is_none(),
         };
         stopwatch.lap("admit");
-        if is_resent {
-            let fingerprint = self.fingerprint(incoming).await?;
+        if let Some((version, fingerprint)) = earlier {
+            let _lease = self.roster.lease(&state);
+            if self.fingerprint(incoming).await? != fingerprint {
+                return Err(conflict(&ingest.catalog, &ingest.key));
+            }
             stopwatch.lap("check");
-            return Ok(Staged { layout, fingerprint, segments: Vec::new(), staging });
+            return Ok(Stored { state, version, rows: fingerprint.rows });
         }
         let sorted = self.sort(incoming).await?;
         stopwatch.lap("sort");
+        // A slow sender may have taken any time.
+        let state = self.roster.ledger.known();
+        let staging = Staging::new(self.roster.lease(&state));
         let (cuts, state) = self.cut_and_place(&sorted, state).await?;
         stopwatch.lap("cut");
         let segments = self.stage(&staging, &cuts, &state, sorted.is_visit).await?;
+        self.confirm(&sorted).await?;
         stopwatch.lap("stage");
-        Ok(Staged { layout, fingerprint: sorted.fingerprint, segments, staging })
+        let Ingest { catalog, key, matches, part, as_of } = ingest.clone();
+        let (fingerprint, epoch) = (sorted.fingerprint, staging.lease.epoch);
+        let commit =
+            Commit { catalog, key, part, as_of, target, fingerprint, epoch, segments, matches };
+        let stored = self.commit(&staging, commit).await?;
+        stopwatch.lap("commit");
+        Ok(stored)
     }
 
-    /// A state that knows the batch's catalogs. It may be stale, for the commit checks it again.
-    async fn state_for(&self, ingest: &Ingest) -> Result<State> {
-        let matched = || ingest.matches.iter().map(|(catalog, _)| catalog);
-        let known = self.ledger.known();
-        let is_behind_nodes = known.version < *self.highest_version.lock();
-        if !is_behind_nodes
-            && ingest.part.is_none()
-            && matched().chain([&ingest.catalog]).all(|name| known.catalogs.contains_key(name))
-        {
-            return Ok(known);
+    /// Checks a batch's heading. A stale state may admit a new batch, for the commit checks it
+    /// again. It may neither refuse one nor take it for a repeat: the catalog may have been dropped.
+    async fn admit_batch(&self, ingest: &Ingest, heading: &Heading) -> Result<Admitted> {
+        let admit = |state: State| {
+            let Ingest { catalog, key, matches, part, as_of } = ingest;
+            state.catalogs.check_not_dropped(catalog, *as_of)?;
+            let earlier = state.catalogs.earlier(catalog, key, *part)?;
+            for (name, _) in matches.iter().filter(|(name, _)| name != catalog) {
+                let then = earlier.and_then(|(version, _)| state.catalogs.at(name, version).ok());
+                then.map_or_else(|| state.catalogs.at(name, state.version()), Ok)?;
+            }
+            let load = state.catalogs.load(catalog, key).map(|load| &load.layout);
+            let known = load.or(state.catalogs.get(catalog).map(|catalog| &catalog.layout));
+            let purpose =
+                known.map_or(Purpose::Create(self.settings.tiling.margin), Purpose::Append);
+            let is_new = known.is_none();
+            match Intake::new(&heading.schema, &heading.names, purpose) {
+                Err(_) if earlier.is_some() => Err(conflict(catalog, key)),
+                intake => Ok((Admitted { state, intake: intake?, earlier }, is_new)),
+            }
+        };
+        match admit(self.roster.recent().await?) {
+            Ok((admitted, false)) if admitted.earlier.is_none() => Ok(admitted),
+            _ => admit(self.roster.latest().await?).map(|(admitted, _)| admitted),
         }
-        let state = self.latest().await?;
-        for name in matched().filter(|name| **name != ingest.catalog) {
-            state.catalog(name, state.version)?;
-        }
-        Ok(state)
     }
 
     /// Cuts the batch by a tiling all of whose cells have nodes.
@@ -111,9 +130,8 @@ impl Gateway {
         let mut cuts = self.cut(sorted, &state, &state.tiling).await?;
         // A bulk load is announced even if its cells are placed, so that later cells avoid its nodes.
         if !sorted.is_visit || !is_placed(&cuts, &state) {
-            let rows =
-                cuts.cuts.iter().map(|cut| (cut.cell, u64::from(cut.home_rows + cut.margin_rows)));
-            state = self.record(&Entry::Place(rows.collect())).await?;
+            let sizes = cuts.cuts.iter().map(|cut| (cut.cell, cut.bytes as u64));
+            state = self.roster.record(&Entry::Place(sizes.collect())).await?;
             if !is_placed(&cuts, &state) {
                 // Another batch got there first, with smaller cells. All of them are placed now.
                 cuts = self.cut(sorted, &state, &state.tiling).await?;

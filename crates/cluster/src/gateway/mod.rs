@@ -10,14 +10,14 @@ mod sorting;
 mod staging;
 mod survey;
 
-use std::path::PathBuf;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use futures::StreamExt;
 use futures::stream::BoxStream;
-use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Catalog, Ledger, State, Version};
+use skyweave_ledger::{Catalog, Change, Entry, Ledger, Version};
 use skyweave_protocol::{
     CatalogSummary, Connect, Heading, Health, Ingest, Metrics, Ping, Prepared, Receipt, Reply,
     Rows, Run, Service,
@@ -25,70 +25,77 @@ use skyweave_protocol::{
 use skyweave_query::Query;
 use skyweave_sky::TilingPolicy;
 use skyweave_store::Scratch;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
-use crate::peers::Peers;
-use crate::{Workers, telemetry};
+use crate::roster::Roster;
+use crate::steward::Steward;
+use crate::{Upkeep, Workers, telemetry};
 
-/// Sorted rows beyond this, over all requests, wait on disk.
-const SCRATCH_MEMORY_BYTES: usize = 1 << 30;
+/// Past this many batches at once, or this many queries, a gateway refuses more. They would only
+/// wait, with their rows in memory, and their senders can wait as well and try another gateway.
+const MOST_CALLS_OF_A_KIND: usize = 256;
 
 /// How a gateway is set up.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The address of every node. No batch is taken until all have joined the ledger.
+    /// What it is called when it is the steward.
+    pub name: String,
+    /// The addresses of nodes. A new cluster takes no batch until all of them have joined.
     pub nodes: Vec<String>,
-    /// A folder for the nameless files of batches that are too large to sort in memory.
-    pub scratch: PathBuf,
     /// When cells split. A large cluster splits them sooner than this says.
     pub tiling: TilingPolicy,
+    /// How it keeps the cluster when it is the steward.
+    pub upkeep: Upkeep,
     /// Whether to take batches with too few racks to survive the loss of one rack and one node.
     pub accepts_weaker_promise: bool,
 }
 
 /// The one implementation of [`Service`] that does the work.
 pub struct Gateway {
-    ledger: Ledger,
-    peers: Peers,
+    roster: Arc<Roster>,
     workers: Workers,
     scratch: Scratch,
     settings: Settings,
     enrolled: OnceCell<()>,
-    /// The highest version that any node has been told of.
-    highest_version: Mutex<Version>,
+    batches: Arc<Semaphore>,
+    queries: Arc<Semaphore>,
 }
 
 impl Gateway {
+    /// How much of a gateway's scratch space should be memory. Sorted rows beyond it wait on disk.
+    pub const SCRATCH_MEMORY_BYTES: usize = 1 << 30;
+
     /// A gateway to the nodes that `connect` reaches. It waits for nothing.
     pub fn new(
         ledger: Ledger,
         connect: Connect,
+        scratch: Scratch,
         workers: Workers,
         settings: Settings,
     ) -> Arc<Self> {
-        Arc::new(Self {
-            ledger,
-            peers: Peers::new(connect),
-            workers,
-            scratch: Scratch::new(&settings.scratch, SCRATCH_MEMORY_BYTES),
-            settings,
-            enrolled: OnceCell::new(),
-            highest_version: Mutex::default(),
-        })
+        let roster = Arc::new(Roster::new(ledger, connect, settings.nodes.clone()));
+        let [batches, queries] = [(); 2].map(|()| Arc::new(Semaphore::new(MOST_CALLS_OF_A_KIND)));
+        let enrolled = OnceCell::new();
+        Arc::new(Self { roster, workers, scratch, settings, enrolled, batches, queries })
     }
 
-    /// A state that has everything acknowledged before now, unless the ledger has lost some of it.
-    async fn latest(&self) -> Result<State> {
-        let highest_version = *self.highest_version.lock();
-        let state = self.ledger.latest().await?;
-        if state.version < highest_version {
-            return Err(Error::Unavailable(format!(
-                "the ledger is at version {}, but a node has seen {highest_version}; restore the ledger's newest copy",
-                state.version
-            )));
-        }
-        Ok(state)
+    /// Follows the ledger, greets the nodes and stands by to be the steward, while the process lives.
+    pub async fn keep_watch(self: Arc<Self>) {
+        let steward = self.steward();
+        tokio::join!(self.roster.follow(), self.keep_enrolling(), steward.stand_by());
     }
+
+    pub(crate) fn steward(&self) -> Steward {
+        let Settings { name, tiling, upkeep, .. } = self.settings.clone();
+        Steward { name, roster: self.roster.clone(), workers: self.workers.clone(), upkeep, tiling }
+    }
+}
+
+fn admit(calls: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
+    calls.clone().try_acquire_owned().map_err(|_| {
+        metrics::counter!("skyweave_overloads_total").increment(1);
+        Error::Unavailable("the gateway is overloaded; try again, or send less at once".into())
+    })
 }
 
 #[async_trait]
@@ -101,23 +108,39 @@ impl Ping for Gateway {
 #[async_trait]
 impl Service for Gateway {
     async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Receipt> {
+        let _admitted = admit(&self.batches)?;
         self.take_batch(&ingest, rows).await
     }
 
     async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>> {
-        let state = self.latest().await?;
-        let Some((version, commit)) = state.batch(&catalog, &key) else { return Ok(None) };
-        self.receipt_for(&state, *version, commit, &commit.matches).await.map(Some)
+        let state = self.roster.latest().await?;
+        let Some(catalog) = state.catalogs.get(&catalog) else { return Ok(None) };
+        let Some(batch) = catalog.batches.get(&key) else { return Ok(None) };
+        let _admitted = admit(&self.batches)?;
+        self.receipt_for(&state, catalog, &key, batch, &batch.matches).await.map(Some)
     }
 
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {
-        Ok(self
-            .latest()
-            .await?
-            .catalogs
-            .iter()
-            .map(|(name, catalog)| summarise(name, catalog))
-            .collect())
+        let mut all: Vec<_> = self.roster.latest().await?.catalogs.iter().map(summarise).collect();
+        all.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        Ok(all)
+    }
+
+    async fn version(self: Arc<Self>) -> Result<Version> {
+        Ok(self.roster.latest().await?.version())
+    }
+
+    async fn change(self: Arc<Self>, change: Change, as_of: Version) -> Result<Version> {
+        self.enrol().await?;
+        self.roster.latest().await?.check_change(&change, as_of)?;
+        let (version, _) =
+            self.roster.ledger.propose(&Entry::Change(change.clone(), as_of)).await?;
+        tracing::info!(?change, version = version.0, "changed");
+        Ok(version)
+    }
+
+    async fn join(self: Arc<Self>, address: String) -> Result<String> {
+        self.take_in(&address).await
     }
 
     async fn health(self: Arc<Self>) -> Result<Health> {
@@ -139,26 +162,23 @@ impl Service for Gateway {
         run: Run,
         uploads: Vec<Rows>,
     ) -> Result<BoxStream<'static, Result<Reply>>> {
-        self.run_query(run, uploads).await
+        let admitted = admit(&self.queries)?;
+        let replies = self.run_query(run, uploads).await?;
+        Ok(replies.inspect(move |_| _ = &admitted).boxed())
     }
 }
 
-fn summarise(name: &str, catalog: &Catalog) -> CatalogSummary {
-    let segments = || catalog.segments.iter().map(|(_, segment)| segment);
-    let mut cells: Vec<_> = segments().map(|segment| segment.cell).collect();
-    cells.dedup();
+fn summarise(catalog: &Catalog) -> CatalogSummary {
+    let batches =
+        || catalog.batches.values().filter(|batch| !catalog.retracted.contains_key(&batch.version));
+    let cells: BTreeSet<_> = catalog.segments.iter().map(|segment| segment.cell).collect();
     CatalogSummary {
-        name: name.to_owned(),
+        name: catalog.name.clone(),
         layout: catalog.layout.clone(),
-        version: catalog
-            .batches
-            .values()
-            .map(|(version, _)| *version)
-            .max()
-            .unwrap_or(catalog.created),
-        batches: catalog.batches.len() as u64,
-        rows: segments().map(|segment| u64::from(segment.home_rows)).sum(),
-        margin_rows: segments().map(|segment| u64::from(segment.margin_rows)).sum(),
+        version: batches().map(|batch| batch.version).max().unwrap_or(catalog.created),
+        batches: batches().count() as u64,
+        rows: batches().map(|batch| batch.fingerprint.rows).sum(),
+        margin_rows: catalog.segments.iter().map(|segment| u64::from(segment.margin_rows)).sum(),
         cells: cells.len() as u64,
     }
 }

@@ -6,7 +6,7 @@ use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_batch::{Intake, Purpose};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Holders, Segment, SegmentIndex, State, Version};
+use skyweave_ledger::{Holders, SegmentIndex, Snapshot, State, Version};
 use skyweave_protocol::{Heading, Prepared, Reply, Rows, Run, Stopwatch, Want};
 use skyweave_query::{Binding, Find, Plan, Query, Side, Source, Task};
 use skyweave_sky::Radius;
@@ -15,6 +15,7 @@ use skyweave_store::StagingId;
 use super::Gateway;
 use super::dispatch::Job;
 use super::sorting::Incoming;
+use crate::shelf::Kept;
 use crate::workers::start;
 
 impl Gateway {
@@ -61,13 +62,8 @@ impl Gateway {
         stopwatch.lap("pin");
         let headings: Vec<_> = uploads.iter().map(|rows| rows.heading.clone()).collect();
         let (task, intakes) = self.bind(run.query, &headings, &state, version, run.want)?;
-        let plan = Plan {
-            task: Arc::new(task),
-            version,
-            tiling: state.tiling.clone(),
-            sources: Vec::new(),
-        };
-        let mut job = Job::new(plan, &state);
+        let plan = Plan { task: Arc::new(task), tiling: state.tiling.clone(), sources: Vec::new() };
+        let mut job = self.job(plan, &state);
         let mut uploaded = Vec::new();
         for (table, (rows, intake)) in uploads.into_iter().zip(intakes).enumerate() {
             let incoming = Incoming {
@@ -82,8 +78,10 @@ impl Gateway {
         stopwatch.lap("upload");
         for source in job.plan.task.binding().query.sources() {
             job.plan.sources.push(match source {
-                Source::Catalog(name) => state.catalog(name, version)?.segments.clone(),
-                Source::Upload(number) => uploaded[*number].clone(),
+                Source::Catalog(name) => state.catalogs.at(name, version)?.at(version),
+                Source::Upload(number) => {
+                    Snapshot { segments: uploaded[*number].clone(), ..Snapshot::default() }
+                }
             });
         }
         // The gateway that surveyed may have known a finer tiling than this one does.
@@ -114,16 +112,10 @@ impl Gateway {
 
     /// The version to answer at, and a state that reaches it. An old one needs no word from the ledger.
     async fn pin(&self, at: Option<Version>) -> Result<(State, Version)> {
-        let known = self.ledger.known();
-        let state =
-            if at.is_some_and(|at| at <= known.version) { known } else { self.latest().await? };
-        match at.unwrap_or(state.version) {
-            version if version <= state.version => Ok((state, version)),
-            version => Err(Error::NotFound(format!(
-                "there is no version {version} yet; the latest is {}",
-                state.version
-            ))),
-        }
+        let is_old = at.is_some_and(|at| at <= self.roster.ledger.known().version());
+        let state = if is_old { self.roster.recent().await? } else { self.roster.latest().await? };
+        let version = at.unwrap_or(state.version());
+        state.check_version(version).map(|()| (state, version))
     }
 
     fn bind(
@@ -140,7 +132,7 @@ impl Gateway {
         };
         let intakes = uploads.iter().enumerate().map(intake).collect::<Result<Vec<_>>>()?;
         let layout = |source: &Source| match source {
-            Source::Catalog(name) => Ok(state.catalog(name, version)?.layout.clone()),
+            Source::Catalog(name) => Ok(state.catalogs.at(name, version)?.layout.clone()),
             Source::Upload(number) => match intakes.get(*number) {
                 Some(intake) => Ok(intake.layout.clone()),
                 None => Err(invalid!(
@@ -183,16 +175,16 @@ impl Gateway {
     ) -> Result<SegmentIndex> {
         let sorted = self.sort(incoming).await?;
         let cuts = self.cut(&sorted, state, &job.plan.tiling).await?;
-        let scratch = Arc::new(self.scratch.share());
         let begin = |group: std::ops::Range<usize>| {
-            let (cuts, scratch, lane) = (cuts.clone(), scratch.clone(), self.workers.lane(false));
+            let (cuts, scratch, lane) =
+                (cuts.clone(), self.scratch.share(), self.workers.lane(false));
             async move {
                 let memory = lane
                     .reserve(cuts.cuts[group.clone()].iter().map(|cut| cut.bytes).sum())
                     .await?;
                 let build = move || {
                     group
-                        .map(|number| scratch.keep(cuts.segment(number)?))
+                        .map(|number| Kept::new(cuts.segment(number)?, scratch.share()))
                         .collect::<Result<Vec<_>>>()
                         .inspect(|_| drop(memory))
                 };
@@ -204,23 +196,14 @@ impl Gateway {
             .try_buffered(usize::MAX)
             .try_concat()
             .await?;
+        self.confirm(&sorted).await?;
         let (staging, mut index) = (StagingId::fresh(), SegmentIndex::default());
         for ((number, cut), rows) in (0..).zip(&cuts.cuts).zip(built) {
-            let (id, holders) = (staging.segment(number), Holders::new());
-            index.insert(
-                Version::default(),
-                Segment {
-                    id,
-                    cell: cut.cell,
-                    home_rows: cut.home_rows,
-                    margin_rows: cut.margin_rows,
-                    holders,
-                },
-            );
+            let id = staging.segment(number);
+            index.insert(cut.as_segment(id, Holders::new()));
             job.plan.tiling.refine_to(cut.cell);
             job.uploads.insert(id, rows);
         }
-        job.scratch.push(scratch);
         Ok(index)
     }
 }

@@ -5,82 +5,94 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Commit, Load, SegmentIndex, State, Version};
+use skyweave_ledger::{Batch, Catalog, Load, Snapshot, State, Version};
 use skyweave_protocol::{Ingest, Matches, Receipt, Timings};
 use skyweave_query::{Binding, Plan, Query, Source, Task};
 use skyweave_sky::Radius;
 
 use super::Gateway;
-use super::commit::earlier;
-use super::dispatch::Job;
+use super::commit::Stored;
 
 impl Gateway {
-    /// The receipt for an ingest that `state` has.
+    /// The receipt for an ingest that has been stored.
     pub(super) async fn receipt_of(
         self: &Arc<Self>,
         ingest: &Ingest,
-        state: &State,
+        Stored { state, version, rows }: Stored,
     ) -> Result<Receipt> {
-        let whole = state.batch(&ingest.catalog, &ingest.key);
-        let (version, commit) = whole
-            .or(earlier(state, ingest))
-            .ok_or_else(|| Error::internal("a commit is missing"))?;
-        let matches = if ingest.matches.is_empty() { &commit.matches } else { &ingest.matches };
-        let parts_awaited = state.load(&ingest.catalog, &ingest.key).map_or(0, Load::parts_awaited);
-        Ok(Receipt { parts_awaited, ..self.receipt_for(state, *version, commit, matches).await? })
+        let Ingest { catalog: name, key, matches, part, .. } = ingest;
+        // A part is older than the catalog that its load goes on to create.
+        let later = || part.and(state.catalogs.get(name));
+        let catalog = state.catalogs.at(name, version).ok().or_else(later);
+        match (catalog.and_then(|of| Some((of, of.batches.get(key)?))), part) {
+            (Some((catalog, batch)), _) => {
+                let matches = if matches.is_empty() { &batch.matches } else { matches };
+                self.receipt_for(&state, catalog, key, batch, matches).await
+            }
+            (None, Some(part)) => {
+                let load = state.catalogs.load(name, key);
+                let parts_awaited = load.map_or(part.count, Load::parts_awaited);
+                Ok(Receipt { parts_awaited, ..bare(key, version, rows) })
+            }
+            (None, None) => Ok(Receipt { has_expired: true, ..bare(key, version, rows) }),
+        }
     }
 
     pub(super) async fn receipt_for(
         self: &Arc<Self>,
         state: &State,
-        version: Version,
-        commit: &Commit,
+        catalog: &Catalog,
+        key: &str,
+        batch: &Batch,
         matches: &[(String, Radius)],
     ) -> Result<Receipt> {
-        let mut batch = SegmentIndex::default();
-        if !matches.is_empty() {
-            commit.segments.iter().for_each(|segment| batch.insert(version, segment.clone()));
+        let receipt = bare(key, batch.version, batch.fingerprint.rows);
+        if batch.version < state.calendar.horizon {
+            return Ok(Receipt { has_expired: true, ..receipt });
         }
-        let batch = &batch;
-        let with = |(catalog, radius): &(String, Radius)| {
-            let (catalog, radius) = (catalog.clone(), *radius);
-            async move {
-                let (left, right) = (
-                    state.catalog(&commit.catalog, version)?,
-                    state.catalog(&catalog, state.version)?,
-                );
-                let query = Query::all_pairs(
-                    Source::Catalog(commit.catalog.clone()),
-                    Source::Catalog(catalog.clone()),
-                    radius,
-                );
-                let layouts = vec![left.layout.clone(), right.layout.clone()];
-                let task = Arc::new(Task::new(Binding {
-                    query,
-                    layouts,
-                    left_since: version,
-                    is_count: false,
-                })?);
-                let (schema, sources) =
-                    (task.schema().clone(), vec![batch.clone(), right.segments.clone()]);
-                let plan = Plan { task, version, tiling: state.tiling.clone(), sources };
-                let cells = plan.cells();
-                let replies = self.dispatch(Job::new(plan, state), cells);
-                Ok::<_, Error>(Matches {
-                    catalog,
-                    schema,
-                    batches: replies.map_ok(|reply| reply.batches).try_concat().await?,
-                })
-            }
+        if matches.is_empty() {
+            return Ok(receipt);
+        }
+        let left = catalog.only(batch);
+        let with = |(right, radius): &(String, Radius)| {
+            self.match_batch(state, catalog, left.clone(), right.clone(), *radius)
         };
         let matches: Vec<_> = matches.iter().map(with).collect();
-        Ok(Receipt {
-            key: commit.key.clone(),
-            version,
-            rows: commit.fingerprint.rows,
-            parts_awaited: 0,
-            matches: try_join_all(matches).await?,
-            timings: Timings::default(),
-        })
+        Ok(Receipt { matches: try_join_all(matches).await?, ..receipt })
     }
+
+    async fn match_batch(
+        self: &Arc<Self>,
+        state: &State,
+        catalog: &Catalog,
+        batch: Snapshot,
+        name: String,
+        radius: Radius,
+    ) -> Result<Matches> {
+        let version = batch.versions.newest;
+        // A key that is sent again may name a catalog that came later. It has no matches with that.
+        let later = |_| state.catalogs.at(&name, state.version());
+        let right = state.catalogs.at(&name, version).or_else(later)?;
+        let sources = [&catalog.name, &name].map(|name| Source::Catalog(name.clone()));
+        let [left_source, right_source] = sources;
+        let task = Arc::new(Task::new(Binding {
+            query: Query::all_pairs(left_source, right_source, radius),
+            layouts: vec![catalog.layout.clone(), right.layout.clone()],
+            left_since: version,
+            is_count: false,
+        })?);
+        let schema = task.schema().clone();
+        let plan =
+            Plan { task, tiling: state.tiling.clone(), sources: vec![batch, right.at(version)] };
+        let cells = plan.cells();
+        let replies = self.dispatch(self.job(plan, state), cells);
+        let batches = replies.map_ok(|reply| reply.batches).try_concat().await?;
+        Ok::<_, Error>(Matches { catalog: name, schema, batches })
+    }
+}
+
+fn bare(key: &str, version: Version, rows: u64) -> Receipt {
+    let (parts_awaited, matches, has_expired) = Default::default();
+    let (key, timings) = (key.to_owned(), Timings::default());
+    Receipt { key, version, rows, parts_awaited, matches, has_expired, timings }
 }

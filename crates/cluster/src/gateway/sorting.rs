@@ -45,6 +45,12 @@ pub(super) struct Sorted {
 }
 
 impl Gateway {
+    /// Succeeds if no row of `sorted` that waited on disk was damaged there. Ask after the last use.
+    pub(super) async fn confirm(&self, sorted: &Sorted) -> Result<()> {
+        let scratch = sorted.scratch.clone();
+        self.workers.blocking(move || scratch.confirm()).await
+    }
+
     /// Checks and sorts every row.
     pub(super) async fn sort(&self, incoming: Incoming) -> Result<Sorted> {
         let (margin, scratch) = (incoming.intake.layout.margin, Arc::new(self.scratch.share()));
@@ -93,7 +99,7 @@ impl Gateway {
 
     fn tiling_policy(&self, state: &State) -> TilingPolicy {
         let mut policy = self.settings.tiling;
-        let nodes = state.members.iter().len();
+        let nodes = state.members.serving().count();
         while nodes > 1 && 12 << (2 * policy.shallowest_order) < CELLS_PER_NODE * nodes {
             policy.shallowest_order += 1;
         }

@@ -10,13 +10,14 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use skyweave_batch::{Cut, Cuts};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Members, NodeId, Nodes, Placement, Segment, State, Version};
+use skyweave_ledger::{Members, NodeId, Nodes, Placement, Position, Segment, State};
 use skyweave_protocol::{Patience, Stage};
 use skyweave_sky::Cell;
 use skyweave_store::{StagingId, batch_bytes};
 use tokio::task::JoinHandle;
 
 use super::Gateway;
+use crate::leases::Lease;
 use crate::peers::NodePeer;
 use crate::workers::start;
 
@@ -34,23 +35,26 @@ const PATIENCE_PER_MEGABYTE: Duration = Duration::from_secs(2);
 /// One attempt to store a batch. Unless a commit may name them, its segments go when it does.
 pub(super) struct Staging {
     id: StagingId,
+    pub(super) lease: Lease,
     peers: Mutex<BTreeMap<NodeId, NodePeer>>,
     fate: Mutex<Fate>,
 }
 
 #[derive(Clone, Copy)]
 pub(super) enum Fate {
-    /// No commit has been sent, or every one that was has certainly failed.
+    /// No commit has been sent, or the ledger has shown it to be void.
     Garbage,
-    /// A commit has been sent. Age proves nothing, so the segments stay.
+    /// A commit has been sent. Age proves nothing, so the segments stay until the fence settles it.
     InDoubt,
-    Committed(Version),
+    /// The ledger had the batch by this position. If another attempt put it there, this is collected.
+    Committed(Position),
 }
 
 impl Staging {
-    pub(super) fn new() -> Arc<Self> {
+    pub(super) fn new(lease: Lease) -> Arc<Self> {
         Arc::new(Self {
             id: StagingId::fresh(),
+            lease,
             peers: Mutex::default(),
             fate: Mutex::new(Fate::Garbage),
         })
@@ -63,12 +67,12 @@ impl Staging {
 
 impl Drop for Staging {
     fn drop(&mut self) {
-        let version = match *self.fate.get_mut() {
+        let position = match *self.fate.get_mut() {
             Fate::Garbage => None,
             Fate::InDoubt => return,
-            Fate::Committed(version) => Some(version),
+            Fate::Committed(position) => Some(position),
         };
-        self.peers.get_mut().values().for_each(|peer| peer.far.settle(self.id, version));
+        self.peers.get_mut().values().for_each(|peer| peer.far.settle(self.id, position));
     }
 }
 
@@ -161,11 +165,8 @@ impl Gateway {
         let rows: Vec<(u32, RecordBatch)> = self.workers.lane(is_visit).compute(build).await?;
         let (cuts, members) = (&cuts.cuts[group], &state.members);
         let patience = if is_visit { Patience::BRIEF } else { Patience::LONG };
-        let is_suspect = |node| {
-            self.peers
-                .get(&members.get(node).address)
-                .map_or(true, |peer| peer.is_suspect(patience))
-        };
+        let is_suspect =
+            |node| self.roster.peer(members, node).map_or(true, |peer| peer.is_suspect(patience));
 
         let mut copies: Vec<Copies> = cuts.iter().map(|_| Copies::default()).collect();
         let mut requests = stream::SelectAll::new();
@@ -191,10 +192,11 @@ impl Gateway {
             for (node, segments) in asks {
                 let stage = Stage {
                     disk: members.get(node).disk,
+                    epoch: staging.lease.epoch,
                     staging: staging.id,
                     segments: segments.iter().map(|&segment| rows[segment].clone()).collect(),
                 };
-                let peer = self.peers.get(&members.get(node).address)?;
+                let peer = self.roster.peer(members, node)?;
                 requests.push(ask(staging, node, peer, stage, segments, patience));
             }
             let Some(News { node, segments, outcome }) = requests.next().await else {
@@ -216,14 +218,10 @@ impl Gateway {
             failure = failure.or(outcome.and_then(Result::err));
             changed = segments;
         }
-        let segment =
-            |((cut, (number, _)), copies): ((&Cut, (u32, RecordBatch)), Copies)| Segment {
-                id: staging.id.segment(number),
-                cell: cut.cell,
-                home_rows: cut.home_rows,
-                margin_rows: cut.margin_rows,
-                holders: copies.confirmed.iter().map(|&node| members.holder(node)).collect(),
-            };
+        let segment = |((cut, (number, _)), copies): ((&Cut, (u32, RecordBatch)), Copies)| {
+            let holders = copies.confirmed.iter().map(|&node| members.holder(node)).collect();
+            cut.as_segment(staging.id.segment(number), holders)
+        };
         Ok(cuts.iter().zip(rows).zip(copies).map(segment).collect())
     }
 }
@@ -251,6 +249,7 @@ fn ask(
         async move {
             let mut request = request?;
             let outcome = tokio::select! {
+                biased;
                 joined = &mut request => Some(joined.map_err(Error::internal).flatten()),
                 () = peer.overdue(patience), if !is_overdue => None,
             };

@@ -3,12 +3,13 @@
 //! They are found before any row is sent. A cell that failed half-way through an answer could not
 //! be marked as missing, because some of its pairs would already have gone.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::NodeId;
+use skyweave_protocol::Wanted;
 use skyweave_query::Unit;
 use skyweave_sky::{Cell, Key};
 use skyweave_store::SegmentId;
@@ -19,26 +20,26 @@ use super::dispatch::Job;
 impl Gateway {
     /// The keys of those of `cells` that need a segment which no answering node has, in order.
     pub(super) async fn survey(&self, job: &Job, cells: Vec<Cell>) -> Result<Vec<Range<Key>>> {
-        let mut asks: BTreeMap<NodeId, HashMap<SegmentId, Vec<usize>>> = BTreeMap::new();
+        let mut asks: BTreeMap<NodeId, BTreeMap<SegmentId, Option<Vec<usize>>>> = BTreeMap::new();
         for &cell in &cells {
             for (side, slice) in job.plan.units(cell).iter().flat_map(Unit::slices) {
                 for holder in &slice.holders {
                     let of_node = asks.entry(holder.node).or_default();
                     of_node
                         .entry(slice.segment)
-                        .or_insert_with(|| job.plan.task.columns_read(side));
+                        .or_insert_with(|| Some(job.plan.task.columns_of(side, slice)));
                 }
             }
         }
-        let ask = |(node, wanted): (NodeId, HashMap<SegmentId, Vec<usize>>)| async move {
-            let wanted: Vec<_> = wanted.into_iter().collect();
-            let peer = self.peers.get(&job.members.get(node).address)?;
+        let ask = |(node, wanted): (NodeId, BTreeMap<_, _>)| async move {
+            let wanted: Vec<Wanted> = wanted.into_iter().collect();
+            let peer = self.roster.peer(&job.members, node)?;
             let held = peer.watch(peer.far.holds(wanted.clone())).await?;
             let held = wanted.into_iter().zip(held).filter(|(_, is_held)| *is_held);
             Ok::<_, Error>(held.map(|((segment, _), _)| segment))
         };
         let mut unseen: HashSet<SegmentId> =
-            asks.values().flat_map(HashMap::keys).copied().collect();
+            asks.values().flat_map(BTreeMap::keys).copied().collect();
         let mut replies: FuturesUnordered<_> = asks.into_iter().map(ask).collect();
         // A silent node is waited for only while it might hold the last copy of something.
         while !unseen.is_empty()

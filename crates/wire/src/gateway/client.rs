@@ -5,6 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
+use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{
     CatalogSummary, Heading, Health, Ingest, Metrics, Ping, Prepared, Receipt, Reply, Rows, Run,
     Service,
@@ -32,8 +33,8 @@ impl RemoteGateway {
     async fn ask(&self, request: Request, tables: Vec<Rows>) -> Result<Inbox> {
         let Link { address, data, pings } = &self.link;
         let channel = if matches!(request, Request::Ping) { pings } else { data };
-        // When the link breaks, only the gateway knows how far an ingest had come.
-        let broken = if matches!(request, Request::Ingest(..)) {
+        // When the link breaks, only the gateway knows how far a write had come.
+        let broken = if matches!(request, Request::Ingest(..) | Request::Change(..)) {
             Error::OutcomeUnknown
         } else {
             Error::Unavailable
@@ -89,6 +90,18 @@ impl Service for RemoteGateway {
 
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {
         self.ask(Request::Catalogs, Vec::new()).await?.note().await
+    }
+
+    async fn version(self: Arc<Self>) -> Result<Version> {
+        self.ask(Request::Version, Vec::new()).await?.note().await
+    }
+
+    async fn change(self: Arc<Self>, change: Change, as_of: Version) -> Result<Version> {
+        self.ask(Request::Change(change, as_of), Vec::new()).await?.note().await
+    }
+
+    async fn join(self: Arc<Self>, address: String) -> Result<String> {
+        self.ask(Request::Join(address), Vec::new()).await?.note().await
     }
 
     async fn health(self: Arc<Self>) -> Result<Health> {

@@ -13,6 +13,7 @@ use futures::stream::{self, BoxStream, Stream, StreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
+use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{Heading, Ingest, Run};
 use skyweave_query::Query;
 use tokio::sync::Mutex;
@@ -34,6 +35,9 @@ enum Request {
     Metrics { with_nodes: bool },
     Prepare(Query, Vec<Heading>),
     Run(Run, Vec<Heading>),
+    Version,
+    Change(Change, Version),
+    Join(String),
 }
 
 type Item<Note> = Result<(Note, Vec<RecordBatch>)>;

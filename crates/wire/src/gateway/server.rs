@@ -6,6 +6,7 @@ use arrow_flight::FlightData;
 use async_trait::async_trait;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
+use skyweave_ledger::Change;
 use skyweave_protocol::{Heading, Receipt, Rows, Service};
 use skyweave_security::{Right, Tokens, check_exposure};
 use tokio::net::TcpListener;
@@ -66,16 +67,16 @@ impl Handler for Port {
 
 fn rights_for(request: &Request) -> &'static [Right] {
     match request {
-        Request::Ping => &[],
+        Request::Ping | Request::Version => &[],
         // A receipt's matches are rows of other catalogs.
         Request::Ingest(ingest, _) if !ingest.matches.is_empty() => &[Right::Ingest, Right::Read],
-        Request::Ingest(..) => &[Right::Ingest],
+        Request::Ingest(..) | Request::Change(Change::Retract { .. }, _) => &[Right::Ingest],
         Request::Receipt { .. }
         | Request::Catalogs
         | Request::Prepare(..)
         | Request::Run(..)
         | Request::Metrics { .. } => &[Right::Read],
-        Request::Health => &[Right::Admin],
+        Request::Health | Request::Change(..) | Request::Join(_) => &[Right::Admin],
     }
 }
 
@@ -94,6 +95,9 @@ impl Port {
             }
             Request::Receipt { catalog, key } => send_receipt(gateway.receipt(catalog, key).await?),
             Request::Catalogs => single(&gateway.catalogs().await?, &[]),
+            Request::Version => single(&gateway.version().await?, &[]),
+            Request::Change(change, as_of) => single(&gateway.change(change, as_of).await?, &[]),
+            Request::Join(address) => single(&gateway.join(address).await?, &[]),
             Request::Health => single(&gateway.health().await?, &[]),
             Request::Metrics { with_nodes } => single(&gateway.metrics(with_nodes).await?, &[]),
             Request::Prepare(query, headings) => {

@@ -6,9 +6,12 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, RecordBatch};
 use async_trait::async_trait;
 use serde::de::DeserializeOwned;
+use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::Version;
-use skyweave_protocol::{Connect, Greeting, Node, Ping, Stage, Work};
+use skyweave_ledger::{Position, Segment};
+use skyweave_protocol::{
+    Connect, Errand, Greeting, Hello, Made, Node, Ping, Stage, Stock, Sweep, Wanted, Work,
+};
 use skyweave_query::Piece;
 use skyweave_store::{SegmentId, StagingId};
 use tokio::runtime::Handle;
@@ -64,19 +67,18 @@ impl Ping for RemoteNode {
 
 #[async_trait]
 impl Node for RemoteNode {
-    async fn greet(&self, version: Version) -> Result<Greeting> {
-        self.note(Request::Greet(version), &[]).await
+    async fn greet(&self, hello: Hello) -> Result<Greeting> {
+        self.note(Request::Greet(hello), &[]).await
     }
 
-    async fn stage(&self, stage: Stage) -> Result<()> {
-        let (numbers, batches): (_, Vec<_>) = stage.segments.into_iter().unzip();
-        self.note(Request::Stage { disk: stage.disk, staging: stage.staging, numbers }, &batches)
-            .await
+    async fn stage(&self, Stage { disk, epoch, staging, segments }: Stage) -> Result<()> {
+        let (numbers, batches): (_, Vec<_>) = segments.into_iter().unzip();
+        self.note(Request::Stage { disk, epoch, staging, numbers }, &batches).await
     }
 
-    /// A commit's version is not worth a call: the next greeting brings it.
-    fn settle(&self, staging: StagingId, version: Option<Version>) {
-        if let (None, Ok(runtime)) = (version, Handle::try_current()) {
+    /// A commit's position is not worth a call: the next greeting brings it.
+    fn settle(&self, staging: StagingId, position: Option<Position>) {
+        if let (None, Ok(runtime)) = (position, Handle::try_current()) {
             let node = self.clone();
             runtime.spawn(async move {
                 tokio::time::timeout(
@@ -92,13 +94,29 @@ impl Node for RemoteNode {
         worker::call(&self.0, work).await
     }
 
-    async fn read(&self, segment: SegmentId, columns: Vec<usize>) -> Result<Vec<ArrayRef>> {
-        let ((), batches) = self.ask(Request::Read(segment, columns), &[]).await?;
+    async fn read(&self, wanted: Wanted) -> Result<Vec<ArrayRef>> {
+        let ((), batches) = self.ask(Request::Read(wanted), &[]).await?;
         Ok(batches.iter().flat_map(RecordBatch::columns).cloned().collect())
     }
 
-    async fn holds(&self, segments: Vec<(SegmentId, Vec<usize>)>) -> Result<Vec<bool>> {
+    async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>> {
         self.note(Request::Holds(segments), &[]).await
+    }
+
+    async fn take_stock(&self, expected: Vec<SegmentId>) -> Result<Stock> {
+        self.note(Request::TakeStock(expected), &[]).await
+    }
+
+    async fn copy(&self, errand: Errand<Segment>) -> Result<Vec<bool>> {
+        self.note(Request::Copy(errand), &[]).await
+    }
+
+    async fn recut(&self, errand: Errand<Recipe>) -> Result<Vec<Option<Vec<Made>>>> {
+        self.note(Request::Recut(errand), &[]).await
+    }
+
+    async fn sweep(&self, sweep: Sweep) -> Result<()> {
+        self.note(Request::Sweep(sweep), &[]).await
     }
 
     async fn metrics(&self) -> Result<String> {

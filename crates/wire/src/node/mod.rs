@@ -6,8 +6,10 @@ mod server;
 mod worker;
 
 use serde::{Deserialize, Serialize};
-use skyweave_ledger::Version;
-use skyweave_store::{DiskId, SegmentId, StagingId};
+use skyweave_batch::Recipe;
+use skyweave_ledger::Segment;
+use skyweave_protocol::{Errand, Hello, Sweep, Wanted};
+use skyweave_store::{DiskId, Epoch, SegmentId, StagingId};
 
 pub use client::connect_to_nodes;
 pub use server::serve_node;
@@ -16,15 +18,20 @@ pub use server::serve_node;
 #[derive(Serialize, Deserialize)]
 enum Request {
     Ping,
-    Greet(Version),
+    Greet(Hello),
     /// The parcel has a batch for each number.
     Stage {
         disk: DiskId,
+        epoch: Epoch,
         staging: StagingId,
         numbers: Vec<u32>,
     },
     Discard(StagingId),
-    Read(SegmentId, Vec<usize>),
-    Holds(Vec<(SegmentId, Vec<usize>)>),
+    Read(Wanted),
+    Holds(Vec<Wanted>),
+    TakeStock(Vec<SegmentId>),
+    Copy(Errand<Segment>),
+    Recut(Errand<Recipe>),
+    Sweep(Sweep),
     Metrics,
 }

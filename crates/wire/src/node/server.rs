@@ -54,23 +54,23 @@ impl Handler for Port {
         let (request, batches) = inbox.parcel().await?;
         Ok(match request {
             Request::Ping => single(&(), &[]),
-            Request::Read(segment, columns) => {
-                let arrays =
-                    self.0.read(segment, columns).await?.into_iter().map(|array| ("", array, true));
+            Request::Read(wanted) => {
+                let arrays = self.0.read(wanted).await?.into_iter().map(|array| ("", array, true));
                 single(
                     &(),
                     &[RecordBatch::try_from_iter_with_nullable(arrays).map_err(Error::internal)?],
                 )
             }
             _ if role != Role::Gateway => return Err(Error::Denied(GATEWAYS_ONLY.into())),
-            Request::Greet(version) => single(&self.0.greet(version).await?, &[]),
+            Request::Greet(hello) => single(&self.0.greet(hello).await?, &[]),
             Request::Stage { numbers, .. } if numbers.len() != batches.len() => {
                 return Err(Error::internal("segments and their numbers do not tally"));
             }
-            Request::Stage { disk, staging, numbers } => {
+            Request::Stage { disk, epoch, staging, numbers } => {
                 self.0
                     .stage(Stage {
                         disk,
+                        epoch,
                         staging,
                         segments: numbers.into_iter().zip(batches).collect(),
                     })
@@ -82,6 +82,10 @@ impl Handler for Port {
                 single(&(), &[])
             }
             Request::Holds(segments) => single(&self.0.holds(segments).await?, &[]),
+            Request::TakeStock(expected) => single(&self.0.take_stock(expected).await?, &[]),
+            Request::Copy(errand) => single(&self.0.copy(errand).await?, &[]),
+            Request::Recut(errand) => single(&self.0.recut(errand).await?, &[]),
+            Request::Sweep(sweep) => single(&self.0.sweep(sweep).await?, &[]),
             Request::Metrics => single(&self.0.metrics().await?, &[]),
         })
     }

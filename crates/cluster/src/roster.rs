@@ -1,0 +1,174 @@
+//! A process's view of its cluster: the ledger, and which nodes answer as whom.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::{Entry, Ledger, Member, Members, NodeId, Position, State, Status};
+use skyweave_protocol::{Connect, Greeting, Hello};
+use skyweave_store::ClusterId;
+use tokio::time::{Instant, sleep};
+
+use crate::leases::{Lease, Leases};
+use crate::peers::{NodePeer, Peers};
+
+const FOLLOW_EVERY: Duration = Duration::from_millis(500);
+
+/// What came of the last greeting to an address.
+#[derive(Clone)]
+pub(crate) struct Sighting {
+    pub(crate) answer: Result<Greeting>,
+    /// When it last began to answer, or ceased to.
+    pub(crate) since: Instant,
+}
+
+/// The last sighting at each address.
+pub(crate) type Sightings = BTreeMap<String, Sighting>;
+
+pub(crate) struct Roster {
+    pub(crate) ledger: Ledger,
+    peers: Peers,
+    /// The nodes to enter in the ledger when they first answer.
+    founders: Vec<String>,
+    leases: Leases,
+    sightings: Mutex<Sightings>,
+    /// The highest position that any node has been told of.
+    highest_position: Mutex<Position>,
+    last_followed: Mutex<Option<Instant>>,
+}
+
+impl Roster {
+    pub(crate) fn new(ledger: Ledger, connect: Connect, founders: Vec<String>) -> Self {
+        let (leases, sightings, highest_position, last_followed) = Default::default();
+        let peers = Peers::new(connect);
+        Self { ledger, peers, founders, leases, sightings, highest_position, last_followed }
+    }
+
+    pub(crate) fn peer(&self, members: &Members, node: NodeId) -> Result<NodePeer> {
+        self.peers.get(&members.get(node).address)
+    }
+
+    /// Keeps whatever `state` names, and whatever is written from now on, until it is dropped.
+    pub(crate) fn lease(&self, state: &State) -> Lease {
+        self.leases.take(state.calendar.now)
+    }
+
+    pub(crate) fn sightings(&self) -> Sightings {
+        self.sightings.lock().clone()
+    }
+
+    /// A state that has everything acknowledged before now, unless the ledger has lost some of it.
+    pub(crate) async fn latest(&self) -> Result<State> {
+        let highest_position = *self.highest_position.lock();
+        let state = self.ledger.latest().await?;
+        if state.position < highest_position {
+            return Err(Error::Unavailable(format!(
+                "the ledger ends at position {}, but a node has seen {highest_position}; restore the ledger's newest copy",
+                state.position
+            )));
+        }
+        Ok(state)
+    }
+
+    /// A state that is a second or so old at most, for work that the ledger will check anyway.
+    pub(crate) async fn recent(&self) -> Result<State> {
+        let known = self.ledger.known();
+        let is_fresh = self.last_followed.lock().is_some_and(|at| at.elapsed() < 3 * FOLLOW_EVERY);
+        if is_fresh && known.position >= *self.highest_position.lock() {
+            return Ok(known);
+        }
+        self.latest().await
+    }
+
+    /// Appends an entry that does no harm twice, so that a doubt about it is only a failure.
+    pub(crate) async fn record(&self, entry: &Entry) -> Result<State> {
+        match self.ledger.propose(entry).await {
+            Ok((_, state)) => Ok(state),
+            Err(Error::OutcomeUnknown(problem)) => Err(Error::Unavailable(problem)),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Keeps up with the ledger, and renews this process's leases.
+    pub(crate) async fn follow(&self) {
+        loop {
+            let followed = async {
+                let state = self.latest().await?;
+                *self.last_followed.lock() = Some(Instant::now());
+                if let Some(since) = self.leases.oldest().filter(|&of| state.calendar.is_due(of)) {
+                    self.record(&Entry::Hold(since)).await?;
+                }
+                Ok::<_, Error>(())
+            };
+            if let Err(error) = followed.await {
+                tracing::warn!(%error, "cannot follow the ledger");
+            }
+            sleep(FOLLOW_EVERY).await;
+        }
+    }
+
+    /// Greets every node, and records whichever are new, have moved, or have another disk.
+    pub(crate) async fn call_roll(&self) -> Result<State> {
+        self.call_roll_with(None).await
+    }
+
+    /// The same, with one more address.
+    pub(crate) async fn call_roll_with(&self, newcomer: Option<&String>) -> Result<State> {
+        let (cluster, state) = self.found().await?;
+        let mut addresses: BTreeSet<&String> = self.founders.iter().collect();
+        for (node, member) in state.members.iter() {
+            match state.members.status(node) {
+                Status::Left => addresses.remove(&member.address),
+                _ => addresses.insert(&member.address),
+            };
+        }
+        addresses.extend(newcomer);
+        let hello = Hello { cluster, position: state.position };
+        let greetings: Vec<_> = addresses.iter().map(|at| self.greet(at, hello)).collect();
+        let mut answering: Vec<Member> = join_all(greetings).await.into_iter().flatten().collect();
+
+        let mut names = BTreeSet::new();
+        if let Some(twice) = answering.iter().find(|member| !names.insert(&member.name)) {
+            let name = &twice.name;
+            return Err(invalid!("two nodes are called '{name}'; give each a name of its own"));
+        }
+        let state = self.latest().await?;
+        answering.retain(|member| state.members.iter().all(|(_, known)| known != member));
+        if answering.is_empty() {
+            return Ok(state);
+        }
+        self.record(&Entry::Join(answering)).await
+    }
+
+    /// The cluster's name, which is chosen now if it has none.
+    async fn found(&self) -> Result<(ClusterId, State)> {
+        let mut state = self.ledger.known();
+        if state.cluster.is_none() {
+            state = self.latest().await?;
+        }
+        if state.cluster.is_none() {
+            state = self.record(&Entry::Found(ClusterId::fresh())).await?;
+        }
+        Ok((state.cluster.ok_or_else(|| Error::internal("the cluster has no name"))?, state))
+    }
+
+    async fn greet(&self, address: &str, hello: Hello) -> Option<Member> {
+        let greeted = async {
+            let peer = self.peers.get(address)?;
+            peer.check(peer.far.greet(hello)).await
+        };
+        let answer = greeted.await;
+        if let Ok(greeting) = &answer {
+            let mut highest_position = self.highest_position.lock();
+            *highest_position = greeting.highest_position.max(*highest_position);
+        }
+        let mut sightings = self.sightings.lock();
+        let before = sightings.get(address).filter(|last| last.answer.is_ok() == answer.is_ok());
+        let since = before.map_or_else(Instant::now, |last| last.since);
+        sightings.insert(address.to_owned(), Sighting { answer: answer.clone(), since });
+        let Greeting { name, rack, disk, .. } = answer.ok()?;
+        Some(Member { name, rack, address: address.to_owned(), disk })
+    }
+}

@@ -1,0 +1,169 @@
+//! The steward: it repairs, recuts, moves and collects. No request ever waits for it.
+//!
+//! Each round looks at the ledger and the disks afresh, so a steward that dies leaves nothing to
+//! be taken over but garbage. What to do is decided in [`plan`]. The other modules write the new
+//! segments, and only then propose an entry, which is void if what it assumed no longer holds.
+
+mod collecting;
+mod errands;
+mod office;
+mod plan;
+mod recutting;
+mod repairing;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use skyweave_error::Result;
+use skyweave_ledger::{Decision, Entry, State, Version};
+use skyweave_sky::TilingPolicy;
+use tokio::time::{Instant, sleep};
+
+use self::plan::Scene;
+use crate::Workers;
+use crate::census::Census;
+use crate::roster::Roster;
+
+/// Between rounds that found nothing to do.
+const IDLE_REST: Duration = Duration::from_secs(1);
+
+/// The steward shares a machine, so it rests this many times as long as it took to plan.
+const REST_PER_PLANNING: u32 = 10;
+
+/// How the steward keeps a cluster. None of this changes an answer.
+#[derive(Clone, Copy, Debug)]
+pub struct Upkeep {
+    /// The copies on a node that has been silent for this long are made again elsewhere.
+    pub repair_after: Duration,
+    /// How long garbage stays, in case a process that is out of touch still needs it. A steward
+    /// that has been silent for half of this is replaced.
+    pub collect_after: Duration,
+    /// For how long a version can be asked for after the next was made.
+    pub keep_versions: Duration,
+    /// A cell splits, and its children scatter, when this many rows a second are read for it.
+    pub traffic_per_cell: u64,
+    /// The log is not folded into a checkpoint until its entries come to this many bytes.
+    pub least_fold_bytes: usize,
+}
+
+impl Default for Upkeep {
+    fn default() -> Self {
+        Self {
+            repair_after: Duration::from_secs(120),
+            collect_after: Duration::from_secs(60),
+            keep_versions: Duration::from_hours(30 * 24),
+            // About a quarter of what one slow core can join.
+            traffic_per_cell: 10_000_000,
+            least_fold_bytes: 1 << 20,
+        }
+    }
+}
+
+/// A process that is the steward whenever no other is.
+pub(crate) struct Steward {
+    pub(crate) name: String,
+    pub(crate) roster: Arc<Roster>,
+    pub(crate) workers: Workers,
+    pub(crate) upkeep: Upkeep,
+    pub(crate) tiling: TilingPolicy,
+}
+
+/// One term's work, and what it remembers from round to round.
+struct Shift<'a> {
+    steward: &'a Steward,
+    term: u64,
+    census: Census,
+    /// The latest version a round ago. A cell with newer rows may be about to get more.
+    settled: Version,
+    last_swept: Instant,
+    planning: Duration,
+}
+
+impl<'a> Shift<'a> {
+    fn new(steward: &'a Steward, term: u64) -> Self {
+        let (census, settled, planning) = Default::default();
+        Self { steward, term, census, settled, last_swept: Instant::now(), planning }
+    }
+
+    async fn work(mut self) {
+        loop {
+            let is_busy = self.round().await.unwrap_or_else(|error| {
+                tracing::warn!(%error, "the steward's round failed");
+                false
+            });
+            let planning = std::mem::take(&mut self.planning);
+            let rest = if is_busy { IDLE_REST / 20 } else { IDLE_REST };
+            sleep(rest + planning * if is_busy { 1 } else { REST_PER_PLANNING }).await;
+        }
+    }
+
+    /// Does some of whatever is most needed, and says whether there was anything.
+    async fn round(&mut self) -> Result<bool> {
+        let state = self.look().await?;
+        let _lease = self.steward.roster.lease(&state);
+        self.collect(&state).await?;
+        let is_repairing = self.repair(&state).await?;
+        let is_recutting = self.recut(&state, true).await?;
+        self.settled = state.version();
+        let is_calm = !is_repairing && !is_recutting;
+        let decisions = self.plan(&state, move |scene| plan::rearrange(scene, is_calm)).await?;
+        let is_rearranging = !decisions.is_empty();
+        for decision in decisions {
+            self.decide(decision).await?;
+        }
+        Ok(!is_calm || is_rearranging)
+    }
+
+    /// The latest state, with the census brought up to it.
+    async fn look(&mut self) -> Result<State> {
+        let Steward { roster, upkeep, .. } = self.steward;
+        // In this order, no node counts as answering unless the ledger has all that it has heard of.
+        let sightings = roster.sightings();
+        let state = roster.latest().await?;
+        self.census.update(roster, &sightings, &state, upkeep.collect_after / 4).await;
+        Ok(state)
+    }
+
+    /// Works out a plan on a thread that gives way to requests.
+    async fn plan<T: Send + 'static>(
+        &mut self,
+        state: &State,
+        plan: impl FnOnce(&Scene) -> T + Send + 'static,
+    ) -> Result<T> {
+        let Steward { upkeep, tiling, workers, .. } = self.steward;
+        let now = Instant::now();
+        let (state, census) = (state.clone(), self.census.clone());
+        let scene = Scene { state, census, now, upkeep: *upkeep, tiling: *tiling };
+        let planned = workers.in_background(move || Ok(plan(&scene))).await;
+        self.planning += now.elapsed();
+        planned
+    }
+
+    async fn decide(&self, decision: Decision) -> Result<State> {
+        self.steward.roster.record(&Entry::Decide(self.term, decision)).await
+    }
+}
+
+impl Steward {
+    /// Merges small segments and frees all garbage, for a caller who knows that no other process
+    /// has work under way. A store that needs neither is not written to.
+    pub(crate) async fn tidy_alone(&self) -> Result<State> {
+        let state = self.roster.call_roll().await?;
+        if !plan::is_untidy(&state, self.tiling)
+            && self.roster.ledger.due_for_folding(self.upkeep.least_fold_bytes).is_none()
+        {
+            return Ok(state);
+        }
+        let term = self.roster.record(&Entry::Claim(self.name.clone(), state.term)).await?.term;
+        let mut shift = Shift::new(self, term.number);
+        loop {
+            let state = shift.look().await?;
+            shift.settled = state.version();
+            if !shift.recut(&state, false).await? {
+                break;
+            }
+        }
+        let state = shift.decide(Decision::Beat(self.beat(1, 0))).await?;
+        shift.fold().await.map(|()| state)
+    }
+}

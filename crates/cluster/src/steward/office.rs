@@ -1,0 +1,74 @@
+//! Becoming the steward, and staying it.
+//!
+//! The office is held in the log itself: a steward beats, and whoever hears no beat for a while
+//! claims the next term. A claim that comes too soon costs only the old steward's unfinished work,
+//! for from then on its entries are void.
+
+use std::time::Duration;
+
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{Beat, Decision, Entry, Term};
+use tokio::time::sleep;
+
+use super::{Shift, Steward};
+
+const BEATS_PER_LEASE: u64 = 6;
+
+const BEATS_MISSED_BEFORE_A_CLAIM: u64 = 3;
+
+impl Steward {
+    /// Is the steward whenever no other process is, for as long as this one lives.
+    pub(crate) async fn stand_by(&self) {
+        let (mut seen, mut silent_seconds) = (Term::default(), 0);
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            // Until it has greeted the nodes, this process can't tell a ledger that has lost entries.
+            if self.roster.sightings().is_empty() {
+                continue;
+            }
+            let term = self.roster.ledger.known().term;
+            silent_seconds = if term == seen { silent_seconds + 1 } else { 0 };
+            seen = term;
+            let is_vacant = silent_seconds >= BEATS_MISSED_BEFORE_A_CLAIM * self.beat_seconds();
+            if (is_vacant || seen.steward.is_none()) && self.claim(&seen).await.is_ok() {
+                let term = seen.number + 1;
+                tracing::info!(term, "became the steward");
+                tokio::select! {
+                    biased;
+                    () = self.keep_beating(term) => tracing::info!(term, "is the steward no longer"),
+                    () = Shift::new(self, term).work() => {}
+                }
+            }
+        }
+    }
+
+    async fn claim(&self, seen: &Term) -> Result<()> {
+        if self.roster.latest().await?.term != *seen {
+            return Err(Error::Conflict("the steward has been heard from".into()));
+        }
+        self.roster.record(&Entry::Claim(self.name.clone(), seen.clone())).await.map(drop)
+    }
+
+    /// Ends when the term does. Each beat counts for one wait, however long that really took, so a
+    /// pause or a jump of the clock cannot hurry anything towards collection.
+    async fn keep_beating(&self, term: u64) {
+        let seconds = self.beat_seconds();
+        let beat = Decision::Beat(self.beat(seconds, BEATS_PER_LEASE * seconds));
+        loop {
+            sleep(Duration::from_secs(seconds)).await;
+            match self.roster.latest().await {
+                Ok(state) if state.term.number != term => return,
+                Ok(_) => drop(self.roster.record(&Entry::Decide(term, beat.clone())).await),
+                Err(error) => tracing::warn!(%error, "the steward cannot beat"),
+            }
+        }
+    }
+
+    pub(super) fn beat(&self, seconds: u64, lease_seconds: u64) -> Beat {
+        Beat { seconds, lease_seconds, retention_seconds: self.upkeep.keep_versions.as_secs() }
+    }
+
+    fn beat_seconds(&self) -> u64 {
+        (self.upkeep.collect_after.as_secs() / BEATS_PER_LEASE).max(1)
+    }
+}

@@ -1,0 +1,67 @@
+//! What the steward should do, as plain functions of what it sees.
+
+mod rearrange;
+mod recut;
+mod repair;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use skyweave_ledger::{NodeId, Nodes, Placement, State, Status};
+use skyweave_sky::{Cell, TilingPolicy};
+use tokio::time::Instant;
+
+pub(super) use self::rearrange::rearrange;
+pub(super) use self::recut::{Rewrite, is_untidy, recut};
+pub(super) use self::repair::{Mend, repair};
+use super::Upkeep;
+use crate::census::Census;
+
+/// A disk with less free than this gets nothing from the steward. What is left is for the night.
+const LEAST_FREE_BYTES: u64 = 64 << 20;
+
+/// All that a plan may depend on.
+pub(super) struct Scene {
+    pub(super) state: State,
+    pub(super) census: Census,
+    pub(super) now: Instant,
+    pub(super) upkeep: Upkeep,
+    pub(super) tiling: TilingPolicy,
+}
+
+impl Scene {
+    fn answers(&self, node: NodeId) -> bool {
+        self.census.of(node).absence.is_none()
+    }
+
+    /// Whether `node` answers, or has been silent for less than `patience`.
+    fn is_expected(&self, node: NodeId, patience: Duration) -> bool {
+        self.census.of(node).absence.as_ref().is_none_or(|(_, since)| self.now - *since < patience)
+    }
+
+    /// Whether `node` can be given more to store.
+    fn is_open(&self, node: NodeId) -> bool {
+        let finding = self.census.of(node);
+        self.answers(node)
+            && self.state.members.status(node) == Status::Serving
+            && finding.usage.free_bytes >= LEAST_FREE_BYTES
+            && finding.last_failed.is_none_or(|at| self.now - at >= self.upkeep.repair_after)
+    }
+
+    /// Where a segment of `cell` should be, given the nodes that can be `counted` on to have it:
+    /// on the cell's own nodes, and on the same stand-ins as a new batch would choose.
+    fn wanted(&self, cell: Cell, counted: &[NodeId]) -> Nodes {
+        let members = &self.state.members;
+        let will_do = |node: NodeId| {
+            self.is_open(node)
+                || (counted.contains(&node) && members.status(node) == Status::Serving)
+        };
+        let own = self.state.placement.nodes(cell).into_iter().flatten().copied();
+        let mut wanted: Nodes = own.filter(|&node| will_do(node)).collect();
+        members.make_safe(&mut wanted, |node| {
+            will_do(node).then(|| (!counted.contains(&node), Placement::affinity(cell, node)))
+        });
+        wanted
+    }
+}

@@ -1,0 +1,63 @@
+//! Which copies to make, in what order, and which can go.
+//!
+//! One comparison covers a lost disk, a stand-in, a drain and a move alike: where a segment should
+//! be, against where it is.
+
+use skyweave_ledger::{Holders, Nodes, Placement, Segment, Version};
+
+use super::Scene;
+
+/// With one copy left that answers, the steward waits only this part as long for the others.
+const HASTE: u32 = 4;
+
+/// What one segment needs.
+pub(in crate::steward) struct Mend {
+    pub(in crate::steward) owner: Version,
+    /// The segment, with only the holders that it can be fetched from, in the order to try them.
+    pub(in crate::steward) segment: Segment,
+    /// Whether it would not survive a rack and a node as it is.
+    pub(in crate::steward) is_endangered: bool,
+    pub(in crate::steward) wanted: Nodes,
+    pub(in crate::steward) copy_to: Nodes,
+    /// The copies that can go, for all that are wanted are there.
+    pub(in crate::steward) spare: Holders,
+}
+
+/// Every segment that needs something, those with fewest copies first.
+pub(in crate::steward) fn repair(scene: &Scene) -> Vec<Mend> {
+    let segments = scene.state.catalogs.segments();
+    let mut mends: Vec<_> = segments.filter_map(|(owner, of)| mend(scene, owner, of)).collect();
+    mends.sort_by_key(|mend| (!mend.is_endangered, mend.segment.holders.len()));
+    mends
+}
+
+fn mend(scene: &Scene, owner: Version, segment: &Segment) -> Option<Mend> {
+    let members = &scene.state.members;
+    let mut sources = scene.census.sources(members, segment);
+    let patience = scene.upkeep.repair_after / if sources.len() > 1 { 1 } else { HASTE };
+    let mut counted = members.having(&segment.holders);
+    counted.retain(|&mut node| {
+        sources.contains(&node) || (!scene.answers(node) && scene.is_expected(node, patience))
+    });
+    let wanted = scene.wanted(segment.cell, &counted);
+    let copy_to: Nodes = wanted.iter().copied().filter(|node| !counted.contains(node)).collect();
+
+    // A silent node of the cell's own stays on the list, so that its return moves nothing.
+    let own = scene.state.placement.nodes(segment.cell);
+    let mut spare = segment.holders.clone();
+    spare.retain(|holder| {
+        let is_own = own.is_some_and(|own| own.contains(&holder.node));
+        *holder != members.holder(holder.node) || !(is_own || wanted.contains(&holder.node))
+    });
+    if !(wanted.iter().all(|node| sources.contains(node)) && members.is_safe(&wanted)) {
+        spare.clear();
+    }
+    if sources.is_empty() || (copy_to.is_empty() && spare.is_empty()) {
+        return None;
+    }
+    sources.sort_by_key(|&node| Placement::affinity(segment.cell, node));
+    let holders = sources.iter().map(|&node| members.holder(node)).collect();
+    let (segment, is_endangered) =
+        (Segment { holders, ..segment.clone() }, !members.is_safe(&counted));
+    Some(Mend { owner, segment, is_endangered, wanted, copy_to, spare })
+}

@@ -1,0 +1,148 @@
+//! Making the copies that are wanted, and letting go of those that are not.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use skyweave_error::Result;
+use skyweave_ledger::{Decision, Holders, Move, NodeId, Segment, State};
+use skyweave_store::SegmentId;
+use tokio::time::Instant;
+
+use super::Shift;
+use super::errands::{attend, errand};
+use super::plan::{self, Mend};
+
+/// An errand takes a node's link for a fifth of a second, so that no visit waits long behind it.
+const BYTES_PER_ERRAND: u64 = 8 << 20;
+const SEGMENTS_PER_ERRAND: usize = 256;
+
+/// After this long the steward looks again, for another fault may have changed what is most urgent.
+const COPYING_PER_ROUND: Duration = Duration::from_secs(5);
+
+/// How much of one node's disk is checked in a round, before other copies are let go.
+const BYTES_CHECKED_PER_ROUND: u64 = 256 << 20;
+const SEGMENTS_RELEASED_PER_ROUND: usize = 4096;
+
+impl Shift<'_> {
+    /// Says whether anything was copied or let go.
+    pub(super) async fn repair(&mut self, state: &State) -> Result<bool> {
+        let mends = self.plan(state, plan::repair).await?;
+        let endangered = mends.iter().filter(|mend| mend.is_endangered).count();
+        metrics::gauge!("skyweave_segments_to_repair").set(endangered as f64);
+        if mends.is_empty() {
+            return Ok(false);
+        }
+        let mut queues: BTreeMap<NodeId, Vec<&Mend>> = BTreeMap::new();
+        for mend in &mends {
+            mend.copy_to.iter().for_each(|&node| queues.entry(node).or_default().push(mend));
+        }
+        if !queues.is_empty() {
+            tracing::info!(segments = mends.len(), endangered, nodes = queues.len(), "repairing");
+        }
+        let fills: Vec<_> = queues.iter().map(|(&node, of)| self.fill(state, node, of)).collect();
+        let mut has_copied = false;
+        for (node, (copied, has_failed)) in queues.keys().zip(join_all(fills).await) {
+            let finding = self.census.of_mut(*node);
+            has_copied |= !copied.is_empty();
+            copied.iter().for_each(|segment| _ = finding.lacking.remove(segment));
+            finding.last_failed = has_failed.then(Instant::now).or(finding.last_failed);
+        }
+        Ok(self.release(state, &mends).await? || has_copied)
+    }
+
+    /// Has `node` fetch as much of `queue` as it has time for. Gives that, and whether it failed.
+    async fn fill(
+        &self,
+        state: &State,
+        node: NodeId,
+        mut queue: &[&Mend],
+    ) -> (Vec<SegmentId>, bool) {
+        let (began, mut copied) = (Instant::now(), Vec::new());
+        while !queue.is_empty() && began.elapsed() < COPYING_PER_ROUND {
+            let mut bytes = 0;
+            let fitting = queue.iter().take(SEGMENTS_PER_ERRAND).take_while(|mend| {
+                bytes += mend.segment.bytes;
+                bytes <= BYTES_PER_ERRAND
+            });
+            let mends;
+            (mends, queue) = queue.split_at(fitting.count().max(1));
+            let moves = match self.copy(state, node, mends).await {
+                Ok(moves) if moves.is_empty() => continue,
+                Ok(moves) => moves,
+                Err(error) => {
+                    tracing::warn!(node = state.members.get(node).name, %error, "cannot copy");
+                    return (copied, true);
+                }
+            };
+            let segments: Vec<_> = moves.iter().map(|moved| moved.segment.1).collect();
+            if self.decide(Decision::Move(state.calendar.now, moves)).await.is_err() {
+                break;
+            }
+            copied.extend(segments);
+        }
+        (copied, false)
+    }
+
+    async fn copy(&self, state: &State, node: NodeId, mends: &[&Mend]) -> Result<Vec<Move>> {
+        let segments = || mends.iter().map(|mend| &mend.segment);
+        let errand = errand(state, node, segments().cloned().collect(), segments());
+        let peer = self.steward.roster.peer(&state.members, node)?;
+        let bytes = segments().map(|segment| segment.bytes).sum();
+        let outcomes = attend(&peer, bytes, peer.far.copy(errand)).await?;
+        let moved = |(mend, _): (&&Mend, bool)| {
+            metrics::counter!("skyweave_bytes_copied_total").increment(mend.segment.bytes);
+            let added = [state.members.holder(node)].into_iter().collect();
+            Move { owner: mend.owner, segment: mend.segment.key(), added, removed: Holders::new() }
+        };
+        Ok(mends.iter().zip(outcomes).filter(|(_, is_copied)| *is_copied).map(moved).collect())
+    }
+
+    /// Lets go of spare copies, once those that stay have passed their checksums just now.
+    async fn release(&mut self, state: &State, mends: &[Mend]) -> Result<bool> {
+        let mut checks: BTreeMap<NodeId, (u64, Vec<&Segment>)> = BTreeMap::new();
+        let mut releasing: BTreeMap<SegmentId, &Mend> = BTreeMap::new();
+        for mend in mends.iter().filter(|mend| !mend.spare.is_empty()) {
+            let is_full = |node| checks.get(node).is_some_and(|of| of.0 > BYTES_CHECKED_PER_ROUND);
+            if releasing.len() < SEGMENTS_RELEASED_PER_ROUND && !mend.wanted.iter().any(is_full) {
+                releasing.insert(mend.segment.id, mend);
+                for &node in &mend.wanted {
+                    let (bytes, segments) = checks.entry(node).or_default();
+                    *bytes += mend.segment.bytes;
+                    segments.push(&mend.segment);
+                }
+            }
+        }
+        let roster = &self.steward.roster;
+        let check = |(&node, (bytes, segments)): (&NodeId, &(u64, Vec<&Segment>))| {
+            let (bytes, wanted) = (*bytes, segments.iter().map(|of| (of.id, None)).collect());
+            async move {
+                let peer = roster.peer(&state.members, node)?;
+                attend(&peer, bytes, peer.far.holds(wanted)).await
+            }
+        };
+        let calls: Vec<_> = checks.iter().map(check).collect();
+        for ((node, (_, segments)), held) in checks.iter().zip(join_all(calls).await) {
+            for (index, segment) in segments.iter().enumerate() {
+                let is_held = held.as_ref().ok().and_then(|held| held.get(index).copied());
+                if is_held != Some(true) {
+                    releasing.remove(&segment.id);
+                }
+                if is_held == Some(false) {
+                    self.census.of_mut(*node).lacking.insert(segment.id);
+                }
+            }
+        }
+        if releasing.is_empty() {
+            return Ok(false);
+        }
+        let release = |mend: &Mend| Move {
+            owner: mend.owner,
+            segment: mend.segment.key(),
+            added: Holders::new(),
+            removed: mend.spare.clone(),
+        };
+        let moves = releasing.into_values().map(release).collect();
+        self.decide(Decision::Move(state.calendar.now, moves)).await.map(|_| true)
+    }
+}
