@@ -16,6 +16,7 @@ class Receipt:
         parts_awaited: How many parts of a bulk load are still to come. At 0 the batch is visible.
         matches: By catalog, the batch's pairs with all that was committed before it, in no
             particular order: `left_id` (the batch's), `right_id` and `sep_arcsec`.
+        expired: Whether its version has expired, so that `matches` is empty.
         timings: The seconds that each phase took.
     """
 
@@ -24,6 +25,7 @@ class Receipt:
     rows: int
     parts_awaited: int
     matches: dict[str, pa.Table] = field(compare=False)
+    expired: bool = field(compare=False)
     timings: dict[str, float] = field(compare=False)
 
     def __repr__(self) -> str:

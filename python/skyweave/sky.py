@@ -243,6 +243,44 @@ class Sky:
         with Call("catalogs", self._seconds(timeout), self._progress) as call:
             return [Catalog(**fields) for fields in self._open().catalogs(call)]
 
+    def retract(self, catalog: str, key: str, *, timeout: float | None = None) -> int:
+        """Takes a batch out of a catalog, atomically, and returns the first version without it.
+
+        Older versions keep the batch. Its key stays used, so send the corrected rows under another.
+
+        >>> bad = sky.ingest("optical", {"id": [9], "ra": [1.0], "dec": [2.0], "mag": [-99.0]})
+        >>> _ = sky.retract("optical", bad.key)
+        >>> sky.search("optical").count(), sky.search("optical", at=bad.version).count()
+        (3, 4)
+        """
+        with Call("retract", self._seconds(timeout), self._progress) as call:
+            return self._open().retract(text("catalog", catalog), text("key", key), call)
+
+    def drop(self, catalog: str, *, timeout: float | None = None) -> int:
+        """Drops a catalog, atomically, and returns the first version without it.
+
+        Its name is free at once. Older versions keep it, so its space is freed when they expire.
+
+        >>> _ = sky.drop("infrared")
+        >>> [catalog.name for catalog in sky.catalogs()]
+        ['optical']
+        """
+        with Call("drop", self._seconds(timeout), self._progress) as call:
+            return self._open().drop(text("catalog", catalog), call)
+
+    def expire(self, before: int, *, timeout: float | None = None) -> int:
+        """Forgets the versions before one for good, and returns the oldest that is now kept.
+
+        A cluster does this by itself after 30 days. An embedded store keeps every version until
+        told, and frees the space when it is next opened.
+
+        >>> version = sky.drop("infrared")
+        >>> sky.expire(before=version) == version
+        True
+        """
+        with Call("expire", self._seconds(timeout), self._progress) as call:
+            return self._open().expire(integer("before", before, 0, 2**63), call)
+
     def close(self) -> None:
         """Lets go of the store. Calls under way, and results already made, go on working."""
         self._native = None

@@ -53,6 +53,11 @@ impl Doubt {
         result
     }
 
+    /// Whether every attempt so far has certainly failed.
+    pub(crate) fn is_clear(&self) -> bool {
+        self.0.lock().iter().all(|attempt| *attempt == Attempt::Dead)
+    }
+
     /// Stops every attempt that can still be stopped, and gives the error that is then the truth.
     pub(crate) fn conclude(&self, error: Error, key: &str) -> Error {
         let mut attempts = self.0.lock();

@@ -24,6 +24,7 @@
 
 mod answer;
 mod call;
+mod change;
 mod contiguous;
 mod doubt;
 mod gateways;
@@ -38,7 +39,7 @@ pub use sky::Sky;
 pub use skyweave_batch::ColumnNames;
 pub use skyweave_error::{Error, Result};
 pub use skyweave_formats::Table;
-pub use skyweave_ledger::{Layout, Part, Version};
+pub use skyweave_ledger::{Layout, Part, Status, Version};
 pub use skyweave_protocol::{
     CatalogSummary, Health, Matches, Metrics, NodeHealth, Receipt, Timings,
 };

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::Version;
 use skyweave_protocol::{
     CatalogSummary, Health, Ingest, MOST_ROWS_OF_A_VISIT, Metrics, Patience, Peer, Receipt, Service,
 };
@@ -41,6 +42,8 @@ pub(crate) struct Connection {
     pub(crate) runtime: Runtime,
     /// Catalogs and keys whose ingests ended in doubt, and might yet commit.
     keys_in_doubt: Mutex<HashSet<(String, String)>>,
+    /// The latest version that a cluster has told this connection of.
+    version: Mutex<Option<Version>>,
     /// Tells other processes that the embedded store is in use.
     _lock: Option<File>,
 }
@@ -97,6 +100,7 @@ impl Sky {
             gateways,
             runtime,
             keys_in_doubt: Mutex::default(),
+            version: Mutex::default(),
             _lock: lock,
         }))
     }
@@ -109,13 +113,14 @@ impl Sky {
         }
         let may_be_resent = key.is_some();
         let key = key.unwrap_or_else(|| uuid::Uuid::new_v4().to_string());
-        let ingest = Ingest { catalog, key, matches, part };
+        let ingest = Ingest { catalog, key, matches, part, as_of: Version::default() };
         let result = match self.send(&ingest, input, call) {
             Err(error @ Error::Unavailable(_)) if may_be_resent && !self.is_unused(&ingest) => {
                 Err(in_doubt(&error, &ingest.key))
             }
             result => result,
         };
+        result.iter().for_each(|receipt| self.hear_of(receipt.version));
         let name = (ingest.catalog, ingest.key);
         match &result {
             Err(Error::OutcomeUnknown(_)) => self.0.keys_in_doubt.lock().insert(name),
@@ -131,10 +136,21 @@ impl Sky {
             input.table = self.repeatable(input.table, &mut call)?;
         }
         let (doubt, progress) = (Doubt::default(), call.progress.clone());
+        let as_of = Mutex::new(*self.0.version.lock());
         let attempt = |gateway: GatewayPeer| {
-            let (gateway, ingest) = (gateway.far.clone(), ingest.clone());
-            progress.restart(std::slice::from_ref(&input));
-            doubt.attempt(input.rows(&progress), move |rows| gateway.ingest(ingest, rows))
+            let (gateway, as_of, doubt) = (gateway.far.clone(), &as_of, &doubt);
+            let (input, progress) = (&input, &progress);
+            async move {
+                if as_of.lock().is_none() {
+                    let latest = gateway.clone().version().await?;
+                    as_of.lock().get_or_insert(latest);
+                }
+                let ingest = Ingest { as_of: as_of.lock().unwrap_or_default(), ..ingest.clone() };
+                progress.restart(std::slice::from_ref(input));
+                let sent = doubt.attempt(input.rows(progress), |rows| gateway.ingest(ingest, rows));
+                // Attempts that may both land share a version, so that no drop can come between.
+                sent.await.inspect_err(|_| _ = as_of.lock().take_if(|_| doubt.is_clear()))
+            }
         };
         // The last round ends just before the timeout, so that the error can say what went wrong.
         let persistence = call.time_left().map_or(INGEST_PERSISTENCE, |left| left.mul_f64(0.9));
@@ -144,6 +160,14 @@ impl Sky {
         let sent = self.0.gateways.call(patience, persistence, attempt);
         let result = self.0.runtime.wait(&mut call, sent);
         locate(result, &[input]).map_err(|error| doubt.conclude(error, &ingest.key))
+    }
+
+    /// Saves the next ingest a round trip. An embedded store, which is tried only once, asks anew.
+    pub(crate) fn hear_of(&self, version: Version) {
+        if let Gateways::Remote(..) = self.0.gateways {
+            let mut known = self.0.version.lock();
+            *known = Some(version).max(*known);
+        }
     }
 
     /// Whether no earlier call is known to have used this key. A caller who sends a key again to
@@ -176,7 +200,9 @@ impl Sky {
 
     /// Which nodes answer, and whether every segment is safe. It fails until batches can be taken.
     pub fn health(&self, mut call: Call) -> Result<Health> {
-        self.ask(&mut call, |gateway| gateway.far.clone().health())
+        let health = self.ask(&mut call, |gateway| gateway.far.clone().health())?;
+        self.hear_of(health.version);
+        Ok(health)
     }
 
     /// The metrics of each node, and of each of the url's gateways, that answers.
@@ -200,7 +226,7 @@ impl Sky {
         self.0.runtime.wait(call, copy)
     }
 
-    /// Makes a call that changes nothing, on whichever gateway will answer it.
+    /// Makes a call that does no harm twice, on whichever gateway will answer it.
     pub(crate) fn ask<T, Asked: Future<Output = Result<T>>>(
         &self,
         call: &mut Call,

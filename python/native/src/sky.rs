@@ -92,6 +92,24 @@ impl Sky {
         catalogs.into_iter().map(|catalog| catalog_fields(python, catalog)).collect()
     }
 
+    fn retract(
+        &self,
+        python: Python<'_>,
+        catalog: &str,
+        key: &str,
+        waiter: Waiter,
+    ) -> PyResult<u64> {
+        Ok(waiter.wait(python, || self.0.retract(catalog, key, waiter.call()))?.0)
+    }
+
+    fn drop(&self, python: Python<'_>, catalog: &str, waiter: Waiter) -> PyResult<u64> {
+        Ok(waiter.wait(python, || self.0.drop(catalog, waiter.call()))?.0)
+    }
+
+    fn expire(&self, python: Python<'_>, oldest: u64, waiter: Waiter) -> PyResult<u64> {
+        Ok(waiter.wait(python, || self.0.expire(Version(oldest), waiter.call()))?.0)
+    }
+
     fn query(
         &self,
         python: Python<'_>,
@@ -195,6 +213,7 @@ fn receipt_fields(python: Python<'_>, receipt: Receipt) -> PyResult<Bound<'_, Py
     fields.set_item("rows", receipt.rows)?;
     fields.set_item("parts_awaited", receipt.parts_awaited)?;
     fields.set_item("matches", matches)?;
+    fields.set_item("expired", receipt.has_expired)?;
     fields.set_item("timings", timings)?;
     Ok(fields)
 }

@@ -57,3 +57,9 @@ fn numbers(text: &str) -> Result<Vec<f64>> {
     };
     text.split(',').map(parse).collect()
 }
+
+pub(crate) fn days(text: &str) -> Result<Duration, String> {
+    let seconds = text.parse::<f64>().map(|days| days * 86_400.0);
+    let duration = seconds.ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    duration.ok_or_else(|| "give a number of days, such as 30".into())
+}

@@ -53,6 +53,14 @@ pub(crate) enum Cluster {
         /// The process, such as node-3
         name: String,
     },
+    /// Start one more node, and put it in service
+    Add {
+        #[command(flatten)]
+        place: Place,
+        /// Its rack [default: the one with fewest nodes]
+        #[arg(long)]
+        rack: Option<String>,
+    },
     /// End every process, and keep the data
     Down {
         #[command(flatten)]
@@ -84,6 +92,12 @@ impl Cluster {
                             || shape.accepts_weaker_promise,
                         rows_per_cell: options.rows_per_cell.or(shape.rows_per_cell),
                         margin_arcsec: margin_arcsec.or(shape.margin_arcsec),
+                        traffic_per_cell: options.traffic_per_cell.or(shape.traffic_per_cell),
+                        repair_after: options.repair_after.unwrap_or(shape.repair_after),
+                        collect_after_seconds: options
+                            .collect_after
+                            .unwrap_or(shape.collect_after_seconds),
+                        keep_versions: options.keep_versions.or(shape.keep_versions),
                     }
                 })?;
                 if let Some(promise) = cluster.shape().weaker_promise() {
@@ -93,15 +107,21 @@ impl Cluster {
             }
             Self::Status { place, json } => {
                 let cluster = LocalCluster::open(&place.dir)?;
-                show(&cluster, Some(cluster.is_healthy()), json)
+                show(&cluster, Some(cluster.assess()), json)
             }
             Self::Start { place, name } => LocalCluster::open(&place.dir)?.start(&name),
+            Self::Add { place, rack } => terminal::print(LocalCluster::add(&place.dir, rack)?),
             Self::Down { place } => LocalCluster::down(&place.dir),
         }
     }
 }
 
-fn show(cluster: &LocalCluster, is_healthy: Option<bool>, as_json: bool) -> Result<()> {
+fn show(
+    cluster: &LocalCluster,
+    assessed: Option<(bool, Option<String>)>,
+    as_json: bool,
+) -> Result<()> {
+    let (is_healthy, steward) = assessed.unzip();
     let describe = |process: &Process| {
         without_nulls(json!({
             "name": process.name,
@@ -115,7 +135,7 @@ fn show(cluster: &LocalCluster, is_healthy: Option<bool>, as_json: bool) -> Resu
         }))
     };
     let processes: Vec<_> = cluster.processes().iter().map(describe).collect();
-    let report = without_nulls(json!({
+    let mut report = without_nulls(json!({
         "url": cluster.url(),
         "token": cluster.token()?,
         "http": cluster.processes().iter().find_map(|process| cluster.http(process)),
@@ -123,6 +143,9 @@ fn show(cluster: &LocalCluster, is_healthy: Option<bool>, as_json: bool) -> Resu
         "healthy": is_healthy,
         "nodes": processes,
     }));
+    if let Some(steward) = steward {
+        report["steward"] = steward.into();
+    }
     if as_json { terminal::print(report) } else { print_table(&report, &processes) }
 }
 
@@ -146,7 +169,7 @@ fn print_table(report: &Value, processes: &[Value]) -> Result<()> {
         line([&name, &rack, &pid, state, &address, &dir])?;
     }
     terminal::print("")?;
-    ["url", "token", "authority", "http", "healthy"]
+    ["url", "token", "authority", "http", "steward", "healthy"]
         .into_iter()
         .filter_map(|field| Some(format!("{field:12}{}", text(report.get(field)?))))
         .try_for_each(terminal::print)

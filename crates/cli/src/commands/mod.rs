@@ -2,9 +2,11 @@
 
 mod bench;
 mod catalogs;
+mod change;
 mod cluster;
 mod cross_match;
 mod ingest;
+mod nodes;
 mod search;
 mod secrets;
 mod servers;
@@ -21,11 +23,17 @@ pub(crate) enum Command {
     Ingest(ingest::Ingest),
     Search(search::Search),
     Catalogs(catalogs::Catalogs),
+    Retract(change::Retract),
+    Drop(change::Drop),
+    Expire(change::Expire),
     Verify(verify::Verify),
     #[command(subcommand)]
     Synth(synth::Synth),
     #[command(subcommand)]
     Cluster(cluster::Cluster),
+    Health(nodes::Health),
+    Join(nodes::Join),
+    Drain(nodes::Drain),
     Node(servers::Node),
     Gateway(servers::Gateway),
     Ledger(servers::Ledger),
@@ -42,9 +50,15 @@ impl Command {
             Self::Ingest(command) => command.run()?,
             Self::Search(command) => command.run()?,
             Self::Catalogs(command) => command.run()?,
+            Self::Retract(command) => command.run()?,
+            Self::Drop(command) => command.run()?,
+            Self::Expire(command) => command.run()?,
             Self::Verify(command) => return command.run(),
             Self::Synth(command) => command.run()?,
             Self::Cluster(command) => command.run()?,
+            Self::Health(command) => return command.run(),
+            Self::Join(command) => command.run()?,
+            Self::Drain(command) => command.run()?,
             Self::Node(command) => command.run()?,
             Self::Gateway(command) => command.run()?,
             Self::Ledger(command) => command.run()?,

@@ -118,6 +118,26 @@ impl LocalCluster {
         self.await_one(process)
     }
 
+    /// Starts one more node, in `rack` or else the rack with fewest, and gives its name.
+    pub fn add(dir: &Path, rack: Option<String>) -> Result<String> {
+        let lock = Self::open(dir)?.folder.lock()?;
+        let (mut cluster, mut ports) = (Self::open(dir)?, Ports::new());
+        let racks: Vec<_> = cluster.with_role(Role::Node).map(|node| node.rack.clone()).collect();
+        let emptiest = racks.iter().min_by_key(|rack| racks.iter().filter(|of| of == rack).count());
+        let node = Process {
+            name: format!("{}-{}", Role::Node.name(), racks.len()),
+            role: Role::Node,
+            rack: rack.or(emptiest.cloned()).unwrap_or_default(),
+            address: ports.next_address()?,
+            second_address: None,
+        };
+        cluster.record.processes.push(node.clone());
+        folder::write(&cluster.folder.record(), &cluster.record, true)?;
+        cluster.spawn(&node)?;
+        drop(lock);
+        cluster.join(&node)
+    }
+
     /// What it was made with.
     pub fn shape(&self) -> &Shape {
         &self.record.shape

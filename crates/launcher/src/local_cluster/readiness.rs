@@ -4,7 +4,7 @@ use std::net::TcpStream;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use skyweave_client::{Call, Health, Sky};
+use skyweave_client::{Call, Health, Sky, Status};
 use skyweave_error::{Error, Result};
 use skyweave_security::LedgerSecrets;
 
@@ -13,7 +13,7 @@ use super::{LocalCluster, Process, Role};
 use crate::ledger_member::{TlsFiles, voters};
 
 const POLL: Duration = Duration::from_millis(25);
-const HEALTH_TIMEOUT: Duration = Duration::from_secs(4);
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// Long enough for hundreds of processes that share a few cores.
 const START_TIMEOUT: Duration = Duration::from_secs(120);
@@ -37,14 +37,21 @@ pub(super) fn wait_until(timeout: Duration, mut is_done: impl FnMut() -> bool) -
 }
 
 impl LocalCluster {
-    /// Whether every process is alive, every node answers, every member of the ledger votes and
-    /// every segment has its copies. What cannot be told within a few seconds counts as no.
-    pub fn is_healthy(&self) -> bool {
-        self.processes().iter().all(|process| self.is_alive(process))
-            && self.with_role(Role::Ledger).count() == self.voters().len()
-            && self.health(&self.url()).is_ok_and(|health| {
-                health.endangered_segments == 0 && health.nodes.iter().all(|node| node.is_answering)
-            })
+    /// Whether all data is fully replicated: the segments on sound disks that answer, and the
+    /// ledger on every member. What cannot be told within a few seconds counts as no.
+    ///
+    /// With that comes the name of the steward, if it is known.
+    pub fn assess(&self) -> (bool, Option<String>) {
+        let Ok(health) = self.health(&self.url()) else { return (false, None) };
+        let is_ledger_whole = self.with_role(Role::Ledger).count() == self.voters().len();
+        (health.is_healthy() && is_ledger_whole, health.steward)
+    }
+
+    /// Puts a new node in service once it listens.
+    pub(super) fn join(&self, node: &Process) -> Result<String> {
+        self.await_that(node, std::slice::from_ref(node), || is_listening(node))?;
+        self.connect(&self.url())?
+            .join(&node.address, Call::default().within(Some(WELCOME_TIMEOUT)))
     }
 
     /// Waits until the whole ledger votes, and every gateway reaches every node.
@@ -59,7 +66,10 @@ impl LocalCluster {
         self.with_role(Role::Gateway).try_for_each(|gateway| {
             self.await_that(gateway, all, || {
                 let health = self.health(&self.url_of(&gateway.address))?;
-                let silent = health.nodes.iter().find(|node| !node.is_answering);
+                let silent = health
+                    .nodes
+                    .iter()
+                    .find(|node| node.trouble.is_some() && node.status != Status::Left);
                 silent.map_or(Ok(()), |node| {
                     Err(Error::Unavailable(format!("{} does not answer", node.member.name)))
                 })
@@ -94,10 +104,10 @@ impl LocalCluster {
             Role::Gateway => true,
             // With no gateway to ask, there is none to wait for.
             Role::Node => self.health(&self.url()).ok().is_none_or(|health| {
-                health
-                    .nodes
-                    .iter()
-                    .any(|node| node.is_answering && node.member.name == process.name)
+                health.nodes.iter().any(|node| {
+                    let is_awaited = node.trouble.is_some() && node.status != Status::Left;
+                    node.member.name == process.name && !is_awaited
+                })
             }),
         }
     }
@@ -126,8 +136,11 @@ impl LocalCluster {
     }
 
     fn health(&self, url: &str) -> Result<Health> {
-        let sky = Sky::connect(url, Some(&self.token()?), self.authority().as_deref())?;
-        sky.health(Call::default().within(Some(HEALTH_TIMEOUT)))
+        self.connect(url)?.health(Call::default().within(Some(HEALTH_TIMEOUT)))
+    }
+
+    fn connect(&self, url: &str) -> Result<Sky> {
+        Sky::connect(url, Some(&self.token()?), self.authority().as_deref())
     }
 
     fn has_vote(&self, member: &Process) -> Result<()> {

@@ -1,11 +1,13 @@
 //! Which processes a local cluster has, in which racks, and what that lets it promise.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Result, invalid};
 
 const RACKS_FOR_THE_FULL_PROMISE: usize = 5;
 
-/// What a cluster is made with. It is fixed from then on.
+/// What a cluster is made with. Nodes can be added, and the rest is fixed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shape {
     /// How many storage nodes.
@@ -24,6 +26,14 @@ pub struct Shape {
     pub rows_per_cell: Option<u64>,
     /// The gateways' `--margin`.
     pub margin_arcsec: Option<f64>,
+    /// The gateways' `--traffic-per-cell`.
+    pub traffic_per_cell: Option<u64>,
+    /// The gateways' `--repair-after`. No process here waits for a machine to boot.
+    pub repair_after: Duration,
+    /// The gateways' `--collect-after`.
+    pub collect_after_seconds: u64,
+    /// The gateways' `--keep-versions`.
+    pub keep_versions: Option<Duration>,
 }
 
 impl Default for Shape {
@@ -37,6 +47,10 @@ impl Default for Shape {
             accepts_weaker_promise: false,
             rows_per_cell: None,
             margin_arcsec: None,
+            traffic_per_cell: None,
+            repair_after: Duration::from_secs(20),
+            collect_after_seconds: 30,
+            keep_versions: None,
         }
     }
 }

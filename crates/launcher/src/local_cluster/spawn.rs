@@ -36,6 +36,7 @@ impl LocalCluster {
         match role {
             Role::Node => command.args(["--name", name, "--rack", rack]),
             Role::Gateway => command
+                .args(["--name", name])
                 .args(second_address.iter().map(|address| format!("--http={address}")))
                 .args(["--ledger", &self.addresses(Role::Ledger)])
                 .args(["--nodes", &self.addresses(Role::Node)])
@@ -43,7 +44,15 @@ impl LocalCluster {
                 .args(shape.anonymous_read.then_some("--anonymous-read"))
                 .args(shape.accepts_weaker_promise.then_some("--accept-weaker-promise"))
                 .args(shape.rows_per_cell.map(|rows| format!("--rows-per-cell={rows}")))
-                .args(shape.margin_arcsec.map(|arcsec| format!("--margin={arcsec}"))),
+                .args(shape.margin_arcsec.map(|arcsec| format!("--margin={arcsec}")))
+                .args(shape.traffic_per_cell.map(|rows| format!("--traffic-per-cell={rows}")))
+                .arg(format!("--repair-after={}", shape.repair_after.as_secs_f64()))
+                .arg(format!("--collect-after={}", shape.collect_after_seconds))
+                .args(
+                    shape
+                        .keep_versions
+                        .map(|kept| format!("--keep-versions={}", kept.as_secs_f64() / 86_400.0)),
+                ),
             Role::Ledger => command
                 .args(["--name", name])
                 .args(second_address.iter().map(|address| format!("--peer-listen={address}")))

@@ -4,12 +4,14 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use skyweave_client::TilingPolicy;
-use skyweave_cluster::{Settings, Workers};
+use skyweave_cluster::{Settings, Upkeep, Workers};
 use skyweave_error::{Result, invalid};
 use skyweave_ledger::{EtcdAccess, EtcdLog, EtcdTls, Ledger};
 use skyweave_security::{Credentials, GatewaySecrets, LEDGER_NAME, check_exposure};
+use skyweave_store::Scratch;
 use skyweave_web::{Readers, serve_web};
 use skyweave_wire::{connect_to_nodes, listen, serve_gateway};
 
@@ -25,6 +27,9 @@ Example:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Gateway {
+    /// What to call it when it is the steward [default: where it listens]
+    #[arg(long)]
+    name: Option<String>,
     /// Where to listen for clients. Anywhere but loopback needs --tls
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7100")]
     listen: SocketAddr,
@@ -34,7 +39,7 @@ pub(crate) struct Gateway {
     /// The client addresses of the ledger's members
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
     ledger: Vec<String>,
-    /// The addresses of all the nodes
+    /// The addresses of the nodes that a new cluster begins with
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
     nodes: Vec<String>,
     #[command(flatten)]
@@ -78,8 +83,15 @@ impl Gateway {
         });
         let ledger = Ledger::new(Arc::new(log.await?));
         let nodes = connect_to_nodes(secrets.to_nodes());
-        let gateway =
-            skyweave_cluster::Gateway::new(ledger, nodes, Workers::default(), self.settings());
+        let scratch =
+            Scratch::new(&self.server.dir, skyweave_cluster::Gateway::SCRATCH_MEMORY_BYTES);
+        let gateway = skyweave_cluster::Gateway::new(
+            ledger,
+            nodes,
+            scratch,
+            Workers::default(),
+            self.settings(),
+        );
         let GatewayOptions { tls, anonymous_read, .. } = self.options;
         let tokens = secrets.tokens();
         let readers =
@@ -96,14 +108,23 @@ impl Gateway {
     }
 
     fn settings(&self) -> Settings {
-        let usual = TilingPolicy::default();
+        let (usual, upkeep) = (TilingPolicy::default(), Upkeep::default());
+        let GatewayOptions { repair_after, collect_after, keep_versions, traffic_per_cell, .. } =
+            self.options;
         Settings {
+            name: self.name.clone().unwrap_or_else(|| self.listen.to_string()),
             nodes: self.nodes.clone(),
-            scratch: self.server.dir.clone(),
             tiling: TilingPolicy {
                 rows_per_cell: self.options.rows_per_cell.unwrap_or(usual.rows_per_cell),
                 margin: self.options.margin.unwrap_or(usual.margin),
                 ..usual
+            },
+            upkeep: Upkeep {
+                repair_after: repair_after.unwrap_or(upkeep.repair_after),
+                collect_after: collect_after.map_or(upkeep.collect_after, Duration::from_secs),
+                keep_versions: keep_versions.unwrap_or(upkeep.keep_versions),
+                traffic_per_cell: traffic_per_cell.unwrap_or(upkeep.traffic_per_cell),
+                ..upkeep
             },
             accepts_weaker_promise: self.options.accept_weaker_promise,
         }

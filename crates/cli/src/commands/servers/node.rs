@@ -6,6 +6,7 @@ use std::sync::Arc;
 use skyweave_cluster::{StorageNode, Workers};
 use skyweave_error::Result;
 use skyweave_security::NodeSecrets;
+use skyweave_store::{Scratch, Store};
 use skyweave_wire::{connect_to_nodes, listen, serve_node};
 
 use super::ServerOptions;
@@ -38,10 +39,12 @@ impl Node {
         server.serve(async {
             let (folder, peers) =
                 (server.dir.join("segments"), connect_to_nodes(secrets.to_nodes()));
-            let node = StorageNode::open(name, rack, &folder, Workers::default(), Some(peers))?;
+            let (store, spill) = (Arc::new(Store::open(&folder, false)?), Scratch::new(&folder, 0));
+            let node = StorageNode::new(name, rack, store, spill, Workers::default(), peers);
             let listener = listen(*address).await?;
             tracing::info!(name, rack, %address, "node listening");
-            serve_node(listener, Arc::new(node), &secrets).await
+            tokio::spawn(node.clone().keep_house());
+            serve_node(listener, node, &secrets).await
         })
     }
 }

@@ -1,0 +1,120 @@
+//! `skyweave health`, `join` and `drain`: looking after a cluster's nodes.
+
+use std::process::ExitCode;
+
+use indicatif::{HumanBytes, HumanCount};
+use serde_json::{Value, json};
+use skyweave_client::NodeHealth;
+use skyweave_error::Result;
+
+use crate::arguments::StoreOptions;
+use crate::terminal;
+
+/// Show how each node is, and whether all data is fully replicated
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  skyweave health --check --url grpc://gateway:7100")]
+pub(crate) struct Health {
+    /// Exit with 1 unless the cluster is healthy
+    #[arg(long)]
+    check: bool,
+    /// Print JSON instead of a table
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    store: StoreOptions,
+}
+
+/// Put a running node in service. The steward then gives it its share
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  skyweave join n401:7101 --url grpc://gateway:7100")]
+pub(crate) struct Join {
+    /// Where gateways and other nodes reach it
+    #[arg(value_name = "HOST:PORT")]
+    address: String,
+    #[command(flatten)]
+    store: StoreOptions,
+}
+
+/// Empty a node, live or dead. It can be taken away once `health` says that it has left
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  skyweave drain n17 --url grpc://gateway:7100")]
+pub(crate) struct Drain {
+    /// The node's name
+    name: String,
+    #[command(flatten)]
+    store: StoreOptions,
+}
+
+impl Health {
+    pub(crate) fn run(self) -> Result<ExitCode> {
+        let health = self.store.open()?.health(self.store.watch().call())?;
+        let mut report = json!({
+            "healthy": health.is_healthy(),
+            "steward": health.steward,
+            "version": health.version,
+            "oldest_version": health.oldest_version,
+            "segments": health.segments,
+            "endangered_segments": health.endangered_segments,
+            "unreachable_segments": health.unreachable_segments,
+        });
+        if self.json {
+            report["nodes"] = health.nodes.iter().map(to_json).collect();
+            terminal::print(report)?;
+        } else {
+            print_line(["NAME", "RACK", "STATUS", "ROWS", "STORED", "FREE", ""].map(String::from))?;
+            health.nodes.iter().map(to_line).try_for_each(print_line)?;
+            terminal::print("")?;
+            for (field, value) in report.as_object().into_iter().flatten() {
+                let value = value.as_str().map_or_else(|| value.to_string(), String::from);
+                terminal::print(format_args!("{field:22}{value}"))?;
+            }
+        }
+        Ok(if self.check && !health.is_healthy() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+    }
+}
+
+fn to_json(node: &NodeHealth) -> Value {
+    json!({
+        "name": node.member.name,
+        "rack": node.member.rack,
+        "address": node.member.address,
+        "status": node.status,
+        "answering": node.trouble.is_none(),
+        "trouble": node.trouble,
+        "rows": node.rows,
+        "stored_bytes": node.usage.stored_bytes,
+        "free_bytes": node.usage.free_bytes,
+        "unchecked_bytes": node.usage.unchecked_bytes,
+    })
+}
+
+fn to_line(node: &NodeHealth) -> [String; 7] {
+    [
+        node.member.name.clone(),
+        node.member.rack.clone(),
+        format!("{:?}", node.status).to_lowercase(),
+        HumanCount(node.rows).to_string(),
+        HumanBytes(node.usage.stored_bytes).to_string(),
+        HumanBytes(node.usage.free_bytes).to_string(),
+        node.trouble.clone().unwrap_or_default(),
+    ]
+}
+
+fn print_line([name, rack, status, rows, stored, free, trouble]: [String; 7]) -> Result<()> {
+    let line = format!("{name:12}{rack:10}{status:9}{rows:>14}{stored:>13}{free:>13}  {trouble}");
+    terminal::print(line.trim_end())
+}
+
+impl Join {
+    pub(crate) fn run(self) -> Result<()> {
+        let name = self.store.open()?.join(&self.address, self.store.watch().call())?;
+        terminal::print(format_args!("{name} is serving"))
+    }
+}
+
+impl Drain {
+    pub(crate) fn run(self) -> Result<()> {
+        self.store.open()?.drain(&self.name, self.store.watch().call())?;
+        terminal::print(format_args!("{} is draining; watch `skyweave health`", self.name))
+    }
+}
