@@ -13,7 +13,7 @@ CARGO_FLAGS := --workspace --release --locked
 CHECKED := $(foreach check,debug-assertions overflow-checks,\
 	--config 'profile.release.$(check)=true' --config 'profile.release.package."*".$(check)=false')
 
-.PHONY: build test lint demo cluster-demo clean tools
+.PHONY: build test audit lint demo cluster-demo clean tools
 .NOTPARALLEL:
 
 # Asking for examples turns on the features that the tests' dependencies need, as `cargo test` will.
@@ -26,6 +26,11 @@ test: export SKYWEAVE_ETCD ?= $(CURDIR)/.venv/bin/etcd
 test: lint build
 	cargo test $(CARGO_FLAGS) $(CHECKED)
 	$(PYTHON) -m pytest
+
+# Partitions between real processes, in network namespaces. It needs Linux, iproute2 and root.
+SEED ?= 1
+audit: build
+	unshare --net $(PYTHON) -m tests.audit partitions --seed $(SEED)
 
 lint: tools .venv/installed
 	cargo fmt --all --check

@@ -1,4 +1,4 @@
-"""Audits one seed. If a promise is broken, the cluster's folder and the record are kept."""
+"""Audits one seed: on a local cluster, on one in network namespaces, or on anyone's."""
 
 import argparse
 import pickle
@@ -7,33 +7,79 @@ import sys
 import tempfile
 from pathlib import Path
 
+import numpy as np
+
 from tests.audit import checker, report
-from tests.audit.nemesis import LOSSES
-from tests.audit.run import run
+from tests.audit.console import Console
+from tests.audit.faults import FAULTS
+from tests.audit.partitions import PARTITIONS
+from tests.audit.run import run_local, run_partitioned
+from tests.audit.watch import watch, write_account
 from tests.local_cluster import BINARY
 
 
-def main():
-    parser = argparse.ArgumentParser(prog="python -m tests.audit", description=__doc__)
-    parser.add_argument("--seed", type=int, required=True)
-    parser.add_argument("--seconds", type=float, default=120)
-    parser.add_argument("--nodes", type=int, default=10)
-    parser.add_argument("--skyweave", type=Path, default=BINARY, help="the binary to audit")
-    parser.add_argument("--losses", nargs="*", choices=LOSSES, default=LOSSES, help="harm to disks")
-    options = parser.parse_args()
-
+def break_and_check(options):
+    """If a promise is broken, the cluster's folder and the record are kept."""
+    kinds = [kind for kind in options.faults if any(text in kind for text in options.only)]
+    if not kinds:
+        sys.exit("no fault has such a name; they are:\n" + "\n".join(options.faults))
+    kinds = np.random.default_rng(options.seed).permutation(kinds).tolist()
     folder = Path(tempfile.mkdtemp(prefix=f"audit-{options.seed}-"))
-    record = run(
-        folder, options.seed, options.seconds, options.skyweave, options.nodes, options.losses
-    )
-    (folder / "record.pickle").write_bytes(pickle.dumps(record))
+    record = options.run(folder, options.seed, kinds, options.skyweave, options.nodes)
     print(*report.summary(record), sep="\n", flush=True)
     violations = checker.check(record)
     for violation in violations:
         print(report.describe(violation, record))
     if violations:
+        (folder / "record.pickle").write_bytes(pickle.dumps(record))
         sys.exit(f"{len(violations)} violations; the logs and the record are in {folder}")
     shutil.rmtree(folder)
+
+
+def watch_and_check(options):
+    options.out.mkdir(parents=True, exist_ok=True)
+    console = Console(options.skyweave, options.url, options.token, options.authority)
+    record = watch(
+        console, options.seed, options.seconds, options.healing_seconds, options.within_promise
+    )
+    violations = checker.check(record)
+    print(*write_account(options.out, record, violations), sep="\n")
+    sys.exit(bool(violations))
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python -m tests.audit", description=__doc__)
+    modes = parser.add_subparsers(required=True)
+
+    def add_mode(name, purpose, **defaults):
+        mode = modes.add_parser(name, help=purpose, description=purpose)
+        mode.set_defaults(**defaults)
+        mode.add_argument("--seed", type=int, required=True)
+        mode.add_argument("--skyweave", type=Path, default=BINARY, help="the binary to use")
+        return mode
+
+    for name, purpose, run, faults in [
+        ("local", "every fault of processes and disks, in a seeded order", run_local, FAULTS),
+        ("partitions", "every partition; needs root", run_partitioned, PARTITIONS),
+    ]:
+        mode = add_mode(name, purpose, act=break_and_check, run=run, faults=faults)
+        mode.add_argument("--nodes", type=int, default=10)
+        mode.add_argument("--only", nargs="+", default=[""], help="parts of the faults' names")
+
+    mode = add_mode("watch", "a cluster that someone else runs and breaks", act=watch_and_check)
+    mode.add_argument("--url", required=True)
+    mode.add_argument("--token", required=True, help="with the admin right")
+    mode.add_argument("--authority", type=Path)
+    mode.add_argument("--seconds", type=float, required=True, help="end all faults within these")
+    mode.add_argument("--healing-seconds", type=float, default=300, help="the wait for health")
+    mode.add_argument("--out", type=Path, required=True, help="a folder for the account")
+    mode.add_argument(
+        "--within-promise",
+        action="store_true",
+        help="no more than a rack and a node will be down, so patient calls must all succeed",
+    )
+    options = parser.parse_args()
+    options.act(options)
 
 
 if __name__ == "__main__":

@@ -1,29 +1,39 @@
 """Checks a record against what Skyweave promises. Each violation bears one of these names.
 
 exact      An answer is the snapshot at its version: every pair once, no other, and every batch
-           whole or absent. A partial one lacks just the left rows inside `missing`.
+           whole or absent, and gone from the version of its retraction or drop and no sooner.
+           A partial one lacks just the left rows inside `missing`.
            What a stream yields before it raises is a part of that answer, with nothing twice.
 matches    A receipt has the pairs with all committed before it, and those inside its batch once.
 durable    An acknowledged batch keeps its receipt, whatever fails.
-fresh      A query reflects every ingest acknowledged before it began, or is at the version asked.
-ordered    Versions increase: no two batches share one, and none is slipped into the past.
+fresh      A query reflects every change acknowledged before it began, or is at the version asked.
+ordered    Versions increase: no two changes share one, and none is slipped into the past.
 keys       A key holds one set of rows and gives one receipt. Other rows, and only they, conflict.
 refused    A batch that was only ever `Unavailable`, or that lacks a part, never appears.
 settled    `Unavailable` settles a key: its rows had not committed, and will not unless sent again.
+retracted  A retraction follows its batch, and has one version however often it is sent. An
+           acknowledged batch is always found. Its key stays used, under `durable` and `keys`.
+dropped    A drop follows all that its catalog held, and finds it unless an earlier drop was in
+           doubt. From then on the name gives no answer until it is filled again, with fresh keys.
 marked     Sky is missing only if the caller allows it, and only under faults beyond the promise.
 available  Without one rack and one more process, patient calls succeed, and nothing crashes.
            Only a stream that has begun may raise, and only if a gateway is struck during it.
+live       While such a fault is in full force, new batches commit and queries are answered.
+heals      With nobody's help, health returns after every fault, a lost steward is succeeded,
+           a joined node is given rows, and a drained one leaves.
 explicit   A call fails only with an error that the interface gives for it.
 """
 
+import bisect
+import itertools
 import math
 from typing import NamedTuple
 
 import numpy as np
 
 from tests.audit import reference
-from tests.audit.history import History, has_whole_receipt
-from tests.audit.record import PATIENT_SECONDS, Ingest, Lookup, Query
+from tests.audit.history import History, grouped, has_whole_receipt
+from tests.audit.record import NO_ANSWER, PATIENT_SECONDS, Drop, Ingest, Lookup, Query, Retract
 
 
 class Violation(NamedTuple):
@@ -81,36 +91,42 @@ def durable(_, history):
                 yield Violation("durable", "an acknowledged batch has no receipt", call)
 
 
-def fresh(record, _):
+def fresh(record, history):
     receipts = list(filter(has_whole_receipt, record.calls))
+    removals = [call for call in record.only(Retract | Drop) if call.error is None]
+    newest_by = _newest_by(receipts + removals)
+    receipts = grouped(receipts, lambda call: call.catalog)
     for query in record.only(Query):
         question = query.question
-        before = [call for call in receipts if call.ended < query.began]
         if query.error == "NotFound":
-            at = math.inf if question.at is None else question.at
-            named = {side for side in (question.left, question.right) if isinstance(side, str)}
-            if named <= {call.catalog for call in before if call.version <= at}:
+            if all(_must_find(history, receipts, query, each) for each in question.catalogs):
                 yield Violation("fresh", "an acknowledged catalog was not found", query)
         elif query.version is not None and question.at is not None:
             if query.version != question.at:
                 yield Violation("fresh", f"version {question.at} was asked for", query)
-        elif query.version is not None:
-            newest = max((call.version for call in before), default=0)
-            if query.version < newest:
-                yield Violation("fresh", f"version {newest} had been acknowledged", query)
+        elif query.version is not None and query.version < (newest := newest_by(query.began)):
+            yield Violation("fresh", f"version {newest} had been acknowledged", query)
 
 
 def ordered(record, history):
+    removals = [
+        *((version, history.retracts_by_key[key]) for key, version in history.retracted.items()),
+        *((version, history.drops_by_life[life]) for life, version in history.dropped.items()),
+    ]
     versions = [batch.version for batch in history.batches.values()]
+    versions += [version for version, _ in removals]
     if len(set(versions)) < len(versions):
-        yield Violation("ordered", "two batches share a version")
-    seen = [call for call in record.calls if call.version is not None]
-    for key, batch in history.batches.items():
-        known = min(call.ended for call in seen if call.version >= batch.version)
-        for taken in batch.parts.values():
-            hopeful = [call for call in _sendings(history, key, taken) if _may_commit(call)]
-            if min(call.began for call in hopeful) > known:
-                yield Violation("ordered", f"version {batch.version} had already passed", taken)
+        yield Violation("ordered", "two changes share a version")
+    parts = [
+        (batch.version, _sendings(history, key, taken))
+        for key, batch in history.batches.items()
+        for taken in batch.parts.values()
+    ]
+    newest_by = _newest_by(call for call in record.calls if call.version is not None)
+    for version, calls in parts + removals:
+        first = min(filter(_may_commit, calls), key=lambda call: call.began)
+        if newest_by(first.began) >= version:
+            yield Violation("ordered", f"version {version} had already passed", first)
 
 
 def keys(_, history):
@@ -146,6 +162,37 @@ def settled(_, history):
                     yield Violation("settled", f"it committed at version {batch.version}", call)
 
 
+def retracted(_, history):
+    for key, calls in history.retracts_by_key.items():
+        batch, receipts = history.batches.get(key), history.calls_by_key.get(key, [])
+        since = min((call.ended for call in receipts if has_whole_receipt(call)), default=math.inf)
+        for call in calls:
+            if call.error == "NotFound" and call.began > since:
+                yield Violation("retracted", "an acknowledged batch was not found", call)
+            if call.error is None and not (batch and batch.version < call.version):
+                yield Violation("retracted", "no such batch came before it", call)
+            if call.error is None and call.version != history.retracted[key]:
+                yield Violation("retracted", f"it was at version {history.retracted[key]}", call)
+
+
+def dropped(record, history):
+    gone = {}
+    for life, calls in history.drops_by_life.items():
+        for call in calls:
+            if call.error is None and call.version <= history.last_change(life):
+                yield Violation("dropped", "its catalog changed after it", call)
+            if call.error == "NotFound":
+                gone[call.catalog] = call.ended
+                if not any(each.error == "OutcomeUnknown" for each in calls):
+                    yield Violation("dropped", "nothing had dropped this catalog", call)
+    names = {catalog for catalog, _ in history.drops_by_life}
+    for query in record.only(Query):
+        for catalog in query.question.catalogs & names if query.error is None else ():
+            is_late = query.question.at is None and query.began > gone.get(catalog, math.inf)
+            if is_late or not history.exists(catalog, query.version):
+                yield Violation("dropped", f"there was no {catalog} to answer from", query)
+
+
 def marked(record, _):
     for query in record.only(Query):
         if query.missing and not (query.question.allow_partial and _is_excused(record, query)):
@@ -155,16 +202,35 @@ def marked(record, _):
 def available(record, _):
     for call in record.calls:
         is_patient = call.timeout_seconds >= PATIENT_SECONDS
-        has_failed = call.error in ("Unavailable", "OutcomeUnknown")
+        has_failed = call.error in NO_ANSWER
         if is_patient and has_failed and not (_is_excused(record, call) or _was_cut(record, call)):
             yield Violation("available", "a patient call failed", call)
     for crash in record.crashes:
         yield Violation("available", f"a process is dead: {crash}")
 
 
+def live(record, history):
+    # A batch that is sent again proves nothing, for it need not commit.
+    commits = [calls[0] for calls in history.calls_by_key.values() if isinstance(calls[0], Ingest)]
+    for fault in record.faults:
+        if fault.is_promised and fault.held:
+            began, ended = fault.held
+            for noun, calls in [("new batch", commits), ("query", record.only(Query))]:
+                if not any(began <= c.began and c.ended <= ended and not c.error for c in calls):
+                    yield Violation("live", f"no {noun} got through under: {fault.kind}")
+
+
+def heals(record, _):
+    for wait in record.waits:
+        if wait.ended == math.inf:
+            yield Violation("heals", f"waited in vain for {wait.goal}, after: {wait.cause}")
+
+
 def explicit(record, _):
     allowed = {
         Ingest: ("Unavailable", "OutcomeUnknown", "Conflict"),
+        Retract: ("Unavailable", "OutcomeUnknown", "NotFound"),
+        Drop: ("Unavailable", "OutcomeUnknown", "NotFound"),
         Lookup: ("Unavailable", "NotFound"),
         Query: ("Unavailable", "NotFound"),
     }
@@ -180,6 +246,26 @@ def _sendings(history, key, taken):
 
 def _may_commit(call):
     return call.error in (None, "OutcomeUnknown")
+
+
+def _newest_by(calls):
+    """A function from an instant to the highest version that these calls had returned before it."""
+    calls = sorted(calls, key=lambda call: call.ended)
+    ends = [call.ended for call in calls]
+    newest = [0, *itertools.accumulate((call.version for call in calls), max)]
+    return lambda instant: newest[bisect.bisect_left(ends, instant)]
+
+
+def _must_find(history, receipts, query, catalog):
+    at = query.question.at if query.version is None else query.version
+    if at is not None:
+        return history.exists(catalog, at)
+    lives = {call.life for call in receipts[catalog] if call.ended < query.began}
+    drops = (history.drops_by_life.get((catalog, life), []) for life in lives)
+    return any(
+        not any(call.error != "Unavailable" and call.began < query.ended for call in calls)
+        for calls in drops
+    )
 
 
 def _is_excused(record, call):
@@ -201,7 +287,11 @@ CHECKS = [
     keys,
     refused,
     settled,
+    retracted,
+    dropped,
     marked,
     available,
+    live,
+    heals,
     explicit,
 ]

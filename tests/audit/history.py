@@ -1,16 +1,24 @@
-"""The one history that a record's receipts claim: which rows came at which version."""
+"""The one history that a record's receipts claim: which rows came and went at which version."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass
 
 import numpy as np
 
-from tests.audit.record import Ingest, Lookup
+from tests.audit.record import Drop, Ingest, Lookup, Query, Retract
 from tests.audit.rows import ROW
 
 
 def has_whole_receipt(call):
     return isinstance(call, Lookup) and call.version is not None and call.parts_awaited == 0
+
+
+def grouped(calls, key):
+    groups = defaultdict(list)
+    for call in calls:
+        groups[key(call)].append(call)
+    return groups
 
 
 @dataclass
@@ -25,9 +33,9 @@ class Batch:
 
 class History:
     def __init__(self, record):
-        self.calls_by_key = defaultdict(list)
-        for call in record.only(Lookup):
-            self.calls_by_key[call.catalog, call.key].append(call)
+        self.calls_by_key = grouped(record.only(Lookup), lambda call: call.batch)
+        self.retracts_by_key = grouped(record.only(Retract), lambda call: call.batch)
+        self.drops_by_life = grouped(record.only(Drop), lambda call: (call.catalog, call.life))
         self.batches = {}
         for key, calls in self.calls_by_key.items():
             if receipt := next(filter(has_whole_receipt, calls), None):
@@ -39,11 +47,50 @@ class History:
                     if isinstance(call, Ingest) and call.error == error
                 }
                 self.batches[key] = Batch(receipt.version, parts)
+        self._keys_by_catalog = grouped(self.batches, lambda key: key[0])
+        self.retracted = _acknowledged(self.retracts_by_key)
+        self.dropped = _acknowledged(self.drops_by_life)
+        # A drop in doubt that leaves nothing to drop again has taken effect, and told no version.
+        self._ends = self.dropped | {
+            life: self._last_sighting(record, life) + 1
+            for life, calls in self.drops_by_life.items()
+            if life not in self.dropped and any(call.error == "NotFound" for call in calls)
+        }
 
     def snapshot(self, catalog, version):
         rows = [
-            batch.rows
-            for (name, _), batch in self.batches.items()
-            if name == catalog and batch.version <= version
+            self.batches[key].rows
+            for key in self._living_keys(catalog, version)
+            if version < self.retracted.get(key, math.inf)
         ]
         return np.concatenate([np.empty(0, ROW), *rows])
+
+    def exists(self, catalog, version):
+        return bool(self._living_keys(catalog, version))
+
+    def last_change(self, life):
+        """The version of the last batch or retraction in one life of a catalog."""
+        keys = [key for key in self._keys_by_catalog[life[0]] if key[:2] == life]
+        versions = (max(self.batches[key].version, self.retracted.get(key, 0)) for key in keys)
+        return max(versions, default=0)
+
+    def _living_keys(self, catalog, version):
+        return [
+            key
+            for key in self._keys_by_catalog[catalog]
+            if self.batches[key].version <= version < self._ends.get(key[:2], math.inf)
+        ]
+
+    def _last_sighting(self, record, life):
+        """A name is not used again after a doubtful drop, so no later life can be mistaken."""
+        queries = (call for call in record.only(Query) if life[0] in call.question.catalogs)
+        return max([self.last_change(life), *(call.version for call in queries if not call.error)])
+
+
+def _acknowledged(calls_by_subject):
+    return {
+        subject: call.version
+        for subject, calls in calls_by_subject.items()
+        for call in reversed(calls)
+        if call.error is None
+    }

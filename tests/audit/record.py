@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 PATIENT_SECONDS = 60
+NO_ANSWER = ("Unavailable", "OutcomeUnknown")
 
 
 @dataclass(frozen=True)
@@ -23,6 +24,10 @@ class Question:
     allow_partial: bool = False
     reading: str = "table"
 
+    @property
+    def catalogs(self):
+        return {side for side in (self.left, self.right) if isinstance(side, str)}
+
 
 @dataclass(kw_only=True)
 class Call:
@@ -37,11 +42,35 @@ class Call:
 
 
 @dataclass(kw_only=True)
-class Lookup(Call):
+class OnCatalog(Call):
+    catalog: str
+    # How often this name had been dropped. Only the client that drops a name writes to it.
+    life: int = 0
+
+
+@dataclass(kw_only=True)
+class OnBatch(OnCatalog):
+    key: str
+
+    @property
+    def batch(self):
+        return self.catalog, self.life, self.key
+
+
+@dataclass(kw_only=True)
+class Drop(OnCatalog):
+    pass
+
+
+@dataclass(kw_only=True)
+class Retract(OnBatch):
+    pass
+
+
+@dataclass(kw_only=True)
+class Lookup(OnBatch):
     """A call that may return a receipt. Without one, `version` is None."""
 
-    catalog: str
-    key: str
     row_count: int = 0
     parts_awaited: int = 0
     matches: dict[str, np.ndarray] = field(default_factory=dict)
@@ -72,18 +101,43 @@ class Fault:
     is_promised: bool
     began: float
     ended: float = math.inf
+    # The stretch in which it had its full force, and clients were given time to get on.
+    held: tuple[float, float] | None = None
 
     def overlaps(self, call):
         return self.began <= call.ended and call.began <= self.ended
 
 
 @dataclass
+class Wait:
+    """For something that the cluster must do by itself. If it never did, there is no end."""
+
+    goal: str
+    cause: str
+    began: float
+    ended: float = math.inf
+
+
+@dataclass
+class Health:
+    """One asking of the cluster. If it did not answer, all but the instant is None."""
+
+    instant: float
+    healthy: bool | None = None
+    steward: str | None = None
+    endangered_segments: int | None = None
+    answering_nodes: int | None = None
+
+
+@dataclass
 class Record:
     calls: list[Call] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
-    # Processes that died unasked, or would not start, on a disk that nobody had damaged.
+    waits: list[Wait] = field(default_factory=list)
+    health: list[Health] = field(default_factory=list)
+    # Processes that died unasked, or would not start.
     crashes: list[str] = field(default_factory=list)
-    # The instants at which gateways were killed or frozen, rather than the outages that followed.
+    # The instants at which gateways were killed, frozen or cut off, not the outages that followed.
     gateway_blows: list[Fault] = field(default_factory=list)
 
     def only(self, kind):

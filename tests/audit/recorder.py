@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 
 import skyweave
-from tests.audit.record import Ingest, Lookup, Query
+from tests.audit.record import Drop, Ingest, Lookup, Query, Retract
 from tests.audit.reference import NO_PARTNER, PAIR
 from tests.audit.rows import ROW
 
@@ -80,6 +80,19 @@ class Recorder:
         with self._recording(call):
             receipt = self.sky.receipt(call.catalog, call.key, timeout=call.timeout_seconds)
             _note_receipt(call, receipt)
+        return call
+
+    def retract(self, **fields):
+        call = Retract(**fields)
+        with self._recording(call):
+            call.version = self.sky.retract(call.catalog, call.key, timeout=call.timeout_seconds)
+        return call
+
+    def drop(self, **fields):
+        call = Drop(**fields)
+        with self._recording(call):
+            call.version = self.sky.drop(call.catalog, timeout=call.timeout_seconds)
+        return call
 
     def ask(self, question, **fields):
         call = Query(question=question, **fields)
@@ -88,6 +101,7 @@ class Recorder:
             # A caller who looks at `missing` first must not be misled by what fails later.
             call.version, call.missing = result.version, result.missing
             call.answer = _read(result, call)
+        return call
 
     def _result(self, question, timeout_seconds):
         options = {

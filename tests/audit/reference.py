@@ -14,7 +14,7 @@ SEPARATION_TOLERANCE_ARCSEC = 1e-6
 
 
 def _tree(rows):
-    return KDTree(vectors(rows["ra"], rows["dec"]))
+    return KDTree(vectors(rows["ra"], rows["dec"]), balanced_tree=False, compact_nodes=False)
 
 
 def _chord(angle_deg):

@@ -1,18 +1,26 @@
 """A record and its violations, in words."""
 
-from collections import Counter, defaultdict
+from collections import Counter
+from dataclasses import replace
 
-from tests.audit.record import PATIENT_SECONDS, Ingest, Query
+from tests.audit.history import grouped
+from tests.audit.record import PATIENT_SECONDS, Ingest, OnBatch, Query
+
+
+def subject(call):
+    if isinstance(call, Query):
+        question = call.question
+        return question if isinstance(question.left, str) else replace(question, left="a table")
+    return f"{call.catalog}#{call.life}" + (f"/{call.key}" if isinstance(call, OnBatch) else "")
 
 
 def describe(violation, record):
     call, text = violation.call, f"{violation.promise}: {violation.detail}"
     if call is None:
         return text
-    subject = call.question if isinstance(call, Query) else f"{call.catalog}/{call.key}"
     faults = [fault.kind for fault in record.faults if fault.overlaps(call)]
     return (
-        f"{text}\n  {type(call).__name__} of {subject!s:.300}, at version {call.version}"
+        f"{text}\n  {type(call).__name__} of {subject(call)}, at version {call.version}"
         f"\n  began at {call.began - record.calls[0].began:.2f} s, took "
         f"{call.ended - call.began:.3f} of {call.timeout_seconds:.3f} s, under {faults}"
         f"\n  {call.error}: {call.message:.400}"
@@ -20,17 +28,21 @@ def describe(violation, record):
 
 
 def summary(record):
-    """Lines that count the outcomes, and give the longest patient call under each fault."""
+    """Lines that count the outcomes, and say how clients and the cluster fared under each fault."""
     outcomes = Counter((type(call).__name__, _outcome(call)) for call in record.calls)
     for (kind, outcome), count in sorted(outcomes.items()):
         yield f"{count:7} {kind} {outcome}"
-    by_kind = defaultdict(list)
-    for fault in record.faults:
-        by_kind[not fault.is_promised, fault.kind].append(fault)
+    by_kind = grouped(record.faults, lambda fault: (not fault.is_promised, fault.kind))
+    waits_by_cause = grouped(record.waits, lambda wait: wait.cause)
     for (is_beyond, kind), faults in sorted(by_kind.items()):
         ingest, query = (_longest_seconds(record.only(each), faults) for each in (Ingest, Query))
         label = kind + " (beyond the promise)" * is_beyond
-        yield f"{len(faults):7} {label:54} longest ingest {ingest:5.1f} s, query {query:5.1f} s"
+        waits = "".join(
+            f", {goal} in {max(wait.ended - wait.began for wait in waits):.1f} s"
+            for goal, waits in grouped(waits_by_cause[kind], lambda wait: wait.goal).items()
+        )
+        longest = f"longest ingest {ingest:4.1f} s, query {query:4.1f} s"
+        yield f"{len(faults):7} {label:70} {longest}{waits}"
 
 
 def _outcome(call):

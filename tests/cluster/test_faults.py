@@ -1,4 +1,4 @@
-"""Dead, paused and emptied processes may cost time, but never a right answer."""
+"""Dead and paused processes may cost time, but never a right answer."""
 
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -7,16 +7,13 @@ import pytest
 
 import skyweave
 from tests import brute_force
-from tests.cluster.conftest import INFRARED, OPTICAL
+from tests.cluster.conftest import INFRARED, OPTICAL, racks
 from tests.skies import crowds
 
 PAIRS = brute_force.match(OPTICAL, INFRARED, 3)
 
 
-def racks(cluster):
-    return sorted({process["rack"] for process in cluster.processes()})
-
-
+@pytest.mark.parametrize("cluster", [["--repair-after=3600"]], indirect=True, ids=["unrepaired"])
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
 def test_visits_and_queries_go_on_without_a_rack_and_a_node(cluster, sky, fault):
     first, second = racks(cluster)[:2]
@@ -44,16 +41,6 @@ def test_a_visit_taken_while_a_rack_is_down_survives_another_rack_and_a_node(clu
     cluster.send(cluster.processes(rack=second) + cluster.processes(rack=third, role="node")[:1])
     pairs = sky.match("night", "optical", radius=3).to_arrow()
     brute_force.assert_same(pairs, brute_force.match(visit, OPTICAL, 3))
-
-
-def test_nodes_that_come_back_empty_give_no_short_answer(cluster, sky):
-    emptied = [
-        node for rack in racks(cluster)[:2] for node in cluster.processes(rack=rack, role="node")
-    ]
-    cluster.send(emptied)
-    cluster.start(emptied, wiped=True)
-    brute_force.assert_same(sky.match("optical", "infrared", radius=3).to_arrow(), PAIRS)
-    assert not cluster.status()["healthy"]
 
 
 def test_unreachable_sky_is_refused_or_marked_exactly(cluster, sky):

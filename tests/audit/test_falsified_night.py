@@ -1,4 +1,4 @@
-"""A short audited night breaks no promise, and a record falsified in any way is caught."""
+"""The record of a real night is caught out when it is falsified in any way."""
 
 import copy
 from dataclasses import replace
@@ -6,22 +6,17 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.audit import checker, report
+from tests.audit import checker
 from tests.audit.history import History, has_whole_receipt
 from tests.audit.record import PATIENT_SECONDS, Fault, Ingest, Lookup, Query
 from tests.audit.reference import PAIR
-from tests.audit.run import run
 
 WHOLE_SKY = [(0, 12 * 4**29)]
 
 
-@pytest.fixture(scope="module")
-def record(tmp_path_factory):
-    return run(tmp_path_factory.mktemp("audit"), seed=1, seconds=25)
-
-
-def test_no_promise_is_broken_while_machines_fail(record):
-    assert [report.describe(each, record) for each in checker.check(record)] == []
+@pytest.fixture
+def record(nights):
+    return nights["outages"].result().record
 
 
 def first(record, kind, condition=lambda _: True):

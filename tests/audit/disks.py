@@ -1,0 +1,42 @@
+"""Harm that is done to one process's folder."""
+
+import os
+import shutil
+from contextlib import suppress
+
+FLIPS_PER_FILE = 5
+# etcd keeps 64 MiB of zeros ready for its next log file, and makes them again if they are gone.
+_SPARE_LOG = "wal/*.tmp"
+
+
+def copy(disk, old_disk):
+    """Of a frozen process, as a snapshot of its volume would be."""
+    shutil.copytree(disk, old_disk)
+    _trim(old_disk)
+
+
+def roll_back(disk, old_disk):
+    """Swaps them, so that the next roll-back is to another age."""
+    aside = old_disk.with_name("aside")
+    disk.rename(aside)
+    old_disk.rename(disk)
+    aside.rename(old_disk)
+    _trim(old_disk)
+
+
+def flip_bytes(disk, patterns, random):
+    """Returns how many files were damaged."""
+    count = 0
+    for path in sorted(path for pattern in patterns for path in disk.rglob(pattern)):
+        with suppress(FileNotFoundError), path.open("r+b") as file:
+            size = len(file.read().rstrip(b"\0"))
+            for offset in random.integers(size, size=FLIPS_PER_FILE) if size else []:
+                byte = os.pread(file.fileno(), 1, offset)[0]
+                os.pwrite(file.fileno(), bytes([byte ^ 0x10]), offset)
+            count += size > 0
+    return count
+
+
+def _trim(disk):
+    for path in disk.rglob(_SPARE_LOG):
+        path.unlink()

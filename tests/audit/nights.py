@@ -1,0 +1,80 @@
+"""Short nights that between them meet every fault that needs no root."""
+
+import pickle
+import shutil
+from typing import NamedTuple
+
+from tests.audit import checker, report
+from tests.audit.record import Record
+from tests.audit.run import run_local
+
+# Each loss of disks is followed by another, which shows whether the health between them was real.
+NIGHTS = {
+    "outages": [
+        "kill a node",
+        "pause a rack and a node",
+        "kill gateways in mid-commit",
+        "pause the leader",
+        "kill most nodes",
+        "pause a gateway",
+        "kill a rack and the leader",
+        "pause the steward in mid-split",
+        "kill most of the ledger",
+        "pause a rack",
+        "restart everything",
+    ],
+    "empty disks": [
+        "wipe a node",
+        "wipe a rack",
+        "pause gateways in mid-commit",
+        "wipe the leader",
+        "wipe a rack and a node",
+        "wipe gateways in mid-commit",
+        "wipe the steward in mid-split",
+        "restart everything with a wiped rack",
+        "wipe a rack and the leader",
+        "kill a rack and a node",
+    ],
+    "old disks": [
+        "roll back a node",
+        "roll back a rack",
+        "pause most nodes",
+        "roll back the leader",
+        "roll back a rack and a node",
+        "roll back gateways in mid-commit",
+        "roll back the steward in mid-split",
+        "restart everything with an old rack",
+        "roll back a rack and the leader",
+        "kill a rack",
+    ],
+    "damage and change": [
+        "flip bytes of a running rack and node",
+        "join a node",
+        "flip bytes of a stopped rack and node",
+        "kill the steward in mid-split",
+        "destroy a node",
+        "pause a node",
+        "kill the leader",
+        "drain a node",
+        "kill the steward in mid-repair",
+        "kill a gateway",
+        "keep a node away until it is replaced",
+        "pause a rack and the leader",
+    ],
+}
+
+
+class Verdict(NamedTuple):
+    record: Record
+    violations: list[str]
+
+
+def audit(folder, name):
+    """The logs are kept, but not the disks, which are large."""
+    record = run_local(folder, 1 + list(NIGHTS).index(name), NIGHTS[name])
+    for disks in ("data", "old-disks"):
+        shutil.rmtree(folder / disks, ignore_errors=True)
+    violations = [report.describe(each, record) for each in checker.check(record)]
+    if violations:
+        (folder / "record.pickle").write_bytes(pickle.dumps(record))
+    return Verdict(record, violations)

@@ -1,0 +1,137 @@
+"""A short story of removals and faults passes, and each lie told in it is caught by its rule."""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from tests.audit import checker
+from tests.audit.record import Drop, Fault, Ingest, Lookup, Query, Question, Record, Retract, Wait
+from tests.audit.rows import Universe
+
+RANDOM = np.random.default_rng(1)
+UNIVERSE = Universe(RANDOM)
+BAD, GOOD, NEW = (UNIVERSE.observe(RANDOM, 10) for _ in range(3))
+BOTH, NOTHING = np.concatenate([BAD, GOOD]), BAD[:0]
+DOUBT = {"error": "OutcomeUnknown", "version": None}
+REFUSAL = {"error": "Unavailable", "version": None}
+ABSENCE = {"error": "NotFound", "version": None}
+
+
+def ingest(key, rows, version, life=0):
+    return Ingest(catalog="c", life=life, key=key, rows=rows, row_count=len(rows), version=version)
+
+
+def search(version=None, answer=None, at=None):
+    error = "NotFound" if version is None else None
+    return Query(question=Question("c", at=at), version=version, answer=answer, error=error)
+
+
+STORY = {
+    "bad": ingest("bad", BAD, 1),
+    "good": ingest("good", GOOD, 2),
+    "refused retraction": Retract(catalog="c", key="good", **REFUSAL),
+    "doubtful retraction": Retract(catalog="c", key="bad", **DOUBT),
+    "whole": search(3, BOTH),
+    "retraction": Retract(catalog="c", key="bad", version=4),
+    "unknown key": Retract(catalog="c", key="unsent", **ABSENCE),
+    "after retraction": search(4, GOOD),
+    "before retraction": search(3, BOTH, at=3),
+    "bad again": ingest("bad", BAD, 1),
+    "retraction again": Retract(catalog="c", key="bad", version=4),
+    "refused drop": Drop(catalog="c", **REFUSAL),
+    "still there": search(6, GOOD),
+    "drop": Drop(catalog="c", version=8),
+    "after drop": search(),
+    "before drop": search(7, GOOD, at=7),
+    "old key": Lookup(catalog="c", life=1, key="good"),
+    "new": ingest("bad", NEW, 9, life=1),
+    "between lives": search(at=8),
+    "new life": search(10, NEW),
+    "doubtful drop": Drop(catalog="c", life=1, **DOUBT),
+    "not yet dropped": search(12, NEW),
+    "nothing to drop": Drop(catalog="c", life=1, **ABSENCE),
+    "gone": search(),
+    "before doubtful drop": search(11, NEW, at=11),
+}
+
+
+def broken_promises(changes=None, **others):
+    """The calls take turns, one to a second, and `changes` alters some by name."""
+    changes = changes or {}
+    assert changes.keys() <= STORY.keys()
+    calls = [
+        replace(call, began=turn, ended=turn + 0.5, timeout_seconds=1, **changes.get(name, {}))
+        for turn, (name, call) in enumerate(STORY.items())
+    ]
+    return {violation.promise for violation in checker.check(Record(calls, **others))}
+
+
+def answered(version, answer):
+    return {"error": None, "version": version, "answer": answer}
+
+
+def outage(began, ended, is_promised=True):
+    return Fault("kill a rack and a node", [], is_promised, began, ended, held=(began, ended))
+
+
+def test_the_true_story_breaks_no_promise():
+    faults, waits = (
+        [outage(0, 5), outage(2, 4, is_promised=False)],
+        [Wait("health", "a wipe", 5, 9)],
+    )
+    assert broken_promises(faults=faults, waits=waits) == set()
+
+
+LIES = {
+    "a retracted batch shown": ("exact", {"after retraction": {"answer": BOTH}}),
+    "half a batch retracted": ("exact", {"after retraction": {"answer": BOTH[5:]}}),
+    "a retraction that alters the past": ("exact", {"before retraction": {"answer": GOOD}}),
+    "a retracted batch sent back in": ("exact", {"still there": {"answer": BOTH}}),
+    "a refused retraction applied": ("exact", {"still there": {"answer": NOTHING}}),
+    "a drop that empties the past": ("exact", {"before drop": {"answer": NOTHING}}),
+    "old rows in a new life": ("exact", {"new life": {"answer": np.concatenate([GOOD, NEW])}}),
+    "an answer from before a retraction": ("fresh", {"after retraction": answered(3, BOTH)}),
+    "an answer from before a drop": ("fresh", {"after drop": answered(7, GOOD)}),
+    "a drop that hides the past": ("fresh", {"before drop": ABSENCE}),
+    "a doubtful drop that hides the past": ("fresh", {"before doubtful drop": ABSENCE}),
+    "a refused drop applied": ("fresh", {"still there": ABSENCE}),
+    "a new life lost": ("fresh", {"new life": ABSENCE}),
+    "a retracted key freed": ("keys", {"bad again": {"version": 5}}),
+    "a key that stays used after a drop": ("keys", {"new": {"error": "Conflict", "version": None}}),
+    "a receipt that outlives its catalog": ("refused", {"old key": {"version": 2}}),
+    "a retraction slipped into the past": (
+        "ordered",
+        {"doubtful retraction": REFUSAL, "whole": answered(4, GOOD)},
+    ),
+    "a drop slipped into the past": ("ordered", {"drop": {"version": 6}}),
+    "a drop that shares a version": ("ordered", {"drop": {"version": 9}}),
+    "a retraction with two versions": ("retracted", {"retraction again": {"version": 5}}),
+    "a retraction before its batch": ("retracted", {"retraction": {"version": 0}}),
+    "a retraction of nothing": ("retracted", {"unknown key": {"error": None, "version": 5}}),
+    "a batch not found to retract": ("retracted", {"retraction again": ABSENCE}),
+    "a drop before the last change": ("dropped", {"drop": {"version": 3}}),
+    "a catalog not found to drop": ("dropped", {"doubtful drop": REFUSAL}),
+    "a dropped catalog left empty": ("dropped", {"after drop": answered(8, NOTHING)}),
+    "an answer between lives": ("dropped", {"between lives": answered(8, NOTHING)}),
+    "a catalog back after a doubtful drop": ("dropped", {"gone": answered(13, NEW)}),
+    "a strange error of a retraction": ("explicit", {"unknown key": {"error": "Conflict"}}),
+    "a strange error of a drop": ("explicit", {"refused drop": {"error": "InvalidInput"}}),
+}
+
+
+@pytest.mark.parametrize(("promise", "changes"), LIES.values(), ids=LIES)
+def test_a_lie_about_a_removal_is_caught(promise, changes):
+    assert promise in broken_promises(changes)
+
+
+@pytest.mark.parametrize(
+    "held", [(0, 4), (2, 8), (7, 11)], ids=["no query", "no batch", "only a batch sent again"]
+)
+def test_a_standstill_under_a_promised_fault_is_caught(held):
+    assert broken_promises(faults=[outage(*held)]) == {"live"}
+
+
+def test_a_cluster_that_never_heals_is_caught():
+    assert broken_promises(waits=[Wait("health", "a wipe", 5, math.inf)]) == {"heals"}
