@@ -138,3 +138,10 @@ async fn take_stock(
         Err(_) => Err(Error::Unavailable("it does not say what its disk holds".into())),
     }
 }
+
+#[cfg(test)]
+impl From<Vec<Finding>> for Census {
+    fn from(findings: Vec<Finding>) -> Self {
+        Self(findings)
+    }
+}

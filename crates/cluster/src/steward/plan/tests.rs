@@ -1,1 +1,148 @@
+//! Plans for ten nodes in five racks. That they are carried out rightly is the simulation's to show.
 
+use std::sync::Arc;
+
+use arrow::datatypes::Schema;
+use skyweave_error::Error;
+use skyweave_ledger::{
+    Commit, Entry, Fingerprint, Layout, Member, Position, Segment, Target, Version, Versions,
+};
+use skyweave_sky::Radius;
+use skyweave_store::{DiskId, StagingId, Usage};
+
+use super::*;
+use crate::census::Finding;
+
+fn cell(index: u64) -> Cell {
+    Cell::new(2, index).unwrap()
+}
+
+impl Scene {
+    fn of_ten_nodes() -> Self {
+        let usage = Usage { free_bytes: u64::MAX, ..Usage::default() };
+        let mut finding = Finding::default();
+        finding.usage = usage;
+        let (state, upkeep, tiling) = Default::default();
+        let now = Instant::now() + Duration::from_hours(1);
+        let mut scene = Self { state, census: vec![finding; 10].into(), now, upkeep, tiling };
+        let member = |node: u32| Member {
+            name: node.to_string(),
+            rack: (node % 5).to_string(),
+            address: String::new(),
+            disk: DiskId(Default::default()),
+        };
+        scene.apply(Entry::Join((0..10).map(member).collect()));
+        scene.apply(Entry::Place((0..192).map(|index| (cell(index), 1000)).collect()));
+        scene
+    }
+
+    fn apply(&mut self, entry: Entry) {
+        self.state.apply(Position(self.state.position.0 + 1), entry).unwrap();
+    }
+
+    /// Commits a segment of `bytes` to each of `cells`, on its own nodes.
+    fn commit(&mut self, cells: impl Iterator<Item = Cell>, bytes: u64) {
+        let staging = StagingId::fresh();
+        let segment = |(cell, number)| {
+            let own = self.state.placement.nodes(cell).unwrap().iter();
+            let holders = own.map(|&node| self.state.members.holder(node)).collect();
+            let (id, versions) = (staging.segment(number), Versions::default());
+            Segment { id, cell, versions, home_rows: 1, margin_rows: 0, bytes, holders }
+        };
+        let schema = Arc::new(Schema::empty());
+        let layout = Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::USUAL_MARGIN };
+        self.apply(Entry::Commit(Commit {
+            catalog: "stars".into(),
+            key: staging.to_string(),
+            part: None,
+            as_of: Version(0),
+            target: Target::Like(Arc::new(layout)),
+            fingerprint: Fingerprint::default(),
+            epoch: self.state.calendar.now,
+            segments: cells.zip(0..).map(segment).collect(),
+            matches: Vec::new(),
+        }));
+    }
+
+    fn silence(&mut self, nodes: &[u32], seconds: u64) {
+        let absence =
+            (Error::Unavailable("silent".into()), self.now - Duration::from_secs(seconds));
+        nodes
+            .iter()
+            .for_each(|&node| self.census.of_mut(NodeId(node)).absence = Some(absence.clone()));
+    }
+}
+
+fn stocked() -> Scene {
+    let mut scene = Scene::of_ten_nodes();
+    scene.commit((0..192).map(cell), 1000);
+    scene
+}
+
+#[test]
+fn a_cluster_in_order_needs_nothing() {
+    let scene = stocked();
+    assert!(repair(&scene).is_empty() && rearrange(&scene, true).is_empty());
+    assert!(recut(&scene, Version(9), true, StagingId::fresh()).is_empty());
+}
+
+#[test]
+fn a_short_outage_copies_only_what_is_down_to_its_last_copy() {
+    let mut scene = stocked();
+    scene.silence(&[0, 1, 6], 10);
+    assert!(repair(&scene).is_empty());
+    scene.silence(&[0, 1, 6], 40);
+    let mends = repair(&scene);
+    assert!(!mends.is_empty() && mends.iter().all(|mend| mend.segment.holders.len() == 1));
+}
+
+#[test]
+fn a_long_outage_is_mended_between_all_the_others_and_the_most_endangered_first() {
+    let mut scene = stocked();
+    scene.silence(&[0, 1, 6], 200);
+    let mends = repair(&scene);
+    let copies: Vec<_> = mends.iter().map(|mend| mend.segment.holders.len()).collect();
+    assert!(copies.is_sorted() && (copies[0], copies[copies.len() - 1]) == (1, 2));
+    for node in [2, 3, 4, 5, 7, 8, 9].map(NodeId) {
+        assert!(mends.iter().any(|mend| mend.copy_to.contains(&node)));
+        assert!(mends.iter().any(|mend| mend.segment.holders[0].node == node));
+    }
+    assert!(mends.iter().all(|mend| scene.state.members.is_safe(&mend.wanted)));
+}
+
+#[test]
+fn a_full_disk_is_given_nothing() {
+    let mut scene = stocked();
+    scene.silence(&[0], 200);
+    scene.census.of_mut(NodeId(5)).usage.free_bytes = 0;
+    assert!(repair(&scene).iter().all(|mend| mend.copy_to.len() == 1 && mend.copy_to[0].0 != 5));
+}
+
+#[test]
+fn small_segments_merge_without_rewriting_a_large_one() {
+    let mut scene = Scene::of_ten_nodes();
+    for bytes in [10_000_000, 400_000, 200_000, 300, 100_000, 50_000] {
+        scene.commit([cell(7)].into_iter(), bytes);
+    }
+    assert!(recut(&scene, Version(5), true, StagingId::fresh()).is_empty());
+    let rewrites = recut(&scene, Version(6), true, StagingId::fresh());
+    let merged: Vec<_> = rewrites[0].recipe.old.iter().map(|old| old.bytes).collect();
+    assert_eq!(merged, [300, 50_000, 100_000, 200_000]);
+}
+
+#[test]
+fn uneven_nodes_are_evened_out_and_then_left_alone() {
+    let mut scene = stocked();
+    let on_first = |scene: &Scene| {
+        let own = |cell: &Cell| scene.state.placement.nodes(*cell).unwrap().contains(&NodeId(0));
+        (0..192).map(cell).filter(own).collect::<Vec<_>>()
+    };
+    let before = on_first(&scene);
+    scene.commit(before.iter().copied(), 100_000);
+    assert!(rearrange(&scene, false).is_empty());
+    for decision in rearrange(&scene, true) {
+        scene.apply(Entry::Decide(0, decision));
+    }
+    assert!(on_first(&scene).len() < before.len() / 2);
+    assert!(rearrange(&scene, true).is_empty());
+}

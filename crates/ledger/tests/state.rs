@@ -1,0 +1,190 @@
+//! Which entries take effect, and which are void.
+
+#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+use std::sync::Arc;
+
+use arrow::datatypes::Schema;
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{
+    Beat, Change, Commit, Decision, Entry, Fingerprint, Holder, Holders, Layout, Member, Move,
+    NodeId, Position, Replacement, Segment, State, Status, Target, Version, Versions,
+};
+use skyweave_sky::{Cell, Radius};
+use skyweave_store::{DiskId, Epoch, SegmentId, StagingId};
+use uuid::Uuid;
+
+/// Five nodes in five racks, with a steward.
+struct Cluster(State);
+
+impl Cluster {
+    fn new() -> Self {
+        let mut cluster = Self(State::default());
+        cluster.apply(Entry::Join((0..5).map(|node| member(node, node)).collect())).unwrap();
+        cluster.apply(Entry::Claim("first".into(), cluster.0.term.clone())).unwrap();
+        cluster
+    }
+
+    fn apply(&mut self, entry: Entry) -> Result<Version> {
+        self.0.apply(Position(self.0.position.0 + 1), entry)
+    }
+
+    fn decide(&mut self, decision: Decision) -> Result<Version> {
+        self.apply(Entry::Decide(1, decision))
+    }
+
+    fn pass_a_lease(&mut self) {
+        let beat = Beat { seconds: 31, lease_seconds: 30, retention_seconds: 1000 };
+        self.decide(Decision::Beat(beat)).unwrap();
+    }
+
+    /// A batch that is staged now, on the first three nodes.
+    fn staged(&self, key: &str) -> Commit {
+        let schema = Arc::new(Schema::empty());
+        let layout = Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::USUAL_MARGIN };
+        Commit {
+            catalog: "stars".into(),
+            key: key.into(),
+            part: None,
+            as_of: self.0.version(),
+            target: Target::Like(Arc::new(layout)),
+            fingerprint: Fingerprint { rows: 1, hash: 7 },
+            epoch: self.0.calendar.now,
+            segments: vec![segment(&[0, 1, 2])],
+            matches: Vec::new(),
+        }
+    }
+
+    fn commit(&mut self, key: &str) -> Segment {
+        let commit = self.staged(key);
+        self.apply(Entry::Commit(commit.clone())).unwrap();
+        commit.segments[0].clone()
+    }
+
+    fn keepers(&self, segment: SegmentId) -> Vec<u32> {
+        self.0.kept().filter(|(_, id)| *id == segment).map(|(node, _)| node.0).collect()
+    }
+}
+
+fn member(node: u32, disk: u32) -> Member {
+    let (name, disk) = (node.to_string(), DiskId(Uuid::from_u128(disk.into())));
+    Member { rack: name.clone(), address: name.clone(), name, disk }
+}
+
+fn holders(nodes: &[u32]) -> Holders {
+    nodes.iter().map(|&node| Holder { node: NodeId(node), generation: 0 }).collect()
+}
+
+fn segment(nodes: &[u32]) -> Segment {
+    Segment {
+        id: StagingId::fresh().segment(0),
+        cell: Cell::new(0, 0).unwrap(),
+        versions: Versions::default(),
+        home_rows: 1,
+        margin_rows: 0,
+        bytes: 50,
+        holders: holders(nodes),
+    }
+}
+
+fn moving(segment: &Segment, added: &[u32], removed: &[u32]) -> Vec<Move> {
+    let (added, removed) = (holders(added), holders(removed));
+    vec![Move { owner: Version(1), segment: segment.key(), added, removed }]
+}
+
+#[test]
+fn a_key_takes_one_batch_however_often_it_is_sent() {
+    let mut cluster = Cluster::new();
+    let (first, again, mut other) = (cluster.staged("a"), cluster.staged("a"), cluster.staged("a"));
+    other.fingerprint.hash += 1;
+    assert_eq!(cluster.apply(Entry::Commit(first)), Ok(Version(1)));
+    assert_eq!(cluster.apply(Entry::Commit(again)), Ok(Version(1)));
+    assert!(matches!(cluster.apply(Entry::Commit(other)), Err(Error::Conflict(_))));
+    assert_eq!((cluster.0.version(), cluster.0.catalogs.segments().count()), (Version(1), 1));
+}
+
+#[test]
+fn nothing_that_was_written_before_the_fence_can_enter_the_ledger() {
+    let mut cluster = Cluster::new();
+    let (old, late) = (cluster.commit("a"), cluster.staged("b"));
+    cluster.pass_a_lease();
+    assert!(cluster.apply(Entry::Commit(late)).is_err());
+    assert!(cluster.decide(Decision::Move(Epoch(0), moving(&old, &[3], &[]))).is_err());
+    let new = vec![segment(&[0, 1, 2])];
+    let replacement = Replacement { owner: Version(1), old: vec![old.key()], new };
+    assert!(cluster.decide(Decision::Replace(Epoch(0), vec![replacement])).is_err());
+    assert_eq!((cluster.0.kept().count(), cluster.keepers(old.id)), (3, vec![0, 1, 2]));
+}
+
+#[test]
+fn a_commit_whose_disk_was_replaced_meanwhile_is_void_until_that_disk_is_back() {
+    let mut cluster = Cluster::new();
+    let commit = Entry::Commit(cluster.staged("a"));
+    cluster.apply(Entry::Join(vec![member(1, 99)])).unwrap();
+    assert!(matches!(cluster.apply(commit.clone()), Err(Error::Unavailable(_))));
+    cluster.apply(Entry::Join(vec![member(1, 1)])).unwrap();
+    assert_eq!(cluster.apply(commit), Ok(Version(1)));
+}
+
+#[test]
+fn a_late_attempt_neither_revives_a_dropped_catalog_nor_drops_its_successor() {
+    let mut cluster = Cluster::new();
+    let late_commit = Entry::Commit(cluster.staged("a"));
+    cluster.commit("a");
+    let drop = Entry::Change(Change::Drop("stars".into()), Version(1));
+    assert_eq!(cluster.apply(drop.clone()), Ok(Version(2)));
+    assert!(cluster.apply(late_commit).is_err());
+    cluster.commit("a");
+    assert_eq!(cluster.apply(drop), Ok(Version(2)));
+    assert_eq!(cluster.0.catalogs.get("stars").unwrap().created, Version(3));
+}
+
+#[test]
+fn a_copy_goes_only_if_the_rest_are_safe_and_then_only_after_a_lease() {
+    let mut cluster = Cluster::new();
+    let segment = cluster.commit("a");
+    cluster.decide(Decision::Move(Epoch(0), moving(&segment, &[], &[0]))).unwrap();
+    assert!(!cluster.0.has_retired());
+    cluster.decide(Decision::Move(Epoch(0), moving(&segment, &[3], &[0]))).unwrap();
+    assert_eq!(cluster.keepers(segment.id), [1, 2, 3, 0]);
+    cluster.pass_a_lease();
+    assert_eq!(cluster.keepers(segment.id), [1, 2, 3]);
+}
+
+#[test]
+fn segments_are_replaced_once_and_only_by_safe_ones() {
+    let mut cluster = Cluster::new();
+    let old = vec![cluster.commit("a").key(), cluster.commit("b").key()];
+    let [unsafe_one, first, second] = [&[0, 1][..], &[0, 1, 2], &[0, 1, 2]].map(segment);
+    let replacing = [unsafe_one, first.clone(), second].map(|new| Replacement {
+        owner: Version(1),
+        old: old.clone(),
+        new: vec![new],
+    });
+    cluster.decide(Decision::Replace(Epoch(0), replacing.into())).unwrap();
+    assert_eq!(cluster.0.catalogs.segments().collect::<Vec<_>>(), [(Version(1), &first)]);
+}
+
+#[test]
+fn a_steward_that_has_been_replaced_decides_nothing() {
+    let mut cluster = Cluster::new();
+    let seen = cluster.0.term.clone();
+    cluster.pass_a_lease();
+    assert!(cluster.apply(Entry::Claim("hasty".into(), seen)).is_err());
+    cluster.apply(Entry::Claim("second".into(), cluster.0.term.clone())).unwrap();
+    assert!(cluster.decide(Decision::Beat(Beat::default())).is_err());
+}
+
+#[test]
+fn a_draining_node_leaves_only_when_it_holds_nothing() {
+    let mut cluster = Cluster::new();
+    cluster.apply(Entry::Change(Change::Drain("0".into()), Version(0))).unwrap();
+    let segment = cluster.commit("a");
+    cluster.decide(Decision::Release(NodeId(0))).unwrap();
+    assert_eq!(cluster.0.members.status(NodeId(0)), Status::Draining);
+    cluster.decide(Decision::Move(Epoch(0), moving(&segment, &[3], &[0]))).unwrap();
+    cluster.pass_a_lease();
+    cluster.decide(Decision::Release(NodeId(0))).unwrap();
+    assert_eq!(cluster.0.members.status(NodeId(0)), Status::Left);
+    assert!(cluster.apply(Entry::Commit(cluster.staged("b"))).is_err());
+}
