@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use skyweave_client::{Call, Error, Query, Sky, Source, Version};
 use skyweave_ledger::{EtcdAccess, EtcdLog, EtcdTls, Log};
-use skyweave_protocol::{Stage, Work};
+use skyweave_protocol::{Stage, Sweep, Work};
 use skyweave_query::{Binding, Task};
 use skyweave_security::{Credentials, GatewaySecrets, NodeSecrets, client_tls};
-use skyweave_store::StagingId;
+use skyweave_store::{Epoch, StagingId};
 use skyweave_wire::connect_to_nodes;
 use tokio::runtime::Runtime;
 use tokio_rustls::rustls::crypto::ring;
@@ -146,12 +146,15 @@ fn a_nodes_certificate_brings_no_plan_or_batch_to_a_node_and_does_not_open_the_l
     Runtime::new().unwrap().block_on(async {
         let [as_gateway, as_node] = [gateway_secrets.to_nodes(), node_secrets.to_nodes()]
             .map(|tls| connect_to_nodes(tls)(text(&node, "address")).unwrap());
-        let disk = as_gateway.greet(Version(0)).await.unwrap().disk;
-        let stage = Stage { disk, staging: StagingId::fresh(), segments: Vec::new() };
+        let disk = as_gateway.take_stock(Vec::new()).await.unwrap().disk;
+        let stage =
+            Stage { disk, epoch: Epoch(0), staging: StagingId::fresh(), segments: Vec::new() };
         as_gateway.stage(stage.clone()).await.unwrap();
         as_gateway.answer(work.clone()).await.unwrap();
         as_node.ping().await.unwrap();
         assert!(matches!(as_node.stage(stage).await, Err(Error::Denied(_))));
+        let sweep = Sweep { disk, fence: Epoch(u64::MAX), kept: Vec::new() };
+        assert!(matches!(as_node.sweep(sweep).await, Err(Error::Denied(_))));
         let refusal = as_node.answer(work).await.err().unwrap().to_string();
         assert!(refusal.contains("from gateways only"), "{refusal}");
 

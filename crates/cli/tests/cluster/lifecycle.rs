@@ -42,14 +42,15 @@ fn a_cluster_lists_its_real_processes_and_matches_as_an_embedded_store_does() {
 
 #[test]
 fn a_killed_process_of_any_role_stays_dead_until_it_is_started_at_its_address() {
-    let site = Site::with_cluster("");
+    let site = Site::with_cluster("--repair-after 3600");
     site.fail("cluster start --dir c node-0", 2, "running already");
     site.fail("cluster start --dir c node-9", 3, "node-9");
-    for name in ["node-0", "gateway-0", "ledger-0"] {
+    // A gateway keeps no data, and a dead node's copies are made again only after `--repair-after`.
+    for (name, is_healthy) in [("node-0", false), ("gateway-0", true), ("ledger-0", false)] {
         let before = site.process(name);
         kill(&before);
         site.check_matches();
-        assert_eq!(site.status()["healthy"], false);
+        assert_eq!(site.status()["healthy"], is_healthy);
         assert_eq!(site.process(name)["alive"], false);
 
         site.succeed(&format!("cluster start --dir c {name}"));
@@ -61,15 +62,26 @@ fn a_killed_process_of_any_role_stays_dead_until_it_is_started_at_its_address() 
 }
 
 #[test]
-fn a_process_starts_without_its_folder_and_lost_copies_are_not_called_healthy() {
+fn a_process_starts_without_its_folder_and_is_healthy_only_with_its_copies_back() {
     let site = Site::with_cluster("");
-    for (name, is_healthy) in [("ledger-1", true), ("gateway-1", true), ("node-1", false)] {
+    let rows = || {
+        let health: Value = serde_json::from_str(&site.succeed("health --json").out).unwrap();
+        health["nodes"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|node| node["rows"].as_u64())
+            .sum::<Option<u64>>()
+    };
+    let before = rows().unwrap();
+    for name in ["ledger-1", "gateway-1", "node-1"] {
         let process = site.process(name);
         kill(&process);
         fs::remove_dir_all(text(&process, "dir")).unwrap();
         site.succeed(&format!("cluster start --dir c {name}"));
         assert_eq!(site.process(name)["alive"], true);
-        eventually(|| site.status()["healthy"] == is_healthy);
+        eventually(|| site.status()["healthy"] == true);
+        assert!(rows().unwrap() >= before);
         site.check_matches();
     }
     site.succeed("ingest more sky/infrared");

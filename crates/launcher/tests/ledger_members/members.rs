@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
 use skyweave_launcher::ledger_member::{LedgerMember, Member, TlsFiles, find_etcd};
-use skyweave_ledger::{EtcdAccess, EtcdLog, EtcdTls, Log, Proposal, Version};
+use skyweave_ledger::{EtcdAccess, EtcdLog, EtcdTls, Log, Position};
 use skyweave_security::{Credentials, GatewaySecrets, LedgerSecrets, create_secrets};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -20,7 +20,7 @@ pub(crate) struct Members {
     pub(crate) log: EtcdLog,
     pub(crate) tls: EtcdTls,
     processes: [Option<Child>; 5],
-    acknowledged: Vec<(Version, Vec<u8>)>,
+    acknowledged: Vec<(Position, Vec<u8>)>,
     folder: TempDir,
 }
 
@@ -164,16 +164,15 @@ impl Members {
     pub(crate) async fn append(&mut self) {
         for _ in 0..20 {
             let entry = self.acknowledged.len().to_string().into_bytes();
-            let proposal = Proposal { entry: entry.clone(), expects: Vec::new(), sets: Vec::new() };
-            self.acknowledged.push((self.log.append(proposal).await.unwrap().unwrap(), entry));
+            self.acknowledged.push((self.log.append(entry.clone()).await.unwrap(), entry));
         }
     }
 
     /// Checks that the log takes more entries, and holds exactly those acknowledged.
     pub(crate) async fn check(&mut self) {
         self.append().await;
-        let read = self.log.read(Version(0), self.log.pin().await.unwrap()).await;
-        assert_eq!(read.unwrap(), self.acknowledged);
+        let read = self.log.read(Position(0), self.log.pin().await.unwrap()).await;
+        assert_eq!(read.unwrap().entries, self.acknowledged);
     }
 }
 
