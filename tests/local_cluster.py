@@ -35,6 +35,15 @@ class Cluster:
     def status(self):
         return json.loads(self.command("status", "--json"))
 
+    def operate(self, *arguments, check=True):
+        """Runs one of an operator's commands."""
+        access = ["--url", self.description["url"], "--token", self.description["token"]]
+        line = [self.binary, *arguments, *access]
+        return subprocess.run(line, check=check, capture_output=True, text=True)
+
+    def health(self):
+        return json.loads(self.operate("health", "--json").stdout)
+
     def connect(self):
         return skyweave.connect(self.description["url"], token=self.description["token"])
 
@@ -54,10 +63,14 @@ class Cluster:
             self.command("start", process["name"])
         self.description = self.status()
 
-    def counter(self, name):
-        """A counter's sum over the first gateway and all the nodes."""
+    def counter(self, name, *, gateways=False):
+        """A counter's sum over the first gateway and all the nodes or, if asked, all `gateways`."""
+        pages = [each["http"] for each in self.processes(role="gateway")]
+        return sum(self._counter_at(page, name) for page in (pages if gateways else pages[:1]))
+
+    def _counter_at(self, page, name):
         headers = {"Authorization": f"Bearer {self.description['token']}"}
-        request = urllib.request.Request(f"{self.description['http']}/metrics", headers=headers)
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as page:
-            text = page.read().decode()
+        request = urllib.request.Request(f"{page}/metrics", headers=headers)
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as reply:
+            text = reply.read().decode()
         return sum(map(float, re.findall(rf"^{name}(?:{{.*}})? (\S+)$", text, re.MULTILINE)))
