@@ -1,10 +1,14 @@
 //! The errors that Skyweave's callers see. Each kind tells the caller what to do next.
 
+mod contain;
+
 use std::fmt::Display;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+
+pub use contain::contain;
 
 /// The result of anything that can fail in Skyweave.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
