@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::cast;
-use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
 use parquet::basic::Type;
 use parquet::file::metadata::ColumnChunkMetaData;
 use skyweave_error::Result;
 
 use super::guard::{MISCOUNTED, damaged, guarded};
 use super::open::Part;
+use super::pages::CheckedGroup;
 use crate::batch::{BATCH_BYTES, BATCH_ROWS, Batches, assemble};
 use crate::parallel::{BUDGET_BYTES, Job, SMALL_JOB_BYTES, cores, in_order, side_by_side};
 use crate::source::Selection;
@@ -101,11 +102,20 @@ impl RowGroup {
             // Opened anew, because readers of one descriptor would move each other's position.
             let opened = file.open()?;
             guarded(file, || {
-                ParquetRecordBatchReaderBuilder::new_with_metadata(opened, footer.clone())
-                    .with_row_groups(vec![self.index])
-                    .with_projection(ProjectionMask::roots(footer.parquet_schema(), roots.to_vec()))
-                    .with_batch_size(self.batch_rows())
-                    .build()
+                let (schema, types) = (footer.parquet_schema(), footer.schema().fields());
+                let wanted = ProjectionMask::roots(schema, roots.to_vec());
+                let levels = parquet_to_arrow_field_levels(schema, wanted, Some(types))?;
+                let group = CheckedGroup {
+                    file: opened.into(),
+                    footer: footer.metadata(),
+                    index: self.index,
+                };
+                ParquetRecordBatchReader::try_new_with_row_groups(
+                    &levels,
+                    &group,
+                    self.batch_rows(),
+                    None,
+                )
             })
         };
         (0..lanes).map(reader).collect()

@@ -1,8 +1,10 @@
 //! Parquet files, with a row group as the unit of parallel work.
 
 mod decode;
+mod footer;
 mod guard;
 mod open;
+mod pages;
 mod write;
 
 pub(crate) use open::Files;

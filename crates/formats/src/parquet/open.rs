@@ -7,6 +7,7 @@ use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use skyweave_error::{Result, invalid};
 
 use super::decode;
+use super::footer::look_over;
 use super::guard::{MISCOUNTED, damaged, guarded};
 use crate::batch::Batches;
 use crate::columns;
@@ -77,6 +78,7 @@ fn loosened(data_type: &DataType) -> DataType {
 impl Part {
     fn open(file: InputFile) -> Result<Self> {
         let opened = file.open()?;
+        guarded(&file, || look_over(&opened))?;
         let footer =
             guarded(&file, || ArrowReaderMetadata::load(&opened, ArrowReaderOptions::new()))?;
         let metadata = footer.metadata();
