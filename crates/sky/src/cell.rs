@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use skyweave_error::{Result, invalid};
+use skyweave_error::{Error, Result, invalid};
 
 use crate::position::wrap_ra;
 use crate::reach::Reach;
@@ -22,6 +22,7 @@ const CENTRE_TO_CORNER: f64 = 1.07;
 
 /// A NESTED HEALPix cell. Cells sort by their first key, an ancestor before its descendants.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "(Key, u8)", into = "(Key, u8)")]
 pub struct Cell {
     first_key: Key,
     order: u8,
@@ -116,6 +117,26 @@ impl Cell {
         around.dedup();
         let around = around.into_iter().map(move |index| index << spare_bits(order));
         std::iter::once(self).chain(around.map(move |first_key| Self { first_key, order }))
+    }
+}
+
+impl TryFrom<(Key, u8)> for Cell {
+    type Error = Error;
+
+    fn try_from((first_key, order): (Key, u8)) -> Result<Self> {
+        let cell = Self::new(order, first_key >> spare_bits(order.min(Self::DEEPEST_ORDER)))?;
+        if cell.first_key != first_key {
+            return Err(invalid!(
+                "no cell of order {order} begins at {first_key}; give its first key"
+            ));
+        }
+        Ok(cell)
+    }
+}
+
+impl From<Cell> for (Key, u8) {
+    fn from(cell: Cell) -> Self {
+        (cell.first_key, cell.order)
     }
 }
 

@@ -1,13 +1,14 @@
 //! Positions on the sphere, and the one test of separation that decides every pair.
 
 use serde::{Deserialize, Serialize};
-use skyweave_error::{Result, invalid};
+use skyweave_error::{Error, Result, invalid};
 
 use crate::trigonometry::{arcsine, cosine, sine};
 use crate::{Angle, Cell, Key};
 
 /// An ICRS position, with RA in `[0, 360)` and declination in `[-90, 90]` degrees.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "[f64; 2]", into = "[f64; 2]")]
 pub struct Position {
     pub(crate) ra_deg: f64,
     pub(crate) dec_deg: f64,
@@ -70,6 +71,20 @@ impl Position {
         let from_axis = cosine(self.dec_deg);
         let sine_ra = cosine(if self.ra_deg > 270.0 { 450.0 } else { 90.0 } - self.ra_deg);
         [-from_axis * cosine(self.ra_deg - 180.0), from_axis * sine_ra, sine(self.dec_deg)]
+    }
+}
+
+impl TryFrom<[f64; 2]> for Position {
+    type Error = Error;
+
+    fn try_from([ra_deg, dec_deg]: [f64; 2]) -> Result<Self> {
+        Self::new(ra_deg, dec_deg)
+    }
+}
+
+impl From<Position> for [f64; 2] {
+    fn from(position: Position) -> Self {
+        [position.ra_deg, position.dec_deg]
     }
 }
 

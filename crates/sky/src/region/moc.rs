@@ -3,18 +3,20 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use skyweave_error::{Result, invalid};
+use skyweave_error::{Error, Result, invalid};
 
 use super::Overlap;
 use crate::{Cell, EVERY_KEY, Key};
 
 /// Ranges in order, none empty and no two touching.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<Range<Key>>")]
 pub(super) struct Moc(Vec<Range<Key>>);
 
-impl Moc {
-    pub(super) fn new(ranges: impl IntoIterator<Item = Range<Key>>) -> Result<Self> {
-        let mut ranges: Vec<_> = ranges.into_iter().collect();
+impl TryFrom<Vec<Range<Key>>> for Moc {
+    type Error = Error;
+
+    fn try_from(mut ranges: Vec<Range<Key>>) -> Result<Self> {
         if let Some(bad) =
             ranges.iter().find(|keys| keys.start > keys.end || keys.end > EVERY_KEY.end)
         {
@@ -33,7 +35,9 @@ impl Moc {
         });
         Ok(Self(ranges))
     }
+}
 
+impl Moc {
     pub(super) fn overlap(&self, keys: Range<Key>) -> Overlap {
         match self.0.get(self.0.partition_point(|range| range.end <= keys.start)) {
             None => Overlap::None,

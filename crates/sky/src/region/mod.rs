@@ -7,7 +7,7 @@ mod rectangle;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use skyweave_error::{Result, invalid};
+use skyweave_error::{Error, Result, invalid};
 
 use crate::{Angle, Cell, Key, Points, Position, rows_in};
 use moc::Moc;
@@ -22,6 +22,7 @@ const CLOSER_ORDERS: u8 = 8;
 
 /// A part of the sky, its boundary included.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "Shape")]
 pub struct Region(Shape);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +31,19 @@ enum Shape {
     Rectangle(Rectangle),
     Polygon(Polygon),
     Moc(Moc),
+}
+
+/// Checks a shape that was deserialized. Polygons and maps have checked themselves.
+impl TryFrom<Shape> for Region {
+    type Error = Error;
+
+    fn try_from(shape: Shape) -> Result<Self> {
+        match shape {
+            Shape::Cone { centre, radius } => Self::cone(centre, radius),
+            Shape::Rectangle(rectangle) => Ok(Self(Shape::Rectangle(rectangle.checked()?))),
+            Shape::Polygon(_) | Shape::Moc(_) => Ok(Self(shape)),
+        }
+    }
 }
 
 /// How much of a cell a region holds.
@@ -69,14 +83,15 @@ impl Region {
         Ok(Self(Shape::Rectangle(Rectangle::new(ra_deg, dec_deg)?)))
     }
 
-    /// A polygon with great-circle edges, convex or not, that fits in a hemisphere.
+    /// A polygon with great-circle edges, convex or not, that fits in a hemisphere and does not cross
+    /// itself.
     pub fn polygon(vertices: &[Position]) -> Result<Self> {
-        Ok(Self(Shape::Polygon(Polygon::new(vertices)?)))
+        Ok(Self(Shape::Polygon(vertices.to_vec().try_into()?)))
     }
 
     /// A multi-order coverage map: the union of half-open ranges of keys.
     pub fn moc(ranges: impl IntoIterator<Item = Range<Key>>) -> Result<Self> {
-        Ok(Self(Shape::Moc(Moc::new(ranges)?)))
+        Ok(Self(Shape::Moc(Vec::from_iter(ranges).try_into()?)))
     }
 
     /// A multi-order coverage map in the IVOA's text form, such as `3/10-12 4/200`.

@@ -1,7 +1,7 @@
 //! A polygon with great-circle edges.
 
 use serde::{Deserialize, Serialize};
-use skyweave_error::{Result, invalid};
+use skyweave_error::{Error, Result, invalid};
 
 use super::Overlap;
 use crate::{Angle, Position};
@@ -11,25 +11,36 @@ type Vector = [f64; 3];
 /// A point this many radians (2e-10") from an edge is on it: rounding could put it on either side.
 const ON_THE_EDGE: f64 = 1e-15;
 
+/// Edges cross only if each reaches this many radians (2e-8") to both sides of the other. Edges that
+/// merely touch, or lie on one great circle, differ by rounding alone.
+const ACROSS_THE_EDGE: f64 = 1e-13;
+
+/// Every node that gets the polygon compares each edge with each other, and each row with them all.
+const MOST_VERTICES: usize = 4096;
+
 /// Seen from the centre of the sphere, the polygon is a flat one on the plane that touches the
 /// sphere at `middle`, for great circles project to straight lines.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<Position>", into = "Vec<Position>")]
 pub(super) struct Polygon {
+    corners: Vec<Position>,
     vertices: Vec<Vector>,
     middle: Vector,
     axes: [Vector; 2],
 }
 
-impl Polygon {
-    pub(super) fn new(corners: &[Position]) -> Result<Self> {
+impl TryFrom<Vec<Position>> for Polygon {
+    type Error = Error;
+
+    fn try_from(corners: Vec<Position>) -> Result<Self> {
         let mut vertices: Vec<Vector> = corners.iter().map(|corner| corner.unit_vector()).collect();
         vertices.dedup();
         if vertices.len() > 1 && vertices.first() == vertices.last() {
             vertices.pop();
         }
-        if vertices.len() < 3 {
+        if !(3..=MOST_VERTICES).contains(&vertices.len()) {
             return Err(invalid!(
-                "the polygon has {} distinct vertices; give 3 or more",
+                "the polygon has {} distinct vertices; give 3 to {MOST_VERTICES}, or a MOC",
                 vertices.len()
             ));
         }
@@ -38,9 +49,24 @@ impl Polygon {
         })?;
         let aside = if middle[2].abs() < 0.5 { [0.0, 0.0, 1.0] } else { [1.0, 0.0, 0.0] };
         let first_axis = unit(cross(aside, middle));
-        Ok(Self { vertices, middle, axes: [first_axis, cross(middle, first_axis)] })
+        let polygon =
+            Self { corners, vertices, middle, axes: [first_axis, cross(middle, first_axis)] };
+        if polygon.crosses_itself() {
+            return Err(invalid!(
+                "the polygon crosses itself; give its vertices in order around it"
+            ));
+        }
+        Ok(polygon)
     }
+}
 
+impl From<Polygon> for Vec<Position> {
+    fn from(polygon: Polygon) -> Self {
+        polygon.corners
+    }
+}
+
+impl Polygon {
     pub(super) fn contains(&self, position: Position) -> bool {
         let point = position.unit_vector();
         self.encloses(point) || self.has_edge_within(point, ON_THE_EDGE)
@@ -57,6 +83,19 @@ impl Polygon {
 
     fn edges(&self) -> impl Iterator<Item = (Vector, Vector)> {
         self.vertices.iter().copied().zip(self.vertices.iter().copied().cycle().skip(1))
+    }
+
+    /// Within a hemisphere, two edges cross if each has an end on either side of the other's circle.
+    fn crosses_itself(&self) -> bool {
+        let with_normal = |(from, to)| [from, to, unit(cross(from, minus(to, from)))];
+        let edges: Vec<_> = self.edges().map(with_normal).collect();
+        let divides = |&[origin, _, normal]: &[Vector; 3], &[from, to, _]: &[Vector; 3]| {
+            let (from, to) = (dot(minus(from, origin), normal), dot(minus(to, origin), normal));
+            from.min(to) < -ACROSS_THE_EDGE && from.max(to) > ACROSS_THE_EDGE
+        };
+        edges.iter().enumerate().any(|(place, edge)| {
+            edges[..place].iter().any(|other| divides(edge, other) && divides(other, edge))
+        })
     }
 
     /// A ray from an enclosed point crosses an odd number of edges.

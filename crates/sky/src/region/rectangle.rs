@@ -18,12 +18,17 @@ pub(super) struct Rectangle {
 impl Rectangle {
     pub(super) fn new([west, east]: [f64; 2], [south, north]: [f64; 2]) -> Result<Self> {
         let (south_west, north_east) = (Position::new(west, south)?, Position::new(east, north)?);
+        Self { south_west, north_east, has_every_ra: east - west >= 360.0 }.checked()
+    }
+
+    pub(super) fn checked(self) -> Result<Self> {
+        let (south, north) = (self.south_west.dec_deg, self.north_east.dec_deg);
         if south > north {
             return Err(invalid!(
                 "the box's declinations run from {south} down to {north}; give the smaller first"
             ));
         }
-        Ok(Self { south_west, north_east, has_every_ra: east - west >= 360.0 })
+        Ok(self)
     }
 
     pub(super) fn contains(&self, position: Position) -> bool {

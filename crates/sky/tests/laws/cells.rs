@@ -1,6 +1,8 @@
 //! Keys, and the bounds on how far a cell reaches.
 
 use proptest::prelude::*;
+use serde::Deserialize;
+use serde::de::value::{self, SeqDeserializer};
 use skyweave_reference::separation_arcsec;
 use skyweave_sky::{Angle, Cell, EVERY_KEY};
 
@@ -48,4 +50,13 @@ proptest! {
             prop_assert!(cell.may_be_within(distance, Cell::containing(partner.key(), other_order)));
         }
     }
+}
+
+#[test]
+fn a_cell_is_checked_when_it_is_deserialized() {
+    let read = |key: u64, order: u64| {
+        Cell::deserialize(SeqDeserializer::<_, value::Error>::new([key, order].into_iter())).ok()
+    };
+    assert_eq!(read(5 << 56, 1), Cell::new(1, 5).ok());
+    assert_eq!([read(0, 200), read(1, 0), read(12 << 58, 0)], [None; 3]);
 }

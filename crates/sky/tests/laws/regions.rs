@@ -116,3 +116,18 @@ fn the_cones_that_trap_other_libraries_lose_no_cell() {
     let cone = Region::cone(at(ra, dec), Angle::from_arcsec(arcsec)).unwrap();
     assert_ne!(cone.overlap(Cell::new(8, 196_575).unwrap()), Overlap::None);
 }
+
+#[test]
+fn a_polygon_may_touch_itself_but_not_cross_itself() {
+    for size_deg in [1e-6, 1.0, 15.0] {
+        let polygon = |corners: &[(u8, u8)]| {
+            let place =
+                |&(x, y): &(u8, u8)| at(359.0 + f64::from(x) * size_deg, f64::from(y) * size_deg);
+            Region::polygon(&corners.iter().map(place).collect::<Vec<_>>())
+        };
+        let bow_tie = polygon(&[(0, 0), (1, 1), (1, 0), (0, 1)]);
+        assert!(bow_tie.unwrap_err().to_string().contains("crosses itself"));
+        polygon(&[(0, 0), (0, 1), (0, 2), (0, 3), (0, 4), (3, 4), (3, 0), (2, 0), (1, 0)]).unwrap();
+        polygon(&[(0, 0), (4, 0), (4, 4), (0, 0), (2, 1), (3, 2), (3, 1), (2, 1)]).unwrap();
+    }
+}
