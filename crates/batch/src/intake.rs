@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, Int64Array, RecordBatch, UInt64Array};
 use arrow::compute::{CastOptions, cast, cast_with_options, concat};
-use arrow::datatypes::{DataType, Field, Float64Type, Schema};
+use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Schema};
 use arrow::error::ArrowError;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Fingerprint, Layout};
@@ -12,7 +12,10 @@ use skyweave_sky::{Position, Radius};
 
 use crate::layout::{check_fits, new_layout, not_degrees};
 use crate::types::stored_type;
-use crate::{ColumnNames, Run, fingerprint, sort};
+use crate::{ColumnNames, Run, check_unpacked, fingerprint, sort, unpacked_bytes};
+
+/// Columns are found by name, which takes time in the square of their number.
+const MOST_COLUMNS: usize = 10_000;
 
 /// What a table is taken in for.
 #[derive(Clone, Copy)]
@@ -49,6 +52,9 @@ pub struct Intake {
 impl Intake {
     /// Checks a table's columns.
     pub fn new(given: &Schema, names: &ColumnNames, purpose: Purpose<'_>) -> Result<Self> {
+        if given.fields().len() > MOST_COLUMNS {
+            return Err(invalid!("the table has over {MOST_COLUMNS} columns; leave some out"));
+        }
         let fields = given.fields().iter().enumerate();
         if let Some((_, twice)) =
             fields.clone().find(|(index, field)| given.index_of(field.name()).ok() != Some(*index))
@@ -69,6 +75,24 @@ impl Intake {
         let sources =
             layout.schema.fields().iter().map(|field| given.index_of(field.name()).ok()).collect();
         Ok(Self { layout, sources, given: given.clone() })
+    }
+
+    /// Checks that `batch` has the table's columns, and finds how large it will be once converted.
+    pub fn weigh(&self, batch: &RecordBatch) -> Result<usize> {
+        let (found, declared) = (batch.schema_ref().fields(), self.given.fields());
+        let is_same = |(found, declared): (&FieldRef, &FieldRef)| {
+            found.name() == declared.name() && found.data_type() == declared.data_type()
+        };
+        if found.len() != declared.len() || !found.iter().zip(declared).all(is_same) {
+            return Err(invalid!(
+                "a batch has other columns than its table's heading; give every batch the table's schema"
+            ));
+        }
+        let bytes = |(field, source): (&FieldRef, &Option<usize>)| {
+            Some(unpacked_bytes(batch.column((*source)?), field.data_type()))
+        };
+        let columns = self.layout.schema.fields().iter().zip(&self.sources).filter_map(bytes);
+        check_unpacked(columns.fold(0, usize::saturating_add))
     }
 
     /// Checks every row of `chunk`, and sorts them by key.

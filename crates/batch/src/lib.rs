@@ -12,8 +12,10 @@ mod names;
 mod run;
 mod sort;
 mod types;
+mod unpacked;
 
 pub use cut::{Cut, Cuts, Sharing};
 pub use intake::{Chunk, Intake, Purpose};
 pub use names::ColumnNames;
 pub use run::Run;
+pub use unpacked::{check_unpacked, unpacked_bytes};

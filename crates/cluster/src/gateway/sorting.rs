@@ -10,7 +10,7 @@ use skyweave_error::Result;
 use skyweave_ledger::{Fingerprint, State};
 use skyweave_protocol::MOST_ROWS_OF_A_VISIT;
 use skyweave_sky::{Radius, Tiling, TilingPolicy};
-use skyweave_store::{Scratch, batch_bytes};
+use skyweave_store::Scratch;
 
 use super::Gateway;
 use crate::workers::start;
@@ -127,7 +127,9 @@ impl Gateway {
 
 /// The table in chunks, each with its size.
 fn chunks(incoming: Incoming) -> BoxStream<'static, Result<(Chunk, usize)>> {
-    let Incoming { batches, table, first_place, .. } = incoming;
+    let Incoming { intake, batches, table, first_place, .. } = incoming;
+    let batches =
+        batches.and_then(move |batch| ready(intake.weigh(&batch).map(|bytes| (batch, bytes))));
     let next = move |(mut batches, first_row, bytes_before): (
         stream::Fuse<BoxStream<'static, _>>,
         u64,
@@ -137,17 +139,17 @@ fn chunks(incoming: Incoming) -> BoxStream<'static, Result<(Chunk, usize)>> {
         let mut chunk = Chunk { batches: Vec::new(), table, first_row, first_place };
         let (mut rows, mut bytes) = (0, 0);
         while bytes < enough
-            && let Some(batch) = batches.try_next().await?
+            && let Some((batch, batch_bytes)) = batches.try_next().await?
         {
             rows += RecordBatch::num_rows(&batch) as u64;
-            bytes += batch_bytes(&batch);
+            bytes += batch_bytes;
             chunk.batches.push(batch);
         }
         Ok((rows > 0)
             .then_some(((chunk, bytes), (batches, first_row + rows, bytes_before + bytes))))
     };
     stream::try_unfold(
-        (batches.try_filter(|batch| ready(batch.num_rows() > 0)).boxed().fuse(), 0, 0),
+        (batches.try_filter(|(batch, _)| ready(batch.num_rows() > 0)).boxed().fuse(), 0, 0),
         next,
     )
     .boxed()
