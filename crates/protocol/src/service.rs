@@ -9,10 +9,10 @@ use async_trait::async_trait;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use skyweave_batch::ColumnNames;
-use skyweave_error::Result;
+use skyweave_error::{Result, invalid};
 use skyweave_ledger::{Layout, Part, Version, schema_bytes};
 use skyweave_query::Query;
-use skyweave_sky::{Key, Radius};
+use skyweave_sky::{EVERY_KEY, Key, Radius};
 
 use crate::{Health, Metrics, Ping, Timings};
 
@@ -149,6 +149,19 @@ pub struct Run {
     pub want: Want,
     /// Left rows in these cells, which a survey found to be unanswerable, are left out.
     pub missing: Vec<Range<Key>>,
+}
+
+impl Run {
+    /// Refuses `missing` ranges that no survey would have found.
+    pub fn check(&self) -> Result<()> {
+        let ends = self.missing.iter().flat_map(|keys| [keys.start, keys.end]);
+        if !ends.chain([EVERY_KEY.end]).is_sorted() {
+            return Err(invalid!(
+                "the missing ranges are out of order or off the sky; send those of a survey"
+            ));
+        }
+        Ok(())
+    }
 }
 
 /// What is wanted of a query.

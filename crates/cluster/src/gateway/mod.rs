@@ -139,6 +139,7 @@ impl Service for Gateway {
         run: Run,
         uploads: Vec<Rows>,
     ) -> Result<BoxStream<'static, Result<Reply>>> {
+        run.check()?;
         self.run_query(run, uploads).await
     }
 }
