@@ -138,10 +138,9 @@ fn check(ingest: &Ingest) -> Result<()> {
     if !(1..=1024).contains(&key.len()) {
         return Err(invalid!("the key is {} bytes long; give one of 1 to 1024", key.len()));
     }
-    if let Some(twice) = (1..matches.len())
-        .find(|&index| matches[..index].iter().any(|(name, _)| *name == matches[index].0))
-    {
-        return Err(invalid!("'{}' is to be matched twice; name it once", matches[twice].0));
+    let mut named = std::collections::HashSet::new();
+    if let Some((twice, _)) = matches.iter().find(|(name, _)| !named.insert(name)) {
+        return Err(invalid!("'{twice}' is to be matched twice; name it once"));
     }
     match part {
         Some(part) if part.index >= part.count || part.count > MOST_PARTS => Err(invalid!(
