@@ -1,7 +1,7 @@
 //! A schema in Arrow's own stable encoding, for `#[serde(with = "schema_bytes")]`.
 
 use arrow::datatypes::SchemaRef;
-use arrow::ipc::reader::StreamReader;
+use arrow::ipc::convert::try_schema_from_ipc_buffer;
 use arrow::ipc::writer::StreamWriter;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
@@ -14,5 +14,5 @@ pub fn serialize<S: Serializer>(schema: &SchemaRef, out: S) -> Result<S::Ok, S::
 /// Reads a schema.
 pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<SchemaRef, D::Error> {
     let bytes = Vec::<u8>::deserialize(from)?;
-    Ok(StreamReader::try_new(&bytes[..], None).map_err(de::Error::custom)?.schema())
+    try_schema_from_ipc_buffer(&bytes).map(SchemaRef::new).map_err(de::Error::custom)
 }

@@ -18,10 +18,7 @@ use skyweave_error::{Error, Result};
 use tonic::transport::Channel;
 use tonic::{Code, Request, Response, Status, Streaming};
 
-use crate::parcel::{open, or_error, pack};
-
-/// Far above the largest parcel that is ever made: a group of segments, or a piece of an answer.
-const LARGEST_PARCEL_BYTES: usize = 1 << 30;
+use crate::parcel::{LARGEST_PARCEL_BYTES, open, or_error, pack};
 
 /// Parcels on their way out. An error is sent as a parcel too.
 pub(crate) type Outbox = BoxStream<'static, Result<FlightData>>;

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use arrow::array::{RecordBatch, make_array};
 use arrow_flight::FlightData;
 use async_trait::async_trait;
 use futures::stream::{self, StreamExt, TryStreamExt};
+use skyweave_batch::{check_unpacked, unpacked_bytes};
 use skyweave_error::{Error, Result};
 use skyweave_protocol::{Heading, Receipt, Rows, Service};
 use skyweave_security::{Right, Tokens, check_exposure};
@@ -83,8 +85,8 @@ impl Port {
     async fn serve(&self, request: Request, inbox: Arc<Mutex<Inbox>>) -> Result<Outbox> {
         let gateway = self.gateway.clone();
         let rows = |heading: Heading| {
-            let batches =
-                receive_series(inbox.clone()).map_ok(|((), batches)| stream::iter(batches).map(Ok));
+            let batches = receive_series(inbox.clone())
+                .map_ok(|((), batches)| stream::iter(batches).map(checked));
             Rows { heading, batches: batches.try_flatten().boxed() }
         };
         Ok(match request {
@@ -108,6 +110,18 @@ impl Port {
             }
         })
     }
+}
+
+/// Converting a column unpacks all that lies under it, even what none of its rows refers to.
+fn checked(batch: RecordBatch) -> Result<RecordBatch> {
+    let mut pending: Vec<_> =
+        batch.columns().iter().flat_map(|column| column.to_data().child_data().to_vec()).collect();
+    while let Some(values) = pending.pop() {
+        pending.extend_from_slice(values.child_data());
+        let values = make_array(values);
+        check_unpacked(unpacked_bytes(&values, values.data_type()))?;
+    }
+    Ok(batch)
 }
 
 fn send_receipt(receipt: Option<Receipt>) -> Outbox {
