@@ -64,7 +64,7 @@ impl SideOptions {
         let may_be_stored = store.is_given() && (is_bare(&self.left) || is_bare(&self.right));
         let sky = may_be_stored.then(|| store.open()).transpose()?;
         let mut files = Vec::new();
-        let mut source = |side| self.source(side, sky.as_ref(), &mut files, watch);
+        let mut source = |side| self.source(side, sky.as_ref(), output, &mut files, watch);
         let sources = [source(Side::Left)?, source(Side::Right)?];
         files.iter().for_each(InputFile::announce);
         let (sky, _folder) = match sky {
@@ -79,6 +79,7 @@ impl SideOptions {
         &self,
         side: Side,
         sky: Option<&Sky>,
+        output: Option<&Path>,
         files: &mut Vec<InputFile>,
         watch: &Watch,
     ) -> Result<Source> {
@@ -94,6 +95,12 @@ impl SideOptions {
                 ));
             }
             return Ok(Source::Catalog(name));
+        }
+        if output.is_some_and(|output| is_within(output, path)) {
+            return Err(invalid!(
+                "the output would overwrite the input {}; choose another name",
+                path.display()
+            ));
         }
         let twin = files.first().filter(|left| is_same_file(&left.path, path));
         let table = twin.map_or_else(|| Table::open(path), |twin| Ok(twin.input.table.clone()))?;
@@ -127,6 +134,11 @@ fn is_bare(path: &Path) -> bool {
 
 fn is_same_file(one: &Path, other: &Path) -> bool {
     matches!((one.canonicalize(), other.canonicalize()), (Ok(one), Ok(other)) if one == other)
+}
+
+/// Whether `file` is `input`, or is already one of the files in that folder.
+fn is_within(file: &Path, input: &Path) -> bool {
+    matches!((file.canonicalize(), input.canonicalize()), (Ok(file), Ok(input)) if file.starts_with(&input))
 }
 
 /// A large match spills to its store, and the system's temporary folder is often memory.

@@ -34,6 +34,14 @@ fn misuse_is_invalid_input() {
 }
 
 #[test]
+fn a_match_never_overwrites_its_own_input() {
+    let folder = Folder::new();
+    for sides in ["right.csv left.csv", "left.csv ./right.csv", "left.csv ."] {
+        folder.fail(&format!("match {sides} -r 1 -o right.csv"), 2, &["overwrite the input"]);
+    }
+}
+
+#[test]
 fn a_missing_file_is_not_mistaken_for_a_missing_catalog() {
     let folder = Folder::with_store();
     folder.fail("match left.csv absent -r 1", 2, &["cannot read absent"]);
