@@ -9,19 +9,28 @@ use skyweave_client::{Call, Error, Query, Sky, Source, Version};
 use skyweave_ledger::{EtcdAccess, EtcdLog, EtcdTls, Log};
 use skyweave_protocol::{Stage, Work};
 use skyweave_query::{Binding, Task};
-use skyweave_security::{Credentials, GatewaySecrets, NodeSecrets, client_tls};
+use skyweave_security::{Credentials, GatewaySecrets, NodeSecrets};
 use skyweave_store::StagingId;
 use skyweave_wire::connect_to_nodes;
 use tokio::runtime::Runtime;
+use tokio_rustls::rustls::client::WantsClientCert;
 use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use tokio_rustls::rustls::{
+    ClientConfig, ClientConnection, ConfigBuilder, RootCertStore, StreamOwned,
+};
 
-use crate::{SMALL, Site, processes, run, text};
+use crate::{SMALL, Site, text};
 
 /// The whole reply, if any, to a GET of `page` under `root`. HTTPS trusts the secrets' `authority`.
-fn get(site: &Site, root: &str, page: &str, token: Option<&str>, authority: &str) -> String {
+pub(crate) fn get(
+    site: &Site,
+    root: &str,
+    page: &str,
+    token: Option<&str>,
+    authority: &str,
+) -> String {
     fn exchange(mut link: impl Read + Write, request: &str) -> String {
         let mut reply = Vec::new();
         let _: io::Result<_> =
@@ -36,16 +45,22 @@ fn get(site: &Site, root: &str, page: &str, token: Option<&str>, authority: &str
     if scheme == "http" {
         return exchange(socket, &request);
     }
+    let config = Arc::new(trusting(site, authority).with_no_client_auth());
+    let tls = ClientConnection::new(config, "localhost".try_into().unwrap()).unwrap();
+    exchange(StreamOwned::new(tls, socket), &request)
+}
+
+pub(crate) fn trusting(
+    site: &Site,
+    authority: &str,
+) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     let mut roots = RootCertStore::empty();
     roots
         .add(CertificateDer::from_pem_file(site.path("c/secrets").join(authority)).unwrap())
         .unwrap();
     #[allow(deprecated, reason = "it is the provider that the servers have")]
     let config = ClientConfig::builder_with_provider(Arc::new(ring::default_provider()));
-    let config = config.with_safe_default_protocol_versions().unwrap();
-    let config = Arc::new(config.with_root_certificates(roots).with_no_client_auth());
-    let tls = ClientConnection::new(config, "localhost".try_into().unwrap()).unwrap();
-    exchange(StreamOwned::new(tls, socket), &request)
+    config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots)
 }
 
 fn metrics(site: &Site, query: &str, token: Option<&str>) -> String {
@@ -89,41 +104,6 @@ fn a_tls_cluster_serves_only_clients_that_use_tls_and_trust_it() {
     let _silent = TcpStream::connect(&plain["http://".len()..]).unwrap();
     assert!(metrics(&site, "", None).starts_with("HTTP/1.1 200"));
     assert!(!get(&site, &plain, "/metrics", None, "").contains("HTTP"));
-}
-
-#[test]
-fn no_port_serves_a_caller_without_credentials() {
-    let site = Site::with_cluster(SMALL);
-    let secrets = GatewaySecrets::load(&site.path("c/secrets")).unwrap();
-    let runtime = Runtime::new().unwrap();
-    for process in processes(&site.cluster) {
-        let address = text(process, "address");
-        match text(process, "role") {
-            "gateway" => {
-                let mut anonymous = site.command(&format!("catalogs --url grpc://{address}"));
-                assert_eq!(run(anonymous.env_remove("SKYWEAVE_TOKEN")).code, Some(4));
-                let reply = get(&site, text(process, "http"), "/metrics", None, "");
-                assert!(reply.starts_with("HTTP/1.1 401"));
-            }
-            "node" => runtime.block_on(async {
-                let trusting = client_tls(Some(&site.path("c/secrets/node/node-authority.pem")));
-                let anonymous = trusting.unwrap().domain_name("node.skyweave.internal");
-                connect_to_nodes(secrets.to_nodes())(address).unwrap().ping().await.unwrap();
-                connect_to_nodes(anonymous)(address).unwrap().ping().await.unwrap_err();
-            }),
-            _ => {
-                let arguments = crate::command_line(process);
-                let urls =
-                    arguments.split('\0').filter(|argument| argument.starts_with("https://"));
-                let urls: Vec<_> = urls.collect();
-                assert!(urls.iter().any(|url| !url.ends_with(address)), "no peer port: {urls:?}");
-                for root in urls.iter().flat_map(|url| [url.to_string(), url.replace("s:", ":")]) {
-                    let reply = get(&site, &root, "/version", None, "ledger/ledger-authority.pem");
-                    assert!(!reply.contains("etcd"), "{root}: {reply}");
-                }
-            }
-        }
-    }
 }
 
 #[test]

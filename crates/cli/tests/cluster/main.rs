@@ -4,6 +4,7 @@
 
 mod access;
 mod lifecycle;
+mod ports;
 mod servers;
 
 use std::path::PathBuf;
