@@ -13,7 +13,7 @@ CARGO_FLAGS := --workspace --release --locked
 CHECKED := $(foreach check,debug-assertions overflow-checks,\
 	--config 'profile.release.$(check)=true' --config 'profile.release.package."*".$(check)=false')
 
-.PHONY: build test lint demo cluster-demo clean tools
+.PHONY: build test lint fuzz demo cluster-demo clean tools
 .NOTPARALLEL:
 
 # Asking for examples turns on the features that the tests' dependencies need, as `cargo test` will.
@@ -32,6 +32,10 @@ lint: tools .venv/installed
 	.venv/bin/ruff check
 	.venv/bin/ruff format --check
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
+
+# `make fuzz FOR_SECONDS=3600 TARGETS="parquet parcels"`. It needs a C++ compiler.
+fuzz: tools
+	scripts/fuzz.sh $(or $(FOR_SECONDS),600) $(TARGETS)
 
 demo: build
 	$(PYTHON) examples/night.py

@@ -1,0 +1,7 @@
+//! Seeded mutations for every target, and each thing that fuzzing has found.
+
+#![cfg(test)]
+
+mod calls;
+mod files;
+mod mutations;
