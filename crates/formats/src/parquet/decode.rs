@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::cast;
+use arrow::error::ArrowError;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
 use parquet::basic::Type;
@@ -127,7 +128,7 @@ impl RowGroup {
         rows_left: &mut usize,
     ) -> Result<Option<RecordBatch>> {
         let Part { file, positions, .. } = &*self.part;
-        let pieces = side_by_side(readers, |reader| guarded(file, || reader.next().transpose()))?;
+        let pieces = side_by_side(readers, |reader| guarded(file, || next_piece(reader)))?;
         let rows = self.batch_rows().min(*rows_left);
         if pieces.iter().any(|piece| piece.as_ref().map_or(0, RecordBatch::num_rows) != rows) {
             return Err(damaged(file, MISCOUNTED));
@@ -149,6 +150,14 @@ impl RowGroup {
         })?;
         assemble(schema, columns, rows).map(Some).map_err(|cause| damaged(file, cause))
     }
+}
+
+/// The decoder builds nested arrays unchecked, and one that is invalid could be stored but not read.
+fn next_piece(reader: &mut ParquetRecordBatchReader) -> Result<Option<RecordBatch>, ArrowError> {
+    let piece = reader.next().transpose()?;
+    let columns = piece.iter().flat_map(RecordBatch::columns);
+    columns.map(|column| column.to_data()).try_for_each(|column| column.validate_full())?;
+    Ok(piece)
 }
 
 /// The footer's own size of a chunk is before dictionaries and runs are expanded.

@@ -1,4 +1,4 @@
-//! Parquet files that once ended the process that read them.
+//! Parquet files that once ended the process that read them, or were read as nonsense.
 
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::{WriterProperties, WriterVersion};
@@ -58,4 +58,10 @@ fn a_page_that_declares_two_billion_values_is_not_believed() {
         file.splice(count..count + 2, *b"\xfe\xff\xff\xff\x0f");
         assert!(!Target::named("parquet").accepts(&file));
     }
+}
+
+/// The file is a list of maps, whose levels were damaged by the seeded mutations.
+#[test]
+fn a_map_with_a_null_key_is_refused() {
+    assert!(!Target::named("parquet").accepts(include_bytes!("null_key.parquet")));
 }
