@@ -1,6 +1,7 @@
 #!/bin/sh
 # Fuzzes with libFuzzer: fuzz.sh SECONDS [TARGET...]. The targets run side by side, a core each.
-# Corpora, logs and any input that fails are kept in target/fuzz/TARGET.
+# Corpora, logs and any input that fails are kept in target/fuzz/TARGET. Move that input into the
+# corpus, and every later run begins by trying it.
 set -eu
 
 seconds=$1
@@ -20,6 +21,9 @@ RUSTFLAGS=$coverage cargo build --release --locked --target "$host" --target-dir
     --config 'profile.release.package."*".debug-assertions=false' \
     --config profile.release.overflow-checks=true \
     --config 'profile.release.package."*".overflow-checks=false'
+
+# libFuzzer's main, unlike Rust's, would let a closed socket end the process.
+trap '' PIPE
 
 fuzz() {
     mkdir -p "$folder/$1/corpus"

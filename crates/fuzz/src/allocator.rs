@@ -16,12 +16,11 @@ static ALLOCATOR: Frugal = Frugal;
 // SAFETY: each call goes to the system's allocator unchanged, or fails as any allocator may.
 unsafe impl GlobalAlloc for Frugal {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: the caller's promises are those that the system's allocator needs.
         if layout.size() > LARGEST_BYTES {
-            ptr::null_mut()
-        } else {
-            unsafe { System.alloc(layout) }
+            return ptr::null_mut();
         }
+        // SAFETY: the caller's promises are those that the system's allocator needs.
+        unsafe { System.alloc(layout) }
     }
 
     unsafe fn dealloc(&self, start: *mut u8, layout: Layout) {

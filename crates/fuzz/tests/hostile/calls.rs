@@ -29,7 +29,8 @@ fn replace(input: &[u8], old: &[u8], new: &[u8]) -> Vec<u8> {
 }
 
 fn stars_with(column: ArrayRef) -> RecordBatch {
-    let columns = stars(column.len() as u16).columns()[..3].to_vec().into_iter().chain([column]);
+    let stars = stars(column.len() as u16);
+    let columns = stars.columns()[..3].iter().cloned().chain([column]);
     let named = ["id", "ra", "dec", "x"].into_iter().zip(columns);
     RecordBatch::try_from_iter_with_nullable(named.map(|(name, values)| (name, values, true)))
         .unwrap()
