@@ -76,6 +76,8 @@ class Box(Region):
 class Polygon(Region):
     """A polygon with great-circle edges, convex or not, that fits in a hemisphere.
 
+    It may not cross itself.
+
     >>> Polygon([(0, 0), (10, 0), (5, 8)])
     Polygon(((0.0, 0.0), (10.0, 0.0), (5.0, 8.0)))
     """
