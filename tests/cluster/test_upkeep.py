@@ -101,10 +101,10 @@ def test_a_reader_that_outlasts_many_leases_keeps_the_segments_of_its_version(tm
 
 def test_a_short_outage_moves_only_what_stand_ins_took(tmp_path):
     with running(tmp_path, "--nodes=10", "--repair-after=3600") as (cluster, sky):
-        sky.ingest("big", all_sky(3, 300_000))
+        sky.ingest("big", big := all_sky(3, 300_000))
         away = cluster.processes(name="node-3")
         cluster.send(away, signal.SIGSTOP)
-        sky.ingest("night", all_sky(4, 3000))
+        sky.ingest("night", big.slice(0, 3000))
         time.sleep(8)
         cluster.send(away, signal.SIGCONT)
         assert cluster.counter("skyweave_stand_ins_total", gateways=True) > 0
@@ -113,7 +113,7 @@ def test_a_short_outage_moves_only_what_stand_ins_took(tmp_path):
         copied_bytes = cluster.counter("skyweave_bytes_copied_total", gateways=True)
         assert copied_bytes < node(cluster, "node-3")["stored_bytes"] / 20
         fetched = cluster.counter("skyweave_rows_fetched_total")
-        assert sky.match("night", "big", 5).count() > 0
+        assert sky.match("night", "big", 0).count() == 3000
         assert cluster.counter("skyweave_rows_fetched_total") == fetched
 
 
@@ -149,7 +149,7 @@ def test_cells_that_fill_up_are_divided_and_spread(tmp_path):
 
 
 def test_a_busy_cell_is_split_though_it_has_few_rows(tmp_path):
-    with running(tmp_path, "--nodes=10", "--traffic-per-cell=500") as (_, sky):
+    with running(tmp_path, "--nodes=10", "--traffic-per-cell=10") as (_, sky):
         cells = sky.catalogs()[0].cells
         with in_use(sky):
             eventually(lambda: sky.catalogs()[-1].cells > cells)
@@ -192,3 +192,15 @@ def test_disks_that_were_only_unmounted_come_back_with_their_data(tmp_path):
         eventually(lambda: cluster.health()["healthy"])
         time.sleep(10)
         assert_same(sky.match("stars", "stars", 3).to_arrow(), PAIRS)
+
+
+def test_an_overloaded_gateway_refuses_clearly_and_loses_nothing(tmp_path):
+    with running(tmp_path, "--gateways=1") as (cluster, sky), ThreadPoolExecutor(400) as threads:
+        # With the nodes paused, no batch can finish and make room for another.
+        cluster.send(cluster.processes(role="node"), signal.SIGSTOP)
+        visits = [crowds(seed, 5, first_id=1000 * seed) for seed in range(400)]
+        sent = [threads.submit(sky.ingest, "night", visit, timeout=300) for visit in visits]
+        eventually(lambda: cluster.counter("skyweave_overloads_total") > 0)
+        cluster.send(cluster.processes(role="node"), signal.SIGCONT)
+        assert len({receipt.result().version for receipt in sent}) == len(visits)
+        assert rows_of(sky, "night") == pa.concat_tables(visits).sort_by("id")

@@ -13,9 +13,11 @@ mod recut;
 mod run;
 mod sort;
 mod types;
+mod unpacked;
 
 pub use cut::{Cut, Cuts, Sharing};
 pub use intake::{Chunk, Intake, Purpose};
 pub use names::ColumnNames;
 pub use recut::{Recipe, Recut};
 pub use run::Run;
+pub use unpacked::{check_unpacked, unpacked_bytes};

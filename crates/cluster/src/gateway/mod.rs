@@ -162,6 +162,7 @@ impl Service for Gateway {
         run: Run,
         uploads: Vec<Rows>,
     ) -> Result<BoxStream<'static, Result<Reply>>> {
+        run.check()?;
         let admitted = admit(&self.queries)?;
         let replies = self.run_query(run, uploads).await?;
         Ok(replies.inspect(move |_| _ = &admitted).boxed())

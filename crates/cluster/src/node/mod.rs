@@ -43,6 +43,7 @@ pub struct StorageNode {
     traffic: Traffic,
     /// How many times it has worked for a visit. Chores give way while this rises.
     visits: AtomicU64,
+    greetings: Arc<Semaphore>,
     errands: Semaphore,
     sweeps: Arc<Semaphore>,
 }
@@ -67,6 +68,7 @@ impl StorageNode {
             free_kib: Arc::new(Semaphore::new(MOST_WAITING_KIB)),
             traffic: Traffic::default(),
             visits: AtomicU64::default(),
+            greetings: Arc::new(Semaphore::new(1)),
             errands: Semaphore::new(1),
             sweeps: Arc::new(Semaphore::new(1)),
         })
@@ -125,7 +127,10 @@ impl Node for StorageNode {
             let highest_position = Position(store.highest_position());
             Ok(Greeting { name, rack, disk: store.disk(), incarnation, highest_position })
         };
-        self.on_disk(0, greet).await
+        // A greeting must not wait behind writes, for a node that is only busy has not failed.
+        let turn = self.greetings.clone().acquire_owned().await.map_err(Error::internal)?;
+        let store = self.store.clone();
+        self.workers.blocking(move || greet(&store).inspect(|_| drop(turn))).await
     }
 
     async fn stage(&self, Stage { disk, epoch, staging, segments }: Stage) -> Result<()> {

@@ -105,13 +105,12 @@ impl<'a> Shift<'a> {
         let is_repairing = self.repair(&state).await?;
         let is_recutting = self.recut(&state, true).await?;
         self.settled = state.version();
-        let is_calm = !is_repairing && !is_recutting;
-        let decisions = self.plan(&state, move |scene| plan::rearrange(scene, is_calm)).await?;
+        let decisions = self.plan(&state, move |of| plan::rearrange(of, !is_repairing)).await?;
         let is_rearranging = !decisions.is_empty();
         for decision in decisions {
             self.decide(decision).await?;
         }
-        Ok(!is_calm || is_rearranging)
+        Ok(is_repairing || is_recutting || is_rearranging)
     }
 
     /// The latest state, with the census brought up to it.

@@ -5,14 +5,16 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::cast;
-use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
+use arrow::error::ArrowError;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
 use parquet::basic::Type;
 use parquet::file::metadata::ColumnChunkMetaData;
 use skyweave_error::Result;
 
 use super::guard::{MISCOUNTED, damaged, guarded};
 use super::open::Part;
+use super::pages::CheckedGroup;
 use crate::batch::{BATCH_BYTES, BATCH_ROWS, Batches, assemble};
 use crate::parallel::{BUDGET_BYTES, Job, SMALL_JOB_BYTES, cores, in_order, side_by_side};
 use crate::source::Selection;
@@ -101,11 +103,20 @@ impl RowGroup {
             // Opened anew, because readers of one descriptor would move each other's position.
             let opened = file.open()?;
             guarded(file, || {
-                ParquetRecordBatchReaderBuilder::new_with_metadata(opened, footer.clone())
-                    .with_row_groups(vec![self.index])
-                    .with_projection(ProjectionMask::roots(footer.parquet_schema(), roots.to_vec()))
-                    .with_batch_size(self.batch_rows())
-                    .build()
+                let (schema, types) = (footer.parquet_schema(), footer.schema().fields());
+                let wanted = ProjectionMask::roots(schema, roots.to_vec());
+                let levels = parquet_to_arrow_field_levels(schema, wanted, Some(types))?;
+                let group = CheckedGroup {
+                    file: opened.into(),
+                    footer: footer.metadata(),
+                    index: self.index,
+                };
+                ParquetRecordBatchReader::try_new_with_row_groups(
+                    &levels,
+                    &group,
+                    self.batch_rows(),
+                    None,
+                )
             })
         };
         (0..lanes).map(reader).collect()
@@ -117,7 +128,7 @@ impl RowGroup {
         rows_left: &mut usize,
     ) -> Result<Option<RecordBatch>> {
         let Part { file, positions, .. } = &*self.part;
-        let pieces = side_by_side(readers, |reader| guarded(file, || reader.next().transpose()))?;
+        let pieces = side_by_side(readers, |reader| guarded(file, || next_piece(reader)))?;
         let rows = self.batch_rows().min(*rows_left);
         if pieces.iter().any(|piece| piece.as_ref().map_or(0, RecordBatch::num_rows) != rows) {
             return Err(damaged(file, MISCOUNTED));
@@ -139,6 +150,14 @@ impl RowGroup {
         })?;
         assemble(schema, columns, rows).map(Some).map_err(|cause| damaged(file, cause))
     }
+}
+
+/// The decoder builds nested arrays unchecked, and one that is invalid could be stored but not read.
+fn next_piece(reader: &mut ParquetRecordBatchReader) -> Result<Option<RecordBatch>, ArrowError> {
+    let piece = reader.next().transpose()?;
+    let columns = piece.iter().flat_map(RecordBatch::columns);
+    columns.map(|column| column.to_data()).try_for_each(|column| column.validate_full())?;
+    Ok(piece)
 }
 
 /// The footer's own size of a chunk is before dictionaries and runs are expanded.

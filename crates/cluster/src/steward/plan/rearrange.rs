@@ -24,7 +24,8 @@ struct Board<'a> {
     moved: BTreeSet<Cell>,
 }
 
-/// Empties draining nodes. If the steward `is_calm`, also scatters busy cells and evens out bytes.
+/// Empties draining nodes. If it `is_calm`, with no copies to make, also scatters busy cells and
+/// evens out bytes.
 pub(in crate::steward) fn rearrange(scene: &Scene, is_calm: bool) -> Vec<Decision> {
     let (state, members) = (&scene.state, &scene.state.members);
     let mut board = Board::new(scene);
