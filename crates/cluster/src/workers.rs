@@ -13,9 +13,9 @@ const VISITS_MEMORY_KIB: usize = 512 << 10;
 /// Enough to keep eight cores sorting, and small beside the 4 GiB of a small machine.
 const OTHERS_MEMORY_KIB: usize = 768 << 10;
 
-/// Such a thread gets about a tenth of a core that is busy, so it is slow but never stuck.
+/// Such a thread gets about a quarter of a core that is busy, so it is slow but never stuck.
 #[cfg(target_os = "linux")]
-const BACKGROUND_NICENESS: i32 = 10;
+const BACKGROUND_NICENESS: i32 = 5;
 
 /// Visits have a lane of their own. They share the cores with queries and bulk loads, as the
 /// operating system sees fit, but never queue behind them.

@@ -1,10 +1,11 @@
 //! A node's work for the steward and for itself, all of which gives way to visits.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch};
+use futures::future::try_join_all;
 use futures::stream::{self, StreamExt};
 use skyweave_batch::{Recipe, Recut};
 use skyweave_error::{Error, Result};
@@ -14,12 +15,16 @@ use skyweave_store::{Epoch, SegmentId, batch_bytes};
 use tokio::time::{Instant, sleep};
 
 use super::StorageNode;
-use super::fetch::{FETCHES_AT_ONCE, nameless};
+use super::fetch::nameless;
 
 /// While visits come, a node rests this many times as long as each errand took.
 const REST_PER_COPY: u32 = 1;
 const REST_PER_RECUT: u32 = 2;
 const LONGEST_REST: Duration = Duration::from_secs(5);
+
+/// An errand's bytes are bounded as a whole, so only round trips and syncs are left to overlap.
+const FETCHES_AT_ONCE: usize = 16;
+const WRITES_AT_ONCE: usize = 8;
 
 /// A disk that has just come back is checked quickly, for it may have come back damaged.
 const URGENT_SCRUB_BYTES_PER_SECOND: f64 = 200e6;
@@ -50,14 +55,21 @@ impl StorageNode {
     ) -> Result<Vec<Option<Vec<Made>>>> {
         self.check_disk(errand.disk)?;
         let recut = async {
-            let (mut outcomes, mut segments) = (Vec::new(), Vec::new());
-            for recipe in errand.items {
-                let recuts = self.follow(recipe, &errand.addresses).await;
-                let recuts =
-                    recuts.inspect_err(|error| tracing::warn!(%error, "cannot rewrite")).ok();
-                outcomes.push(recuts.as_ref().map(|recuts| recuts.iter().map(describe).collect()));
-                segments.extend(recuts.into_iter().flatten().map(|recut| (recut.id, recut.rows)));
-            }
+            let old = self.gather(&errand).await?;
+            let follow = move || {
+                let (mut old, mut outcomes, mut segments) = (old.into_iter(), vec![], vec![]);
+                for recipe in errand.items {
+                    let read: Vec<_> = old.by_ref().take(recipe.old.len()).collect();
+                    let read = read.into_iter().collect::<Result<Vec<_>>>();
+                    let recuts = read.and_then(|read| recipe.follow(&read));
+                    let recuts =
+                        recuts.inspect_err(|error| tracing::warn!(%error, "cannot rewrite")).ok();
+                    outcomes.push(recuts.as_ref().map(|all| all.iter().map(describe).collect()));
+                    segments.extend(recuts.into_iter().flatten().map(|new| (new.id, new.rows)));
+                }
+                Ok((outcomes, segments))
+            };
+            let (outcomes, segments) = self.workers.in_background(follow).await?;
             self.write(errand.epoch, segments).await.map(|()| outcomes)
         };
         self.in_turn(REST_PER_RECUT, recut).await
@@ -104,18 +116,20 @@ impl StorageNode {
         Ok(outcome)
     }
 
-    async fn follow(&self, recipe: Recipe, addresses: &Addresses) -> Result<Vec<Recut>> {
-        let (store, ids): (_, Vec<_>) =
-            (self.store.clone(), recipe.old.iter().map(|old| old.id).collect());
+    /// Every old segment of every recipe in order, from this disk or else from another.
+    async fn gather(&self, errand: &Errand<Recipe>) -> Result<Vec<Result<Vec<ArrayRef>>>> {
+        let old = || errand.items.iter().flat_map(|recipe| &recipe.old);
+        let (store, ids): (_, Vec<_>) = (self.store.clone(), old().map(|of| of.id).collect());
         let read = move || Ok(ids.into_iter().map(|id| store.copy(id, None)).collect::<Vec<_>>());
-        let mut old = Vec::new();
-        for (segment, here) in recipe.old.iter().zip(self.workers.in_background(read).await?) {
-            old.push(match here {
-                Ok(arrays) => arrays,
-                Err(_) => self.fetch_whole(segment, addresses).await?,
-            });
-        }
-        self.workers.in_background(move || recipe.follow(&old)).await
+        let complete = |(segment, here): (_, Result<_>)| async move {
+            match here {
+                Ok(arrays) => Ok(arrays),
+                Err(_) => self.fetch_whole(segment, &errand.addresses).await,
+            }
+        };
+        let here = self.workers.in_background(read).await?;
+        let completed: Vec<_> = old().zip(here).map(complete).collect();
+        Ok(stream::iter(completed).buffered(FETCHES_AT_ONCE).collect().await)
     }
 
     async fn fetch_whole(&self, segment: &Segment, at: &Addresses) -> Result<Vec<ArrayRef>> {
@@ -127,9 +141,19 @@ impl StorageNode {
         Ok(arrays)
     }
 
+    /// Each staging takes a file and a sync of its own. Syncs that overlap share the disk's work.
     async fn write(&self, epoch: Epoch, segments: Vec<(SegmentId, RecordBatch)>) -> Result<()> {
-        let bytes = segments.iter().map(|(_, rows)| batch_bytes(rows)).sum();
-        self.on_disk(bytes, move |store| store.stage(epoch, &segments)).await
+        let mut by_staging: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        segments.into_iter().for_each(|of| by_staging.entry(of.0.staging).or_default().push(of));
+        let mut shares = vec![Vec::new(); WRITES_AT_ONCE.min(by_staging.len())];
+        for (number, segments) in by_staging.into_values().enumerate() {
+            shares[number % WRITES_AT_ONCE].extend(segments);
+        }
+        let write = |share: Vec<(SegmentId, RecordBatch)>| {
+            let bytes = share.iter().map(|(_, rows)| batch_bytes(rows)).sum();
+            self.on_disk(bytes, move |store| store.stage(epoch, &share))
+        };
+        try_join_all(shares.into_iter().map(write)).await.map(drop)
     }
 }
 

@@ -21,7 +21,7 @@ use crate::shelf::{Fetched, Kept};
 /// Other nodes' segments are kept on disk up to this size, since neighbouring units want the same.
 const FETCHED_BYTES: u64 = 1 << 30;
 
-pub(super) const FETCHES_AT_ONCE: usize = 4;
+const FETCHES_AT_ONCE: usize = 4;
 
 /// Segments this small stay in memory when fetched: a file for each would cost more than it saves.
 const SMALL_SEGMENT_BYTES: usize = 1 << 20;

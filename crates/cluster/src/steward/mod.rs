@@ -7,6 +7,7 @@
 mod collecting;
 mod errands;
 mod office;
+mod pace;
 mod plan;
 mod recutting;
 mod repairing;
@@ -19,7 +20,9 @@ use skyweave_ledger::{Decision, Entry, State, Version};
 use skyweave_sky::TilingPolicy;
 use tokio::time::{Instant, sleep};
 
+use self::pace::Pace;
 use self::plan::Scene;
+use self::repairing::Repairs;
 use crate::Workers;
 use crate::census::Census;
 use crate::roster::Roster;
@@ -76,13 +79,14 @@ struct Shift<'a> {
     /// The latest version a round ago. A cell with newer rows may be about to get more.
     settled: Version,
     last_swept: Instant,
+    recutting: Pace,
     planning: Duration,
 }
 
 impl<'a> Shift<'a> {
     fn new(steward: &'a Steward, term: u64) -> Self {
-        let (census, settled, planning) = Default::default();
-        Self { steward, term, census, settled, last_swept: Instant::now(), planning }
+        let (census, settled, recutting, planning) = Default::default();
+        Self { steward, term, census, settled, last_swept: Instant::now(), recutting, planning }
     }
 
     async fn work(mut self) {
@@ -102,7 +106,10 @@ impl<'a> Shift<'a> {
         let state = self.look().await?;
         let _lease = self.steward.roster.lease(&state);
         self.collect(&state).await?;
-        let is_repairing = self.repair(&state).await?;
+        let Repairs { is_repairing, is_urgent } = self.repair(&state).await?;
+        if is_urgent {
+            return Ok(true);
+        }
         let is_recutting = self.recut(&state, true).await?;
         self.settled = state.version();
         let decisions = self.plan(&state, move |of| plan::rearrange(of, !is_repairing)).await?;
@@ -148,7 +155,7 @@ impl Steward {
     /// has work under way. A store that needs neither is not written to.
     pub(crate) async fn tidy_alone(&self) -> Result<State> {
         let state = self.roster.call_roll().await?;
-        if !plan::is_untidy(&state, self.tiling)
+        if !plan::is_untidy(&state)
             && self.roster.ledger.due_for_folding(self.upkeep.least_fold_bytes).is_none()
         {
             return Ok(state);

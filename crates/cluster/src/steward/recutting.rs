@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::Shift;
 use super::errands::{attend, errand};
-use super::plan::{self, Rewrite};
+use super::plan::{self, Rewrite, Scope};
 
 /// Keeps each entry small enough not to hold up commits.
 const REPLACEMENTS_PER_ENTRY: usize = 256;
@@ -21,8 +21,8 @@ impl Shift<'_> {
     /// Says whether any segment was replaced. Cells that have split are divided only if it `divides`.
     pub(super) async fn recut(&mut self, state: &State, divides: bool) -> Result<bool> {
         let (settled, staging) = (self.settled, StagingId::fresh());
-        let rewrites =
-            self.plan(state, move |scene| plan::recut(scene, settled, divides, staging)).await?;
+        let scope = Scope { settled, divides, per_node: self.recutting.items };
+        let rewrites = self.plan(state, move |scene| plan::recut(scene, scope, staging)).await?;
         if rewrites.is_empty() {
             return Ok(false);
         }
@@ -36,8 +36,10 @@ impl Shift<'_> {
             self.run(state, node, numbers.iter().map(|&at| &rewrites[at].recipe).collect())
         };
         let calls: Vec<_> = shares.iter().map(run).collect();
+        let (sent, all_outcomes) = (Instant::now(), join_all(calls).await);
+        self.recutting.note(shares.values().map(Vec::len).max().unwrap_or(0), sent.elapsed());
         let mut made: Vec<Vec<Vec<Made>>> = vec![Vec::new(); rewrites.len()];
-        for ((&node, numbers), outcomes) in shares.iter().zip(join_all(calls).await) {
+        for ((&node, numbers), outcomes) in shares.iter().zip(all_outcomes) {
             let outcomes = outcomes.unwrap_or_else(|error| {
                 tracing::warn!(node = state.members.get(node).name, %error, "cannot rewrite");
                 self.census.of_mut(node).last_failed = Some(Instant::now());

@@ -1,6 +1,6 @@
 //! Making the copies that are wanted, and letting go of those that are not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -11,11 +11,11 @@ use tokio::time::Instant;
 
 use super::Shift;
 use super::errands::{attend, errand};
+use super::pace::Pace;
 use super::plan::{self, Mend};
 
 /// An errand takes a node's link for a fifth of a second, so that no visit waits long behind it.
 const BYTES_PER_ERRAND: u64 = 8 << 20;
-const SEGMENTS_PER_ERRAND: usize = 256;
 
 /// After this long the steward looks again, for another fault may have changed what is most urgent.
 const COPYING_PER_ROUND: Duration = Duration::from_secs(5);
@@ -24,14 +24,22 @@ const COPYING_PER_ROUND: Duration = Duration::from_secs(5);
 const BYTES_CHECKED_PER_ROUND: u64 = 256 << 20;
 const SEGMENTS_RELEASED_PER_ROUND: usize = 4096;
 
+/// What a round of repairs came to.
+#[derive(Default)]
+pub(super) struct Repairs {
+    /// Whether anything was copied or let go.
+    pub(super) is_repairing: bool,
+    /// Whether an endangered segment was among them, so that more may be waiting.
+    pub(super) is_urgent: bool,
+}
+
 impl Shift<'_> {
-    /// Says whether anything was copied or let go.
-    pub(super) async fn repair(&mut self, state: &State) -> Result<bool> {
+    pub(super) async fn repair(&mut self, state: &State) -> Result<Repairs> {
         let mends = self.plan(state, plan::repair).await?;
         let endangered = mends.iter().filter(|mend| mend.is_endangered).count();
         metrics::gauge!("skyweave_segments_to_repair").set(endangered as f64);
         if mends.is_empty() {
-            return Ok(false);
+            return Ok(Repairs::default());
         }
         let mut queues: BTreeMap<NodeId, Vec<&Mend>> = BTreeMap::new();
         for mend in &mends {
@@ -41,14 +49,16 @@ impl Shift<'_> {
             tracing::info!(segments = mends.len(), endangered, nodes = queues.len(), "repairing");
         }
         let fills: Vec<_> = queues.iter().map(|(&node, of)| self.fill(state, node, of)).collect();
-        let mut has_copied = false;
+        let mut all_copied = BTreeSet::new();
         for (node, (copied, has_failed)) in queues.keys().zip(join_all(fills).await) {
             let finding = self.census.of_mut(*node);
-            has_copied |= !copied.is_empty();
             copied.iter().for_each(|segment| _ = finding.lacking.remove(segment));
             finding.last_failed = has_failed.then(Instant::now).or(finding.last_failed);
+            all_copied.extend(copied);
         }
-        Ok(self.release(state, &mends).await? || has_copied)
+        let is_urgent = mends[..endangered].iter().any(|of| all_copied.contains(&of.segment.id));
+        let has_released = !is_urgent && self.release(state, &mends).await?;
+        Ok(Repairs { is_repairing: has_released || !all_copied.is_empty(), is_urgent })
     }
 
     /// Has `node` fetch as much of `queue` as it has time for. Gives that, and whether it failed.
@@ -58,16 +68,19 @@ impl Shift<'_> {
         node: NodeId,
         mut queue: &[&Mend],
     ) -> (Vec<SegmentId>, bool) {
-        let (began, mut copied) = (Instant::now(), Vec::new());
+        let (began, mut pace, mut copied) = (Instant::now(), Pace::default(), Vec::new());
         while !queue.is_empty() && began.elapsed() < COPYING_PER_ROUND {
             let mut bytes = 0;
-            let fitting = queue.iter().take(SEGMENTS_PER_ERRAND).take_while(|mend| {
+            let fitting = queue.iter().take(pace.items).take_while(|mend| {
                 bytes += mend.segment.bytes;
                 bytes <= BYTES_PER_ERRAND
             });
             let mends;
             (mends, queue) = queue.split_at(fitting.count().max(1));
-            let moves = match self.copy(state, node, mends).await {
+            let sent = Instant::now();
+            let outcome = self.copy(state, node, mends).await;
+            pace.note(mends.len(), sent.elapsed());
+            let moves = match outcome {
                 Ok(moves) if moves.is_empty() => continue,
                 Ok(moves) => moves,
                 Err(error) => {

@@ -13,13 +13,16 @@ use skyweave_sky::{Cell, TilingPolicy};
 use tokio::time::Instant;
 
 pub(super) use self::rearrange::rearrange;
-pub(super) use self::recut::{Rewrite, is_untidy, recut};
+pub(super) use self::recut::{Rewrite, Scope, is_untidy, recut};
 pub(super) use self::repair::{Mend, repair};
 use super::Upkeep;
 use crate::census::Census;
 
 /// A disk with less free than this gets nothing from the steward. What is left is for the night.
 const LEAST_FREE_BYTES: u64 = 64 << 20;
+
+/// A node that fails an errand gets no other for this long, so that it cannot hold up every round.
+const SHUNNED_FOR: Duration = Duration::from_secs(30);
 
 /// All that a plan may depend on.
 pub(super) struct Scene {
@@ -42,11 +45,20 @@ impl Scene {
 
     /// Whether `node` can be given more to store.
     fn is_open(&self, node: NodeId) -> bool {
-        let finding = self.census.of(node);
         self.answers(node)
             && self.state.members.status(node) == Status::Serving
-            && finding.usage.free_bytes >= LEAST_FREE_BYTES
-            && finding.last_failed.is_none_or(|at| self.now - at >= self.upkeep.repair_after)
+            && self.census.of(node).usage.free_bytes >= LEAST_FREE_BYTES
+            && !self.has_failed(node)
+    }
+
+    /// Whether `node` has lately failed an errand.
+    fn has_failed(&self, node: NodeId) -> bool {
+        self.census.of(node).last_failed.is_some_and(|at| self.now - at < SHUNNED_FOR)
+    }
+
+    /// Whether `node` is silent, but may be back before its copies are made again.
+    fn is_awaited(&self, node: NodeId) -> bool {
+        !self.answers(node) && self.is_expected(node, self.upkeep.repair_after)
     }
 
     /// Where a segment of `cell` should be, given the nodes that can be `counted` on to have it:

@@ -34,9 +34,7 @@ pub(in crate::steward) fn rearrange(scene: &Scene, is_calm: bool) -> Vec<Decisio
     let is_known = !state.placement.is_loading_since(state.calendar.fence)
         && (state.catalogs.iter().flat_map(|catalog| catalog.segments.iter()))
             .all(|segment| !state.tiling.is_split(segment.cell));
-    let is_awaited =
-        |node| !scene.answers(node) && scene.is_expected(node, scene.upkeep.repair_after);
-    if is_calm && is_known && !members.serving().any(is_awaited) {
+    if is_calm && is_known && !members.serving().any(|node| scene.is_awaited(node)) {
         board.scatter_the_busy();
         board.even_out();
     }

@@ -2,7 +2,7 @@
 
 use skyweave_batch::Recipe;
 use skyweave_ledger::{Catalog, Nodes, Segment, State, Version};
-use skyweave_sky::{Cell, Tiling, TilingPolicy};
+use skyweave_sky::{Cell, Tiling};
 use skyweave_store::StagingId;
 
 use super::Scene;
@@ -34,22 +34,28 @@ pub(in crate::steward) struct Rewrite {
     pub(in crate::steward) nodes: Nodes,
 }
 
+/// What one round may take on.
+#[derive(Clone, Copy)]
+pub(in crate::steward) struct Scope {
+    /// A cell with rows newer than this may be about to get more.
+    pub(in crate::steward) settled: Version,
+    /// Whether to divide the segments of cells that have split.
+    pub(in crate::steward) divides: bool,
+    /// The most rewrites for any node.
+    pub(in crate::steward) per_node: usize,
+}
+
 /// One round's rewrites, whose new segments are numbered in `staging`.
-pub(in crate::steward) fn recut(
-    scene: &Scene,
-    settled: Version,
-    divides: bool,
-    staging: StagingId,
-) -> Vec<Rewrite> {
+pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId) -> Vec<Rewrite> {
     let state = &scene.state;
     let mut candidates = Vec::new();
     for (catalog, of_cell) in by_cell(state) {
-        let is_settled = of_cell.iter().all(|segment| segment.versions.newest <= settled);
-        if divides && state.tiling.is_split(of_cell[0].cell) {
-            let count = fitting(&of_cell, scene.tiling, |_, _| true).max(1);
+        let is_settled = of_cell.iter().all(|segment| segment.versions.newest <= scope.settled);
+        if scope.divides && state.tiling.is_split(of_cell[0].cell) {
+            let count = fitting(&of_cell, |_, _| true).max(1);
             candidates.push((true, catalog, of_cell[..count].to_vec()));
         } else {
-            let old = mergeable(&of_cell, scene.tiling);
+            let old = mergeable(&of_cell);
             if old.len() >= if is_settled { FEWEST_MERGED } else { MOST_UNMERGED } {
                 candidates.push((false, catalog, old.to_vec()));
             }
@@ -57,15 +63,20 @@ pub(in crate::steward) fn recut(
     }
     candidates.sort_by_key(|(_, _, old)| std::cmp::Reverse(old.len()));
 
-    let mut bytes_on_node = vec![0; state.members.iter().len()];
+    let mut shares = vec![(0, 0); state.members.iter().len()];
     let (mut rewrites, mut numbers) = (Vec::new(), 0..);
     for (is_division, catalog, old) in candidates {
         let Some(nodes) = nodes_for(scene, &old) else { continue };
-        if nodes.iter().any(|node| bytes_on_node[node.0 as usize] >= BYTES_PER_NODE) {
+        let is_full =
+            |&(count, bytes): &(usize, u64)| count >= scope.per_node || bytes >= BYTES_PER_NODE;
+        if nodes.iter().any(|node| is_full(&shares[node.0 as usize])) {
             continue;
         }
         let bytes: u64 = old.iter().map(|segment| segment.bytes).sum();
-        nodes.iter().for_each(|node| bytes_on_node[node.0 as usize] += bytes);
+        for node in &nodes {
+            let share = &mut shares[node.0 as usize];
+            *share = (share.0 + 1, share.1 + bytes);
+        }
         let cell = old[0].cell;
         let cells =
             if is_division { parts(&state.tiling, cell, ORDERS_PER_STEP) } else { vec![cell] };
@@ -90,8 +101,8 @@ pub(in crate::steward) fn recut(
 }
 
 /// Whether a store has enough to merge or to free to be worth a pause.
-pub(in crate::steward) fn is_untidy(state: &State, tiling: TilingPolicy) -> bool {
-    let merged = by_cell(state).map(|(_, of_cell)| mergeable(&of_cell, tiling).len());
+pub(in crate::steward) fn is_untidy(state: &State) -> bool {
+    let merged = by_cell(state).map(|(_, of_cell)| mergeable(&of_cell).len());
     state.has_retired()
         || merged.filter(|&count| count >= FEWEST_MERGED).sum::<usize>() >= UNTIDY_SEGMENTS
 }
@@ -112,16 +123,15 @@ fn by_cell(state: &State) -> impl Iterator<Item = (&Catalog, Vec<&Segment>)> {
 
 /// The most that can be merged so that each row's segment at least doubles, unless it is small.
 /// A row is then rewritten a number of times that grows only as the logarithm of the nights.
-fn mergeable<'a, 'b>(of_cell: &'a [&'b Segment], tiling: TilingPolicy) -> &'a [&'b Segment] {
-    &of_cell[..fitting(of_cell, tiling, |largest, others| largest <= others.max(SMALL_BYTES))]
+fn mergeable<'a, 'b>(of_cell: &'a [&'b Segment]) -> &'a [&'b Segment] {
+    &of_cell[..fitting(of_cell, |largest, others| largest <= others.max(SMALL_BYTES))]
 }
 
 /// The most of the first `segments` that fit in one, and are `alike` in their bytes.
-fn fitting(segments: &[&Segment], tiling: TilingPolicy, alike: impl Fn(u64, u64) -> bool) -> usize {
-    let (mut count, mut rows, mut bytes) = (0, 0, 0);
+fn fitting(segments: &[&Segment], alike: impl Fn(u64, u64) -> bool) -> usize {
+    let (mut count, mut bytes) = (0, 0);
     for (index, segment) in segments.iter().take(MOST_MERGED).enumerate() {
-        rows += u64::from(segment.home_rows);
-        if rows > tiling.rows_per_cell || bytes + segment.bytes > BYTES_PER_NODE {
+        if bytes + segment.bytes > BYTES_PER_NODE {
             break;
         }
         if alike(segment.bytes, bytes) {
@@ -143,8 +153,7 @@ fn parts(tiling: &Tiling, cell: Cell, orders: u8) -> Vec<Cell> {
 /// Where `old` are to be rewritten, unless that had better wait for a node to come back.
 fn nodes_for(scene: &Scene, old: &[&Segment]) -> Option<Nodes> {
     let (members, cell) = (&scene.state.members, old[0].cell);
-    let is_awaited =
-        |&node: &_| !scene.answers(node) && scene.is_expected(node, scene.upkeep.repair_after);
+    let is_awaited = |&node: &_| scene.is_awaited(node) || scene.has_failed(node);
     if scene.state.placement.nodes(cell).is_some_and(|own| own.iter().any(is_awaited))
         || old.iter().any(|segment| scene.census.sources(members, segment).is_empty())
     {

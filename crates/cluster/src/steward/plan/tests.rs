@@ -73,6 +73,11 @@ impl Scene {
     }
 }
 
+fn rewrites(scene: &Scene, settled: u64) -> Vec<Rewrite> {
+    let scope = Scope { settled: Version(settled), divides: true, per_node: 9 };
+    recut(scene, scope, StagingId::fresh())
+}
+
 fn stocked() -> Scene {
     let mut scene = Scene::of_ten_nodes();
     scene.commit((0..192).map(cell), 1000);
@@ -83,7 +88,7 @@ fn stocked() -> Scene {
 fn a_cluster_in_order_needs_nothing() {
     let scene = stocked();
     assert!(repair(&scene).is_empty() && rearrange(&scene, true).is_empty());
-    assert!(recut(&scene, Version(9), true, StagingId::fresh()).is_empty());
+    assert!(rewrites(&scene, 9).is_empty());
 }
 
 #[test]
@@ -124,9 +129,9 @@ fn small_segments_merge_without_rewriting_a_large_one() {
     for bytes in [10_000_000, 400_000, 200_000, 300, 100_000, 50_000] {
         scene.commit([cell(7)].into_iter(), bytes);
     }
-    assert!(recut(&scene, Version(5), true, StagingId::fresh()).is_empty());
-    let rewrites = recut(&scene, Version(6), true, StagingId::fresh());
-    let merged: Vec<_> = rewrites[0].recipe.old.iter().map(|old| old.bytes).collect();
+    assert!(rewrites(&scene, 5).is_empty());
+    let planned = rewrites(&scene, 6);
+    let merged: Vec<_> = planned[0].recipe.old.iter().map(|old| old.bytes).collect();
     assert_eq!(merged, [300, 50_000, 100_000, 200_000]);
 }
 
