@@ -1,42 +1,43 @@
 //! Finding out what every member is doing, which must work without a quorum.
 //!
 //! Each is asked for `/members` on its peer port. A running etcd answers with its own list of
-//! members. A member that has yet to start holds the port itself, and answers with its position.
+//! members. A member that has yet to start holds the port itself, and answers with what its disk holds.
 
-use std::collections::HashSet;
 use std::io;
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::join_all;
-use serde::Deserialize;
-use skyweave_error::{Error, Result};
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result, invalid};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::ServerName;
+use uuid::Uuid;
 
-use super::disk::{Disk, Position};
+use super::disk::{Contents, Disk};
 use super::plan::Seen;
 use super::tls::Credentials;
 use super::{LedgerMember, Member, POLL, TlsFiles, url};
 
-/// How long a cold start waits for an absent member, which may have the newest disk.
-const GRACE: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A running etcd takes this for a passing failure, and cannot mistake what follows for its JSON.
-const NOT_STARTED: &str = "HTTP/1.0 503 Not Started\r\n\r\nposition ";
+const NOT_STARTED: &str = "HTTP/1.0 503 Not Started\r\n\r\nnot started ";
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Answer {
+    /// The id of the ledger that the member's disk belongs to.
+    ledger: Option<u64>,
+    seen: Seen,
+}
 
 pub(super) struct Census<'a> {
     member: &'a LedgerMember,
     credentials: &'a Credentials,
-    position: watch::Sender<Option<Position>>,
-    /// For each member that may or may not have a vote, when it was first found so.
-    unclear_since: Vec<Option<Instant>>,
-    were_blank: HashSet<String>,
-    saw_a_ledger: bool,
+    own: watch::Sender<Answer>,
 }
 
 impl<'a> Census<'a> {
@@ -48,7 +49,16 @@ impl<'a> Census<'a> {
     ) -> Result<Self> {
         drop(listen(member.listen).await?);
         let listener = listen(member.peer_listen).await?;
-        let (position, published) = watch::channel(disk.position()?);
+        let (ledger, contents) = disk.examine();
+        let seen = match contents {
+            Contents::Nothing => Seen::Blank(Uuid::new_v4().to_string()),
+            Contents::Intact(position, digests) => Seen::Waiting(position, digests),
+            Contents::Damaged(cause) => {
+                member.warn(&format!("this disk is damaged ({cause}), and will be replaced"));
+                Seen::Damaged
+            }
+        };
+        let (own, published) = watch::channel(Answer { ledger, seen });
         let acceptor = credentials.acceptor.clone();
         tokio::spawn(async move {
             loop {
@@ -56,62 +66,49 @@ impl<'a> Census<'a> {
                     sleep(POLL).await;
                     continue;
                 };
-                tokio::spawn(timeout(
-                    PATIENCE,
-                    answer(acceptor.clone(), caller, *published.borrow()),
-                ));
+                let own = published.borrow().clone();
+                tokio::spawn(timeout(PATIENCE, answer(acceptor.clone(), caller, own)));
             }
         });
-        let unclear_since = vec![None; member.members.len()];
-        Ok(Self {
-            member,
-            credentials,
-            position,
-            unclear_since,
-            were_blank: HashSet::new(),
-            saw_a_ledger: false,
-        })
+        Ok(Self { member, credentials, own })
     }
 
-    pub(super) async fn take(&mut self) -> Vec<(String, Seen)> {
-        let see = async |other: &Member| {
-            let seen = if other.name == self.member.name {
-                self.position.borrow().map_or(Seen::Blank, Seen::Waiting)
+    /// Every member, in the order of their names. It fails if this disk is another ledger's.
+    pub(super) async fn take(&self) -> Result<Vec<(String, Seen)>> {
+        let own = self.own.borrow().clone();
+        let hear = async |other: &Member| {
+            let answer = if other.name == self.member.name {
+                Some(own.clone())
             } else {
-                let answer = timeout(PATIENCE, ask(self.credentials, other)).await;
-                answer.ok().and_then(io::Result::ok).unwrap_or(Seen::Absent)
+                ask(self.credentials, other).await
             };
-            (other.name.clone(), seen)
+            (other.name.clone(), answer.unwrap_or(Answer { ledger: None, seen: Seen::Absent }))
         };
-        let all = join_all(self.member.members.iter().map(see)).await;
-        for ((name, seen), unclear_since) in all.iter().zip(&mut self.unclear_since) {
-            *unclear_since = match seen {
-                // A voter that is replaying its log passes through the time when it was a learner.
-                Seen::Absent | Seen::Learner => Some(unclear_since.unwrap_or_else(Instant::now)),
-                _ => None,
-            };
-            match seen {
-                Seen::Absent => {}
-                Seen::Blank | Seen::Founder => drop(self.were_blank.insert(name.clone())),
-                Seen::Waiting(_) | Seen::Voter | Seen::Learner => self.saw_a_ledger = true,
-            }
+        let mut answers = join_all(self.member.members.iter().map(hear)).await;
+        answers.sort_by(|one, other| one.0.cmp(&other.0));
+
+        let ledgers: Vec<_> = answers.iter().filter_map(|(_, answer)| answer.ledger).collect();
+        let holders = |id: u64| ledgers.iter().filter(|other| **other == id).count();
+        let of_most = ledgers.iter().copied().find(|id| 2 * holders(*id) > answers.len());
+        if let Some((ours, theirs)) = own.ledger.zip(of_most).filter(|ids| ids.0 != ids.1) {
+            return Err(invalid!(
+                "{} belongs to another ledger ({ours:x}, and the other members to {theirs:x}), so \
+                 it was left as it is; give this member its own folder, or an empty one",
+                self.member.dir.display()
+            ));
         }
-        all
+        let ledger = own.ledger.or(of_most);
+        let seen = |answer: Answer| match ledger.zip(answer.ledger) {
+            Some((ours, theirs)) if ours != theirs => Seen::Absent,
+            _ => answer.seen,
+        };
+        Ok(answers.into_iter().map(|(name, answer)| (name, seen(answer))).collect())
     }
 
-    /// Whether each member has shown at some time that it has no ledger, and none that it has one.
-    pub(super) fn all_were_blank(&self) -> bool {
-        !self.saw_a_ledger && self.were_blank.len() == self.member.members.len()
-    }
-
-    /// Whether every member that may be hiding a vote has had its time to show it.
-    pub(super) fn is_settled(&self) -> bool {
-        self.unclear_since.iter().flatten().all(|since| since.elapsed() >= GRACE)
-    }
-
-    /// Publishes that this member's disk has been wiped.
-    pub(super) fn forget_position(&self) {
-        self.position.send_replace(None);
+    /// Changes what the others are told, and returns what they were told before.
+    pub(super) fn publish(&self, seen: Seen) -> Seen {
+        let ledger = self.own.borrow().ledger;
+        self.own.send_replace(Answer { ledger, seen }).seen
     }
 }
 
@@ -119,8 +116,7 @@ impl<'a> Census<'a> {
 pub fn voters(members: &[Member], tls: &TlsFiles) -> Result<Vec<String>> {
     let credentials = Credentials::read(tls)?;
     let name_if_voter = async |member: &Member| {
-        let seen = timeout(PATIENCE, ask(&credentials, member)).await;
-        matches!(seen, Ok(Ok(Seen::Voter))).then(|| member.name.clone())
+        (ask(&credentials, member).await?.seen == Seen::Voter).then(|| member.name.clone())
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     let names =
@@ -136,20 +132,20 @@ async fn listen(address: SocketAddr) -> Result<TcpListener> {
     })
 }
 
-async fn answer(
-    acceptor: TlsAcceptor,
-    caller: TcpStream,
-    position: Option<Position>,
-) -> io::Result<()> {
+async fn answer(acceptor: TlsAcceptor, caller: TcpStream, own: Answer) -> io::Result<()> {
     let mut caller = acceptor.accept(caller).await?;
-    let reply = format!("{NOT_STARTED}{}", serde_json::to_string(&position)?);
+    let reply = format!("{NOT_STARTED}{}", serde_json::to_string(&own)?);
     caller.write_all(reply.as_bytes()).await?;
     caller.shutdown().await?;
     // Closing with the request unread would reset the connection, and could lose the reply.
     tokio::io::copy(&mut caller, &mut tokio::io::sink()).await.map(drop)
 }
 
-async fn ask(credentials: &Credentials, member: &Member) -> io::Result<Seen> {
+async fn ask(credentials: &Credentials, member: &Member) -> Option<Answer> {
+    timeout(PATIENCE, request(credentials, member)).await.ok()?.ok()
+}
+
+async fn request(credentials: &Credentials, member: &Member) -> io::Result<Answer> {
     let address = member.peer_address.as_str();
     let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
     let host = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
@@ -159,14 +155,14 @@ async fn ask(credentials: &Credentials, member: &Member) -> io::Result<Seen> {
     // etcd leaves the connection open for seconds, so the reply is over when it makes sense.
     let (mut peer, mut reply) = (peer.take(1 << 20), Vec::new());
     while peer.read_buf(&mut reply).await? > 0 {
-        if let Some(seen) = interpret(&String::from_utf8_lossy(&reply), member) {
-            return Ok(seen);
+        if let Some(answer) = interpret(&String::from_utf8_lossy(&reply), member) {
+            return Ok(answer);
         }
     }
-    Ok(Seen::Absent)
+    Err(io::ErrorKind::UnexpectedEof.into())
 }
 
-fn interpret(reply: &str, member: &Member) -> Option<Seen> {
+fn interpret(reply: &str, member: &Member) -> Option<Answer> {
     #[derive(Default, Deserialize)]
     #[serde(default)]
     struct Listed {
@@ -175,22 +171,16 @@ fn interpret(reply: &str, member: &Member) -> Option<Seen> {
         /// A member publishes these through the log, so they prove that there has been a quorum.
         #[serde(rename = "clientURLs")]
         client_urls: Vec<String>,
-        #[serde(rename = "isLearner")]
-        is_learner: bool,
     }
 
-    if let Some(position) = reply.strip_prefix(NOT_STARTED) {
-        let position: Option<Position> = serde_json::from_str(position).ok()?;
-        return Some(position.map_or(Seen::Blank, Seen::Waiting));
+    if let Some(answer) = reply.strip_prefix(NOT_STARTED) {
+        return serde_json::from_str(answer).ok();
     }
-    let list: Vec<Listed> = serde_json::from_str(reply.split_once("\r\n\r\n")?.1).ok()?;
-    let itself =
-        list.iter().find(|listed| listed.peer_urls.contains(&url(&member.peer_address)))?;
-    Some(if itself.is_learner {
-        Seen::Learner
-    } else if list.iter().all(|listed| listed.client_urls.is_empty()) {
-        Seen::Founder
-    } else {
-        Seen::Voter
-    })
+    let (headers, body) = reply.split_once("\r\n\r\n")?;
+    let ledger = headers.lines().find_map(|line| line.strip_prefix("X-Etcd-Cluster-Id: "))?;
+    let list: Vec<Listed> = serde_json::from_str(body).ok()?;
+    list.iter().find(|listed| listed.peer_urls.contains(&url(&member.peer_address)))?;
+    let is_new = list.iter().all(|listed| listed.client_urls.is_empty());
+    let seen = if is_new { Seen::Founder } else { Seen::Voter };
+    Some(Answer { ledger: u64::from_str_radix(ledger, 16).ok(), seen })
 }

@@ -15,14 +15,15 @@ const SETTINGS: &[&str] = &[
     "--election-timeout=400",
     "--pre-vote=true",
     "--initial-election-tick-advance=false",
-    // Every pin leaves a revision behind, and the log never reads an old one.
+    // The log never reads an old revision, and a deleted checkpoint takes room until it is compacted.
     "--auto-compaction-mode=periodic",
-    "--auto-compaction-retention=5m",
+    "--auto-compaction-retention=15s",
+    // A full database stops the ledger, so this is far above any use. It costs no memory.
     "--quota-backend-bytes=8589934592",
-    // This many entries stay in memory. The default is ten times more.
-    "--snapshot-count=10000",
-    // The strict check admits no learner while any member is down, so a rack could never return.
-    "--strict-reconfig-check=false",
+    // This many entries stay in memory, and 5,000 more that no setting can change.
+    "--snapshot-count=1000",
+    "--max-snapshots=3",
+    "--max-wals=2",
     "--client-cert-auth=true",
     "--peer-client-cert-auth=true",
     // The authority vouches for a peer. Its source address may be one that no certificate names.
@@ -50,7 +51,7 @@ pub fn find_etcd(given: Option<&Path>) -> Result<PathBuf> {
     found.ok_or_else(|| invalid!("cannot find etcd; {remedy}"))
 }
 
-/// The command for this member, lacking only what [`join`] adds.
+/// The command for this member. Unless it is to [`found`] a ledger, its disk must hold one.
 pub(super) fn command(member: &LedgerMember, me: &Member, disk: &Disk) -> Result<Command> {
     let mut etcd = Command::new(find_etcd(member.etcd.as_deref())?);
     // etcd takes settings from these, and one of them opens a port to everybody.
@@ -59,6 +60,8 @@ pub(super) fn command(member: &LedgerMember, me: &Member, disk: &Disk) -> Result
     {
         etcd.env_remove(name);
     }
+    // Those entries can be most of etcd's heap, which Go would otherwise let grow to twice its use.
+    etcd.env("GOGC", "40");
     if cfg!(target_arch = "aarch64") {
         etcd.env("ETCD_UNSUPPORTED_ARCH", "arm64");
     }
@@ -67,6 +70,9 @@ pub(super) fn command(member: &LedgerMember, me: &Member, disk: &Disk) -> Result
     etcd.args(["--advertise-client-urls", &url(&me.client_address)]);
     etcd.args(["--listen-peer-urls", &url(member.peer_listen)]);
     etcd.args(["--initial-advertise-peer-urls", &url(&me.peer_address)]);
+    let peer = |other: &Member| format!("{}={}", other.name, url(&other.peer_address));
+    let peers: Vec<_> = member.members.iter().map(peer).collect();
+    etcd.args(["--initial-cluster", &peers.join(","), "--initial-cluster-state=existing"]);
     for port in ["", "peer-"] {
         etcd.arg(format!("--{port}trusted-ca-file")).arg(&member.tls.authority);
         etcd.arg(format!("--{port}cert-file")).arg(&member.tls.certificate);
@@ -75,12 +81,7 @@ pub(super) fn command(member: &LedgerMember, me: &Member, disk: &Disk) -> Result
     Ok(etcd)
 }
 
-/// Says whether the ledger is `new` or `existing`, and gives its members' names and peer URLs.
-pub(super) fn join(
-    etcd: &mut Command,
-    state: &str,
-    members: impl IntoIterator<Item = (String, String)>,
-) {
-    let members: Vec<_> = members.into_iter().map(|(name, url)| format!("{name}={url}")).collect();
-    etcd.args(["--initial-cluster-state", state, "--initial-cluster", &members.join(",")]);
+/// Has etcd begin a new ledger, whose id it derives from the `token`.
+pub(super) fn found(etcd: &mut Command, token: &str) {
+    etcd.args(["--initial-cluster-state=new", "--initial-cluster-token", token]);
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use etcd_client::{Client, ConnectOptions};
+use etcd_client::{Client, ConnectOptions, StatusResponse};
 use futures::future::join_all;
 use skyweave_error::{Error, Result};
 use tokio::time::timeout;
@@ -20,10 +20,14 @@ pub fn leader(members: &[Member], tls: &TlsFiles) -> Result<Option<String>> {
             Client::connect([&member.client_address], Some(options.clone())).await?.status().await
         };
         let status = timeout(PATIENCE, status).await.ok()?.ok()?;
-        (status.header()?.member_id() == status.leader()).then(|| member.name.clone())
+        leads(&status).then(|| member.name.clone())
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     let names =
         runtime.map_err(Error::internal)?.block_on(join_all(members.iter().map(name_if_leader)));
     Ok(names.into_iter().flatten().next())
+}
+
+pub(super) fn leads(status: &StatusResponse) -> bool {
+    status.header().is_some_and(|header| header.member_id() == status.leader())
 }

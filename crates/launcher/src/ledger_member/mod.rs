@@ -2,15 +2,15 @@
 //!
 //! Raft trusts a member to remember what it acknowledged. A disk that was wiped or rolled back
 //! breaks that trust, and an old disk looks just like a good one. So a member that finds a quorum
-//! running never uses its disk: it rejoins as a new learner. Only when there is no quorum do disks
-//! count, and then the members compare theirs first. `plan.rs` holds the rules.
+//! running never uses its disk: it takes a copy of theirs (`catch_up.rs`). Only when there is no
+//! quorum do disks count, and then all the members compare theirs first (`plan.rs`).
 
+mod catch_up;
 mod census;
 mod disk;
 mod etcd;
 mod leader;
 mod plan;
-mod rejoin;
 mod tls;
 
 use std::convert::Infallible;
@@ -24,23 +24,25 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_security::LedgerSecrets;
 
+use self::catch_up::Others;
 use self::census::Census;
 pub use self::census::voters;
 use self::disk::Disk;
 pub use self::etcd::find_etcd;
 pub use self::leader::leader;
 use self::plan::{Plan, Seen, Situation};
-use self::rejoin::Others;
 use self::tls::Credentials;
 
 const POLL: Duration = Duration::from_millis(50);
+/// How often a copy is tried on one barrier. The quorum may be gone, and not give another.
+const COPY_TRIES: usize = 3;
 
 /// How to run one member of the ledger.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LedgerMember {
     /// Which of `members` this is.
     pub name: String,
-    /// Its folder. Only `etcd` and `learner` within it are ever deleted.
+    /// Its folder. Only `etcd` and `etcd.*` within it are ever deleted.
     pub dir: PathBuf,
     /// Where it listens for clients.
     pub listen: SocketAddr,
@@ -54,6 +56,9 @@ pub struct LedgerMember {
     pub etcd: Option<PathBuf>,
     /// Whether it may help to found a new, empty ledger. Set it for the first start only.
     pub found: bool,
+    /// Members that a cold start is not to wait for. Their disks then count as lost, and if more
+    /// than a minority are lost or old, acknowledged writes may be too.
+    pub presumed_lost: Vec<String>,
 }
 
 /// A member, as others reach it.
@@ -87,93 +92,80 @@ impl From<LedgerSecrets> for TlsFiles {
 impl LedgerMember {
     /// Waits until the member may start, and then replaces this process with etcd.
     ///
-    /// It blocks, and must not be called from async code. To promote a learner it runs this program
-    /// again with the same arguments, which must lead to this same call; that process soon exits.
+    /// It blocks, and must not be called from async code.
     pub fn run(self) -> Result<Infallible> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(Error::internal)?;
-        let me = self.me()?;
-        let credentials = Credentials::read(&self.tls)?;
-        let others = runtime.block_on(Others::connect(&self, me, &credentials))?;
-        let disk = Disk::at(&self.dir)?;
-        if let Some(order) = rejoin::promotion_order() {
-            runtime.block_on(others.promote(order, &disk))?;
-            std::process::exit(0);
-        }
-
+        let (me, disk) = (self.me()?, Disk::at(&self.dir)?);
         let mut etcd = etcd::command(&self, me, &disk)?;
-        let learner =
-            runtime.block_on(self.wait_to_start(&credentials, &others, &disk, &mut etcd))?;
+        runtime.block_on(self.prepare(me, &disk, &mut etcd))?;
         // This frees the peer port. A name look-up that hangs is not worth waiting for.
         runtime.shutdown_background();
-        if let Some(learner) = learner {
-            rejoin::order_promotion(learner)?;
-        }
         let cause = etcd.exec();
         Err(invalid!("cannot run {} ({cause}); check the path", etcd.get_program().display()))
     }
 
-    /// Completes etcd's arguments, and returns the member's id if it is to start as a learner.
-    async fn wait_to_start(
-        &self,
-        credentials: &Credentials,
-        others: &Others,
-        disk: &Disk,
-        etcd: &mut Command,
-    ) -> Result<Option<u64>> {
-        let mut census = Census::open(self, credentials, disk).await?;
-        let configured =
-            self.members.iter().map(|member| (member.name.clone(), url(&member.peer_address)));
+    /// Returns once it is safe to run `etcd` on the disk.
+    async fn prepare(&self, me: &Member, disk: &Disk, etcd: &mut Command) -> Result<()> {
+        let credentials = Credentials::read(&self.tls)?;
+        let others = Others::connect(self, me, &credentials).await?;
+        let census = Census::open(self, &credentials, disk).await?;
         let mut last_reason = String::new();
         loop {
-            let seen = census.take().await;
-            let situation = Situation {
-                name: &self.name,
-                may_found: self.found && census.all_were_blank(),
-                settled: census.is_settled(),
-                members: &seen,
-            };
-            let (mut plan, mut obstacle) = (situation.plan(), String::new());
-            if seen.iter().any(|(_, seen)| *seen == Seen::Voter) {
-                let rejoin = async {
-                    let client = others.leave().await?;
-                    plan = Plan::Wait("the others to admit it");
-                    census.forget_position();
-                    disk.wipe()?;
-                    others.add_learner(client).await
-                };
-                match rejoin.await {
-                    Ok(learner) => {
-                        self.say("rejoining as a learner, with a fresh disk");
-                        etcd::join(etcd, "existing", learner.members);
-                        return Ok(Some(learner.id));
-                    }
-                    Err(error) => obstacle = format!(" ({error})"),
-                }
-            }
-            match plan {
-                Plan::Found => {
+            let members = &census.take().await?;
+            let Self { name, found, presumed_lost, .. } = self;
+            let awaited = match (Situation { name, may_found: *found, presumed_lost, members })
+                .plan()
+            {
+                Plan::Found(token) => {
                     self.say("founding a new ledger");
-                    disk.wipe()?;
-                    disk.mark_voter()?;
-                    etcd::join(etcd, "new", configured);
-                    return Ok(None);
+                    etcd::found(etcd, &token);
+                    return disk.wipe();
                 }
+                Plan::CatchUp => match self.catch_up(&census, &others, disk).await {
+                    Ok(()) => return disk.adopt(),
+                    Err(obstacle) => format!("a copy of the ledger ({obstacle})"),
+                },
+                // It remembers how far this log once went, and etcd dies if told that it is shorter.
+                Plan::Resume if others.have_a_leader().await => "the leader to step down".into(),
                 Plan::Resume => {
                     self.say("no quorum is running; starting from this disk, one of the newest");
-                    etcd::join(etcd, "existing", configured);
-                    return Ok(None);
+                    return Ok(());
                 }
-                Plan::Wait(what) => {
-                    let reason = format!("waiting for {what}{obstacle}; members: {seen:?}");
-                    if reason != last_reason {
-                        self.say(&reason);
-                    }
-                    last_reason = reason;
+                Plan::Disown => {
+                    self.warn("this database differs from the others', and will be replaced");
+                    census.publish(Seen::Damaged);
+                    continue;
                 }
+                Plan::Wait(awaited) => awaited,
+            };
+            let states = members.iter().map(|(name, seen)| format!("{name} is {seen}"));
+            let reason =
+                format!("waiting for {awaited} ({})", states.collect::<Vec<_>>().join(", "));
+            if reason != last_reason {
+                self.say(&reason);
             }
+            last_reason = reason;
             tokio::time::sleep(POLL).await;
         }
+    }
+
+    async fn catch_up(&self, census: &Census<'_>, others: &Others, disk: &Disk) -> Result<()> {
+        // A cold start must count this member as running from before its barrier, or it could
+        // start one member more than a bare quorum.
+        let before = census.publish(Seen::CatchingUp);
+        let catch_up = async {
+            let barrier = others.commit_barrier().await?;
+            self.say("a quorum is running; taking a copy of the ledger");
+            for _ in 1..COPY_TRIES {
+                if others.copy(barrier, disk).await.is_ok() {
+                    return Ok(());
+                }
+                tokio::time::sleep(POLL).await;
+            }
+            others.copy(barrier, disk).await
+        };
+        catch_up.await.inspect_err(|_| drop(census.publish(before)))
     }
 
     fn me(&self) -> Result<&Member> {
@@ -186,13 +178,21 @@ impl LedgerMember {
                 ));
             }
         }
-        self.members.iter().find(|member| member.name == self.name).ok_or_else(|| {
-            invalid!("{} is not among the ledger's members; list it with the others", self.name)
-        })
+        let named = |name: &String| {
+            let member = self.members.iter().find(|member| member.name == *name);
+            member
+                .ok_or_else(|| invalid!("{name} is not among the ledger's members; list them all"))
+        };
+        self.presumed_lost.iter().try_for_each(|name| named(name).map(drop))?;
+        named(&self.name)
     }
 
     fn say(&self, news: &str) {
         tracing::info!(member = self.name, "{news}");
+    }
+
+    fn warn(&self, news: &str) {
+        tracing::warn!(member = self.name, "{news}");
     }
 }
 

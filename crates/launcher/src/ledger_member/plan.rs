@@ -1,113 +1,192 @@
-//! What a member does when it finds no quorum to rejoin.
+//! What a member that has yet to start should do, given what all the members are doing.
 //!
-//! Starting everyone is not safe: a majority that lacks an acknowledged write, thanks to one old
-//! disk, could elect a leader and erase it. So only a bare quorum starts, with the newest disks. A
-//! leader then needs every vote, that of the newest disk included, and Raft gives that vote only to
-//! a log that is as new. The rest rejoin as learners once there is a leader.
+//! Without a quorum, some disks must be believed. An acknowledged write is on three of five, and two
+//! of those may have been emptied or rolled back. The third can be any member's, so **all five must
+//! be heard from**, and no wait is long enough to stand in for an answer.
+//!
+//! Even then, starting everyone is not safe: one old disk and two laggards could elect a leader and
+//! erase the write. So only a bare quorum starts, with the newest disks. A leader then needs every
+//! vote, that of the newest disk included, and Raft gives that vote only to a log that is as new.
+//! The rest catch up once there is a leader.
 
-use super::disk::Position;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::disk::{Digests, Position};
 
 /// What a member was doing when it was asked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Seen {
-    /// It did not answer.
+    /// It did not answer, or it belongs to another ledger.
     Absent,
-    /// It has yet to start, and its disk has no vote.
-    Blank,
+    /// It has yet to start, and has no ledger. A new one would be told from others by this.
+    Blank(String),
+    /// It has yet to start, and its disk cannot be used.
+    Damaged,
     /// It has yet to start, and its disk's log ends here.
-    Waiting(Position),
+    Waiting(Position, Digests),
+    /// It may have its barrier, and so may start at any moment.
+    CatchingUp,
     /// It is running in a new ledger that has never had a quorum.
     Founder,
-    /// It is running, and has a vote.
+    /// It is running.
     Voter,
-    /// It is running without a vote.
-    Learner,
+}
+
+impl fmt::Display for Seen {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(match self {
+            Self::Absent => "absent",
+            Self::Blank(_) => "empty",
+            Self::Damaged => "damaged",
+            Self::Waiting(Position { term, index }, _) => {
+                return write!(out, "waiting at entry {index} of term {term}");
+            }
+            Self::CatchingUp => "catching up",
+            Self::Founder | Self::Voter => "running",
+        })
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Plan {
-    /// Start as one of the first members of an empty ledger.
-    Found,
-    /// Start from the disk as it is, with a vote.
+    /// Start as one of the first members of an empty ledger, which is told from others by this.
+    Found(String),
+    /// Take a copy from the quorum that is running.
+    CatchUp,
+    /// Start from the disk as it is.
     Resume,
+    /// Tell the others that this disk is damaged.
+    Disown,
     /// Wait for this.
-    Wait(&'static str),
+    Wait(String),
 }
 
 pub(super) struct Situation<'a> {
     pub(super) name: &'a str,
-    /// It was told to found a ledger, and every member has shown that it has none.
     pub(super) may_found: bool,
-    /// No member is absent, or those who are have been waited for.
-    pub(super) settled: bool,
-    /// Every member by name, this one included.
+    /// The members that the operator has said not to wait for.
+    pub(super) presumed_lost: &'a [String],
+    /// Every member, this one included, in the order of their names.
     pub(super) members: &'a [(String, Seen)],
 }
 
 impl Situation<'_> {
     pub(super) fn plan(&self) -> Plan {
-        if self.may_found {
-            return Plan::Found;
-        }
-        let count = |state| self.members.iter().filter(|(_, seen)| *seen == state).count();
-        let quorum = self.members.len() / 2 + 1;
-        let places = quorum.saturating_sub(count(Seen::Voter) + count(Seen::Founder));
-        let mut disks = Vec::new();
-        for (name, seen) in self.members {
-            if let Seen::Waiting(position) = seen {
-                disks.push((position, name));
-            }
-        }
-        disks.sort_unstable_by(|one, other| other.cmp(one));
-
-        if disks.is_empty() && places == quorum {
-            Plan::Wait("members that have the ledger (to found a new one, start all and say so)")
-        } else if disks.len() < places {
-            Plan::Wait("a quorum of members that still have their disks")
-        } else if !disks[..places].iter().any(|(_, name)| *name == self.name) {
-            Plan::Wait("the others to form a quorum and admit it")
-        } else if !self.settled {
-            Plan::Wait("absent members, whose disks may be newer")
+        if self.count(|seen| *seen == Seen::Voter) >= self.quorum() {
+            Plan::CatchUp
+        } else if self.count(|seen| !matches!(seen, Seen::Blank(_) | Seen::Founder)) == 0 {
+            self.plan_founding()
         } else {
-            Plan::Resume
+            self.plan_cold_start()
         }
     }
+
+    /// The first member names the ledger, and so goes last: once it is etcd, it cannot tell the name.
+    fn plan_founding(&self) -> Plan {
+        let is_last = self.count(|seen| *seen != Seen::Founder) == 1;
+        match &self.members[0] {
+            _ if !self.may_found => wait("members that have the ledger, or --found for a new one"),
+            (first, Seen::Blank(token)) if first != self.name || is_last => {
+                Plan::Found(token.clone())
+            }
+            _ => wait("the others to found the ledger"),
+        }
+    }
+
+    fn plan_cold_start(&self) -> Plan {
+        let (mut disks, mut absent) = (Vec::new(), Vec::new());
+        for (name, seen) in self.members {
+            match seen {
+                Seen::Waiting(position, digests) => disks.push((position, &**name, digests)),
+                Seen::Absent if !self.presumed_lost.contains(name) => absent.push(&**name),
+                _ => {}
+            }
+        }
+        disks.sort_unstable_by_key(|(position, name, _)| std::cmp::Reverse((*position, *name)));
+        let all: Vec<_> = disks.iter().map(|(.., digests)| *digests).collect();
+        let outvoted: Vec<_> =
+            disks.iter().filter(|disk| disk.2.are_outvoted(&all)).map(|disk| disk.1).collect();
+        let started =
+            self.count(|seen| matches!(seen, Seen::Voter | Seen::Founder | Seen::CatchingUp));
+        let places = self.quorum().saturating_sub(started);
+
+        if outvoted.contains(&self.name) {
+            Plan::Disown
+        } else if !outvoted.is_empty() {
+            // The evidence would be gone once the others had started.
+            wait("a member to see that its database is damaged")
+        } else if !absent.is_empty() {
+            Plan::Wait(format!(
+                "{0}: no quorum is running, an old disk looks like a good one, and so the last \
+                 copy of an acknowledged write may be there. Start {0}, on an empty folder if the \
+                 disk is gone. Or, to accept that risk, restart the waiting members with \
+                 --presume-lost {0}",
+                absent.join(",")
+            ))
+        } else if disks.len() < places {
+            wait("a quorum of sound disks; if they are gone, restore from a back-up")
+        } else if disks[..places].iter().any(|(_, name, _)| *name == self.name) {
+            Plan::Resume
+        } else {
+            wait("the members with the newest disks to form a quorum")
+        }
+    }
+
+    fn quorum(&self) -> usize {
+        self.members.len() / 2 + 1
+    }
+
+    fn count(&self, is_counted: impl Fn(&Seen) -> bool) -> usize {
+        self.members.iter().filter(|(_, seen)| is_counted(seen)).count()
+    }
+}
+
+fn wait(what: &str) -> Plan {
+    Plan::Wait(what.into())
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Seen::{Absent, Blank, Learner, Voter};
+    use super::Seen::{Absent, CatchingUp, Damaged, Voter};
     use super::*;
 
     fn at(term: u64, index: u64) -> Seen {
-        Seen::Waiting(Position { term, index })
+        Seen::Waiting(Position { term, index }, Digests::default())
     }
 
-    fn who_resumes(seen: [Seen; 5], settled: bool) -> String {
-        let members: Vec<_> = "abcde".chars().map(String::from).zip(seen).collect();
-        let resumes = |name: &&str| {
-            let situation = Situation { name, may_found: false, settled, members: &members };
-            situation.plan() == Plan::Resume
+    fn who(plan: &Plan, seen: &[Seen; 5], presumed_lost: &str) -> String {
+        let members: Vec<_> = "abcde".chars().map(String::from).zip(seen.clone()).collect();
+        let presumed_lost = &presumed_lost.chars().map(String::from).collect::<Vec<_>>();
+        let has_plan = |name: &&str| {
+            Situation { name, may_found: false, presumed_lost, members: &members }.plan() == *plan
         };
-        members.iter().map(|(name, _)| &**name).filter(resumes).collect()
+        members.iter().map(|(name, _)| &**name).filter(has_plan).collect()
     }
 
     #[test]
     fn a_bare_quorum_with_the_newest_disks_resumes() {
-        assert_eq!(who_resumes([at(3, 5), at(2, 9), at(2, 7), at(2, 7), at(2, 6)], true), "abd");
-        assert_eq!(who_resumes([Voter, Learner, at(2, 9), at(2, 7), at(2, 8)], true), "ce");
-        assert_eq!(who_resumes([Voter, Voter, Voter, at(9, 9), at(9, 9)], true), "");
+        let resume = |seen| who(&Plan::Resume, &seen, "");
+        assert_eq!(resume([at(3, 5), at(2, 9), at(2, 7), at(2, 7), at(2, 6)]), "abd");
+        assert_eq!(resume([Voter, Damaged, at(2, 9), at(2, 7), at(2, 8)]), "ce");
+        assert_eq!(resume([Voter, CatchingUp, at(2, 9), at(2, 7), at(2, 8)]), "c");
+        assert_eq!(resume([Voter, Voter, Voter, at(9, 9), at(9, 9)]), "");
+        assert_eq!(resume([at(2, 1), at(2, 1), Damaged, Damaged, Damaged]), "");
     }
 
     #[test]
-    fn nobody_resumes_until_the_absent_have_had_time() {
-        let seen = [at(2, 1), at(2, 1), at(2, 1), Absent, Blank];
-        assert_eq!(who_resumes(seen, false), "");
-        assert_eq!(who_resumes(seen, true), "abc");
+    fn nobody_resumes_while_a_member_is_absent_and_not_presumed_lost() {
+        let seen = [at(2, 1), at(2, 1), at(2, 1), Absent, Absent];
+        assert_eq!(who(&Plan::Resume, &seen, "d"), "");
+        assert_eq!(who(&Plan::Resume, &seen, "de"), "abc");
     }
 
     #[test]
-    fn nobody_resumes_if_too_few_disks_are_left() {
-        assert_eq!(who_resumes([at(2, 1), at(2, 1), Blank, Blank, Blank], true), "");
+    fn nobody_resumes_until_an_outvoted_database_is_disowned() {
+        let holding = |digest| Seen::Waiting(Position::default(), Digests(vec![(7, digest)]));
+        let seen = [1, 1, 2, 1, 3].map(holding);
+        assert_eq!(who(&Plan::Disown, &seen, ""), "ce");
+        assert_eq!(who(&Plan::Resume, &seen, ""), "");
     }
 }

@@ -2,11 +2,17 @@
 
 #![allow(clippy::unwrap_used, clippy::expect_used)]
 
+mod damage;
+mod growth;
 mod members;
+mod soak;
 
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::process::Signal;
 use skyweave_ledger::Log;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -15,10 +21,13 @@ use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
-use crate::members::{ALL, Members};
+use crate::members::{ALL, Members, until};
+
+/// Longer than anyone would think of waiting for an absent member.
+const LONG_ABSENCE: Duration = Duration::from_secs(14);
 
 #[tokio::test]
-async fn a_restarted_wiped_or_rolled_back_member_returns_as_a_new_one() {
+async fn a_restarted_wiped_or_rolled_back_member_returns_as_itself() {
     let mut members = Members::founded().await;
     assert!(ALL.iter().all(|member| members.is_etcd(*member)));
     let before = members.until_voting(&ALL).await;
@@ -32,9 +41,34 @@ async fn a_restarted_wiped_or_rolled_back_member_returns_as_a_new_one() {
             _ => {}
         }
         members.start(&[member], false);
-        assert!(!before.contains(&members.until_voting(&[member]).await[0]));
+        assert_eq!(members.until_voting(&[member]).await, [before[member]]);
     }
     members.kill(&[3, 4]);
+    members.check().await;
+}
+
+#[tokio::test]
+async fn a_member_has_caught_up_before_it_can_vote_and_two_more_may_then_be_lost() {
+    let mut members = Members::founded().await;
+    members.kill(&[0]);
+    members.wipe(0);
+    members.append().await;
+    // In etcd's place, a script that holds the member back until it is let go.
+    let (gate, etcd) =
+        (members.settings[0].dir.with_extension("sh"), &mut members.settings[0].etcd);
+    let script = format!(
+        "#!/bin/sh\necho held back >&2\nwhile [ -e $0 ]; do sleep 0.05; done\nexec {} \"$@\"\n",
+        etcd.replace(gate.clone()).unwrap().display()
+    );
+    fs::write(&gate, script).unwrap();
+    fs::set_permissions(&gate, fs::Permissions::from_mode(0o755)).unwrap();
+    members.start(&[0], false);
+    members.until_said(0, "held back").await;
+    let database = fs::read(members.file(0, "db").unwrap()).unwrap();
+    assert!(String::from_utf8_lossy(&database).contains("entry 39;"));
+    members.kill(&[1, 2]);
+    fs::remove_file(gate).unwrap();
+    members.until_voting(&[0]).await;
     members.check().await;
 }
 
@@ -64,7 +98,7 @@ async fn two_wiped_members_return_at_once_even_if_told_to_found() {
 }
 
 #[tokio::test]
-async fn a_member_that_dies_as_a_learner_does_not_block_the_next() {
+async fn a_member_that_dies_while_returning_does_not_block_the_next() {
     let mut members = Members::founded().await;
     members.kill(&[0, 1]);
     members.settings[0].etcd = Some("/bin/false".into());
@@ -91,43 +125,84 @@ async fn all_start_cold_with_no_one_or_two_disks_wiped() {
 }
 
 #[tokio::test]
-async fn three_start_cold_when_two_never_return() {
+async fn three_say_whom_they_await_and_start_cold_once_told_that_those_are_lost() {
     let mut members = Members::founded().await;
     members.kill(&ALL);
+    members.start(&[0, 2, 4], false);
+    members.until_said(0, "--presume-lost m1,m3").await;
+    members.kill(&ALL);
+    for settings in &mut members.settings {
+        settings.presumed_lost = vec!["m1".into(), "m3".into()];
+    }
     members.start(&[0, 2, 4], false);
     members.until_voting(&[0, 2, 4]).await;
     members.check().await;
 }
 
 #[tokio::test]
-async fn a_member_that_missed_two_rejoins_can_complete_a_cold_quorum() {
+async fn a_disk_from_before_its_members_last_return_can_complete_a_cold_quorum() {
     let mut members = Members::founded().await;
-    members.kill(&[4]);
-    for member in [0, 1] {
-        members.kill(&[member]);
-        members.start(&[member], false);
-        members.until_voting(&[member]).await;
-    }
+    let roll_back = members.back_up(0);
+    members.kill(&[0]);
+    members.start(&[0], false);
+    members.until_voting(&[0]).await;
     members.append().await;
     members.kill(&ALL);
-    members.start(&[0, 1, 4], false);
-    members.until_voting(&[0, 1, 4]).await;
+    roll_back();
+    members.wipe(1);
+    members.wipe(2);
+    members.start(&ALL, false);
+    members.until_voting(&ALL).await;
     members.check().await;
 }
 
 #[tokio::test]
-async fn an_old_disk_and_two_laggards_cannot_erase_a_write_in_a_cold_start() {
+async fn four_disks_cannot_erase_a_write_however_late_its_last_holder_starts() {
+    let mut members = Members::founded().await;
+    let roll_backs = [1, 2].map(|member| members.back_up(member));
+    members.kill(&[3, 4]);
+    members.append().await;
+    members.kill(&ALL);
+    roll_backs.into_iter().for_each(|roll_back| roll_back());
+    members.start(&[1, 2, 3, 4], false);
+    tokio::time::sleep(LONG_ABSENCE).await;
+    members.start(&[0], false);
+    members.until_voting(&ALL).await;
+    members.check().await;
+}
+
+#[tokio::test]
+async fn members_cut_off_from_the_running_ones_do_not_start_cold() {
     let mut members = Members::founded().await;
     let roll_back = members.back_up(2);
     members.kill(&[3, 4]);
     members.append().await;
-    members.kill(&ALL);
+    members.signal(&[0, 1], Signal::STOP);
+    members.kill(&[2]);
     roll_back();
     members.start(&[2, 3, 4], false);
-    tokio::time::sleep(Duration::from_secs(3)).await;
-    members.start(&[0, 1], false);
+    tokio::time::sleep(LONG_ABSENCE).await;
+    assert!((2..5).all(|member| !members.is_etcd(member)));
+    members.signal(&[0, 1], Signal::CONT);
     members.until_voting(&ALL).await;
     members.check().await;
+}
+
+#[tokio::test]
+async fn a_folder_from_another_ledger_is_refused_and_kept() {
+    // The other ledger even had the same addresses and secrets.
+    let mut members = Members::founded().await;
+    let bring_foreign_folder = members.back_up(0);
+    members.kill(&ALL);
+    ALL.into_iter().for_each(|member| members.wipe(member));
+    members.start(&ALL, true);
+    members.until_voting(&ALL).await;
+    members.kill(&[0]);
+    bring_foreign_folder();
+    let database = fs::read(members.file(0, "db").unwrap()).unwrap();
+    members.start(&[0], false);
+    members.until_said(0, "belongs to another ledger").await;
+    assert!(fs::read(members.file(0, "db").unwrap()).unwrap() == database);
 }
 
 #[tokio::test]
@@ -167,9 +242,8 @@ async fn no_port_serves_a_caller_without_a_certificate() {
     let running = Members::founded().await;
     let mut waiting = Members::unstarted().await;
     waiting.start(&[0], false);
-    while TcpStream::connect(waiting.settings[0].peer_listen).await.is_err() {
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
+    until("it listens", async || TcpStream::connect(waiting.settings[0].peer_listen).await.is_ok())
+        .await;
     for (members, address) in [
         (&running, running.settings[0].listen),
         (&running, running.settings[0].peer_listen),

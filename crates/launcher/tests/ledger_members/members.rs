@@ -2,11 +2,13 @@
 
 use std::fs::{self, File};
 use std::net::TcpListener;
+use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
+use rustix::process::{Pid, Signal, kill_process};
 use skyweave_launcher::ledger_member::{LedgerMember, Member, TlsFiles, find_etcd};
 use skyweave_ledger::{EtcdAccess, EtcdLog, EtcdTls, Log, Proposal, Version};
 use skyweave_security::{Credentials, GatewaySecrets, LedgerSecrets, create_secrets};
@@ -20,7 +22,7 @@ pub(crate) struct Members {
     pub(crate) log: EtcdLog,
     pub(crate) tls: EtcdTls,
     processes: [Option<Child>; 5],
-    acknowledged: Vec<(Version, Vec<u8>)>,
+    pub(crate) acknowledged: Vec<(Version, Vec<u8>)>,
     folder: TempDir,
 }
 
@@ -61,6 +63,7 @@ impl Members {
             tls: files.clone(),
             etcd: Some(find_etcd(None).unwrap()),
             found: false,
+            presumed_lost: Vec::new(),
         });
         let Credentials { authority_pem, certificate_pem, key_pem } =
             GatewaySecrets::load(&secrets).unwrap().ledger();
@@ -70,9 +73,7 @@ impl Members {
             key_pem,
             server_name: Some("localhost".into()),
         };
-        let endpoints = members.map(|member| member.client_address).to_vec();
-        let access = EtcdAccess { endpoints, prefix: "sky".into(), tls: Some(tls.clone()) };
-        let log = EtcdLog::connect(access).await.unwrap();
+        let log = connect(&members, &tls).await;
         Self {
             settings: settings.into(),
             log,
@@ -92,8 +93,8 @@ impl Members {
 
     pub(crate) fn start(&mut self, members: &[usize], found: bool) {
         for &member in members {
-            let output = self.folder.path().join(format!("{member}.log"));
-            let output = File::options().create(true).append(true).open(output).unwrap();
+            let output = File::options().create(true).append(true).open(self.output(member));
+            let output = output.unwrap();
             self.processes[member] =
                 Some(self.command(member, found).stderr(output).spawn().unwrap());
         }
@@ -106,9 +107,35 @@ impl Members {
         dying.iter_mut().for_each(|process| drop(process.wait()));
     }
 
+    pub(crate) fn signal(&self, members: &[usize], signal: Signal) {
+        for process in members.iter().filter_map(|member| self.processes[*member].as_ref()) {
+            kill_process(Pid::from_child(process), signal).unwrap();
+        }
+    }
+
+    fn output(&self, member: usize) -> PathBuf {
+        self.folder.path().join(format!("{member}.log"))
+    }
+
+    pub(crate) fn times_said(&self, member: usize, words: &str) -> usize {
+        fs::read_to_string(self.output(member)).unwrap().matches(words).count()
+    }
+
+    pub(crate) async fn until_said(&self, member: usize, words: &str) {
+        until(words, async || self.times_said(member, words) > 0).await;
+    }
+
+    /// The member's newest file with this ending: `.wal`, `.snap` or `db`.
+    pub(crate) fn file(&self, member: usize, ending: &str) -> Option<PathBuf> {
+        let folder = self.settings[member].dir.join("etcd/member");
+        let files = ["wal", "snap"].into_iter().flat_map(|part| fs::read_dir(folder.join(part)));
+        let paths = files.flatten().map(|file| file.unwrap().path());
+        paths.filter(|path| path.to_str().unwrap().ends_with(ending)).max()
+    }
+
     pub(crate) fn is_etcd(&self, member: usize) -> bool {
         let process = self.processes[member].as_ref().unwrap().id();
-        fs::read_link(format!("/proc/{process}/exe")).ok() == self.settings[member].etcd
+        fs::read_link(format!("/proc/{process}/exe")).ok() == find_etcd(None).ok()
     }
 
     pub(crate) fn wipe(&self, member: usize) {
@@ -119,31 +146,29 @@ impl Members {
     pub(crate) fn back_up(&self, member: usize) -> impl FnOnce() + use<> {
         let disk = self.settings[member].dir.clone();
         let copy = disk.with_extension("copy");
-        let signal = |signal: &str| {
-            let kill = format!("kill -{signal} {}", self.processes[member].as_ref().unwrap().id());
-            assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
-        };
-        signal("STOP");
+        self.signal(&[member], Signal::STOP);
         assert!(Command::new("cp").arg("-r").args([&disk, &copy]).status().unwrap().success());
-        signal("CONT");
+        self.signal(&[member], Signal::CONT);
         move || {
             fs::remove_dir_all(&disk).unwrap();
             fs::rename(copy, disk).unwrap();
         }
     }
 
-    /// The member's id, if it is running with a vote and a leader.
-    async fn voting_id(&self, member: usize) -> Option<u64> {
+    pub(crate) async fn client(&self, member: usize) -> Client {
         let tls = TlsOptions::new()
             .ca_certificate(Certificate::from_pem(&self.tls.authority_pem))
             .identity(Identity::from_pem(&self.tls.certificate_pem, &self.tls.key_pem));
         let options = ConnectOptions::new().with_tls(tls);
         let address = self.settings[member].listen.to_string();
-        let mut client = Client::connect([address], Some(options)).await.unwrap();
+        Client::connect([address], Some(options)).await.unwrap()
+    }
+
+    /// The member's id, if it is running with a vote and a leader.
+    async fn voting_id(&self, member: usize) -> Option<u64> {
+        let mut client = self.client(member).await;
         let status = timeout(Duration::from_secs(1), client.status()).await.ok()?.ok()?;
-        let marked = self.settings[member].dir.join("learner").exists();
-        (!status.is_learner() && !marked && status.leader() != 0)
-            .then_some(status.header()?.member_id())
+        (!status.is_learner() && status.leader() != 0).then_some(status.header()?.member_id())
     }
 
     /// Waits until these members vote, and returns their ids.
@@ -163,7 +188,7 @@ impl Members {
 
     pub(crate) async fn append(&mut self) {
         for _ in 0..20 {
-            let entry = self.acknowledged.len().to_string().into_bytes();
+            let entry = format!("entry {};", self.acknowledged.len()).into_bytes();
             let proposal = Proposal { entry: entry.clone(), expects: Vec::new(), sets: Vec::new() };
             self.acknowledged.push((self.log.append(proposal).await.unwrap().unwrap(), entry));
         }
@@ -175,6 +200,27 @@ impl Members {
         let read = self.log.read(Version(0), self.log.pin().await.unwrap()).await;
         assert_eq!(read.unwrap(), self.acknowledged);
     }
+
+    /// The whole log, as this member alone tells it.
+    pub(crate) async fn read_from(&self, member: usize) -> Vec<(Version, Vec<u8>)> {
+        let log = connect(&self.settings[0].members[member..=member], &self.tls).await;
+        log.read(Version(0), self.log.pin().await.unwrap()).await.unwrap()
+    }
+}
+
+pub(crate) async fn connect(members: &[Member], tls: &EtcdTls) -> EtcdLog {
+    let endpoints = members.iter().map(|member| member.client_address.clone()).collect();
+    let access = EtcdAccess { endpoints, prefix: "sky".into(), tls: Some(tls.clone()) };
+    EtcdLog::connect(access).await.unwrap()
+}
+
+pub(crate) async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let wait = async {
+        while !holds().await {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), wait).await.expect(what);
 }
 
 impl Drop for Members {
@@ -182,7 +228,7 @@ impl Drop for Members {
         self.kill(&ALL);
         if std::thread::panicking() {
             for member in ALL {
-                let output = fs::read_to_string(self.folder.path().join(format!("{member}.log")));
+                let output = fs::read_to_string(self.output(member));
                 let output = output.unwrap_or_default();
                 let lines = output.lines().filter(|line| !line.starts_with(r#"{"level":"warn""#));
                 lines.for_each(|line| eprintln!("{line}"));

@@ -36,6 +36,10 @@ pub(crate) struct Ledger {
     /// Found a new, empty ledger if no member has one. Give it on the first start only
     #[arg(long)]
     found: bool,
+    /// With no quorum running, start without these absent members. If they hold the last copy of an
+    /// acknowledged write, because other disks are old or empty, it is lost. Do not leave this on
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    presume_lost: Vec<String>,
     /// The etcd to run [default: SKYWEAVE_ETCD, or the one beside this program or on PATH]
     #[arg(long, value_name = "PATH")]
     etcd: Option<PathBuf>,
@@ -45,10 +49,22 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     pub(crate) fn run(self) -> Result<()> {
-        let Self { name, listen, peer_listen, members, found, etcd, server } = self;
+        let Self { name, listen, peer_listen, members, found, presume_lost, etcd, server } = self;
         let (dir, tls) = (server.dir, LedgerSecrets::load(&server.secrets)?.into());
         prepare_process()?;
-        match (LedgerMember { name, dir, listen, peer_listen, members, tls, etcd, found }).run()? {}
+        let presumed_lost = presume_lost;
+        let member = LedgerMember {
+            name,
+            dir,
+            listen,
+            peer_listen,
+            members,
+            tls,
+            etcd,
+            found,
+            presumed_lost,
+        };
+        match member.run()? {}
     }
 }
 

@@ -1,0 +1,152 @@
+//! Coming back beside a running quorum, whatever this member's disk has forgotten.
+//!
+//! The member first has the others commit a *barrier*, a write that it cannot have helped with.
+//! Whatever it once acknowledged is then on a quorum of other disks. Any vote that it once gave is
+//! void too: the candidate lacks the barrier, so that quorum will refuse it. The member then copies a
+//! database that has the barrier, and starts under its old identity, as a follower that was slow.
+//!
+//! The list of members never changes. So any number may return at once, one that dies halfway leaves
+//! nothing to clear up, and a quorum is always a majority of them all.
+
+use std::io::Write;
+use std::time::Duration;
+
+use etcd_client::{Client, ConnectOptions};
+use futures::StreamExt;
+use futures::future::select_ok;
+use futures::stream::FuturesUnordered;
+use skyweave_error::{Error, Result, invalid};
+use tokio::time::timeout;
+
+use super::disk::{Disk, Identity};
+use super::tls::Credentials;
+use super::{LedgerMember, Member, leader, url};
+
+const BARRIER: &str = "skyweave-launcher/barrier";
+/// Giving up on a member only means asking again.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// For a request that has a member read or sync its whole database.
+const LONG_PATIENCE: Duration = Duration::from_secs(30);
+/// etcd ends the stream of its database with a SHA-256, which TLS makes needless.
+const TRAILER_BYTES: u64 = 32;
+
+/// A write that the others committed after this member had stopped.
+#[derive(Clone, Copy)]
+pub(super) struct Barrier {
+    revision: i64,
+    /// The term of that write, or an earlier one.
+    term: u64,
+}
+
+/// The other members, as etcd's clients see them.
+pub(super) struct Others {
+    peer_url: String,
+    clients: Vec<Client>,
+}
+
+impl Others {
+    pub(super) async fn connect(
+        member: &LedgerMember,
+        me: &Member,
+        credentials: &Credentials,
+    ) -> Result<Self> {
+        let options = ConnectOptions::new()
+            .with_tls(credentials.for_etcd.clone())
+            .with_connect_timeout(PATIENCE);
+        let mut clients = Vec::new();
+        for other in member.members.iter().filter(|other| other.name != me.name) {
+            let address = &other.client_address;
+            clients.push(Client::connect([address], Some(options.clone())).await.map_err(
+                |cause| invalid!("{address} is not a member's address ({cause}); give host:port"),
+            )?);
+        }
+        Ok(Self { peer_url: url(&me.peer_address), clients })
+    }
+
+    pub(super) async fn commit_barrier(&self) -> Result<Barrier> {
+        let commit = |client: &Client| {
+            let mut client = client.clone();
+            Box::pin(async move {
+                // A reply tells the term as it is afterwards, so it takes two writes.
+                let before = ask(PATIENCE, client.put(BARRIER, [], None)).await?.take_header();
+                let barrier = ask(PATIENCE, client.put(BARRIER, [], None)).await?.take_header();
+                let (before, barrier) = before.zip(barrier).ok_or_else(incomplete)?;
+                Ok::<_, Error>(Barrier { revision: barrier.revision(), term: before.raft_term() })
+            })
+        };
+        Ok(select_ok(self.clients.iter().map(commit)).await?.0)
+    }
+
+    /// Fetches a copy that has the `barrier`. This needs two others, but no quorum.
+    pub(super) async fn copy(&self, barrier: Barrier, disk: &Disk) -> Result<()> {
+        let writing = |cause| Error::writing(&disk.data(), &cause);
+        let mut source = self.sound_source(barrier).await?;
+        let list = ask(PATIENCE, source.member_list()).await?;
+        let me = list.members().iter().find(|listed| listed.peer_urls().contains(&self.peer_url));
+        let me = me.ok_or_else(|| {
+            invalid!("no member was founded at {}; give it its first address", self.peer_url)
+        })?;
+        let ledger = list.header().ok_or_else(incomplete)?.cluster_id();
+
+        let mut stream = ask(LONG_PATIENCE, source.snapshot()).await?;
+        // The database does not say in which term its last write was made.
+        if ask(PATIENCE, source.status()).await?.raft_term() != barrier.term {
+            return Err(Error::Unavailable("the leader has changed".into()));
+        }
+        let (mut file, mut bytes) = (disk.receive().map_err(writing)?, 0);
+        while let Some(piece) = ask(3 * PATIENCE, stream.message()).await? {
+            file.write_all(piece.blob()).map_err(writing)?;
+            bytes += piece.blob().len() as u64;
+        }
+        file.set_len(bytes.saturating_sub(TRAILER_BYTES)).map_err(writing)?;
+        let identity = Identity { member: me.id(), ledger };
+        disk.complete(identity, list.members(), barrier.term).map_err(writing)
+    }
+
+    /// A member whose database agrees with another's, so that damage is not copied.
+    async fn sound_source(&self, barrier: Barrier) -> Result<Client> {
+        let hash = async |mut client: Client| {
+            // One that is paused is given up on here, and soon.
+            ask(PATIENCE, client.status()).await?;
+            let hash = ask(LONG_PATIENCE, client.hash_kv(barrier.revision)).await?;
+            Ok::<_, Error>(((hash.compact_version(), hash.hash()), client))
+        };
+        let mut answers: FuturesUnordered<_> = self.clients.iter().cloned().map(hash).collect();
+        let mut hashes = Vec::new();
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok((hash, client)) if hashes.contains(&hash) => return Ok(client),
+                Ok((hash, _)) => hashes.push(hash),
+                Err(_) => {}
+            }
+        }
+        Err(Error::Unavailable("no two members agree on the database".into()))
+    }
+
+    pub(super) async fn have_a_leader(&self) -> bool {
+        let leads = |client: &Client| {
+            let mut client = client.clone();
+            async move { ask(PATIENCE, client.status()).await.is_ok_and(|it| leader::leads(&it)) }
+        };
+        let answers: FuturesUnordered<_> = self.clients.iter().map(leads).collect();
+        answers.any(async |leads| leads).await
+    }
+}
+
+async fn ask<T>(
+    patience: Duration,
+    request: impl Future<Output = Result<T, etcd_client::Error>>,
+) -> Result<T> {
+    match timeout(patience, request).await {
+        Ok(Ok(answer)) => Ok(answer),
+        Ok(Err(etcd_client::Error::GRpcStatus(status))) => {
+            Err(Error::Unavailable(status.message().into()))
+        }
+        Ok(Err(cause)) => Err(Error::Unavailable(cause.to_string())),
+        Err(_) => Err(Error::Unavailable("no answer".into())),
+    }
+}
+
+fn incomplete() -> Error {
+    Error::internal("etcd's reply has no header")
+}
