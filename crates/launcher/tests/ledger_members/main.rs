@@ -32,7 +32,7 @@ async fn a_restarted_wiped_or_rolled_back_member_returns_as_itself() {
     assert!(ALL.iter().all(|member| members.is_etcd(*member)));
     let before = members.until_voting(&ALL).await;
     let mut roll_back = Some(members.back_up(2));
-    for member in 0..3 {
+    for (member, id) in before.into_iter().enumerate().take(3) {
         members.append().await;
         members.kill(&[member]);
         match member {
@@ -41,7 +41,7 @@ async fn a_restarted_wiped_or_rolled_back_member_returns_as_itself() {
             _ => {}
         }
         members.start(&[member], false);
-        assert_eq!(members.until_voting(&[member]).await, [before[member]]);
+        assert_eq!(members.until_voting(&[member]).await, [id]);
     }
     members.kill(&[3, 4]);
     members.check().await;
