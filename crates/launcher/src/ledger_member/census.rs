@@ -3,11 +3,14 @@
 //! Each is asked for `/members` on its peer port. A running etcd answers with its own list of
 //! members. A member that has yet to start holds the port itself, and answers with what its disk holds.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -76,18 +79,27 @@ impl<'a> Census<'a> {
     /// Every member, in the order of their names. It fails if this disk is another ledger's.
     pub(super) async fn take(&self) -> Result<Vec<(String, Seen)>> {
         let own = self.own.borrow().clone();
-        let hear = async |other: &Member| {
-            let answer = if other.name == self.member.name {
-                Some(own.clone())
-            } else {
-                ask(self.credentials, other).await
-            };
-            (other.name.clone(), answer.unwrap_or(Answer { ledger: None, seen: Seen::Absent }))
-        };
-        let mut answers = join_all(self.member.members.iter().map(hear)).await;
-        answers.sort_by(|one, other| one.0.cmp(&other.0));
+        let members = &self.member.members;
+        let unheard =
+            |other: &Member| (other.name.clone(), Answer { ledger: None, seen: Seen::Absent });
+        let mut answers: BTreeMap<_, _> = members.iter().map(unheard).collect();
+        answers.insert(self.member.name.clone(), own.clone());
+        let others = members.iter().filter(|other| other.name != self.member.name);
+        let mut replies: FuturesUnordered<_> =
+            others.map(async |other| (&other.name, ask(self.credentials, other).await)).collect();
+        let mut running = Vec::new();
+        while let Some((name, reply)) = replies.next().await {
+            let Some(answer) = reply else { continue };
+            let ledger = answer.ledger;
+            running.extend((answer.seen == Seen::Voter).then_some(ledger));
+            answers.insert(name.clone(), answer);
+            // A quorum settles the plan, and waiting for a silent member would only delay the barrier.
+            if 2 * running.iter().filter(|other| **other == ledger).count() > members.len() {
+                break;
+            }
+        }
 
-        let ledgers: Vec<_> = answers.iter().filter_map(|(_, answer)| answer.ledger).collect();
+        let ledgers: Vec<_> = answers.values().filter_map(|answer| answer.ledger).collect();
         let holders = |id: u64| ledgers.iter().filter(|other| **other == id).count();
         let of_most = ledgers.iter().copied().find(|id| 2 * holders(*id) > answers.len());
         if let Some((ours, theirs)) = own.ledger.zip(of_most).filter(|ids| ids.0 != ids.1) {

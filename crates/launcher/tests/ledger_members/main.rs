@@ -6,6 +6,7 @@ mod damage;
 mod growth;
 mod members;
 mod soak;
+mod writers;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

@@ -5,21 +5,18 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::process::Signal;
-use skyweave_ledger::{EtcdLog, Log, Proposal, Version};
 use tokio::time::sleep;
 
-use crate::members::{ALL, Members, connect, until};
+use crate::members::{ALL, Members};
+use crate::writers::Writers;
 
 const DISOWNED: &str = "will be replaced";
-
-type Record = Arc<Mutex<Vec<(Instant, Version, Vec<u8>)>>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Fault {
@@ -36,18 +33,19 @@ const FAULTS: [Fault; 6] = {
     [Kill, KillAgainWhileReturning, Pause, Wipe, RollBack, FlipBytes]
 };
 
+fn setting(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |value| value.parse().unwrap())
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn no_acknowledged_write_is_lost_under_random_faults() {
-    let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+async fn no_acknowledged_write_is_lost_whatever_befalls_two_disks() {
     let mut random = ChaCha8Rng::seed_from_u64(setting("SKYWEAVE_SOAK_SEED", 0));
     let mut members = Members::founded().await;
-    let log = Arc::new(connect(&members.settings[0].members, &members.tls).await);
-    let record = Record::default();
-    let writers = [0, 1, 2, 3].map(|name| tokio::spawn(write(name, log.clone(), record.clone())));
+    let writers = Writers::start(&members).await;
     let (mut faults, mut stalls) = (BTreeMap::new(), BTreeMap::new());
 
     for _ in 0..setting("SKYWEAVE_SOAK_ROUNDS", 12) {
-        let first_write = record.lock().unwrap().len().saturating_sub(1);
+        let first_write = writers.count().saturating_sub(1);
         let mut order = ALL;
         order.shuffle(&mut random);
         let victims = [0, 1].map(|place| (order[place], *FAULTS.choose(&mut random).unwrap()));
@@ -60,42 +58,48 @@ async fn no_acknowledged_write_is_lost_under_random_faults() {
         for member in ALL.into_iter().filter(|it| !victims.contains(&(*it, Fault::FlipBytes))) {
             assert_eq!(members.times_said(member, DISOWNED), complaints[member], "m{member}");
         }
-        let healed = record.lock().unwrap().len();
-        until("writes go on", async || record.lock().unwrap().len() > healed + 20).await;
-
-        let record = record.lock().unwrap();
-        let gaps = record[first_write..].windows(2).map(|pair| pair[1].0 - pair[0].0);
-        let stall = gaps.max().unwrap();
+        let stall = writers.longest_stall_since(first_write).await;
         println!("{victims:?}, {down} down: stalled for {stall:?}");
         let (rounds, longest) = stalls.entry(down).or_insert((0, stall));
         (*rounds, *longest) = (*rounds + 1, stall.max(*longest));
         victims.into_iter().for_each(|(_, fault)| *faults.entry(fault).or_insert(0) += 1);
     }
-
-    for writer in writers {
-        writer.abort();
-        assert!(writer.await.unwrap_err().is_cancelled());
-    }
-    for member in ALL {
-        let held: BTreeMap<_, _> = members.read_from(member).await.into_iter().collect();
-        for (_, version, entry) in record.lock().unwrap().iter() {
-            assert!(held.get(version) == Some(entry), "m{member} lacks version {version}");
-        }
-    }
-    let writes = record.lock().unwrap().len();
+    let writes = writers.check(&members).await;
     println!("{writes} writes; {faults:?}; rounds and longest stall by members down: {stalls:?}");
 }
 
-async fn write(name: usize, log: Arc<EtcdLog>, record: Record) {
-    for number in 0.. {
-        let entry = format!("{name} {number:200}").into_bytes();
-        let proposal = Proposal { entry: entry.clone(), expects: Vec::new(), sets: Vec::new() };
-        if let Ok(Some(version)) = log.append(proposal).await {
-            let mut record = record.lock().unwrap();
-            record.push((Instant::now(), version, entry));
+/// Two are down at most, but one that has just been started counts as up.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn kills_and_pauses_that_overlap_returns_leave_nothing_stuck() {
+    let mut random = ChaCha8Rng::seed_from_u64(setting("SKYWEAVE_SOAK_SEED", 0));
+    let mut members = Members::founded().await;
+    let writers = Writers::start(&members).await;
+    let (mut down, mut faults) = (BTreeMap::new(), BTreeMap::new());
+    let revive = |members: &mut Members, member, fault| match fault {
+        Fault::Pause => members.signal(&[member], Signal::CONT),
+        _ => members.start(&[member], false),
+    };
+
+    for _ in 0..10 * setting("SKYWEAVE_SOAK_ROUNDS", 12) {
+        let member = *ALL.choose(&mut random).unwrap();
+        if let Some(fault) = down.remove(&member) {
+            revive(&mut members, member, fault);
+        } else if down.len() < 2 {
+            let fault = *[Fault::Kill, Fault::Pause].choose(&mut random).unwrap();
+            match fault {
+                Fault::Pause => members.signal(&[member], Signal::STOP),
+                _ => members.kill(&[member]),
+            }
+            down.insert(member, fault);
+            *faults.entry(fault).or_insert(0) += 1;
         }
-        sleep(Duration::from_millis(5)).await;
+        dawdle(&mut random, 600).await;
     }
+    down.into_iter().for_each(|(member, fault)| revive(&mut members, member, fault));
+    let stall = writers.longest_stall_since(0).await;
+    println!("{faults:?}; longest stall {stall:?}");
+    members.until_voting(&ALL).await;
+    println!("{} writes", writers.check(&members).await);
 }
 
 async fn strike(

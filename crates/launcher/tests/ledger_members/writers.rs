@@ -1,0 +1,64 @@
+//! Tasks that append without end, and a record of what was acknowledged to them and when.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use skyweave_ledger::{EtcdLog, Log, Proposal, Version};
+use tokio::task::JoinSet;
+
+use crate::members::{ALL, Members, connect, until};
+
+type Record = Arc<Mutex<Vec<(Instant, Version, Vec<u8>)>>>;
+
+pub(crate) struct Writers {
+    tasks: JoinSet<()>,
+    record: Record,
+}
+
+impl Writers {
+    pub(crate) async fn start(members: &Members) -> Self {
+        let log = Arc::new(connect(&members.settings[0].members, &members.tls).await);
+        let record = Record::default();
+        Self {
+            tasks: (0..4).map(|name| write(name, log.clone(), record.clone())).collect(),
+            record,
+        }
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.record.lock().unwrap().len()
+    }
+
+    /// Waits for writes to go on, and returns the longest gap since the one numbered `first`.
+    pub(crate) async fn longest_stall_since(&self, first: usize) -> Duration {
+        let so_far = self.count();
+        until("writes go on", async || self.count() > so_far + 20).await;
+        let record = self.record.lock().unwrap();
+        record[first..].windows(2).map(|pair| pair[1].0 - pair[0].0).max().unwrap()
+    }
+
+    /// Stops, checks that every member holds every acknowledged write, and returns their number.
+    pub(crate) async fn check(mut self, members: &Members) -> usize {
+        self.tasks.shutdown().await;
+        for member in ALL {
+            let held: BTreeMap<_, _> = members.read_from(member).await.into_iter().collect();
+            for (_, version, entry) in self.record.lock().unwrap().iter() {
+                assert!(held.get(version) == Some(entry), "m{member} lacks version {version}");
+            }
+        }
+        self.count()
+    }
+}
+
+async fn write(name: usize, log: Arc<EtcdLog>, record: Record) {
+    for number in 0.. {
+        let entry = format!("{name} {number:200}").into_bytes();
+        let proposal = Proposal { entry: entry.clone(), expects: Vec::new(), sets: Vec::new() };
+        if let Ok(Some(version)) = log.append(proposal).await {
+            let mut record = record.lock().unwrap();
+            record.push((Instant::now(), version, entry));
+        }
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
