@@ -74,9 +74,10 @@ pub(super) struct Situation<'a> {
 
 impl Situation<'_> {
     pub(super) fn plan(&self) -> Plan {
+        let is_new = |seen: &Seen| matches!(seen, Seen::Absent | Seen::Blank(_) | Seen::Founder);
         if self.count(|seen| *seen == Seen::Voter) >= self.quorum() {
             Plan::CatchUp
-        } else if self.count(|seen| !matches!(seen, Seen::Blank(_) | Seen::Founder)) == 0 {
+        } else if self.count(is_new) == self.members.len() {
             self.plan_founding()
         } else {
             self.plan_cold_start()
@@ -88,6 +89,7 @@ impl Situation<'_> {
         let is_last = self.count(|seen| *seen != Seen::Founder) == 1;
         match &self.members[0] {
             _ if !self.may_found => wait("members that have the ledger, or --found for a new one"),
+            _ if self.count(|seen| *seen == Seen::Absent) > 0 => wait("all to show an empty disk"),
             (first, Seen::Blank(token)) if first != self.name || is_last => {
                 Plan::Found(token.clone())
             }

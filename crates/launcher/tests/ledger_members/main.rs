@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::process::Signal;
+use skyweave_launcher::ledger_member::leader;
 use skyweave_ledger::Log;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -185,6 +186,24 @@ async fn members_cut_off_from_the_running_ones_do_not_start_cold() {
     tokio::time::sleep(LONG_ABSENCE).await;
     assert!((2..5).all(|member| !members.is_etcd(member)));
     members.signal(&[0, 1], Signal::CONT);
+    members.until_voting(&ALL).await;
+    members.check().await;
+}
+
+#[tokio::test]
+async fn an_old_disk_can_complete_the_quorum_that_a_leader_has_just_lost() {
+    let mut members = Members::founded().await;
+    let settings = members.settings[0].clone();
+    let name = tokio::task::spawn_blocking(move || leader(&settings.members, &settings.tls));
+    let leader: usize = name.await.unwrap().unwrap().unwrap()[1..].parse().unwrap();
+    let [old, laggards @ ..] = [1, 2, 3].map(|step| (leader + step) % 5);
+    members.kill(&laggards);
+    members.append().await;
+    let roll_back = members.back_up(old);
+    members.append().await;
+    members.kill(&[old]);
+    roll_back();
+    members.start(&[old, laggards[0], laggards[1]], false);
     members.until_voting(&ALL).await;
     members.check().await;
 }

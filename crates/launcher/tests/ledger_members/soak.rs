@@ -68,9 +68,19 @@ async fn no_acknowledged_write_is_lost_whatever_befalls_two_disks() {
     println!("{writes} writes; {faults:?}; rounds and longest stall by members down: {stalls:?}");
 }
 
-/// Two are down at most, but one that has just been started counts as up.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn kills_and_pauses_that_overlap_returns_leave_nothing_stuck() {
+    harry(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_returns_whichever_other_is_dead_or_paused() {
+    harry(true).await;
+}
+
+/// Keeps up to two members dead or paused. Unless it `awaits_returns`, a third may still be on its
+/// way back, and the quorum is then lost.
+async fn harry(awaits_returns: bool) {
     let mut random = ChaCha8Rng::seed_from_u64(setting("SKYWEAVE_SOAK_SEED", 0));
     let mut members = Members::founded().await;
     let writers = Writers::start(&members).await;
@@ -84,6 +94,9 @@ async fn kills_and_pauses_that_overlap_returns_leave_nothing_stuck() {
         let member = *ALL.choose(&mut random).unwrap();
         if let Some(fault) = down.remove(&member) {
             revive(&mut members, member, fault);
+            if awaits_returns {
+                members.until_voting(&[member]).await;
+            }
         } else if down.len() < 2 {
             let fault = *[Fault::Kill, Fault::Pause].choose(&mut random).unwrap();
             match fault {
