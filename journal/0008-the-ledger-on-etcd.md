@@ -55,6 +55,8 @@ ledger a query reads nothing, and versions behave as they do in the embedded log
 
 ## Old disks
 
+This section and the two after it describe a design that [0017](0017-ledger-members-that-return.md) replaced.
+
 An old disk cannot be told from a good one, so a member that finds a quorum running never uses its
 disk. It removes its old self, wipes, joins as a learner and is promoted: 0.9 s for a small ledger,
 6.6 s for one of 220 MB. Members take turns, through a key, so that the voters are one short at most.
