@@ -68,6 +68,8 @@ async fn a_member_has_caught_up_before_it_can_vote_and_two_more_may_then_be_lost
     members.until_said(0, "held back").await;
     let database = fs::read(members.file(0, "db").unwrap()).unwrap();
     assert!(String::from_utf8_lossy(&database).contains("entry 39;"));
+    let mode = fs::metadata(members.settings[0].dir.join("etcd")).unwrap().permissions().mode();
+    assert_eq!(mode & 0o777, 0o700);
     members.kill(&[1, 2]);
     fs::remove_file(gate).unwrap();
     members.until_voting(&[0]).await;

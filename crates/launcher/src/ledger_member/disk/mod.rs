@@ -7,8 +7,9 @@ mod database;
 mod log;
 mod snapshot;
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use skyweave_error::{Error, Result};
@@ -92,8 +93,10 @@ impl Disk {
     /// An empty file for another member's database. The disk is as it was until [`Self::adopt`].
     pub(super) fn receive(&self) -> io::Result<File> {
         unless_absent(fs::remove_dir_all(self.incoming()))?;
-        fs::create_dir_all(self.incoming().join(LOG))?;
-        fs::create_dir_all(self.incoming().join(SNAPSHOTS))?;
+        // Like etcd's own folders, these are for their owner alone.
+        for part in [LOG, SNAPSHOTS] {
+            DirBuilder::new().recursive(true).mode(0o700).create(self.incoming().join(part))?;
+        }
         File::create(self.incoming().join(SNAPSHOTS).join("db"))
     }
 
