@@ -182,7 +182,8 @@ impl Members {
                 }
             }
         };
-        timeout(Duration::from_secs(90), wait).await.expect("a member never got its vote");
+        let waited = timeout(Duration::from_secs(90), wait).await;
+        assert!(waited.is_ok(), "m{} never got its vote", members[ids.len()]);
         ids
     }
 
@@ -225,14 +226,17 @@ pub(crate) async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
 
 impl Drop for Members {
     fn drop(&mut self) {
-        self.kill(&ALL);
-        if std::thread::panicking() {
-            for member in ALL {
-                let output = fs::read_to_string(self.output(member));
-                let output = output.unwrap_or_default();
-                let lines = output.lines().filter(|line| !line.starts_with(r#"{"level":"warn""#));
-                lines.for_each(|line| eprintln!("{line}"));
-            }
+        for member in ALL.into_iter().filter(|_| std::thread::panicking()) {
+            let ended = self.processes[member].as_mut().map(Child::try_wait);
+            eprintln!("m{member}, whose exit is {ended:?}, said:");
+            // etcd repeats its warnings, so only the last are of use.
+            let output = fs::read_to_string(self.output(member)).unwrap_or_default();
+            let recent = output.lines().count().saturating_sub(20);
+            let lines = output.lines().enumerate();
+            let wanted =
+                lines.filter(|(place, line)| *place >= recent || !line.contains("\"warn\""));
+            wanted.for_each(|(_, line)| eprintln!("{line}"));
         }
+        self.kill(&ALL);
     }
 }
