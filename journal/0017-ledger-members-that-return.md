@@ -1,0 +1,75 @@
+# Ledger members that return
+
+[0008](0008-the-ledger-on-etcd.md) left two faults. A cold start waited 10 s for absent members and then
+believed the rest: with two old disks and the last holder 14 s late, a test saw the ledger go back from
+version 41 to 21. And every restart changed the list of members three times, which left four voters, and
+disks whose identity had been removed. Figures are from etcd 3.4.23 on a machine with several times more
+runnable threads than cores. Read the times as upper bounds.
+
+## How many disks must be compared
+
+A write is on three of five disks. Two may be old, and they look like laggards. The third may be any
+member's. So **all five must answer**, though an empty or damaged disk is an answer.
+
+| rule | what breaks it |
+|---|---|
+| three, after a wait | one old disk and two slow members |
+| four | two old disks and one slow member, which is within the promise |
+| **five** | three bad disks |
+
+A rack that is gone for good has used up one of the two, and then four would do. But nothing can tell gone
+from slow, so a person must say it: by starting an empty replacement, or with `--presume-lost`. We looked
+for a case with an absent member that could be proved safe from the disks alone, and found none.
+
+## Returning without a change of membership
+
+- *Add the new self before removing the old.* etcd refuses two members at one address.
+- *Prove the disk current.* Whatever is written on a disk is rolled back with it, and a file's identity
+  survives being overwritten. We found no proof.
+- *Keep the disk after a barrier.* Safe for Raft, but the leader remembers how far the old log went, and
+  etcd dies when told of a commit beyond its end. It would also keep a damaged database.
+- **Copy a database after a barrier, and keep the identity.** `catch_up.rs` has the argument. Turns,
+  learners and the child that promoted them are gone. A copy that has its barrier needs no quorum.
+
+The price is that we write etcd's log and snapshot files, and read its database. They have been tried with
+3.4.23 only. Every restart also copies the whole ledger: 6 to 11 s for 100 MB, at a load of 260.
+
+## Damage
+
+Logs and snapshots have checksums, which the launcher now checks. The database has none. etcd's check at
+start needs running peers, and its periodic one stops the whole ledger, so we use neither. A copy is taken
+from a member whose hash agrees with another's. In a cold start, members show digests of their keys at
+many revisions, and one that two others outvote disowns its disk. What fewer than three disks have
+applied cannot be checked.
+
+## Stalls
+
+We guessed at etcd's 5 s health interval, but it belongs to the strict check, which was off. Faults that
+wait for the ledger to heal showed nothing either: 1.9 s at most with the old launcher. The stalls came
+when a fault fell *while another member was returning*. That makes three down, and the quorum is lost.
+
+| 62 kills and pauses in a minute, two at a time | longest stall | writes |
+|---|---|---|
+| old launcher; a member counts as up once started | 17.5 s | 5,901 |
+| new, likewise | 16.1 and 16.3 s | 16,308 and 14,404 |
+| new; a member counts as up once it votes | 0.9 s | 24,116 |
+
+So this stall is **not cured**. The logs show its cause now: the quorum was lost before a barrier, and the
+faults then kept one member or another absent for 15 s. It ends when all five answer, or when a paused
+member wakes and completes the quorum. Ending it sooner would mean believing four disks.
+
+A soak of 100 rounds dealt 200 faults (34 kills, 33 second kills in mid-return, 34 pauses, 42 wipes, 28
+roll-backs, 29 of flipped bytes). All five members held all 75,563 acknowledged writes. The longest stall
+was 0.9 s in the 66 rounds with two down, 1.6 s in the 17 with three, and 4.4 s in the 17 with all five.
+
+One run found a member that never voted, and we suspected the copy. It had stopped in the second when the
+shell that started the test ended. Ending such a shell again hung three runs of three, and each time the
+paused members had died of SIGHUP. We infer the same of the first. A failing test now tells how each
+member ended.
+
+## Size
+
+One member was given 100 MB in values of 256 KiB every 12 s, with 2,000 small writes and the deletion of
+the last 100 MB. With compaction every 15 s and a snapshot every 1,000 entries, from the fourth round to
+the twelfth its database stayed at 421 to 432 MB, its log at 184 to 428 MB, and its heap at 370 to 535 MB.
+etcd always keeps 5,000 entries more, so nothing but such values would take 1.5 GB.
