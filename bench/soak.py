@@ -31,7 +31,9 @@ def main():
         lines = csv.writer(out, lineterminator="\n")
         for count in range(options.nights):
             figures = play(options) | stored(options) | ledger(options)
-            lines.writerows([figures.keys(), figures.values()] if count == 0 else [figures.values()])
+            lines.writerows(
+                [figures.keys(), figures.values()] if count == 0 else [figures.values()]
+            )
 
 
 def play(options):

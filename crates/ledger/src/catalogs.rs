@@ -47,6 +47,11 @@ impl Catalogs {
         self.by_creation.values().filter(|catalog| catalog.dropped.is_none())
     }
 
+    /// Those, and the dropped ones that an older version still has.
+    pub fn kept(&self) -> impl Iterator<Item = &Catalog> {
+        self.by_creation.values()
+    }
+
     /// The catalog called `name`, if the latest version has one.
     pub fn get(&self, name: &str) -> Option<&Catalog> {
         self.iter().find(|catalog| catalog.name == name)

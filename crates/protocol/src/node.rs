@@ -33,6 +33,9 @@ pub trait Node: Ping {
     /// Columns of a segment on this node's disk.
     async fn read(&self, wanted: Wanted) -> Result<Vec<ArrayRef>>;
 
+    /// Every column of each of these segments that is on this node's disk and sound.
+    async fn read_all(&self, segments: Vec<SegmentId>) -> Result<Vec<Option<Vec<ArrayRef>>>>;
+
     /// For each segment, whether those columns are on this node's disk and sound right now.
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>>;
 

@@ -21,7 +21,7 @@ mod sweep;
 pub use disk::{Disk, DiskFile, Space, Stamp};
 pub use folder::create_folder;
 pub use id::{ClusterId, DiskId, Epoch, SegmentId, StagingId};
-pub use mapped::detach;
+pub use mapped::{detach, nameless};
 pub use reading::Reading;
 pub use scratch::Scratch;
 pub use size::{array_bytes, batch_bytes};

@@ -47,3 +47,9 @@ pub(crate) fn map(file: &File) -> io::Result<Buffer> {
     // SAFETY: the buffer owns the mapping, whose bytes stay at this address while it lives.
     Ok(unsafe { Buffer::from_custom_allocation(start, mapping.len(), mapping) })
 }
+
+/// Columns as a batch. A store keeps no names.
+pub fn nameless(arrays: Vec<ArrayRef>) -> Result<RecordBatch> {
+    RecordBatch::try_from_iter_with_nullable(arrays.into_iter().map(|array| ("", array, true)))
+        .map_err(Error::internal)
+}

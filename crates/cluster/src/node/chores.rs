@@ -6,24 +6,20 @@ use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use futures::future::try_join_all;
-use futures::stream::{self, StreamExt};
 use skyweave_batch::{Recipe, Recut};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Segment;
-use skyweave_protocol::{Addresses, Errand, Made, Sweep};
-use skyweave_store::{Epoch, SegmentId, batch_bytes};
+use skyweave_protocol::{Errand, Made, Node, Sweep};
+use skyweave_store::{Epoch, SegmentId, batch_bytes, nameless};
 use tokio::time::{Instant, sleep};
 
 use super::StorageNode;
-use super::fetch::nameless;
 
 /// While visits come, a node rests this many times as long as each errand took.
 const REST_PER_COPY: u32 = 1;
 const REST_PER_RECUT: u32 = 2;
 const LONGEST_REST: Duration = Duration::from_secs(5);
 
-/// An errand's bytes are bounded as a whole, so only round trips and syncs are left to overlap.
-const FETCHES_AT_ONCE: usize = 16;
 const WRITES_AT_ONCE: usize = 8;
 
 /// A disk that has just come back is checked quickly, for it may have come back damaged.
@@ -35,9 +31,8 @@ impl StorageNode {
     pub(super) async fn copy_segments(&self, errand: Errand<Segment>) -> Result<Vec<bool>> {
         self.check_disk(errand.disk)?;
         let copy = async {
-            let fetch = |segment| self.fetch_whole(segment, &errand.addresses);
-            let fetches: Vec<_> = errand.items.iter().map(fetch).collect();
-            let fetched: Vec<_> = stream::iter(fetches).buffered(FETCHES_AT_ONCE).collect().await;
+            let wanted: Vec<_> = errand.items.iter().collect();
+            let fetched = self.fetcher.fetch_whole(&wanted, &errand.addresses).await;
             let (mut outcomes, mut segments) = (Vec::new(), Vec::new());
             for (segment, arrays) in errand.items.iter().zip(fetched) {
                 let rows = arrays.and_then(nameless);
@@ -119,26 +114,11 @@ impl StorageNode {
     /// Every old segment of every recipe in order, from this disk or else from another.
     async fn gather(&self, errand: &Errand<Recipe>) -> Result<Vec<Result<Vec<ArrayRef>>>> {
         let old = || errand.items.iter().flat_map(|recipe| &recipe.old);
-        let (store, ids): (_, Vec<_>) = (self.store.clone(), old().map(|of| of.id).collect());
-        let read = move || Ok(ids.into_iter().map(|id| store.copy(id, None)).collect::<Vec<_>>());
-        let complete = |(segment, here): (_, Result<_>)| async move {
-            match here {
-                Ok(arrays) => Ok(arrays),
-                Err(_) => self.fetch_whole(segment, &errand.addresses).await,
-            }
-        };
-        let here = self.workers.in_background(read).await?;
-        let completed: Vec<_> = old().zip(here).map(complete).collect();
-        Ok(stream::iter(completed).buffered(FETCHES_AT_ONCE).collect().await)
-    }
-
-    async fn fetch_whole(&self, segment: &Segment, at: &Addresses) -> Result<Vec<ArrayRef>> {
-        let holders = segment.holders.iter().map(|holder| holder.node).collect();
-        let arrays = self.fetcher.fetch((segment.id, None), holders, at).await?;
-        if arrays.is_empty() || arrays.iter().any(|array| array.len() != segment.rows() as usize) {
-            return Err(Error::internal(format!("segment {} came with other rows", segment.id)));
-        }
-        Ok(arrays)
+        let here = self.read_all(old().map(|segment| segment.id).collect()).await?;
+        let lacking = old().zip(&here).filter(|(_, here)| here.is_none());
+        let lacking: Vec<_> = lacking.map(|(segment, _)| segment).collect();
+        let mut fetched = self.fetcher.fetch_whole(&lacking, &errand.addresses).await.into_iter();
+        Ok(here.into_iter().filter_map(|here| here.map(Ok).or_else(|| fetched.next())).collect())
     }
 
     /// Each staging takes a file and a sync of its own. Syncs that overlap share the disk's work.

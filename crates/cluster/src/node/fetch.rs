@@ -1,17 +1,18 @@
 //! Getting from other nodes the segments that this one's disk lacks or has damaged.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::ArrayRef;
+use futures::future::join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::NodeId;
-use skyweave_protocol::{Addresses, Connect, Node, Wanted, Work, race};
+use skyweave_ledger::{NodeId, Segment};
+use skyweave_protocol::{Addresses, Connect, Node, Patience, Wanted, Work, race};
 use skyweave_query::Slice;
-use skyweave_store::{Scratch, SegmentId, batch_bytes};
+use skyweave_store::{Scratch, SegmentId, batch_bytes, nameless};
 
 use super::StorageNode;
 use crate::Workers;
@@ -53,8 +54,49 @@ impl Fetcher {
         Self { peers: Peers::new(connect), spill, workers, fetched }
     }
 
+    /// Every column of each segment. Most are small, so each holder that is first for any is asked
+    /// once for all of those, and only what that does not bring is asked for one by one.
+    pub(super) async fn fetch_whole(
+        &self,
+        segments: &[&Segment],
+        addresses: &Addresses,
+    ) -> Vec<Result<Vec<ArrayRef>>> {
+        let mut asks: BTreeMap<NodeId, Vec<SegmentId>> = BTreeMap::new();
+        for (segment, first) in segments.iter().filter_map(|of| Some((of, of.holders.first()?))) {
+            asks.entry(first.node).or_default().push(segment.id);
+        }
+        let ask = |(node, ids): (NodeId, Vec<SegmentId>)| async move {
+            let peer = self.peers.get(&addresses.iter().find(|(of, _)| *of == node)?.1).ok()?;
+            let read = peer.watch(peer.far.read_all(ids.clone()));
+            let read = tokio::select! {
+                biased;
+                read = read => read.ok()?,
+                () = peer.overdue(Patience { at_most: 2 * PATIENCE.at_most, ..Patience::LONG }) => return None,
+            };
+            Some(ids.into_iter().zip(read))
+        };
+        let mut read: BTreeMap<_, _> =
+            join_all(asks.into_iter().map(ask)).await.into_iter().flatten().flatten().collect();
+        let complete = |&segment: &&Segment| {
+            let (id, rows, read) = (segment.id, segment.rows(), read.remove(&segment.id).flatten());
+            let holders = segment.holders.iter().map(|holder| holder.node).collect();
+            async move {
+                let arrays = match read {
+                    Some(arrays) => arrays,
+                    None => self.fetch((id, None), holders, addresses).await?,
+                };
+                if arrays.is_empty() || arrays.iter().any(|array| array.len() != rows as usize) {
+                    return Err(Error::internal(format!("segment {id} came with other rows")));
+                }
+                Ok(arrays)
+            }
+        };
+        let completed: Vec<_> = segments.iter().map(complete).collect();
+        stream::iter(completed).buffered(FETCHES_AT_ONCE).collect().await
+    }
+
     /// Reads from the first of `holders` that can answer.
-    pub(super) async fn fetch(
+    async fn fetch(
         &self,
         wanted: Wanted,
         holders: Vec<NodeId>,
@@ -110,10 +152,4 @@ impl StorageNode {
         }
         stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE).try_collect().await
     }
-}
-
-/// Columns as a batch. A store keeps no names.
-pub(super) fn nameless(arrays: Vec<ArrayRef>) -> Result<RecordBatch> {
-    RecordBatch::try_from_iter_with_nullable(arrays.into_iter().map(|array| ("", array, true)))
-        .map_err(Error::internal)
 }

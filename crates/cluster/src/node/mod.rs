@@ -173,6 +173,12 @@ impl Node for StorageNode {
         self.on_disk(0, move |store| store.copy(segment, columns.as_deref())).await
     }
 
+    async fn read_all(&self, segments: Vec<SegmentId>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
+        let read =
+            |store: &Store| segments.into_iter().map(|id| store.copy(id, None).ok()).collect();
+        self.on_disk(0, |store| Ok(read(store))).await
+    }
+
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>> {
         let check = move |store: &Store| {
             let is_sound = |(id, columns): &Wanted| store.check(*id, columns.as_deref()).is_ok();

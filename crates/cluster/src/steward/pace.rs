@@ -9,7 +9,7 @@ use std::time::Duration;
 const AIM: Duration = Duration::from_secs(2);
 
 const FEWEST_ITEMS: usize = 4;
-const MOST_ITEMS: usize = 512;
+const MOST_ITEMS: usize = 1024;
 
 #[derive(Clone, Copy)]
 pub(super) struct Pace {

@@ -21,7 +21,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a restart waits for the others to take a process back, which they may be unable to do.
 const WELCOME_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Two members rejoin one after the other, and a long ledger takes each of them some seconds.
+/// A member that returns copies the ledger first, which takes some seconds if that is long.
 const REJOINING_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Whether `is_done` came true in time.

@@ -99,6 +99,12 @@ impl Node for RemoteNode {
         Ok(batches.iter().flat_map(RecordBatch::columns).cloned().collect())
     }
 
+    async fn read_all(&self, segments: Vec<SegmentId>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
+        let (found, batches): (Vec<bool>, _) = self.ask(Request::ReadAll(segments), &[]).await?;
+        let mut columns = batches.iter().map(|batch| batch.columns().to_vec());
+        Ok(found.into_iter().map(|is_found| is_found.then(|| columns.next())?).collect())
+    }
+
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>> {
         self.note(Request::Holds(segments), &[]).await
     }

@@ -28,6 +28,8 @@ enum Request {
     },
     Discard(StagingId),
     Read(Wanted),
+    /// The reply says which are there, and has a batch for each of those.
+    ReadAll(Vec<SegmentId>),
     Holds(Vec<Wanted>),
     TakeStock(Vec<SegmentId>),
     Copy(Errand<Segment>),

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use arrow_flight::FlightData;
 use async_trait::async_trait;
 use skyweave_error::{Error, Result};
 use skyweave_protocol::{Node, Stage};
 use skyweave_security::{NodeSecrets, Role};
+use skyweave_store::nameless;
 use tokio::net::TcpListener;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Status, Streaming};
@@ -54,11 +54,13 @@ impl Handler for Port {
         let (request, batches) = inbox.parcel().await?;
         Ok(match request {
             Request::Ping => single(&(), &[]),
-            Request::Read(wanted) => {
-                let arrays = self.0.read(wanted).await?.into_iter().map(|array| ("", array, true));
+            Request::Read(wanted) => single(&(), &[nameless(self.0.read(wanted).await?)?]),
+            Request::ReadAll(segments) => {
+                let read = self.0.read_all(segments).await?;
+                let found: Vec<_> = read.iter().map(Option::is_some).collect();
                 single(
-                    &(),
-                    &[RecordBatch::try_from_iter_with_nullable(arrays).map_err(Error::internal)?],
+                    &found,
+                    &read.into_iter().flatten().map(nameless).collect::<Result<Vec<_>>>()?,
                 )
             }
             _ if role != Role::Gateway => return Err(Error::Denied(GATEWAYS_ONLY.into())),

@@ -51,7 +51,7 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
     let mut candidates = Vec::new();
     for (catalog, of_cell) in by_cell(state) {
         let is_settled = of_cell.iter().all(|segment| segment.versions.newest <= scope.settled);
-        if scope.divides && state.tiling.is_split(of_cell[0].cell) {
+        if scope.divides && catalog.dropped.is_none() && state.tiling.is_split(of_cell[0].cell) {
             let count = fitting(&of_cell, |_, _| true).max(1);
             candidates.push((true, catalog, of_cell[..count].to_vec()));
         } else {
@@ -109,7 +109,7 @@ pub(in crate::steward) fn is_untidy(state: &State) -> bool {
 
 /// The segments that each catalog has for each cell, the smallest first.
 fn by_cell(state: &State) -> impl Iterator<Item = (&Catalog, Vec<&Segment>)> {
-    state.catalogs.iter().flat_map(|catalog| {
+    state.catalogs.kept().flat_map(|catalog| {
         let mut segments = catalog.segments.iter().peekable();
         std::iter::from_fn(move || {
             let cell = segments.peek()?.cell;
