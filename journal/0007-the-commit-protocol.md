@@ -1,5 +1,7 @@
 # The commit protocol
 
+The registers and the publishing entry described here have since gone: see [0014](0014-the-steward.md).
+
 ## The problem
 
 A visit touches dozens of cells on dozens of nodes, and must appear on all of them or none, while any
