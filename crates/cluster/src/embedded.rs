@@ -13,6 +13,7 @@ use skyweave_ledger::{EmbeddedLog, Ledger};
 use skyweave_protocol::Connect;
 use skyweave_sky::TilingPolicy;
 use skyweave_store::{Epoch, Scratch, Store, create_folder};
+use tokio::sync::Semaphore;
 
 use crate::{Gateway, Settings, StorageNode, Upkeep, Workers};
 
@@ -59,6 +60,8 @@ pub async fn open_embedded(folder: &Path, tiling: TilingPolicy) -> Result<(Arc<G
         tiling,
         // A store does not know how long it has been closed, so versions stay until told to go.
         upkeep: Upkeep { keep_versions: Duration::MAX, ..Upkeep::default() },
+        // Its callers are this process's own threads, which have nowhere else to go.
+        most_calls: Semaphore::MAX_PERMITS,
         accepts_weaker_promise: true,
     };
     let scratch = Scratch::new(&folder, Gateway::SCRATCH_MEMORY_BYTES);

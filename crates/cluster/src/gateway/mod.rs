@@ -12,6 +12,7 @@ mod survey;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::StreamExt;
@@ -31,9 +32,8 @@ use crate::roster::Roster;
 use crate::steward::Steward;
 use crate::{Upkeep, Workers, telemetry};
 
-/// Past this many batches at once, or this many queries, a gateway refuses more. They would only
-/// wait, with their rows in memory, and their senders can wait as well and try another gateway.
-const MOST_CALLS_OF_A_KIND: usize = 256;
+/// A call waits this long for its turn. After that, its sender had better try another gateway.
+const WAIT_FOR_A_TURN: Duration = Duration::from_secs(1);
 
 /// How a gateway is set up.
 #[derive(Clone, Debug)]
@@ -46,6 +46,8 @@ pub struct Settings {
     pub tiling: TilingPolicy,
     /// How it keeps the cluster when it is the steward.
     pub upkeep: Upkeep,
+    /// How many batches it works on at once, and how many queries. It refuses more.
+    pub most_calls: usize,
     /// Whether to take batches with too few racks to survive the loss of one rack and one node.
     pub accepts_weaker_promise: bool,
 }
@@ -65,6 +67,9 @@ impl Gateway {
     /// How much of a gateway's scratch space should be memory. Sorted rows beyond it wait on disk.
     pub const SCRATCH_MEMORY_BYTES: usize = 1 << 30;
 
+    /// More calls than this would only wait, with their rows in memory.
+    pub const MOST_CALLS: usize = 256;
+
     /// A gateway to the nodes that `connect` reaches. It waits for nothing.
     pub fn new(
         ledger: Ledger,
@@ -74,7 +79,7 @@ impl Gateway {
         settings: Settings,
     ) -> Arc<Self> {
         let roster = Arc::new(Roster::new(ledger, connect, settings.nodes.clone()));
-        let [batches, queries] = [(); 2].map(|()| Arc::new(Semaphore::new(MOST_CALLS_OF_A_KIND)));
+        let [batches, queries] = [(); 2].map(|()| Arc::new(Semaphore::new(settings.most_calls)));
         let enrolled = OnceCell::new();
         Arc::new(Self { roster, workers, scratch, settings, enrolled, batches, queries })
     }
@@ -91,8 +96,9 @@ impl Gateway {
     }
 }
 
-fn admit(calls: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
-    calls.clone().try_acquire_owned().map_err(|_| {
+async fn admit(calls: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
+    let turn = tokio::time::timeout(WAIT_FOR_A_TURN, calls.clone().acquire_owned()).await;
+    turn.ok().and_then(Result::ok).ok_or_else(|| {
         metrics::counter!("skyweave_overloads_total").increment(1);
         Error::Unavailable("the gateway is overloaded; try again, or send less at once".into())
     })
@@ -108,7 +114,7 @@ impl Ping for Gateway {
 #[async_trait]
 impl Service for Gateway {
     async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Receipt> {
-        let _admitted = admit(&self.batches)?;
+        let _admitted = admit(&self.batches).await?;
         self.take_batch(&ingest, rows).await
     }
 
@@ -116,7 +122,7 @@ impl Service for Gateway {
         let state = self.roster.latest().await?;
         let Some(catalog) = state.catalogs.get(&catalog) else { return Ok(None) };
         let Some(batch) = catalog.batches.get(&key) else { return Ok(None) };
-        let _admitted = admit(&self.batches)?;
+        let _admitted = admit(&self.batches).await?;
         self.receipt_for(&state, catalog, &key, batch, &batch.matches).await.map(Some)
     }
 
@@ -163,7 +169,7 @@ impl Service for Gateway {
         uploads: Vec<Rows>,
     ) -> Result<BoxStream<'static, Result<Reply>>> {
         run.check()?;
-        let admitted = admit(&self.queries)?;
+        let admitted = admit(&self.queries).await?;
         let replies = self.run_query(run, uploads).await?;
         Ok(replies.inspect(move |_| _ = &admitted).boxed())
     }

@@ -6,6 +6,7 @@ mod traffic;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use arrow::array::ArrayRef;
 use async_trait::async_trait;
@@ -18,17 +19,19 @@ use skyweave_protocol::{
 use skyweave_query::Piece;
 use skyweave_store::{DiskId, Scratch, SegmentId, StagingId, Store, batch_bytes};
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use self::fetch::Fetcher;
 use self::traffic::Traffic;
 use crate::shelf::{Fetched, Shelf};
 use crate::{Workers, telemetry};
 
-/// Past this much that waits for the disk, a node refuses more, and a stand-in takes it.
-const MOST_WAITING_KIB: usize = 768 << 10;
+/// Past this much that waits for the disk, a request waits to join it, and is then refused.
+const MOST_WAITING_KIB: usize = 512 << 10;
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
 
 /// Each request that waits holds a thread, so none counts for less than this.
-const LEAST_WAITING_KIB: usize = 3 << 10;
+const LEAST_WAITING_KIB: usize = 8 << 10;
 
 /// A node over one disk.
 pub struct StorageNode {
@@ -86,7 +89,8 @@ impl StorageNode {
         work: impl FnOnce(&Store) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let kib = (bytes >> 10).clamp(LEAST_WAITING_KIB, MOST_WAITING_KIB) as u32;
-        let room = self.free_kib.clone().try_acquire_many_owned(kib).map_err(|_| {
+        let room = timeout(WAIT_FOR_ROOM, self.free_kib.clone().acquire_many_owned(kib)).await;
+        let room = room.ok().and_then(Result::ok).ok_or_else(|| {
             metrics::counter!("skyweave_overloads_total").increment(1);
             let name = &self.name;
             Error::Unavailable(format!("the disk of node {name} is not keeping up; try again"))

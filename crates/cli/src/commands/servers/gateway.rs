@@ -126,6 +126,7 @@ impl Gateway {
                 traffic_per_cell: traffic_per_cell.unwrap_or(upkeep.traffic_per_cell),
                 ..upkeep
             },
+            most_calls: skyweave_cluster::Gateway::MOST_CALLS,
             accepts_weaker_promise: self.options.accept_weaker_promise,
         }
     }
