@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array, UInt64Array};
 use arrow::compute::{concat, take};
-use arrow::datatypes::{DataType, Field, Schema, UInt64Type};
+use arrow::datatypes::UInt64Type;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Layout, Segment, Version, Versions};
@@ -62,7 +62,7 @@ impl Recipe {
         let is_divided = self.new.len() > 1;
         let copies =
             if is_divided { margin_copies(&keys, &tiling, self.layout.margin) } else { Vec::new() };
-        let schema = self.schema();
+        let schema = self.layout.schema_of(self.versions());
         let mut recuts = Vec::new();
         for &(cell, id) in &self.new {
             let home = rows_in(&keys, cell.keys());
@@ -103,13 +103,5 @@ impl Recipe {
             concat(&pieces).map_err(Error::internal)
         };
         (0..=last).map(column).collect()
-    }
-
-    fn schema(&self) -> Arc<Schema> {
-        let mut fields = self.layout.segment_schema().fields().to_vec();
-        if self.versions().is_mixed() {
-            fields.push(Arc::new(Field::new("_version", DataType::UInt64, false)));
-        }
-        Arc::new(Schema::new(fields))
     }
 }

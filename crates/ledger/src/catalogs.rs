@@ -5,11 +5,12 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
+use skyweave_store::ClusterId;
 
 use crate::catalog::footprint;
 use crate::{
-    Batch, Catalog, Commit, Fingerprint, Layout, Part, Segment, SegmentIndex, Target, Version,
-    Versions,
+    Batch, Catalog, Commit, Contents, Fingerprint, Layout, Origin, Part, Segment, SegmentIndex,
+    Target, Version, Versions,
 };
 
 /// The catalogs of every version that has not expired, and the loads that are on their way.
@@ -123,6 +124,17 @@ impl Catalogs {
             }
             _ => Err(conflict(catalog, key)),
         }
+    }
+
+    pub(crate) fn contents(&self, cluster: ClusterId, horizon: Version) -> Contents {
+        let Self { version, by_creation, loads: _, last_dropped } = self.clone();
+        let catalogs = by_creation.into_iter().map(|(_, catalog)| catalog).collect();
+        Contents { origin: Origin { cluster, version }, horizon, catalogs, last_dropped }
+    }
+
+    pub(crate) fn restored(Contents { origin, catalogs, last_dropped, .. }: Contents) -> Self {
+        let by_creation = catalogs.into_iter().map(|catalog| (catalog.created, catalog)).collect();
+        Self { version: origin.version, by_creation, loads: OrdMap::new(), last_dropped }
     }
 
     pub(crate) fn segments_mut(&mut self, owner: Version) -> Option<&mut SegmentIndex> {

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use skyweave_sky::{Cell, Radius};
 use skyweave_store::{ClusterId, Epoch};
 
-use crate::{Beat, Holders, Layout, Member, NodeId, Nodes, Segment, SegmentKey, Term, Version};
+use crate::{
+    Beat, Contents, Holders, Layout, Member, NodeId, Nodes, Segment, SegmentKey, Term, Version,
+};
 
 /// Something that is proposed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +33,8 @@ pub enum Entry {
     Claim(String, Term),
     /// A decision of the steward, if the term with this number has not ended.
     Decide(u64, Decision),
+    /// Makes a back-up visible, if there is no version yet. Its segments were staged in this epoch.
+    Restore(Contents, Epoch),
 }
 
 /// A batch whose segments, margins included, are all safely staged.

@@ -6,7 +6,7 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 use skyweave_sky::Radius;
 
-use crate::schema_bytes;
+use crate::{Versions, schema_bytes};
 
 /// The columns of a catalog, fixed by its first batch.
 ///
@@ -48,6 +48,15 @@ impl Layout {
         let added =
             ["_key", "_place"].map(|name| Arc::new(Field::new(name, DataType::UInt64, false)));
         Arc::new(Schema::new(self.schema.fields().iter().cloned().chain(added).collect::<Vec<_>>()))
+    }
+
+    /// The columns of a segment that has rows of `versions`.
+    pub fn schema_of(&self, versions: Versions) -> SchemaRef {
+        let mut fields = self.segment_schema().fields().to_vec();
+        if versions.is_mixed() {
+            fields.push(Arc::new(Field::new("_version", DataType::UInt64, false)));
+        }
+        Arc::new(Schema::new(fields))
     }
 
     /// The names of the users' columns, for a message.

@@ -9,8 +9,8 @@ use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{ClusterId, Epoch, SegmentId};
 
 use crate::{
-    Calendar, Catalogs, Change, Commit, Decision, Entry, Holders, Members, Move, NodeId, Placement,
-    Position, Replacement, Segment, Version, conflict,
+    Calendar, Catalogs, Change, Commit, Contents, Decision, Entry, Holders, Members, Move, NodeId,
+    Origin, Placement, Position, Replacement, Segment, Version, conflict,
 };
 
 /// Everything in the log up to a position. Cloning is cheap, and any older snapshot is a filter.
@@ -32,6 +32,8 @@ pub struct State {
     pub calendar: Calendar,
     /// Who the steward is.
     pub term: Term,
+    /// The back-up that the catalogs began as, if any.
+    pub(crate) restored_from: Option<Origin>,
     /// Copies that no new query reads, but that one which began by then may still be reading.
     retired: Vector<(Epoch, SegmentId, Holders)>,
 }
@@ -101,6 +103,7 @@ impl State {
             }
             Entry::Commit(commit) => return self.commit(commit),
             Entry::Change(change, as_of) => return self.change(change, as_of),
+            Entry::Restore(contents, epoch) => return self.restore(contents, epoch),
             Entry::Hold(since) => self.calendar.hold(since),
             Entry::Claim(name, seen) if seen == self.term => {
                 let number = seen.number + 1;
@@ -124,16 +127,34 @@ impl State {
             Some(_) => return Err(conflict(catalog, key)),
             None => self.calendar.admit(commit.epoch)?,
         }
-        if !segments.iter().all(|segment| self.members.keep_safe(&segment.holders)) {
-            return Err(Error::Unavailable(
-                "nothing was applied, for a disk was lost while the batch was staged; send it again"
-                    .into(),
-            ));
-        }
+        self.check_safe(segments)?;
         let cells: Vec<Cell> = segments.iter().map(|segment| segment.cell).collect();
         let version = self.catalogs.commit(commit)?;
         cells.into_iter().for_each(|cell| self.tiling.refine_to(cell));
         Ok(version)
+    }
+
+    fn restore(&mut self, contents: Contents, epoch: Epoch) -> Result<Version> {
+        let origin = contents.origin;
+        if self.awaits_restore(origin)? {
+            self.calendar.admit(epoch)?;
+            self.check_safe(contents.segments().map(|(_, segment)| segment))?;
+            contents.segments().for_each(|(_, segment)| self.tiling.refine_to(segment.cell));
+            self.calendar.horizon = contents.horizon;
+            self.restored_from = Some(origin);
+            self.catalogs = Catalogs::restored(contents);
+        }
+        Ok(origin.version)
+    }
+
+    fn check_safe<'a>(&self, staged: impl IntoIterator<Item = &'a Segment>) -> Result<()> {
+        if staged.into_iter().all(|segment| self.members.keep_safe(&segment.holders)) {
+            return Ok(());
+        }
+        Err(Error::Unavailable(
+            "nothing was applied, for a disk was lost while the rows were staged; send them again"
+                .into(),
+        ))
     }
 
     fn change(&mut self, change: Change, as_of: Version) -> Result<Version> {

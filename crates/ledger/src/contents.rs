@@ -1,0 +1,133 @@
+//! What a back-up keeps of the ledger: the catalogs at one version, and nothing about nodes.
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result};
+use skyweave_store::ClusterId;
+
+use crate::{Catalog, Segment, State, Version};
+
+/// Which version of which store or cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The store or cluster.
+    pub cluster: ClusterId,
+    /// The version.
+    pub version: Version,
+}
+
+/// All that answers depend on, at one version and at the older ones that it still keeps.
+///
+/// Back-ups hold this by the names of its fields, so to change any is to change their format.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Contents {
+    /// Where it was taken.
+    pub origin: Origin,
+    /// The oldest version that can be asked for.
+    pub horizon: Version,
+    /// The catalogs, with those that were dropped but have not expired.
+    pub catalogs: Vec<Catalog>,
+    /// When a catalog of each name was last dropped.
+    pub last_dropped: OrdMap<String, Version>,
+}
+
+impl Contents {
+    /// Every segment, with its catalog.
+    pub fn segments(&self) -> impl Iterator<Item = (&Catalog, &Segment)> {
+        let catalogs = self.catalogs.iter();
+        catalogs.flat_map(|catalog| catalog.segments.iter().map(move |of| (catalog, of)))
+    }
+
+    /// How many rows the segments have, margins included.
+    pub fn rows(&self) -> u64 {
+        self.segments().map(|(_, segment)| u64::from(segment.rows())).sum()
+    }
+
+    /// The same, with each segment as `change` makes it, given its place in [`Contents::segments`].
+    #[must_use]
+    pub fn map_segments(mut self, mut change: impl FnMut(usize, &Segment) -> Segment) -> Self {
+        let mut places = 0..;
+        for catalog in &mut self.catalogs {
+            let placed = catalog.segments.iter().zip(&mut places);
+            catalog.segments = placed.map(|(segment, place)| change(place, segment)).collect();
+        }
+        self
+    }
+}
+
+impl State {
+    /// The contents of the latest version. Bulk loads that are not whole yet are left out.
+    pub fn contents(&self) -> Result<Contents> {
+        let cluster = self.cluster.ok_or_else(|| Error::internal("the cluster has no name"))?;
+        Ok(self.catalogs.contents(cluster, self.calendar.horizon))
+    }
+
+    /// Whether the back-up from `origin` is yet to be restored here. It fails if it never can be.
+    pub fn awaits_restore(&self, origin: Origin) -> Result<bool> {
+        match self.version() {
+            _ if self.restored_from == Some(origin) => Ok(false),
+            Version(0) => Ok(true),
+            version => Err(Error::Conflict(format!(
+                "nothing was restored, for there is data here, at version {version}; restore into a new store or cluster"
+            ))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::datatypes::Schema;
+    use skyweave_sky::{Cell, Radius};
+    use skyweave_store::{Epoch, SegmentId};
+
+    use super::*;
+    use crate::{Beat, Decision, Entry, Layout, Members, NodeId, Position, Versions};
+
+    const CLUSTER: ClusterId = ClusterId(uuid::Uuid::nil());
+
+    fn new_cluster() -> State {
+        let mut state = State::default();
+        *Arc::make_mut(&mut state.members) = Members::in_racks(&[1; 5]);
+        state
+    }
+
+    /// A restore of one segment, which has this many `copies`.
+    fn restore(state: &State, version: u64, copies: u32) -> Entry {
+        let schema = Arc::new(Schema::empty());
+        let layout = Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::USUAL_MARGIN };
+        let mut catalog = Catalog::new("stars", Version(1), Arc::new(layout));
+        catalog.segments.insert(Segment {
+            id: SegmentId::LOWEST,
+            cell: Cell::new(2, 7).unwrap(),
+            versions: Versions::only(Version(1)),
+            home_rows: 1,
+            margin_rows: 0,
+            bytes: 40,
+            holders: (0..copies).map(|node| state.members.holder(NodeId(node))).collect(),
+        });
+        let origin = Origin { cluster: CLUSTER, version: Version(version) };
+        let (catalogs, last_dropped) = (vec![catalog], OrdMap::new());
+        Entry::Restore(Contents { origin, horizon: Version(1), catalogs, last_dropped }, Epoch(0))
+    }
+
+    #[test]
+    fn a_restore_is_void_if_its_copies_are_unsafe_or_fenced() {
+        let mut state = new_cluster();
+        assert!(state.apply(Position(1), restore(&state, 5, 2)).is_err());
+        let beat = Beat { seconds: 10, lease_seconds: 3, retention_seconds: 100 };
+        state.apply(Position(2), Entry::Decide(0, Decision::Beat(beat))).unwrap();
+        assert!(state.apply(Position(3), restore(&state, 5, 3)).is_err());
+        assert_eq!((state.version(), state.kept().count()), (Version(0), 0));
+    }
+
+    #[test]
+    fn only_the_first_restore_takes_effect() {
+        let mut state = new_cluster();
+        assert_eq!(state.apply(Position(1), restore(&state, 5, 3)), Ok(Version(5)));
+        assert_eq!(state.apply(Position(2), restore(&state, 5, 4)), Ok(Version(5)));
+        assert!(matches!(state.apply(Position(3), restore(&state, 6, 4)), Err(Error::Conflict(_))));
+        assert_eq!((state.version(), state.kept().count()), (Version(5), 3));
+    }
+}
