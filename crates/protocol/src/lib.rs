@@ -3,6 +3,7 @@
 //! Each contract is a trait. In an embedded store the calls are direct; in a cluster the same calls
 //! cross the wire, and neither side can tell.
 
+mod backup;
 mod chores;
 mod health;
 mod node;
@@ -10,6 +11,7 @@ mod peer;
 mod service;
 mod timings;
 
+pub use backup::{SegmentRows, Shipment};
 pub use chores::{Errand, Made, Stock, Sweep};
 pub use health::{Health, Metrics, NodeHealth};
 pub use node::{Addresses, Connect, Greeting, Hello, Node, Stage, Wanted, Work};

@@ -13,8 +13,9 @@ use skyweave_error::{Result, invalid};
 use skyweave_ledger::{Change, Layout, Part, Version, schema_bytes};
 use skyweave_query::Query;
 use skyweave_sky::{EVERY_KEY, Key, Radius};
+use skyweave_store::SegmentId;
 
-use crate::{Health, Metrics, Ping, Timings};
+use crate::{Health, Metrics, Ping, Shipment, Timings};
 
 /// A batch with more rows than this is a bulk load, for which throughput matters and waits do not.
 pub const MOST_ROWS_OF_A_VISIT: u64 = 1_000_000;
@@ -36,6 +37,17 @@ pub trait Service: Ping {
 
     /// Changes what there was at version `as_of`, and gives the first version that shows it.
     async fn change(self: Arc<Self>, change: Change, as_of: Version) -> Result<Version>;
+
+    /// Pins the latest version and ships those of its segments that are `wanted`, which the caller
+    /// may choose once it has seen the contents. They are kept for as long as the shipment lasts.
+    async fn back_up(
+        self: Arc<Self>,
+        wanted: BoxStream<'static, Result<SegmentId>>,
+    ) -> Result<Shipment>;
+
+    /// Makes a whole shipment visible at once, where there is no version yet, and gives its version.
+    /// If that very version was restored here before, nothing changes.
+    async fn restore(self: Arc<Self>, shipment: Shipment) -> Result<Version>;
 
     /// Puts the running node at `address` in service, and gives its name.
     async fn join(self: Arc<Self>, address: String) -> Result<String>;

@@ -20,13 +20,23 @@ impl Gateway {
     /// its key is unused, its catalog the same, its staging unfenced and its copies still safe.
     pub(super) async fn commit(&self, staging: &Staging, commit: Commit) -> Result<Stored> {
         let rows = commit.fingerprint.rows;
+        let (version, state) = self.publish(staging, &Entry::Commit(commit)).await?;
+        Ok(Stored { state, version, rows })
+    }
+
+    /// Proposes an entry that names what was staged, and so settles the staging's fate.
+    pub(super) async fn publish(
+        &self,
+        staging: &Staging,
+        entry: &Entry,
+    ) -> Result<(Version, State)> {
         staging.meet(Fate::InDoubt);
-        let proposed = self.roster.ledger.propose(&Entry::Commit(commit)).await;
+        let proposed = self.roster.ledger.propose(entry).await;
         staging.meet(match &proposed {
             Ok((_, state)) => Fate::Committed(state.position),
             Err(Error::OutcomeUnknown(_)) => Fate::InDoubt,
             Err(_) => Fate::Garbage,
         });
-        proposed.map(|(version, state)| Stored { state, version, rows })
+        proposed
     }
 }

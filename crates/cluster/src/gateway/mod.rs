@@ -1,11 +1,13 @@
 //! A gateway: it follows the ledger, commits batches and plans queries. It keeps nothing.
 
+mod backup;
 mod commit;
 mod dispatch;
 mod ingest;
 mod membership;
 mod query;
 mod receipt;
+mod restore;
 mod sorting;
 mod staging;
 mod survey;
@@ -20,11 +22,11 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{Catalog, Change, Entry, Ledger, Version};
 use skyweave_protocol::{
     CatalogSummary, Connect, Heading, Health, Ingest, Metrics, Ping, Prepared, Receipt, Reply,
-    Rows, Run, Service,
+    Rows, Run, Service, Shipment,
 };
 use skyweave_query::Query;
 use skyweave_sky::TilingPolicy;
-use skyweave_store::Scratch;
+use skyweave_store::{Scratch, SegmentId};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
 use crate::roster::Roster;
@@ -137,6 +139,18 @@ impl Service for Gateway {
             self.roster.ledger.propose(&Entry::Change(change.clone(), as_of)).await?;
         tracing::info!(?change, version = version.0, "changed");
         Ok(version)
+    }
+
+    async fn back_up(
+        self: Arc<Self>,
+        wanted: BoxStream<'static, Result<SegmentId>>,
+    ) -> Result<Shipment> {
+        self.ship(wanted).await
+    }
+
+    async fn restore(self: Arc<Self>, shipment: Shipment) -> Result<Version> {
+        let _admitted = admit(&self.batches)?;
+        self.take_shipment(shipment).await
     }
 
     async fn join(self: Arc<Self>, address: String) -> Result<String> {

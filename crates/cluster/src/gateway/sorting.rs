@@ -97,7 +97,7 @@ impl Gateway {
         lane.compute(move || Ok(Arc::new(Cuts::new(sharings, most_rows)))).await
     }
 
-    fn tiling_policy(&self, state: &State) -> TilingPolicy {
+    pub(super) fn tiling_policy(&self, state: &State) -> TilingPolicy {
         let mut policy = self.settings.tiling;
         let nodes = state.members.serving().count();
         while nodes > 1 && 12 << (2 * policy.shallowest_order) < CELLS_PER_NODE * nodes {

@@ -8,9 +8,9 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use skyweave_batch::{Cut, Cuts};
+use skyweave_batch::Cuts;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Members, NodeId, Nodes, Placement, Position, Segment, State};
+use skyweave_ledger::{Holders, Members, NodeId, Nodes, Placement, Position, Segment, State};
 use skyweave_protocol::{Patience, Stage};
 use skyweave_sky::Cell;
 use skyweave_store::{StagingId, batch_bytes};
@@ -23,7 +23,7 @@ use crate::workers::start;
 
 /// Segments are built and sent this many bytes at a time. A visit is one group, and so costs each
 /// of its nodes one request and one sync.
-const GROUP_BYTES: usize = 32 << 20;
+pub(super) const GROUP_BYTES: usize = 32 << 20;
 
 /// A group is in memory once, and twice more for each of three nodes: packed, and then framed.
 const COPIES_ON_THE_WIRE: usize = 7;
@@ -32,9 +32,12 @@ const COPIES_ON_THE_WIRE: usize = 7;
 /// during a bulk load, it shares its link among many loaders.
 const PATIENCE_PER_MEGABYTE: Duration = Duration::from_secs(2);
 
+/// Segments that are named in one staging, and their rows.
+pub(super) type Group = Vec<(Segment, RecordBatch)>;
+
 /// One attempt to store a batch. Unless a commit may name them, its segments go when it does.
 pub(super) struct Staging {
-    id: StagingId,
+    pub(super) id: StagingId,
     pub(super) lease: Lease,
     peers: Mutex<BTreeMap<NodeId, NodePeer>>,
     fate: Mutex<Fate>,
@@ -132,54 +135,72 @@ impl Gateway {
         state: &State,
         is_visit: bool,
     ) -> Result<Vec<Segment>> {
-        let copies = if state.members.iter().len() > 1 { COPIES_ON_THE_WIRE } else { 1 };
         let begin = |group: Range<usize>| {
-            let (gateway, staging, cuts, state) =
-                (self.clone(), staging.clone(), cuts.clone(), state.clone());
+            let bytes = cuts.cuts[group.clone()].iter().map(|cut| cut.bytes).sum();
+            let (cuts, id) = (cuts.clone(), staging.id);
+            let build = move |number: usize| {
+                let segment =
+                    cuts.cuts[number].as_segment(id.segment(number as u32), Holders::new());
+                Ok((segment, cuts.segment(number)?))
+            };
+            Ok((bytes, move || group.map(build).collect()))
+        };
+        let groups = stream::iter(cuts.groups(GROUP_BYTES)).map(begin).boxed();
+        self.stage_groups(staging, groups, state, is_visit).await
+    }
+
+    /// Stages groups of segments, each of which comes as its bytes and a way to build it. Gives the
+    /// segments with their holders, in any order.
+    pub(super) async fn stage_groups<Build: FnOnce() -> Result<Group> + Send + 'static>(
+        self: &Arc<Self>,
+        staging: &Arc<Staging>,
+        groups: BoxStream<'_, Result<(usize, Build)>>,
+        state: &State,
+        is_visit: bool,
+    ) -> Result<Vec<Segment>> {
+        let copies = if state.members.iter().len() > 1 { COPIES_ON_THE_WIRE } else { 1 };
+        let begin = |(bytes, build): (usize, Build)| {
+            let (gateway, staging, state) = (self.clone(), staging.clone(), state.clone());
             async move {
-                let bytes: usize = cuts.cuts[group.clone()].iter().map(|cut| cut.bytes).sum();
-                let memory = gateway.workers.lane(is_visit).reserve(copies * bytes).await?;
+                let lane = gateway.workers.lane(is_visit);
+                let memory = lane.reserve(copies * bytes).await?;
                 Ok(start(async move {
+                    let group = lane.compute(build).await?;
                     gateway
-                        .stage_group(&staging, cuts, group, &state, is_visit)
+                        .stage_group(&staging, group, &state, is_visit)
                         .await
                         .inspect(|_| drop(memory))
                 }))
             }
         };
-        let groups = stream::iter(cuts.groups(GROUP_BYTES)).then(begin);
-        groups.try_buffer_unordered(usize::MAX).try_concat().await
+        groups.and_then(begin).try_buffer_unordered(usize::MAX).try_concat().await
     }
 
     async fn stage_group(
         &self,
         staging: &Arc<Staging>,
-        cuts: Arc<Cuts>,
-        group: Range<usize>,
+        group: Group,
         state: &State,
         is_visit: bool,
     ) -> Result<Vec<Segment>> {
-        let (built, numbers) = (cuts.clone(), group.clone());
-        let build =
-            move || numbers.map(|number| Ok((number as u32, built.segment(number)?))).collect();
-        let rows: Vec<(u32, RecordBatch)> = self.workers.lane(is_visit).compute(build).await?;
-        let (cuts, members) = (&cuts.cuts[group], &state.members);
+        let members = &state.members;
         let patience = if is_visit { Patience::BRIEF } else { Patience::LONG };
         let is_suspect =
             |node| self.roster.peer(members, node).map_or(true, |peer| peer.is_suspect(patience));
 
-        let mut copies: Vec<Copies> = cuts.iter().map(|_| Copies::default()).collect();
+        let mut copies: Vec<Copies> = group.iter().map(|_| Copies::default()).collect();
         let mut requests = stream::SelectAll::new();
-        let mut unsettled: BTreeSet<usize> = (0..cuts.len()).collect();
-        let mut changed: Vec<usize> = (0..cuts.len()).collect();
+        let mut unsettled: BTreeSet<usize> = (0..group.len()).collect();
+        let mut changed: Vec<usize> = (0..group.len()).collect();
         let mut failure = None;
         while !unsettled.is_empty() {
             let mut asks: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
             for segment in changed {
-                let cell = cuts[segment].cell;
+                let cell = group[segment].0.cell;
+                // A restored segment's cell may have split. The steward will divide it.
                 let own = state
                     .placement
-                    .nodes(cell)
+                    .nodes(state.tiling.home(cell.keys().start))
                     .ok_or_else(|| Error::internal("a cell was not placed"))?;
                 for node in copies[segment].next(cell, own, members, is_suspect) {
                     metrics::counter!("skyweave_stand_ins_total")
@@ -190,11 +211,12 @@ impl Gateway {
                 }
             }
             for (node, segments) in asks {
+                let numbered = |&index: &usize| (group[index].0.id.number, group[index].1.clone());
                 let stage = Stage {
                     disk: members.get(node).disk,
                     epoch: staging.lease.epoch,
                     staging: staging.id,
-                    segments: segments.iter().map(|&segment| rows[segment].clone()).collect(),
+                    segments: segments.iter().map(numbered).collect(),
                 };
                 let peer = self.roster.peer(members, node)?;
                 requests.push(ask(staging, node, peer, stage, segments, patience));
@@ -203,7 +225,7 @@ impl Gateway {
                 let failure = failure
                     .unwrap_or_else(|| Error::Unavailable("too few nodes have joined".into()));
                 return Err(
-                    failure.within("nothing was applied, for the batch could not be stored safely")
+                    failure.within("nothing was applied, for the rows could not be stored safely")
                 );
             };
             for &segment in &segments {
@@ -218,11 +240,11 @@ impl Gateway {
             failure = failure.or(outcome.and_then(Result::err));
             changed = segments;
         }
-        let segment = |((cut, (number, _)), copies): ((&Cut, (u32, RecordBatch)), Copies)| {
+        let held = |((segment, _), copies): ((Segment, RecordBatch), Copies)| {
             let holders = copies.confirmed.iter().map(|&node| members.holder(node)).collect();
-            cut.as_segment(staging.id.segment(number), holders)
+            Segment { holders, ..segment }
         };
-        Ok(cuts.iter().zip(rows).zip(copies).map(segment).collect())
+        Ok(group.into_iter().zip(copies).map(held).collect())
     }
 }
 

@@ -8,14 +8,15 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{
     CatalogSummary, Heading, Health, Ingest, Metrics, Ping, Prepared, Receipt, Reply, Rows, Run,
-    Service,
+    Service, Shipment,
 };
 use skyweave_query::Query;
+use skyweave_store::SegmentId;
 use tokio::sync::Mutex;
 use tonic::transport::ClientTlsConfig;
 
-use super::{Request, receive_series, send_series};
-use crate::exchange::{Inbox, call, single};
+use super::{Request, receive_series, receive_shipment, send_series, send_shipment};
+use crate::exchange::{Inbox, Outbox, call, single};
 use crate::link::Link;
 
 /// One gateway of a cluster, which is reached when it is first called.
@@ -31,21 +32,26 @@ impl RemoteGateway {
     }
 
     async fn ask(&self, request: Request, tables: Vec<Rows>) -> Result<Inbox> {
+        let tables = stream::iter(tables)
+            .flat_map(|rows| send_series(rows.batches.map_ok(|batch| ((), vec![batch]))));
+        self.ask_with(request, tables.boxed()).await
+    }
+
+    async fn ask_with(&self, request: Request, rest: Outbox) -> Result<Inbox> {
         let Link { address, data, pings } = &self.link;
         let channel = if matches!(request, Request::Ping) { pings } else { data };
         // When the link breaks, only the gateway knows how far a write had come.
-        let broken = if matches!(request, Request::Ingest(..) | Request::Change(..)) {
-            Error::OutcomeUnknown
-        } else {
-            Error::Unavailable
-        };
-        let tables = stream::iter(tables)
-            .flat_map(|rows| send_series(rows.batches.map_ok(|batch| ((), vec![batch]))));
+        let broken =
+            if matches!(request, Request::Ingest(..) | Request::Change(..) | Request::Restore) {
+                Error::OutcomeUnknown
+            } else {
+                Error::Unavailable
+            };
         call(
             channel,
             address,
             self.token.as_deref(),
-            single(&request, &[]).chain(tables).boxed(),
+            single(&request, &[]).chain(rest).boxed(),
             broken,
         )
         .await
@@ -98,6 +104,18 @@ impl Service for RemoteGateway {
 
     async fn change(self: Arc<Self>, change: Change, as_of: Version) -> Result<Version> {
         self.ask(Request::Change(change, as_of), Vec::new()).await?.note().await
+    }
+
+    async fn back_up(
+        self: Arc<Self>,
+        wanted: BoxStream<'static, Result<SegmentId>>,
+    ) -> Result<Shipment> {
+        let wanted = send_series(wanted.map_ok(|id| (id, Vec::new())));
+        receive_shipment(Arc::new(Mutex::new(self.ask_with(Request::BackUp, wanted).await?))).await
+    }
+
+    async fn restore(self: Arc<Self>, shipment: Shipment) -> Result<Version> {
+        self.ask_with(Request::Restore, send_shipment(shipment)).await?.note().await
     }
 
     async fn join(self: Arc<Self>, address: String) -> Result<String> {

@@ -9,12 +9,12 @@ mod server;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use futures::stream::{self, BoxStream, Stream, StreamExt};
+use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 use skyweave_ledger::{Change, Version};
-use skyweave_protocol::{Heading, Ingest, Run};
+use skyweave_protocol::{Heading, Ingest, Run, Shipment};
 use skyweave_query::Query;
 use tokio::sync::Mutex;
 
@@ -38,6 +38,8 @@ enum Request {
     Version,
     Change(Change, Version),
     Join(String),
+    BackUp,
+    Restore,
 }
 
 type Item<Note> = Result<(Note, Vec<RecordBatch>)>;
@@ -57,4 +59,17 @@ fn receive_series<Note: DeserializeOwned + Send + 'static>(
         Ok(note.map(|note| ((note, batches), inbox)))
     };
     stream::try_unfold(inbox, next).boxed()
+}
+
+/// Sends the contents, and then the series of segments.
+fn send_shipment(Shipment { contents, segments }: Shipment) -> Outbox {
+    single(&contents, &[])
+        .chain(send_series(segments.map_ok(|(id, rows)| (id, vec![rows]))))
+        .boxed()
+}
+
+async fn receive_shipment(inbox: Arc<Mutex<Inbox>>) -> Result<Shipment> {
+    let contents = inbox.lock().await.note().await?;
+    let each = |(id, batches): (_, Vec<_>)| stream::iter(batches).map(move |rows| Ok((id, rows)));
+    Ok(Shipment { contents, segments: receive_series(inbox).map_ok(each).try_flatten().boxed() })
 }

@@ -17,7 +17,7 @@ use tonic::Streaming;
 use tonic::transport::ServerTlsConfig;
 use tracing::Instrument;
 
-use super::{Request, receive_series, send_series};
+use super::{Request, receive_series, receive_shipment, send_series, send_shipment};
 use crate::exchange::{self, Handler, Inbox, Outbox, single};
 use crate::link;
 
@@ -78,7 +78,11 @@ fn rights_for(request: &Request) -> &'static [Right] {
         | Request::Prepare(..)
         | Request::Run(..)
         | Request::Metrics { .. } => &[Right::Read],
-        Request::Health | Request::Change(..) | Request::Join(_) => &[Right::Admin],
+        Request::Health
+        | Request::Change(..)
+        | Request::Join(_)
+        | Request::BackUp
+        | Request::Restore => &[Right::Admin],
     }
 }
 
@@ -100,6 +104,13 @@ impl Port {
             Request::Version => single(&gateway.version().await?, &[]),
             Request::Change(change, as_of) => single(&gateway.change(change, as_of).await?, &[]),
             Request::Join(address) => single(&gateway.join(address).await?, &[]),
+            Request::BackUp => {
+                let wanted = receive_series(inbox).map_ok(|(id, _)| id);
+                send_shipment(gateway.back_up(wanted.boxed()).await?)
+            }
+            Request::Restore => {
+                single(&gateway.restore(receive_shipment(inbox).await?).await?, &[])
+            }
             Request::Health => single(&gateway.health().await?, &[]),
             Request::Metrics { with_nodes } => single(&gateway.metrics(with_nodes).await?, &[]),
             Request::Prepare(query, headings) => {

@@ -1,0 +1,70 @@
+//! Shipping one version's segments out, while batches come and the steward works.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::stream::{BoxStream, StreamExt, TryStreamExt};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::{Holders, Layout, Members, Placement, Segment};
+use skyweave_protocol::{Shipment, race};
+use skyweave_store::SegmentId;
+
+use super::Gateway;
+use crate::peers::{NodePeer, PATIENCE};
+use crate::workers::start;
+
+/// No more segments than this wait in memory, however slow the caller is.
+const READS_AT_ONCE: usize = 8;
+
+impl Gateway {
+    pub(super) async fn ship(
+        self: Arc<Self>,
+        wanted: BoxStream<'static, Result<SegmentId>>,
+    ) -> Result<Shipment> {
+        self.enrol().await?;
+        let state = self.roster.latest().await?;
+        let lease = self.roster.lease(&state);
+        let contents = state.contents()?;
+        let known: HashMap<_, _> = (contents.segments())
+            .map(|(catalog, segment)| (segment.id, (catalog.layout.clone(), segment.clone())))
+            .collect();
+        let read = move |id| {
+            // The lease lasts for as long as the stream that owns this.
+            let _ = &lease;
+            let (gateway, members) = (self.clone(), state.members.clone());
+            let found = known.get(&id).cloned();
+            start(async move {
+                let (layout, segment) =
+                    found.ok_or_else(|| invalid!("this version has no segment {id}"))?;
+                let rows = gateway.read_whole(&members, &layout, &segment).await;
+                let unread =
+                    |error: Error| error.within(format_args!("cannot back up segment {id}"));
+                Ok((id, rows.map_err(unread)?))
+            })
+        };
+        Ok(Shipment {
+            contents: contents
+                .map_segments(|_, of| Segment { holders: Holders::new(), ..of.clone() }),
+            segments: wanted.map_ok(read).try_buffer_unordered(READS_AT_ONCE).boxed(),
+        })
+    }
+
+    /// Reads from whichever holder has a sound copy, and gives the columns their names.
+    async fn read_whole(
+        &self,
+        members: &Members,
+        layout: &Layout,
+        segment: &Segment,
+    ) -> Result<RecordBatch> {
+        let mut nodes: Vec<_> = segment.holders.iter().map(|holder| holder.node).collect();
+        nodes.sort_by_key(|&node| Placement::affinity(segment.cell, node));
+        let peers = nodes.into_iter().map(|node| self.roster.peer(members, node));
+        let mut peers = peers.collect::<Result<Vec<_>>>()?;
+        peers.sort_by_key(|peer| peer.is_suspect(PATIENCE));
+        let id = segment.id;
+        let read = |peer: NodePeer| async move { peer.far.read((id, None)).await };
+        let columns = race(peers, PATIENCE, read).await?;
+        RecordBatch::try_new(layout.schema_of(segment.versions), columns).map_err(Error::internal)
+    }
+}

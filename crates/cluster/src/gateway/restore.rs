@@ -1,0 +1,106 @@
+//! The path of a restore: place, stage, and then one entry, as for a batch that is already cut.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use skyweave_error::{Result, invalid};
+use skyweave_ledger::{Contents, Entry, Segment, State, Version};
+use skyweave_protocol::{SegmentRows, Shipment};
+use skyweave_sky::{Cell, Tiling, TilingPolicy};
+use skyweave_store::{SegmentId, batch_bytes};
+
+use super::Gateway;
+use super::staging::{GROUP_BYTES, Group, Staging};
+
+/// The segments that are yet to come, by their names in the back-up, and their columns.
+type Awaited = HashMap<SegmentId, (Segment, SchemaRef)>;
+
+impl Gateway {
+    pub(super) async fn take_shipment(
+        self: &Arc<Self>,
+        Shipment { contents, segments }: Shipment,
+    ) -> Result<Version> {
+        self.enrol().await?;
+        let state = self.roster.latest().await?;
+        if !state.awaits_restore(contents.origin)? {
+            return Ok(contents.origin.version);
+        }
+        let staging = Staging::new(self.roster.lease(&state));
+
+        // With names of its own, an attempt that fails can be discarded without harming another.
+        let mut awaited = Awaited::new();
+        for ((catalog, segment), number) in contents.segments().zip(0..) {
+            let renamed = Segment { id: staging.id.segment(number), ..segment.clone() };
+            let schema = catalog.layout.schema_of(segment.versions);
+            if awaited.insert(segment.id, (renamed, schema)).is_some() {
+                return Err(invalid!("the back-up has segment {} twice; use another", segment.id));
+            }
+        }
+        let state = self.place(&contents, state).await?;
+        let groups = groups(segments, awaited).map_ok(|(bytes, group)| (bytes, || Ok(group)));
+        let mut staged = self.stage_groups(&staging, groups.boxed(), &state, false).await?;
+
+        staged.sort_unstable_by_key(|segment| segment.id);
+        let contents = contents.map_segments(|number, _| staged[number].clone());
+        let entry = Entry::Restore(contents, staging.lease.epoch);
+        let (version, _) = self.publish(&staging, &entry).await?;
+        tracing::info!(version = version.0, "restored");
+        Ok(version)
+    }
+
+    /// Gives nodes to the cells that this cluster would have cut the rows by.
+    async fn place(&self, contents: &Contents, state: State) -> Result<State> {
+        let (contents, policy) = (contents.clone(), self.tiling_policy(&state));
+        let plan = move || Ok(cells_to_place(&contents, state.tiling, policy));
+        let cells = self.workers.lane(false).compute(plan).await?;
+        self.roster.record(&Entry::Place(cells)).await
+    }
+}
+
+/// The cells that the segments lie in once `policy` has split them, and about how full each is.
+fn cells_to_place(
+    contents: &Contents,
+    mut tiling: Tiling,
+    policy: TilingPolicy,
+) -> Vec<(Cell, u64)> {
+    let mut bytes_cut_for: BTreeMap<Cell, u64> = BTreeMap::new();
+    for (_, segment) in contents.segments() {
+        tiling.refine_to(segment.cell);
+        *bytes_cut_for.entry(segment.cell).or_default() += segment.bytes;
+    }
+    let rows = |cell| contents.catalogs.iter().map(|of| of.segments.estimate_rows(cell)).sum();
+    let tiling = policy.refine(&tiling, rows, |_| 0);
+    let mut cells: BTreeMap<Cell, u64> = BTreeMap::new();
+    for (whole, bytes) in bytes_cut_for {
+        for part in tiling.cells(|cell| cell.contains(whole) || whole.contains(cell)) {
+            *cells.entry(part).or_default() += bytes >> (2 * (part.order() - whole.order()));
+        }
+    }
+    cells.into_iter().collect()
+}
+
+/// The segments in groups, with their bytes. It fails unless just those come that are `awaited`.
+fn groups(segments: SegmentRows, awaited: Awaited) -> BoxStream<'static, Result<(usize, Group)>> {
+    let next = |(mut segments, mut awaited): (stream::Fuse<SegmentRows>, Awaited)| async move {
+        let (mut bytes, mut group) = (0, Group::new());
+        while bytes < GROUP_BYTES
+            && let Some((id, rows)) = segments.try_next().await?
+        {
+            let fits = |(segment, schema): &(Segment, SchemaRef)| {
+                rows.num_rows() == segment.rows() as usize && rows.schema_ref() == schema
+            };
+            let (segment, _) = awaited.remove(&id).filter(fits).ok_or_else(|| {
+                invalid!("segment {id} is not as the back-up's manifest says; use another back-up")
+            })?;
+            bytes += batch_bytes(&rows);
+            group.push((segment, rows));
+        }
+        match awaited.keys().min().filter(|_| group.is_empty()) {
+            Some(id) => Err(invalid!("the back-up came without segment {id}; use another")),
+            None => Ok((!group.is_empty()).then_some(((bytes, group), (segments, awaited)))),
+        }
+    };
+    stream::try_unfold((segments.fuse(), awaited), next).boxed()
+}

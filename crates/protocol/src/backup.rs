@@ -1,0 +1,18 @@
+//! A back-up on its way out of a gateway, or in. Its files are the client's business.
+
+use arrow::array::RecordBatch;
+use futures::stream::BoxStream;
+use skyweave_error::Result;
+use skyweave_ledger::Contents;
+use skyweave_store::SegmentId;
+
+/// Segments with their rows. None is missing if, and only if, this ends without an error.
+pub type SegmentRows = BoxStream<'static, Result<(SegmentId, RecordBatch)>>;
+
+/// A version, and segments of it.
+pub struct Shipment {
+    /// What the version has. It names no holders.
+    pub contents: Contents,
+    /// Its segments, in any order.
+    pub segments: SegmentRows,
+}
