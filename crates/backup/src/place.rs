@@ -1,0 +1,151 @@
+//! Where back-ups are kept: a folder, or a prefix in an object store.
+
+use std::fmt;
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use object_store::aws::AmazonS3Builder;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_store::create_folder;
+
+use crate::blocking;
+
+/// A place for back-ups. Cloning is cheap.
+#[derive(Clone)]
+pub struct Place {
+    name: Arc<str>,
+    medium: Medium,
+}
+
+#[derive(Clone)]
+enum Medium {
+    /// Not `object_store`'s own kind of folder, which never syncs.
+    Folder(PathBuf),
+    Bucket(Arc<dyn ObjectStore>),
+}
+
+impl Place {
+    /// A folder, or `s3://bucket/prefix`, which is reached as the `AWS_` variables say.
+    pub fn new(name: &str) -> Result<Self> {
+        let medium = match name.split_once("://") {
+            None if !name.is_empty() => Medium::Folder(name.into()),
+            Some(("s3", path)) => {
+                let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+                let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build();
+                let bucket = bucket.map_err(|cause| invalid!("cannot use {name} ({cause})"))?;
+                Medium::Bucket(Arc::new(PrefixStore::new(bucket, prefix)))
+            }
+            _ => return Err(invalid!("'{name}' is no place for back-ups; give a folder or s3://")),
+        };
+        Ok(Self { name: name.trim_end_matches('/').into(), medium })
+    }
+
+    /// The names of the files in `folder`, of which there are none if it does not exist.
+    pub(crate) async fn list(&self, folder: &str) -> Result<Vec<String>> {
+        match &self.medium {
+            Medium::Folder(root) => {
+                let path = root.join(folder);
+                blocking(move || {
+                    let name =
+                        |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
+                    let names =
+                        fs::read_dir(&path).and_then(|all| all.map(|of| of.map(name)).collect());
+                    found(&path, names).map(Option::unwrap_or_default)
+                })
+                .await
+            }
+            Medium::Bucket(bucket) => {
+                let listing = bucket.list_with_delimiter(Some(&folder.into())).await;
+                let files = listing.map_err(|cause| self.refusal(&cause))?.objects;
+                Ok(files.iter().filter_map(|of| of.location.filename()).map(Into::into).collect())
+            }
+        }
+    }
+
+    /// The bytes of `file`, if it exists.
+    pub(crate) async fn read(&self, file: &str) -> Result<Option<Bytes>> {
+        match &self.medium {
+            Medium::Folder(root) => {
+                let path = root.join(file);
+                blocking(move || found(&path, fs::read(&path).map(Bytes::from))).await
+            }
+            Medium::Bucket(bucket) => {
+                match async { bucket.get(&file.into()).await?.bytes().await }.await {
+                    Err(object_store::Error::NotFound { .. }) => Ok(None),
+                    read => read.map(Some).map_err(|cause| self.refusal(&cause)),
+                }
+            }
+        }
+    }
+
+    /// Makes or replaces `file`, atomically. It survives a loss of power once its folder is synced.
+    pub(crate) async fn write(&self, file: &str, bytes: Vec<u8>) -> Result<()> {
+        match &self.medium {
+            Medium::Folder(root) => {
+                let path = root.join(file);
+                blocking(move || replace(&path, &bytes).map_err(|of| Error::writing(&path, &of)))
+                    .await
+            }
+            Medium::Bucket(bucket) => {
+                let put = bucket.put(&file.into(), bytes.into()).await;
+                put.map(drop).map_err(|cause| self.refusal(&cause))
+            }
+        }
+    }
+
+    /// Makes `folder` if need be, and makes the files that are in it survive a loss of power.
+    pub(crate) async fn sync(&self, folder: &str) -> Result<()> {
+        let Medium::Folder(root) = &self.medium else { return Ok(()) };
+        let path = root.join(folder);
+        blocking(move || {
+            create_folder(&path)?;
+            File::open(&path).and_then(|of| of.sync_all()).map_err(|of| Error::writing(&path, &of))
+        })
+        .await
+    }
+
+    fn refusal(&self, cause: &object_store::Error) -> Error {
+        use object_store::Error::{PermissionDenied, Unauthenticated};
+        let kind = match cause {
+            PermissionDenied { .. } | Unauthenticated { .. } => Error::Denied,
+            _ => Error::Unavailable,
+        };
+        kind(format!("{self} failed ({cause}); check the bucket and the AWS_ variables"))
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.name.fmt(out)
+    }
+}
+
+fn found<T>(path: &Path, read: io::Result<T>) -> Result<Option<T>> {
+    let cause = match read {
+        Ok(found) => return Ok(Some(found)),
+        Err(cause) => cause,
+    };
+    let problem = format!("cannot read {} ({cause}); check the path and its disk", path.display());
+    match cause.kind() {
+        ErrorKind::NotFound => Ok(None),
+        ErrorKind::PermissionDenied => Err(Error::Denied(problem)),
+        ErrorKind::NotADirectory | ErrorKind::IsADirectory => Err(Error::InvalidInput(problem)),
+        _ => Err(Error::Unavailable(problem)),
+    }
+}
+
+fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut draft = tempfile::Builder::new()
+        .prefix(".draft-")
+        .permissions(Permissions::from_mode(0o666))
+        .tempfile_in(path.parent().unwrap_or(path))?;
+    draft.write_all(bytes)?;
+    draft.as_file().sync_all()?;
+    draft.persist(path).map(drop).map_err(|failure| failure.error)
+}

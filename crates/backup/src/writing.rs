@@ -1,0 +1,107 @@
+//! Taking a back-up: the segments that its place lacks, and then the manifest.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::channel::mpsc;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{Segment, Version};
+use skyweave_protocol::{Service, Shipment};
+use skyweave_store::SegmentId;
+
+use crate::manifest::{self, Manifest};
+use crate::segment_file::{self, FOLDER};
+use crate::{FILES_AT_ONCE, Place};
+
+/// What came of taking a back-up.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Summary {
+    /// The version that it has.
+    pub version: Version,
+    /// How many segments that has.
+    pub segments: u64,
+    /// How many of them were copied. The others were there already, and sound.
+    pub copied_segments: u64,
+    /// The size of those that were copied.
+    pub copied_bytes: u64,
+}
+
+/// A segment's file, and its size if it is new.
+struct Kept {
+    id: SegmentId,
+    rows: u32,
+    file: String,
+    copied_bytes: Option<u64>,
+}
+
+/// Backs up the latest version. `progress` is told of each segment's rows, and of how many all have.
+pub async fn back_up(
+    gateway: Arc<dyn Service>,
+    place: &Place,
+    progress: impl Fn(u64, u64),
+) -> Result<Summary> {
+    let (want, wanted) = mpsc::unbounded();
+    let Shipment { contents, segments } = gateway.back_up(wanted.map(Ok).boxed()).await?;
+    let origin = contents.origin;
+    if manifest::list(place).await?.iter().any(|other| other.cluster != origin.cluster) {
+        return Err(Error::Conflict(format!(
+            "{place} has the back-ups of another store or cluster; choose another place"
+        )));
+    }
+    place.sync(FOLDER).await?;
+    let present = &BTreeSet::from_iter(place.list(FOLDER).await?);
+
+    let looks = contents.segments().map(|(_, of)| find_or_ask(place, present, of, &want));
+    let last_look = stream::once(async { want.close_channel() }).map(|()| Ok(None));
+    let found = stream::iter(looks).buffer_unordered(FILES_AT_ONCE).chain(last_look);
+    let copy = |(id, rows): (_, RecordBatch)| async move {
+        let count = rows.num_rows() as u32;
+        let (file, bytes) = segment_file::write(place, id, rows).await?;
+        Ok(Some(Kept { id, rows: count, file, copied_bytes: Some(bytes) }))
+    };
+    let copied = segments.map_ok(copy).try_buffer_unordered(FILES_AT_ONCE);
+    let mut all = Box::pin(stream::select(found, copied));
+    let (mut files, all_rows) = (HashMap::new(), contents.rows());
+    let mut summary = Summary { version: origin.version, ..Summary::default() };
+    while let Some(news) = all.try_next().await? {
+        let Some(Kept { id, rows, file, copied_bytes }) = news else { continue };
+        progress(rows.into(), all_rows);
+        files.insert(id, file);
+        summary.segments += 1;
+        summary.copied_segments += u64::from(copied_bytes.is_some());
+        summary.copied_bytes += copied_bytes.unwrap_or_default();
+    }
+    drop(all);
+
+    let files = contents.segments().map(|(_, segment)| files.remove(&segment.id));
+    let files =
+        files.collect::<Option<_>>().ok_or_else(|| Error::internal("a segment never came"))?;
+    place.sync(FOLDER).await?;
+    place.write(&manifest::name(origin), Manifest { contents, files }.encode()?).await?;
+    place.sync("").await.map(|()| summary)
+}
+
+/// Reads what is there of a segment, for a file may have been damaged since it was written.
+async fn find_or_ask(
+    place: &Place,
+    present: &BTreeSet<String>,
+    segment: &Segment,
+    want: &mpsc::UnboundedSender<SegmentId>,
+) -> Result<Option<Kept>> {
+    let (id, stem) = (segment.id, segment_file::stem(segment.id));
+    for file in present.range(stem.clone()..).take_while(|file| file.starts_with(&stem)) {
+        if segment_file::read(place, id, file).await.is_ok() {
+            return Ok(Some(Kept {
+                id,
+                rows: segment.rows(),
+                file: file.clone(),
+                copied_bytes: None,
+            }));
+        }
+    }
+    // If nobody listens, the shipment has failed, and says why.
+    let _ = want.unbounded_send(id);
+    Ok(None)
+}
