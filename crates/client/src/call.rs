@@ -37,6 +37,13 @@ impl SharedProgress {
         self.0.lock().rows_sent += rows as u64;
     }
 
+    /// Counts some of the rows of a back-up as part of the answer.
+    pub(crate) fn copied(&self, rows: u64, all_rows: u64) {
+        let mut progress = self.0.lock();
+        progress.rows_answered += rows;
+        progress.share_answered = progress.rows_answered as f64 / all_rows as f64;
+    }
+
     pub(crate) fn answered(&self, reply: &Reply) {
         let mut progress = self.0.lock();
         progress.rows_answered += reply.rows;

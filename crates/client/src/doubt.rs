@@ -1,4 +1,4 @@
-//! Knowing whether any attempt at an ingest may have committed.
+//! Knowing whether any attempt at an ingest or a restore may have committed.
 //!
 //! A gateway commits only a table that it has seen end. So an attempt is in doubt from the moment
 //! that the end is let through until the gateway gives a verdict, and at no other time.
@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use futures::future::ready;
-use futures::stream::{self, StreamExt};
+use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_protocol::Rows;
@@ -30,6 +30,16 @@ impl Doubt {
         rows: Rows,
         send: impl FnOnce(Rows) -> Sent,
     ) -> Result<T> {
+        let Rows { heading, batches } = rows;
+        self.attempt_with(batches, |batches| send(Rows { heading, batches })).await
+    }
+
+    /// The same, for any stream that a gateway must see end.
+    pub(crate) async fn attempt_with<Item: Send + 'static, T, Sent: Future<Output = Result<T>>>(
+        &self,
+        items: BoxStream<'static, Result<Item>>,
+        send: impl FnOnce(BoxStream<'static, Result<Item>>) -> Sent,
+    ) -> Result<T> {
         let number = {
             let mut attempts = self.0.lock();
             attempts.push(Attempt::Sending);
@@ -46,7 +56,7 @@ impl Doubt {
                     .then(|| Err(Error::Unavailable("the sender gave up".into()))),
             )
         });
-        let result = send(Rows { batches: rows.batches.chain(end).boxed(), ..rows }).await;
+        let result = send(items.chain(end).boxed()).await;
         if !matches!(result, Ok(_) | Err(Error::OutcomeUnknown(_))) {
             self.0.lock()[number] = Attempt::Dead;
         }
@@ -60,6 +70,11 @@ impl Doubt {
 
     /// Stops every attempt that can still be stopped, and gives the error that is then the truth.
     pub(crate) fn conclude(&self, error: Error, key: &str) -> Error {
+        self.conclude_with(error, |cause| in_doubt(cause, key))
+    }
+
+    /// The same, with another way to word a doubt.
+    pub(crate) fn conclude_with(&self, error: Error, doubt: impl FnOnce(&Error) -> Error) -> Error {
         let mut attempts = self.0.lock();
         attempts
             .iter_mut()
@@ -67,7 +82,7 @@ impl Doubt {
             .for_each(|attempt| *attempt = Attempt::Dead);
         match error {
             Error::Conflict(_) => error,
-            _ if attempts.contains(&Attempt::InDoubt) => in_doubt(&error, key),
+            _ if attempts.contains(&Attempt::InDoubt) => doubt(&error),
             Error::OutcomeUnknown(problem) => Error::Unavailable(problem),
             _ => error,
         }

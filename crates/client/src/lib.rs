@@ -23,6 +23,7 @@
 //! ```
 
 mod answer;
+mod backup;
 mod call;
 mod change;
 mod contiguous;
@@ -36,6 +37,7 @@ pub use answer::{Answer, Rows};
 pub use call::{Call, Progress};
 pub use input::{Batch, Input};
 pub use sky::Sky;
+pub use skyweave_backup::Summary as BackupSummary;
 pub use skyweave_batch::ColumnNames;
 pub use skyweave_error::{Error, Result};
 pub use skyweave_formats::Table;

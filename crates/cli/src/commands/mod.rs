@@ -1,5 +1,6 @@
 //! The commands, one in each file.
 
+mod backup;
 mod bench;
 mod catalogs;
 mod change;
@@ -26,6 +27,8 @@ pub(crate) enum Command {
     Retract(change::Retract),
     Drop(change::Drop),
     Expire(change::Expire),
+    Backup(backup::Backup),
+    Restore(backup::Restore),
     Verify(verify::Verify),
     #[command(subcommand)]
     Synth(synth::Synth),
@@ -53,6 +56,8 @@ impl Command {
             Self::Retract(command) => command.run()?,
             Self::Drop(command) => command.run()?,
             Self::Expire(command) => command.run()?,
+            Self::Backup(command) => command.run()?,
+            Self::Restore(command) => command.run()?,
             Self::Verify(command) => return command.run(),
             Self::Synth(command) => command.run()?,
             Self::Cluster(command) => command.run()?,

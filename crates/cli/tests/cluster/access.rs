@@ -77,6 +77,9 @@ fn a_token_gives_its_rights_and_no_others() {
     site.fail("search new", 3, "new");
     site.succeed(&format!("ingest new sky/optical --token {sender}"));
     site.fail(&format!("search new --token {sender}"), 4, "lacks the read right");
+    site.fail(&format!("backup vault --token {reader}"), 4, "lacks the admin right");
+    site.succeed("backup vault");
+    site.fail(&format!("restore vault --token {sender}"), 4, "lacks the admin right");
 }
 
 #[test]

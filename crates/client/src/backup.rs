@@ -1,0 +1,64 @@
+//! Backing up and restoring. The files are this process's to read and write, and never a gateway's.
+
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt};
+use skyweave_backup::{Backup, Place, Summary};
+use skyweave_error::{Error, Result};
+use skyweave_ledger::Version;
+use skyweave_protocol::{Patience, Shipment};
+
+use crate::doubt::Doubt;
+use crate::gateways::GatewayPeer;
+use crate::{Call, Sky};
+
+/// An attempt that fails is followed by others for this long, which outlasts a gateway's restart.
+const PERSISTENCE: Duration = Duration::from_secs(10);
+
+impl Sky {
+    /// Backs up the latest version to a folder or to `s3://bucket/prefix`.
+    ///
+    /// Only segments that are not there already are copied, and earlier back-ups there stay whole.
+    pub fn back_up(&self, destination: &str, mut call: Call) -> Result<Summary> {
+        let (place, progress) = (&Place::new(destination)?, &call.progress.clone());
+        let attempt = |gateway: GatewayPeer| {
+            progress.restart(&[]);
+            skyweave_backup::back_up(gateway.far.clone(), place, |rows, all| {
+                progress.copied(rows, all)
+            })
+        };
+        self.0.runtime.wait(&mut call, self.0.gateways.call(Patience::LONG, PERSISTENCE, attempt))
+    }
+
+    /// Restores the back-up that was taken at `version`, or else the newest, all or nothing.
+    ///
+    /// There must be no version here yet, unless it came from that very back-up: then nothing
+    /// changes, and so to call this again settles a doubt.
+    pub fn restore(
+        &self,
+        source: &str,
+        version: Option<Version>,
+        mut call: Call,
+    ) -> Result<Version> {
+        let backup = &self.0.runtime.wait(&mut call, Backup::open(Place::new(source)?, version))?;
+        let (doubt, progress) = (Doubt::default(), call.progress.clone());
+        let all_rows = backup.contents().rows();
+        let attempt = |gateway: GatewayPeer| {
+            progress.restart(&[]);
+            let (progress, contents) = (progress.clone(), backup.contents().clone());
+            let segments = (backup.segments())
+                .inspect_ok(move |(_, rows)| progress.copied(rows.num_rows() as u64, all_rows));
+            doubt.attempt_with(segments.boxed(), move |segments| {
+                gateway.far.clone().restore(Shipment { contents, segments })
+            })
+        };
+        let sent = self.0.gateways.call(Patience::LONG, PERSISTENCE, attempt);
+        let restored = self.0.runtime.wait(&mut call, sent);
+        let in_doubt = |cause: &Error| {
+            Error::OutcomeUnknown(format!("it may have been restored ({cause}); restore it again"))
+        };
+        restored
+            .inspect(|&of| self.hear_of(of))
+            .map_err(|error| doubt.conclude_with(error, in_doubt))
+    }
+}
