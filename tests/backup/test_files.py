@@ -1,0 +1,145 @@
+"""What a back-up's files are, and what happens when they are not what they should be."""
+
+import shutil
+from pathlib import Path
+
+import pyarrow as pa
+import pytest
+
+import skyweave
+from tests.backup.commands import (
+    CONFLICT,
+    INVALID,
+    NOT_FOUND,
+    files_of,
+    halted_at,
+    refusal,
+    run,
+    wait_for,
+)
+from tests.skies import crowds, rows_of
+
+
+@pytest.fixture
+def store(tmp_path):
+    with skyweave.open(tmp_path / "store", rows_per_cell=300) as sky:
+        sky.ingest("optical", crowds(1))
+    return tmp_path / "store"
+
+
+@pytest.fixture
+def vault(store, tmp_path):
+    run(store, "backup", tmp_path / "vault")
+    return tmp_path / "vault"
+
+
+def add_a_batch(store):
+    with skyweave.open(store) as sky:
+        sky.ingest("optical", crowds(2, first_id=1000))
+
+
+def rows_in(store):
+    with skyweave.open(store) as sky:
+        return rows_of(sky, "optical") if sky.catalogs() else None
+
+
+def flip(file, place):
+    held = bytearray(file.read_bytes())
+    held[place] ^= 1
+    file.write_bytes(held)
+
+
+def test_the_rows_can_be_read_without_skyweave(vault):
+    table = pa.concat_tables(pa.ipc.open_stream(file).read_all() for file in files_of(vault))
+    distinct = table.group_by(["id", "ra", "dec", "mag"]).aggregate([])
+    assert distinct.sort_by("id").to_pylist() == crowds(1).sort_by("id").to_pylist()
+
+
+def test_a_second_back_up_copies_only_what_is_new_and_keeps_the_first(store, vault, tmp_path):
+    first = len(files_of(vault))
+    add_a_batch(store)
+    report = run(store, "backup", vault)
+    assert 0 < report["copied_segments"] == report["segments"] - first
+    assert run(tmp_path / "newest", "restore", vault) == {"version": 2}
+    assert rows_in(tmp_path / "newest") == rows_in(store)
+    assert run(tmp_path / "first", "restore", vault, "--at=1") == {"version": 1}
+    assert rows_in(tmp_path / "first").num_rows == 700
+    assert "one of 2, 1" in refusal(NOT_FOUND, tmp_path / "third", "restore", vault, "--at=3")
+
+
+@pytest.mark.parametrize(
+    "harm",
+    [
+        lambda file: flip(file, -20),
+        lambda file: file.write_bytes(file.read_bytes()[:-8]),
+        Path.unlink,
+    ],
+    ids=["flipped", "truncated", "missing"],
+)
+def test_a_damaged_segment_is_named_and_the_next_back_up_mends_it(harm, store, vault, tmp_path):
+    file, copy = files_of(vault)[-1], tmp_path / "copy"
+    harm(file)
+    assert str(file) in refusal(INVALID, copy, "restore", vault)
+    assert rows_in(copy) is None
+    assert run(store, "backup", vault)["copied_segments"] == 1
+    run(copy, "restore", vault)
+    assert rows_in(copy) == rows_in(store)
+
+
+def test_a_flipped_byte_in_a_manifest_is_refused(vault, tmp_path):
+    [manifest] = vault.glob("version-*")
+    held = manifest.read_bytes()
+    places = [held.index(b'"hash":') + 9, held.index(b'"horizon":') + 10, -1, *range(0, 60, 3)]
+    for place in places:
+        flip(manifest, place)
+        assert f"{manifest} is damaged" in refusal(INVALID, tmp_path / "copy", "restore", vault)
+        flip(manifest, place)
+
+
+def test_a_newer_format_is_refused_by_name(vault, tmp_path):
+    [manifest] = vault.glob("version-*")
+    manifest.write_text('{"skyweave_backup_format":2,"checksum":[1,2]}\nanything')
+    assert "has format 2, and this Skyweave reads only up to 1; upgrade" in refusal(
+        INVALID, tmp_path / "copy", "restore", vault
+    )
+
+
+def test_a_back_up_in_the_first_format_can_still_be_restored(tmp_path):
+    assert run(tmp_path, "restore", Path(__file__).with_name("format-1")) == {"version": 5}
+    with skyweave.open(tmp_path) as sky:
+        assert rows_of(sky, "stars")["id"].to_pylist() == [1]
+        assert rows_of(sky, "stars", at=2)["id"].to_pylist() == [1, 2]
+        assert sky.receipt("stars", "second").matches["stars"]["right_id"].to_pylist() == [1]
+        assert sky.search("gone", at=4).count() == 1
+
+
+def test_two_stores_never_share_a_place(vault, tmp_path):
+    other = tmp_path / "other"
+    add_a_batch(other)
+    assert "another store" in refusal(CONFLICT, other, "backup", vault)
+    run(other, "backup", tmp_path / "theirs")
+    shutil.copytree(tmp_path / "theirs", vault, dirs_exist_ok=True)
+    assert "two stores" in refusal(INVALID, tmp_path / "copy", "restore", vault)
+
+
+def test_a_restore_never_touches_data_and_changes_nothing_when_repeated(store, vault, tmp_path):
+    assert "there is data here" in refusal(CONFLICT, store, "restore", vault)
+    copy = tmp_path / "copy"
+    run(copy, "restore", vault)
+    add_a_batch(copy)
+    assert run(copy, "restore", vault) == {"version": 1}
+    assert rows_in(copy).num_rows == 1400
+
+
+def test_a_killed_back_up_is_not_taken_for_one_and_is_resumed(store, vault, tmp_path):
+    first = files_of(vault)
+    add_a_batch(store)
+    with halted_at(first[-1], store, "backup", vault) as backup:
+        wait_for(lambda: len(list(vault.glob("segments/*.arrows"))) > len(first))
+        backup.kill()
+        backup.communicate()
+    assert run(tmp_path / "first", "restore", vault) == {"version": 1}
+    report = run(store, "backup", vault)
+    assert report["copied_segments"] < report["segments"] - len(first)
+    run(tmp_path / "second", "restore", vault)
+    assert rows_in(tmp_path / "second") == rows_in(store)
