@@ -5,7 +5,7 @@ use arrow::buffer::Buffer;
 use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::StreamWriter;
-use skyweave_error::{Error, Result, invalid};
+use skyweave_error::{Error, Result, contain, invalid};
 use skyweave_store::{SegmentId, batch_bytes};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -63,5 +63,5 @@ fn encode(rows: &RecordBatch) -> Result<Vec<u8>, ArrowError> {
 }
 
 fn decode(mut bytes: Buffer) -> Option<RecordBatch> {
-    StreamDecoder::new().decode(&mut bytes).ok()?
+    contain(|| StreamDecoder::new().decode(&mut bytes)).ok()?
 }
