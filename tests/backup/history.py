@@ -8,6 +8,20 @@ from tests.skies import all_sky, crowds, rows_of
 
 RADIUS = 3
 VISITS = {f"visit-{number}": crowds(number, 200, 1000 * number) for number in range(6)}
+NAMES = pa.table(
+    {
+        "id": ["a", "b"],
+        "ra": [0.0, 1.0],
+        "dec": [0.0, 2.0],
+        "spectrum": [None, [0.5]],
+        "band": pa.array(["g", None]).dictionary_encode(),
+        "shape": [{"round": True}, None],
+        "seen": pa.array([1, None], pa.timestamp("us", "UTC")),
+        "note": pa.array(["longer than a view holds", None], pa.string_view()),
+        "nothing": pa.nulls(2),
+    },
+    metadata={"survey": "ours"},
+)
 
 
 def live(sky):
@@ -17,8 +31,7 @@ def live(sky):
     sky.ingest("old", crowds(8))
     for key, visit in VISITS.items():
         send(sky, key, visit)
-    names = pa.table({"id": ["a", "b"], "ra": [0.0, 1.0], "dec": [0.0, 2.0], "z": [None, [0.5]]})
-    sky.ingest("names", names)
+    sky.ingest("names", NAMES)
     sky.retract("seen", "visit-2")
     sky.drop("old")
     sky.ingest("old", crowds(9).drop_columns("mag"))

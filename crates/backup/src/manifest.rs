@@ -42,9 +42,9 @@ impl Manifest {
                 "has format {newer}, and this Skyweave reads only up to {FORMAT}; upgrade it"
             )),
             FORMAT if heading["checksum"] == checksum(body) => serde_json::from_slice(body)
-                .ok()
-                .filter(|of: &Self| of.files.len() == of.contents.segments().count())
-                .ok_or_else(damaged),
+                .map_err(|cause| {
+                    format!("is whole, but makes no sense ({cause}); please report this")
+                }),
             _ => Err(damaged()),
         }
     }

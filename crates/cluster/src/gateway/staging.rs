@@ -197,11 +197,12 @@ impl Gateway {
             let mut asks: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
             for segment in changed {
                 let cell = group[segment].0.cell;
-                // A restored segment's cell may have split. The steward will divide it.
-                let own = state
-                    .placement
-                    .nodes(state.tiling.home(cell.keys().start))
-                    .ok_or_else(|| Error::internal("a cell was not placed"))?;
+                let own = match state.placement.nodes(cell) {
+                    Some(own) => &own[..],
+                    // A restored segment waits on stand-ins until the steward has divided it.
+                    None if state.tiling.is_split(cell) => &[],
+                    None => return Err(Error::internal("a cell was not placed")),
+                };
                 for node in copies[segment].next(cell, own, members, is_suspect) {
                     metrics::counter!("skyweave_stand_ins_total")
                         .increment((!own.contains(&node)).into());
