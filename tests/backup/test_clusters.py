@@ -33,6 +33,12 @@ def test_answers_are_the_same_on_five_nodes_on_twelve_and_embedded(tmp_path):
     with Cluster(tmp_path / "five", "--rows-per-cell=1000") as five, five.connect() as sky:
         history.live(sky)
         wait_for(lambda: has_mixed_segments(five, tmp_path / "first"))
+        for gateway in five.processes(role="gateway"):
+            url, token = f"grpc://{gateway['address']}", five.description["token"]
+            with skyweave.connect(url, token=token) as alone:
+                wait_for(lambda alone=alone: history.answers(alone, version) == expected)
+                with pytest.raises(skyweave.NotFound, match="expired"):
+                    alone.search("optical", at=2)
 
     with Cluster(tmp_path / "twelve", "--nodes=12") as twelve, twelve.connect() as sky:
         assert run(twelve, "restore", tmp_path / "first") == {"version": version}

@@ -176,6 +176,14 @@ fn a_steward_that_has_been_replaced_decides_nothing() {
 }
 
 #[test]
+fn of_two_claims_to_one_term_the_first_wins() {
+    let mut cluster = Cluster::new();
+    let claims = ["early", "late"].map(|name| Entry::Claim(name.into(), cluster.0.term.clone()));
+    assert_eq!(claims.map(|claim| cluster.apply(claim).is_ok()), [true, false]);
+    assert_eq!(cluster.0.term.steward.as_deref(), Some("early"));
+}
+
+#[test]
 fn a_draining_node_leaves_only_when_it_holds_nothing() {
     let mut cluster = Cluster::new();
     cluster.apply(Entry::Change(Change::Drain("0".into()), Version(0))).unwrap();

@@ -64,24 +64,24 @@ fn a_killed_process_of_any_role_stays_dead_until_it_is_started_at_its_address() 
 #[test]
 fn a_process_starts_without_its_folder_and_is_healthy_only_with_its_copies_back() {
     let site = Site::with_cluster("");
-    let rows = || {
+    let health = || {
         let health: Value = serde_json::from_str(&site.succeed("health --json").out).unwrap();
-        health["nodes"]
-            .as_array()
-            .unwrap()
-            .iter()
-            .map(|node| node["rows"].as_u64())
-            .sum::<Option<u64>>()
+        let nodes = health["nodes"].as_array().unwrap().iter();
+        (health["healthy"] == true, nodes.map(|node| node["rows"].as_u64().unwrap()).sum::<u64>())
     };
-    let before = rows().unwrap();
+    let (_, before) = health();
     for name in ["ledger-1", "gateway-1", "node-1"] {
         let process = site.process(name);
         kill(&process);
         fs::remove_dir_all(text(&process, "dir")).unwrap();
         site.succeed(&format!("cluster start --dir c {name}"));
         assert_eq!(site.process(name)["alive"], true);
+        eventually(|| {
+            let (is_healthy, rows) = health();
+            assert!(!is_healthy || rows >= before);
+            is_healthy
+        });
         eventually(|| site.status()["healthy"] == true);
-        assert!(rows().unwrap() >= before);
         site.check_matches();
     }
     site.succeed("ingest more sky/infrared");

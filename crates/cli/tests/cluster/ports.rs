@@ -9,9 +9,11 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use skyweave_client::{Error, Query, Source};
-use skyweave_ledger::{Change, Version};
+use skyweave_ledger::{Change, Contents, Origin, Version};
+use skyweave_protocol::Shipment;
 use skyweave_protocol::{Heading, Ingest, Rows, Run, Service, Want};
 use skyweave_security::{LEDGER_NAME, client_tls};
+use skyweave_store::ClusterId;
 use skyweave_wire::RemoteGateway;
 use tokio::runtime::Runtime;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -192,6 +194,10 @@ fn served_calls(site: &Site, address: &str, is_encrypted: bool, token: Option<&s
     let ingest = Ingest { catalog, key, matches: Vec::new(), part: None, as_of };
     let heading = Heading { schema: Arc::new(Schema::empty()), names: Default::default() };
     let rows = Rows { heading, batches: Box::pin(futures::stream::empty()) };
+    let origin = Origin { cluster: ClusterId::fresh(), version: as_of };
+    let (catalogs, last_dropped) = Default::default();
+    let contents = Contents { origin, horizon: as_of, catalogs, last_dropped };
+    let shipment = Shipment { contents, segments: Box::pin(futures::stream::empty()) };
     let refusals = Runtime::new().unwrap().block_on(async {
         let gateway = Arc::new(RemoteGateway::new(address, tls.as_ref(), token).unwrap());
         [
@@ -201,6 +207,8 @@ fn served_calls(site: &Site, address: &str, is_encrypted: bool, token: Option<&s
             gateway.clone().version().await.err(),
             gateway.clone().change(Change::Drop("none".into()), as_of).await.err(),
             gateway.clone().join("nowhere".into()).await.err(),
+            gateway.clone().back_up(Box::pin(futures::stream::empty())).await.err(),
+            gateway.clone().restore(shipment).await.err(),
             gateway.clone().health().await.err(),
             gateway.clone().metrics(true).await.err(),
             gateway.clone().prepare(query, Vec::new()).await.err(),

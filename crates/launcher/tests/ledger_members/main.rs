@@ -55,6 +55,19 @@ async fn a_member_has_caught_up_before_it_can_vote_and_two_more_may_then_be_lost
     members.kill(&[0]);
     members.wipe(0);
     members.append().await;
+    catches_up_before_it_votes(members).await;
+}
+
+/// A disk that has only been away looks just like one that was rolled back.
+#[tokio::test]
+async fn a_member_does_not_vote_on_its_own_old_disk() {
+    let mut members = Members::founded().await;
+    members.kill(&[0]);
+    members.append().await;
+    catches_up_before_it_votes(members).await;
+}
+
+async fn catches_up_before_it_votes(mut members: Members) {
     // In etcd's place, a script that holds the member back until it is let go.
     let (gate, etcd) =
         (members.settings[0].dir.with_extension("sh"), &mut members.settings[0].etcd);
@@ -140,6 +153,25 @@ async fn three_say_whom_they_await_and_start_cold_once_told_that_those_are_lost(
     }
     members.start(&[0, 2, 4], false);
     members.until_voting(&[0, 2, 4]).await;
+    members.check().await;
+}
+
+#[tokio::test]
+async fn a_stale_member_can_be_the_third_of_a_cold_quorum() {
+    let mut members = Members::founded().await;
+    members.kill(&[4]);
+    for member in [0, 1] {
+        members.kill(&[member]);
+        members.start(&[member], false);
+        members.until_voting(&[member]).await;
+    }
+    members.append().await;
+    members.kill(&ALL);
+    for settings in &mut members.settings {
+        settings.presumed_lost = vec!["m2".into(), "m3".into()];
+    }
+    members.start(&[0, 1, 4], false);
+    members.until_voting(&[0, 1, 4]).await;
     members.check().await;
 }
 

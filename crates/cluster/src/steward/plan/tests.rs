@@ -151,3 +151,19 @@ fn uneven_nodes_are_evened_out_and_then_left_alone() {
     assert!(on_first(&scene).len() < before.len() / 2);
     assert!(rearrange(&scene, true).is_empty());
 }
+
+#[test]
+fn only_a_cell_with_too_much_traffic_is_split_and_its_quarters_scatter() {
+    let mut scene = stocked();
+    let (limit, own) =
+        (scene.upkeep.traffic_per_cell, scene.state.placement.nodes(cell(7)).cloned());
+    scene.census.of_mut(NodeId(0)).traffic = vec![(cell(7), limit), (cell(8), limit)];
+    assert!(rearrange(&scene, true).is_empty());
+    scene.census.of_mut(NodeId(1)).traffic = vec![(cell(7), 1)];
+    for decision in rearrange(&scene, true) {
+        scene.apply(Entry::Decide(0, decision));
+    }
+    let State { tiling, placement, .. } = &scene.state;
+    assert!(tiling.is_split(cell(7)) && !tiling.is_split(cell(8)));
+    assert_eq!(cell(7).children().filter(|&of| placement.nodes(of) != own.as_ref()).count(), 3);
+}
