@@ -131,9 +131,13 @@ def test_a_node_that_joins_gets_its_share_and_one_that_drains_can_be_taken_away(
         assert sky.search("big").count() == 200_000
 
 
-def test_a_node_that_the_cluster_cannot_do_without_is_not_drained(tmp_path):
-    with running(tmp_path, "--nodes=3", "--accept-weaker-promise") as (cluster, _):
-        assert "join another first" in cluster.operate("drain", "node-0", check=False).stderr
+@pytest.mark.parametrize(
+    ("options", "reason"),
+    [(["--nodes=3", "--accept-weaker-promise"], "join another first"), ([], "4 racks cannot")],
+)
+def test_a_node_that_the_cluster_cannot_do_without_is_not_drained(tmp_path, options, reason):
+    with running(tmp_path, *options) as (cluster, _):
+        assert reason in cluster.operate("drain", "node-0", check=False).stderr
 
 
 def test_cells_that_fill_up_are_divided_and_spread(tmp_path):

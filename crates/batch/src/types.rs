@@ -30,6 +30,7 @@ fn stored_within(given: &DataType, levels: usize) -> Option<DataType> {
         Some(Field::new(field.name(), stored_type(field.data_type())?, field.is_nullable()))
     };
     let stored = match given {
+        T::Union(..) | T::FixedSizeBinary(0) | T::FixedSizeList(_, 0) => return None,
         T::Utf8 | T::LargeUtf8 | T::Utf8View => T::Utf8,
         T::Binary | T::LargeBinary | T::BinaryView => T::Binary,
         T::Dictionary(_, values) => stored_type(values)?,
@@ -47,7 +48,6 @@ fn stored_within(given: &DataType, levels: usize) -> Option<DataType> {
             }
             _ => return None,
         },
-        T::Union(..) => return None,
         plain => plain.clone(),
     };
     (fixed_bytes(&stored) <= WIDEST_BYTES).then_some(stored)

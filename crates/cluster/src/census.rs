@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Member, Members, NodeId, Nodes, Segment, State};
+use skyweave_ledger::{Member, Members, NodeId, Nodes, Segment, State, Status};
 use skyweave_protocol::{Greeting, Stock};
 use skyweave_sky::Cell;
 use skyweave_store::{DiskId, SegmentId, Usage};
@@ -29,8 +29,8 @@ pub(crate) struct Finding {
     pub(crate) lacking: BTreeSet<SegmentId>,
     pub(crate) usage: Usage,
     pub(crate) traffic: Vec<(Cell, u64)>,
-    /// When it last failed to write what the steward asked it to.
-    pub(crate) last_failed: Option<Instant>,
+    /// When it began to fail the steward's errands, and when it last did, unless it has done one since.
+    pub(crate) failing: Option<(Instant, Instant)>,
     /// Of which process and disk stock was last taken, and when.
     stocked: Option<((u64, DiskId), Instant)>,
 }
@@ -48,7 +48,7 @@ impl Census {
         self.0.resize_with(members.iter().len(), Finding::default);
         let mut due = Vec::new();
         for ((node, member), finding) in members.iter().zip(&mut self.0) {
-            match sighted(member, sightings) {
+            match sighted(member, members.status(node), sightings) {
                 Ok(greeting) => {
                     let process = (greeting.incarnation, greeting.disk);
                     let is_known = finding.absence.is_none()
@@ -106,6 +106,11 @@ impl Census {
 }
 
 impl Finding {
+    pub(crate) fn note_errand(&mut self, has_failed: bool) {
+        let now = Instant::now();
+        self.failing = has_failed.then(|| (self.failing.map_or(now, |(first, _)| first), now));
+    }
+
     fn note_absence(&mut self, error: Error, since: Instant) {
         let since = self.absence.as_ref().map_or(since, |(_, earlier)| *earlier);
         (self.absence, self.usage) = (Some((error, since)), Usage::default());
@@ -113,8 +118,15 @@ impl Finding {
     }
 }
 
-fn sighted<'a>(member: &Member, all: &'a Sightings) -> Result<&'a Greeting, (Error, Instant)> {
+fn sighted<'a>(
+    member: &Member,
+    status: Status,
+    all: &'a Sightings,
+) -> Result<&'a Greeting, (Error, Instant)> {
     let unseen = |why: &str| (Error::Unavailable(why.to_owned()), Instant::now());
+    if status == Status::Left {
+        return Err(unseen("it has left"));
+    }
     let sighting = all.get(&member.address).ok_or_else(|| unseen("it has not been greeted"))?;
     match &sighting.answer {
         Ok(greeting) if greeting.disk == member.disk => Ok(greeting),

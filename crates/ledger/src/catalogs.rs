@@ -83,6 +83,11 @@ impl Catalogs {
         self.loads.get(&(catalog.to_owned(), key.to_owned()))
     }
 
+    /// The catalog and the key of every unfinished bulk load.
+    pub fn loads(&self) -> impl Iterator<Item = &(String, String)> {
+        self.loads.keys()
+    }
+
     /// Every segment that must be kept, with the version that created its catalog or its load.
     pub fn segments(&self) -> impl Iterator<Item = (Version, &Segment)> {
         let catalogs = self.by_creation.values().map(|of| (of.created, &of.segments));

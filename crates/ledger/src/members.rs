@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_store::DiskId;
+use skyweave_store::{DiskId, Epoch};
 use smallvec::SmallVec;
 
 /// A node's number, given in the order of joining.
@@ -59,6 +59,8 @@ struct Node {
     disks: Vec<DiskId>,
     generation: u32,
     rack: usize,
+    /// If it is draining, a batch that began after this sends it nothing.
+    last_open: Epoch,
 }
 
 /// Every node that has joined.
@@ -157,8 +159,8 @@ impl Members {
     pub(crate) fn join(&mut self, members: Vec<Member>) {
         for member in members {
             let Ok(node) = self.called(&member.name) else {
-                let (status, disks) = (Status::Serving, vec![member.disk]);
-                self.nodes.push(Node { member, status, disks, generation: 0, rack: 0 });
+                let (status, disks, last_open) = (Status::Serving, vec![member.disk], Epoch(0));
+                self.nodes.push(Node { member, status, disks, generation: 0, rack: 0, last_open });
                 continue;
             };
             if !node.disks.contains(&member.disk) {
@@ -170,13 +172,13 @@ impl Members {
         self.count();
     }
 
-    pub(crate) fn drain(&mut self, name: &str) -> Result<()> {
+    pub(crate) fn drain(&mut self, name: &str, now: Epoch) -> Result<()> {
         let mut after = self.clone();
         let node = after.called(name)?;
         if node.status != Status::Serving {
             return Ok(());
         }
-        node.status = Status::Draining;
+        (node.status, node.last_open) = (Status::Draining, now);
         let loses_a_needed_rack = after.racks() < self.racks().min(3);
         if loses_a_needed_rack || !after.make_safe(&mut Nodes::new(), |_| Some(())) {
             return Err(invalid!(
@@ -185,6 +187,14 @@ impl Members {
         }
         *self = after;
         Ok(())
+    }
+
+    pub(crate) fn last_open(&self, node: NodeId) -> Epoch {
+        self.nodes[node.0 as usize].last_open
+    }
+
+    pub(crate) fn note_open<'a>(&mut self, nodes: impl Iterator<Item = &'a NodeId>, now: Epoch) {
+        nodes.for_each(|node| self.nodes[node.0 as usize].last_open = now);
     }
 
     pub(crate) fn serve(&mut self, name: &str) -> Result<()> {

@@ -48,7 +48,7 @@ impl Placement {
     }
 
     /// Whether any cell is on `node`.
-    pub fn names(&self, node: NodeId) -> bool {
+    pub(crate) fn names(&self, node: NodeId) -> bool {
         self.cells.values().any(|nodes| nodes.contains(&node))
     }
 

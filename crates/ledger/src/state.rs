@@ -10,7 +10,7 @@ use skyweave_store::{ClusterId, Epoch, SegmentId};
 
 use crate::{
     Calendar, Catalogs, Change, Commit, Contents, Decision, Entry, Holders, Members, Move, NodeId,
-    Origin, Placement, Position, Replacement, Segment, Version, conflict,
+    Origin, Placement, Position, Replacement, Segment, Status, Version, conflict,
 };
 
 /// Everything in the log up to a position. Cloning is cheap, and any older snapshot is a filter.
@@ -67,9 +67,9 @@ impl State {
         }))
     }
 
-    /// Succeeds if `change` would take effect now, so that a mistaken one need not enter the log.
-    pub fn check_change(&self, change: &Change, as_of: Version) -> Result<()> {
-        self.clone().change(change.clone(), as_of).map(drop)
+    /// The state as `change` would leave it now, so that a mistaken one need not enter the log.
+    pub fn after(mut self, change: &Change, as_of: Version) -> Result<Self> {
+        self.change(change.clone(), as_of).map(|_| self)
     }
 
     /// About how many rows of all catalogs are at home in `cell`.
@@ -84,6 +84,14 @@ impl State {
         let live = self.catalogs.segments().map(|(_, segment)| (segment.id, &segment.holders));
         let retired = self.retired.iter().map(|(_, id, holders)| (*id, holders));
         live.chain(retired).flat_map(|(id, holders)| holders.iter().map(move |of| (of.node, id)))
+    }
+
+    /// Whether `node` is draining and holds nothing, nor can have been given any batch in flight.
+    pub fn may_release(&self, node: NodeId) -> bool {
+        self.members.status(node) == Status::Draining
+            && self.members.last_open(node) < self.calendar.fence
+            && !self.placement.names(node)
+            && self.kept().all(|(holder, _)| holder != node)
     }
 
     /// Whether any copy is being kept only for the sake of queries that may be under way.
@@ -167,7 +175,7 @@ impl State {
                 return Ok(self.calendar.horizon);
             }
             Change::Drain(node) => {
-                Arc::make_mut(&mut self.members).drain(&node)?;
+                Arc::make_mut(&mut self.members).drain(&node, self.calendar.now)?;
                 return Ok(self.version());
             }
             Change::Serve(node) => {
@@ -198,12 +206,12 @@ impl State {
                 replacements.into_iter().for_each(|replacement| self.replace(replacement));
             }
             Decision::Assign(cells, bytes_on_node) => {
+                let vacated = cells.iter().filter_map(|(cell, _)| self.placement.nodes(*cell));
+                Arc::make_mut(&mut self.members).note_open(vacated.flatten(), self.calendar.now);
                 self.placement.assign(cells, bytes_on_node, &mut self.tiling);
             }
             Decision::Release(node) => {
-                let is_needed =
-                    self.placement.names(node) || self.kept().any(|(holder, _)| holder == node);
-                if !is_needed {
+                if self.may_release(node) {
                     Arc::make_mut(&mut self.members).release(node);
                 }
             }

@@ -184,6 +184,15 @@ fn of_two_claims_to_one_term_the_first_wins() {
 }
 
 #[test]
+fn a_draining_node_stays_for_a_batch_that_may_have_been_staged_on_it() {
+    let mut cluster = Cluster::new();
+    let commit = cluster.staged("a");
+    cluster.apply(Entry::Change(Change::Drain("0".into()), Version(0))).unwrap();
+    cluster.decide(Decision::Release(NodeId(0))).unwrap();
+    assert_eq!(cluster.apply(Entry::Commit(commit)), Ok(Version(1)));
+}
+
+#[test]
 fn a_draining_node_leaves_only_when_it_holds_nothing() {
     let mut cluster = Cluster::new();
     cluster.apply(Entry::Change(Change::Drain("0".into()), Version(0))).unwrap();

@@ -15,6 +15,8 @@ pub struct Health {
     pub version: Version,
     /// The oldest version that can be asked for.
     pub oldest_version: Version,
+    /// The catalog and the key of each bulk load that awaits parts. It is kept until retracted.
+    pub unfinished_loads: Vec<(String, String)>,
     /// How many segments there are.
     pub segments: u64,
     /// How many lack the sound copies, on disks that answer, to survive a rack and a node.

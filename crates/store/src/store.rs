@@ -14,7 +14,9 @@ use crate::folder::Folder;
 use crate::label::Label;
 use crate::packs::Packs;
 use crate::scrub::Scrub;
-use crate::{ClusterId, Disk, DiskId, Epoch, SegmentId, StagingId, batch_bytes, create_folder};
+use crate::{
+    ClusterId, Disk, DiskId, Epoch, SegmentId, Space, StagingId, batch_bytes, create_folder,
+};
 
 /// Freeing part of a pack takes room for the rest, so staging leaves a 32nd of a disk, up to this.
 const MOST_RESERVE_BYTES: u64 = 256 << 20;
@@ -35,7 +37,7 @@ pub struct Store {
 pub struct Usage {
     /// The size of all packs.
     pub stored_bytes: u64,
-    /// What the disk has left, the reserve included.
+    /// How much more can be staged, which leaves the disk's reserve.
     pub free_bytes: u64,
     /// The size of the packs that no scrub has reached since opening, or since their files changed.
     pub unchecked_bytes: u64,
@@ -102,7 +104,7 @@ impl Store {
 
     fn expect_room(&self, bytes: u64) -> io::Result<()> {
         let space = self.packs.disk.space()?;
-        let reserve_bytes = (space.total_bytes / 32).min(MOST_RESERVE_BYTES);
+        let reserve_bytes = reserve_bytes(space);
         if space.total_bytes == 0 || bytes + reserve_bytes <= space.free_bytes {
             return Ok(());
         }
@@ -123,9 +125,10 @@ impl Store {
 
     /// How much is here, and how much room is left.
     pub fn usage(&self) -> Usage {
+        let space = self.packs.disk.space().unwrap_or_default();
         Usage {
             stored_bytes: self.packs.bytes(|_| true),
-            free_bytes: self.packs.disk.space().unwrap_or_default().free_bytes,
+            free_bytes: space.free_bytes.saturating_sub(reserve_bytes(space)),
             unchecked_bytes: self.packs.bytes(|notes| notes.is_unchecked),
         }
     }
@@ -154,6 +157,10 @@ impl Store {
     pub(crate) fn list(&self) -> Result<()> {
         self.packs.list().map_err(|cause| unlisted(&*self.packs.disk, &cause))
     }
+}
+
+fn reserve_bytes(space: Space) -> u64 {
+    (space.total_bytes / 32).min(MOST_RESERVE_BYTES)
 }
 
 /// A position and its checksum.

@@ -53,6 +53,7 @@ impl Health {
             "steward": health.steward,
             "version": health.version,
             "oldest_version": health.oldest_version,
+            "unfinished_loads": health.unfinished_loads,
             "segments": health.segments,
             "endangered_segments": health.endangered_segments,
             "unreachable_segments": health.unreachable_segments,

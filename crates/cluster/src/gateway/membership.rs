@@ -48,6 +48,10 @@ impl Gateway {
                 "the node at {absent} has never answered{why}; start it"
             )));
         }
+        self.check_racks(state)
+    }
+
+    pub(super) fn check_racks(&self, state: &State) -> Result<()> {
         let racks = state.members.racks();
         if racks < RACKS_FOR_THE_FULL_PROMISE && !self.settings.accepts_weaker_promise {
             return Err(Error::Unavailable(format!(
@@ -97,6 +101,7 @@ impl Gateway {
             steward: state.term.steward.clone(),
             version: state.version(),
             oldest_version: state.calendar.horizon,
+            unfinished_loads: state.catalogs.loads().cloned().collect(),
             segments: 0,
             endangered_segments: 0,
             unreachable_segments: 0,

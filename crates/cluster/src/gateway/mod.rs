@@ -19,7 +19,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use skyweave_error::{Error, Result};
+use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Catalog, Change, Entry, Ledger, Version};
 use skyweave_protocol::{
     CatalogSummary, Connect, Heading, Health, Ingest, Metrics, Ping, Prepared, Receipt, Reply,
@@ -140,7 +140,10 @@ impl Service for Gateway {
 
     async fn change(self: Arc<Self>, change: Change, as_of: Version) -> Result<Version> {
         self.enrol().await?;
-        self.roster.latest().await?.check_change(&change, as_of)?;
+        let after = self.roster.latest().await?.after(&change, as_of)?;
+        if let Change::Drain(_) = change {
+            self.check_racks(&after).map_err(|error| invalid!("{error}"))?;
+        }
         let (version, _) =
             self.roster.ledger.propose(&Entry::Change(change.clone(), as_of)).await?;
         tracing::info!(?change, version = version.0, "changed");

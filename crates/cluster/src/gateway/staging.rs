@@ -141,7 +141,9 @@ impl Gateway {
             let build = move |number: usize| {
                 let segment =
                     cuts.cuts[number].as_segment(id.segment(number as u32), Holders::new());
-                Ok((segment, cuts.segment(number)?))
+                // A cut only guesses its size from the mean row, and the steward budgets by this.
+                let rows = cuts.segment(number)?;
+                Ok((Segment { bytes: batch_bytes(&rows) as u64, ..segment }, rows))
             };
             Ok((bytes, move || group.map(build).collect()))
         };

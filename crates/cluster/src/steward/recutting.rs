@@ -40,9 +40,9 @@ impl Shift<'_> {
         self.recutting.note(shares.values().map(Vec::len).max().unwrap_or(0), sent.elapsed());
         let mut made: Vec<Vec<Vec<Made>>> = vec![Vec::new(); rewrites.len()];
         for ((&node, numbers), outcomes) in shares.iter().zip(all_outcomes) {
+            self.census.of_mut(node).note_errand(outcomes.is_err());
             let outcomes = outcomes.unwrap_or_else(|error| {
                 tracing::warn!(node = state.members.get(node).name, %error, "cannot rewrite");
-                self.census.of_mut(node).last_failed = Some(Instant::now());
                 Vec::new()
             });
             numbers

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use skyweave_error::Result;
+use skyweave_error::{Error, Result};
 use skyweave_ledger::{Decision, Holders, Move, NodeId, Segment, State};
 use skyweave_store::SegmentId;
 use tokio::time::Instant;
@@ -53,7 +53,7 @@ impl Shift<'_> {
         for (node, (copied, has_failed)) in queues.keys().zip(join_all(fills).await) {
             let finding = self.census.of_mut(*node);
             copied.iter().for_each(|segment| _ = finding.lacking.remove(segment));
-            finding.last_failed = has_failed.then(Instant::now).or(finding.last_failed);
+            finding.note_errand(has_failed);
             all_copied.extend(copied);
         }
         let is_urgent = mends[..endangered].iter().any(|of| all_copied.contains(&of.segment.id));
@@ -81,7 +81,6 @@ impl Shift<'_> {
             let outcome = self.copy(state, node, mends).await;
             pace.note(mends.len(), sent.elapsed());
             let moves = match outcome {
-                Ok(moves) if moves.is_empty() => continue,
                 Ok(moves) => moves,
                 Err(error) => {
                     tracing::warn!(node = state.members.get(node).name, %error, "cannot copy");
@@ -108,6 +107,10 @@ impl Shift<'_> {
             let added = [state.members.holder(node)].into_iter().collect();
             Move { owner: mend.owner, segment: mend.segment.key(), added, removed: Holders::new() }
         };
+        // Another node may reach the sources, and this one would meet the same segments each round.
+        if !outcomes.contains(&true) {
+            return Err(Error::Unavailable("it could fetch none of the segments".into()));
+        }
         Ok(mends.iter().zip(outcomes).filter(|(_, is_copied)| *is_copied).map(moved).collect())
     }
 

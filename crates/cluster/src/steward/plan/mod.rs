@@ -53,12 +53,17 @@ impl Scene {
 
     /// Whether `node` has lately failed an errand.
     fn has_failed(&self, node: NodeId) -> bool {
-        self.census.of(node).last_failed.is_some_and(|at| self.now - at < SHUNNED_FOR)
+        self.census.of(node).failing.is_some_and(|(_, last)| self.now - last < SHUNNED_FOR)
     }
 
-    /// Whether `node` is silent, but may be back before its copies are made again.
+    /// Whether `node` is silent or failing, but not for so long that others should stand in for it.
     fn is_awaited(&self, node: NodeId) -> bool {
-        !self.answers(node) && self.is_expected(node, self.upkeep.repair_after)
+        let patience = self.upkeep.repair_after;
+        if !self.answers(node) {
+            return self.is_expected(node, patience);
+        }
+        let failing = self.census.of(node).failing;
+        self.has_failed(node) && failing.is_some_and(|(first, _)| self.now - first < patience)
     }
 
     /// Where a segment of `cell` should be, given the nodes that can be `counted` on to have it:

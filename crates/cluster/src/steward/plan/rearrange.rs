@@ -39,12 +39,8 @@ pub(in crate::steward) fn rearrange(scene: &Scene, is_calm: bool) -> Vec<Decisio
         board.even_out();
     }
 
-    let mut empty: BTreeSet<NodeId> = members.iter().map(|(node, _)| node).collect();
-    empty.retain(|&node| members.status(node) == Status::Draining && !state.placement.names(node));
-    if !empty.is_empty() {
-        state.kept().for_each(|(node, _)| _ = empty.remove(&node));
-    }
-    let mut decisions: Vec<_> = empty.into_iter().map(Decision::Release).collect();
+    let empty = members.iter().map(|(node, _)| node).filter(|&node| state.may_release(node));
+    let mut decisions: Vec<_> = empty.map(Decision::Release).collect();
     if !board.moved.is_empty() {
         let cells = board.moved.iter().map(|cell| (*cell, board.cells[cell].0.clone())).collect();
         decisions.push(Decision::Assign(cells, board.bytes_on_node));

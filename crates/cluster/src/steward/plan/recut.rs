@@ -153,7 +153,7 @@ fn parts(tiling: &Tiling, cell: Cell, orders: u8) -> Vec<Cell> {
 /// Where `old` are to be rewritten, unless that had better wait for a node to come back.
 fn nodes_for(scene: &Scene, old: &[&Segment]) -> Option<Nodes> {
     let (members, cell) = (&scene.state.members, old[0].cell);
-    let is_awaited = |&node: &_| scene.is_awaited(node) || scene.has_failed(node);
+    let is_awaited = |&node: &_| scene.is_awaited(node);
     if scene.state.placement.nodes(cell).is_some_and(|own| own.iter().any(is_awaited))
         || old.iter().any(|segment| scene.census.sources(members, segment).is_empty())
     {

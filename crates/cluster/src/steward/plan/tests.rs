@@ -167,3 +167,14 @@ fn only_a_cell_with_too_much_traffic_is_split_and_its_quarters_scatter() {
     assert!(tiling.is_split(cell(7)) && !tiling.is_split(cell(8)));
     assert_eq!(cell(7).children().filter(|&of| placement.nodes(of) != own.as_ref()).count(), 3);
 }
+
+#[test]
+fn merging_waits_for_a_failing_node_and_then_does_without_it() {
+    let mut scene = Scene::of_ten_nodes();
+    (0..4).for_each(|_| scene.commit([cell(7)].into_iter(), 100));
+    let failing = scene.state.placement.nodes(cell(7)).unwrap()[0];
+    scene.census.of_mut(failing).failing = Some((scene.now, scene.now));
+    assert!(rewrites(&scene, 4).is_empty());
+    scene.census.of_mut(failing).failing = Some((scene.now - scene.upkeep.repair_after, scene.now));
+    assert!(!rewrites(&scene, 4)[0].nodes.contains(&failing));
+}
