@@ -1,10 +1,26 @@
 //! The names of clusters, disks and epochs, and of segments, which are the same on every disk.
 
+use std::cell::RefCell;
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
+
+thread_local! {
+    static SOURCE: RefCell<Option<Box<dyn FnMut() -> u128>>> = RefCell::default();
+}
+
+/// An id that has never been used.
+pub fn fresh_id() -> Uuid {
+    let drawn = SOURCE.with_borrow_mut(|source| source.as_mut().map(|draw| draw()));
+    drawn.map_or_else(Uuid::new_v4, Uuid::from_u128)
+}
+
+/// Makes this thread's ids the same in every run, for a simulation. `source` must never repeat.
+pub fn draw_ids_from(source: impl FnMut() -> u128 + 'static) {
+    SOURCE.set(Some(Box::new(source)));
+}
 
 /// A time by the cluster's own reckoning. A store only compares them.
 #[derive(
@@ -25,7 +41,7 @@ pub struct ClusterId(pub Uuid);
 impl ClusterId {
     /// An id that has never been used.
     pub fn fresh() -> Self {
-        Self(Uuid::new_v4())
+        Self(fresh_id())
     }
 }
 
@@ -46,7 +62,7 @@ pub struct StagingId(Uuid);
 impl StagingId {
     /// An id that has never been used.
     pub fn fresh() -> Self {
-        Self(Uuid::new_v4())
+        Self(fresh_id())
     }
 
     /// The segment with this `number`.

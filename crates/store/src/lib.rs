@@ -8,6 +8,7 @@ mod folder;
 mod id;
 mod label;
 mod mapped;
+pub mod memory;
 mod pack;
 mod packs;
 mod reader;
@@ -20,7 +21,7 @@ mod sweep;
 
 pub use disk::{Disk, DiskFile, Space, Stamp};
 pub use folder::create_folder;
-pub use id::{ClusterId, DiskId, Epoch, SegmentId, StagingId};
+pub use id::{ClusterId, DiskId, Epoch, SegmentId, StagingId, draw_ids_from, fresh_id};
 pub use mapped::{detach, nameless};
 pub use reading::Reading;
 pub use scratch::Scratch;

@@ -17,7 +17,7 @@ use skyweave_protocol::{
     Connect, Errand, Greeting, Hello, Made, Node, Ping, Stage, Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::Piece;
-use skyweave_store::{DiskId, Scratch, SegmentId, StagingId, Store, batch_bytes};
+use skyweave_store::{DiskId, Scratch, SegmentId, StagingId, Store, batch_bytes, fresh_id};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -64,7 +64,7 @@ impl StorageNode {
         Arc::new(Self {
             name: name.to_owned(),
             rack: rack.to_owned(),
-            incarnation: uuid::Uuid::new_v4().as_u64_pair().1,
+            incarnation: fresh_id().as_u64_pair().1,
             store,
             fetcher: Fetcher::new(connect, spill, workers.clone()),
             workers,

@@ -1,8 +1,8 @@
 //! Losses of power, failed operations and a full disk.
 
 use skyweave_store::ClusterId;
+use skyweave_store::memory::Memory;
 
-use crate::memory::Memory;
 use crate::*;
 
 fn open(disk: &Memory) -> Store {
@@ -11,17 +11,17 @@ fn open(disk: &Memory) -> Store {
 
 /// The operations that `run` makes.
 fn operations(disk: &Memory, run: impl FnOnce()) -> Vec<&'static str> {
-    let before = disk.0.lock().operations.len();
+    disk.state().log = Some(Vec::new());
     run();
-    disk.0.lock().operations[before..].to_vec()
+    disk.state().log.take().unwrap()
 }
 
 /// A store on a copy of `disk`, where `count` operations fail after `first` have succeeded.
 fn failing(disk: &Memory, first: usize, count: usize) -> (Memory, Store) {
-    let disk = disk.fork(0..0);
+    let disk = disk.fork();
     let store = open(&disk);
-    let first = disk.0.lock().operations.len() + first;
-    disk.0.lock().failing = first..first + count;
+    let first = disk.state().operations + first;
+    disk.state().failing = first..first + count;
     (disk, store)
 }
 
@@ -48,7 +48,7 @@ fn a_stage_that_fails_anywhere_leaves_nothing() {
             Ok(()) => {
                 assert_eq!(readable(&open(&disk.after_power_loss(false)), [0, 100]), [0, 100])
             }
-            Err(_) => assert_eq!((store.usage().stored_bytes, disk.0.lock().names.len()), (0, 1)),
+            Err(_) => assert_eq!((store.usage().stored_bytes, disk.state().names.len()), (0, 1)),
         }
     }
 }
@@ -64,7 +64,7 @@ fn a_sweep_that_fails_or_loses_power_anywhere_loses_nothing_and_the_next_one_fin
     for (first, count) in (0..=steps).flat_map(|first| [(first, 1), (first, 1 << 20)]) {
         let (disk, failed) = failing(&disk, first, count);
         let _ = failed.sweep(Epoch(2), &ids(kept));
-        for disk in [disk.fork(0..0), disk.after_power_loss(false), disk.after_power_loss(true)] {
+        for disk in [disk.fork(), disk.after_power_loss(false), disk.after_power_loss(true)] {
             let after = open(&disk);
             assert_eq!(readable(&after, kept), kept, "step {first}");
             sweep(&after, 2, kept);
@@ -81,7 +81,7 @@ fn a_copy_whose_writer_died_is_synced_before_another_goes_for_it() {
     for first in 0..10 {
         let (disk, store) = failing(&disk, first, 1 << 20);
         let _ = stage(&store, 2, [0]);
-        let disk = disk.fork(0..0);
+        let disk = disk.fork();
         sweep(&open(&disk), 2, [0]);
         assert_eq!(readable(&open(&disk.after_power_loss(true)), [0]), [0], "step {first}");
     }
@@ -90,17 +90,17 @@ fn a_copy_whose_writer_died_is_synced_before_another_goes_for_it() {
 #[test]
 fn a_full_disk_refuses_and_can_still_be_swept() {
     let disk = Memory::default();
-    disk.0.lock().total_bytes = 500_000;
+    disk.state().total_bytes = 500_000;
     let store = open(&disk);
     let mut pairs = (0..).map(|pair| (pair, stage(&store, 1, [2 * pair, 2 * pair + 1])));
     let (pairs, refusal) = pairs.find_map(|(pair, staged)| Some((pair, staged.err()?))).unwrap();
     assert!(refusal.to_string().contains("the disk is full"), "{refusal}");
-    assert_eq!(disk.0.lock().names.len(), 1 + pairs as usize);
+    assert_eq!(disk.state().names.len(), 1 + pairs as usize);
     assert!(store.usage().free_bytes > 12_000);
 
     let kept: Vec<_> = (0..pairs).map(|pair| 2 * pair).collect();
-    let overfull = disk.fork(0..0);
-    overfull.0.lock().total_bytes = store.usage().stored_bytes;
+    let overfull = disk.fork();
+    overfull.state().total_bytes = store.usage().stored_bytes;
     for disk in [&disk, &overfull] {
         let store = open(disk);
         sweep(&store, 2, kept[..kept.len() - 1].to_vec());
@@ -127,9 +127,9 @@ fn a_copy_made_since_opening_has_its_name_synced_before_another_goes_for_it() {
     let disk = Memory::default();
     let store = open(&disk);
     stage(&store, 1, [0]).unwrap();
-    let synced_names = disk.0.lock().synced_names.clone();
+    let synced_names = disk.state().synced_names.clone();
     stage(&open(&disk), 2, [0]).unwrap();
-    disk.0.lock().synced_names = synced_names;
+    disk.state().synced_names = synced_names;
     assert!(sweep(&store, 2, [0]) > 0);
     assert_eq!(readable(&open(&disk.after_power_loss(true)), [0]), [0]);
 }

@@ -5,7 +5,6 @@
 mod damage;
 mod faults;
 mod labels;
-mod memory;
 mod sweeps;
 
 use std::collections::BTreeSet;
