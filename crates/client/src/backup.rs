@@ -27,7 +27,9 @@ impl Sky {
                 progress.copied(rows, all)
             })
         };
-        self.0.runtime.wait(&mut call, self.0.gateways.call(Patience::LONG, PERSISTENCE, attempt))
+        self.0
+            .runtime
+            .wait(&mut call, self.0.session.gateways.call(Patience::LONG, PERSISTENCE, attempt))
     }
 
     /// Restores the back-up that was taken at `version`, or else the newest, all or nothing.
@@ -52,13 +54,13 @@ impl Sky {
                 gateway.far.clone().restore(Shipment { contents, segments })
             })
         };
-        let sent = self.0.gateways.call(Patience::LONG, PERSISTENCE, attempt);
+        let sent = self.0.session.gateways.call(Patience::LONG, PERSISTENCE, attempt);
         let restored = self.0.runtime.wait(&mut call, sent);
         let in_doubt = |cause: &Error| {
             Error::OutcomeUnknown(format!("it may have been restored ({cause}); restore it again"))
         };
         restored
-            .inspect(|&of| self.hear_of(of))
+            .inspect(|&of| self.0.session.hear_of(of))
             .map_err(|error| doubt.conclude_with(error, in_doubt))
     }
 }

@@ -1,12 +1,9 @@
 //! Changes that bring no rows: retracting, dropping and expiring, and a cluster's nodes.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
-use skyweave_error::{Error, Result};
+use skyweave_error::Result;
 use skyweave_ledger::{Change, Version};
 
-use crate::gateways::GatewayPeer;
-use crate::{Call, Sky};
+use crate::{Call, Doubt, Sky};
 
 impl Sky {
     /// Takes a batch out of a catalog, atomically, and gives the first version without it.
@@ -37,21 +34,8 @@ impl Sky {
     }
 
     fn change(&self, change: &Change, mut call: Call) -> Result<Version> {
-        // An attempt that lands late must not touch a catalog that has taken the name since.
-        let as_of = self.ask(&mut call, |gateway| gateway.far.clone().version())?;
-        let in_doubt = &AtomicUsize::new(0);
-        let attempt = |gateway: GatewayPeer| async move {
-            in_doubt.fetch_add(1, Relaxed);
-            let result = gateway.far.clone().change(change.clone(), as_of).await;
-            if !matches!(result, Err(Error::OutcomeUnknown(_))) {
-                in_doubt.fetch_sub(1, Relaxed);
-            }
-            result
-        };
-        let changed = self.ask(&mut call, attempt).inspect(|&version| self.hear_of(version));
-        changed.map_err(|error| match in_doubt.load(Relaxed) {
-            0 => error,
-            _ => Error::OutcomeUnknown(format!("it may have been done ({error}); ask again")),
-        })
+        let doubt = Doubt::default();
+        let changed = self.0.runtime.wait(&mut call, self.0.session.change(change, &doubt));
+        changed.map_err(|error| doubt.conclude_change(error))
     }
 }

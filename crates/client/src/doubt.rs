@@ -19,9 +19,9 @@ enum Attempt {
     Dead,
 }
 
-/// The attempts at one ingest.
+/// The attempts at one ingest, or at one change.
 #[derive(Clone, Default)]
-pub(crate) struct Doubt(Arc<Mutex<Vec<Attempt>>>);
+pub struct Doubt(Arc<Mutex<Vec<Attempt>>>);
 
 impl Doubt {
     /// Makes one attempt, by giving `rows` to `send`.
@@ -40,12 +40,7 @@ impl Doubt {
         items: BoxStream<'static, Result<Item>>,
         send: impl FnOnce(BoxStream<'static, Result<Item>>) -> Sent,
     ) -> Result<T> {
-        let number = {
-            let mut attempts = self.0.lock();
-            attempts.push(Attempt::Sending);
-            attempts.len() - 1
-        };
-        let attempts = self.0.clone();
+        let (number, attempts) = (self.begin(Attempt::Sending), self.0.clone());
         let end = stream::once(ready(())).filter_map(move |()| {
             let attempt = &mut attempts.lock()[number];
             if *attempt == Attempt::Sending {
@@ -56,7 +51,25 @@ impl Doubt {
                     .then(|| Err(Error::Unavailable("the sender gave up".into()))),
             )
         });
-        let result = send(items.chain(end).boxed()).await;
+        self.end(number, send(items.chain(end).boxed()).await)
+    }
+
+    /// Makes one attempt at a change, which has no table and so is in doubt from the start.
+    pub(crate) async fn attempt_change<T>(
+        &self,
+        ask: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let number = self.begin(Attempt::InDoubt);
+        self.end(number, ask.await)
+    }
+
+    fn begin(&self, attempt: Attempt) -> usize {
+        let mut attempts = self.0.lock();
+        attempts.push(attempt);
+        attempts.len() - 1
+    }
+
+    fn end<T>(&self, number: usize, result: Result<T>) -> Result<T> {
         if !matches!(result, Ok(_) | Err(Error::OutcomeUnknown(_))) {
             self.0.lock()[number] = Attempt::Dead;
         }
@@ -66,6 +79,14 @@ impl Doubt {
     /// Whether every attempt so far has certainly failed.
     pub(crate) fn is_clear(&self) -> bool {
         self.0.lock().iter().all(|attempt| *attempt == Attempt::Dead)
+    }
+
+    /// The error that is the truth about a change which has failed with this one.
+    pub fn conclude_change(&self, error: Error) -> Error {
+        if self.is_clear() {
+            return error;
+        }
+        Error::OutcomeUnknown(format!("it may have been done ({error}); ask again"))
     }
 
     /// Stops every attempt that can still be stopped, and gives the error that is then the truth.

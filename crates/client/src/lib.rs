@@ -31,11 +31,14 @@ mod doubt;
 mod gateways;
 mod input;
 mod runtime;
+mod session;
 mod sky;
 
 pub use answer::{Answer, Rows};
 pub use call::{Call, Progress};
+pub use doubt::Doubt;
 pub use input::{Batch, Input};
+pub use session::Session;
 pub use sky::Sky;
 pub use skyweave_backup::Summary as BackupSummary;
 pub use skyweave_batch::ColumnNames;

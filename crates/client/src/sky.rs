@@ -1,49 +1,30 @@
 //! The handle through which a store or a cluster is used.
 
-use std::collections::HashSet;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
-use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Version;
-use skyweave_protocol::{
-    CatalogSummary, Health, Ingest, MOST_ROWS_OF_A_VISIT, Metrics, Patience, Peer, Receipt, Service,
-};
+use skyweave_protocol::{CatalogSummary, Health, Ingest, Metrics, Peer, Receipt, Service};
 use skyweave_query::Query;
 use skyweave_sky::TilingPolicy;
 use skyweave_wire::RemoteGateway;
 use tokio::task::spawn_blocking;
 
-use crate::doubt::{Doubt, in_doubt};
 use crate::gateways::{GatewayPeer, Gateways, parse_url};
 use crate::input::locate;
 use crate::runtime::Runtime;
-use crate::{Answer, Batch, Call, Input, Table};
-
-/// A refusal is tried again for this long, which outlasts an election or a gateway's restart.
-const QUERY_PERSISTENCE: Duration = Duration::from_secs(3);
-
-/// A visit is worth waiting for: it is tried until its timeout or, if it has none, for this long.
-const INGEST_PERSISTENCE: Duration = Duration::from_secs(30);
-
-/// An ingest that has failed, even by timing out, may take this long more to look up its key.
-const LAST_LOOK: Duration = Duration::from_millis(500);
+use crate::{Answer, Batch, Call, Doubt, Input, Session, Table};
 
 /// An embedded store or a cluster. It is cheap to clone and safe to share between threads.
 #[derive(Clone)]
 pub struct Sky(pub(crate) Arc<Connection>);
 
 pub(crate) struct Connection {
-    pub(crate) gateways: Gateways,
+    pub(crate) session: Session,
     pub(crate) runtime: Runtime,
-    /// Catalogs and keys whose ingests ended in doubt, and might yet commit.
-    keys_in_doubt: Mutex<HashSet<(String, String)>>,
-    /// The latest version that a cluster has told this connection of.
-    version: Mutex<Option<Version>>,
     /// Tells other processes that the embedded store is in use.
     _lock: Option<File>,
 }
@@ -96,13 +77,7 @@ impl Sky {
     }
 
     fn new(gateways: Gateways, runtime: Runtime, lock: Option<File>) -> Self {
-        Self(Arc::new(Connection {
-            gateways,
-            runtime,
-            keys_in_doubt: Mutex::default(),
-            version: Mutex::default(),
-            _lock: lock,
-        }))
+        Self(Arc::new(Connection { session: Session::new(gateways), runtime, _lock: lock }))
     }
 
     /// Stores a batch atomically and durably, and matches it with all that was committed before it.
@@ -114,71 +89,30 @@ impl Sky {
         let may_be_resent = key.is_some();
         let key = key.unwrap_or_else(|| uuid::Uuid::new_v4().to_string());
         let ingest = Ingest { catalog, key, matches, part, as_of: Version::default() };
-        let result = match self.send(&ingest, input, call) {
-            Err(error @ Error::Unavailable(_)) if may_be_resent && !self.is_unused(&ingest) => {
-                Err(in_doubt(&error, &ingest.key))
-            }
-            result => result,
-        };
-        result.iter().for_each(|receipt| self.hear_of(receipt.version));
-        let name = (ingest.catalog, ingest.key);
-        match &result {
-            Err(Error::OutcomeUnknown(_)) => self.0.keys_in_doubt.lock().insert(name),
-            Ok(_) => self.0.keys_in_doubt.lock().remove(&name),
-            Err(_) => false,
-        };
-        result
+        let (session, doubt) = (&self.0.session, Doubt::default());
+        let sent = self.send(&ingest, &doubt, input, call);
+        self.0
+            .runtime
+            .wait(&mut Call::default(), session.conclude(ingest, may_be_resent, doubt, sent))
     }
 
-    /// Sends a batch to one gateway after another. Its errors speak only of these attempts.
-    fn send(&self, ingest: &Ingest, mut input: Input, mut call: Call) -> Result<Receipt> {
-        if let Gateways::Remote(..) = self.0.gateways {
+    fn send(
+        &self,
+        ingest: &Ingest,
+        doubt: &Doubt,
+        mut input: Input,
+        mut call: Call,
+    ) -> Result<Receipt> {
+        if let Gateways::Remote(..) = self.0.session.gateways {
             input.table = self.repeatable(input.table, &mut call)?;
         }
-        let (doubt, progress) = (Doubt::default(), call.progress.clone());
-        let as_of = Mutex::new(*self.0.version.lock());
-        let attempt = |gateway: GatewayPeer| {
-            let (gateway, as_of, doubt) = (gateway.far.clone(), &as_of, &doubt);
-            let (input, progress) = (&input, &progress);
-            async move {
-                if as_of.lock().is_none() {
-                    let latest = gateway.clone().version().await?;
-                    as_of.lock().get_or_insert(latest);
-                }
-                let ingest = Ingest { as_of: as_of.lock().unwrap_or_default(), ..ingest.clone() };
-                progress.restart(std::slice::from_ref(input));
-                let sent = doubt.attempt(input.rows(progress), |rows| gateway.ingest(ingest, rows));
-                // Attempts that may both land share a version, so that no drop can come between.
-                sent.await.inspect_err(|_| _ = as_of.lock().take_if(|_| doubt.is_clear()))
-            }
+        let progress = call.progress.clone();
+        let rows = || {
+            progress.restart(std::slice::from_ref(&input));
+            input.rows(&progress)
         };
-        // The last round ends just before the timeout, so that the error can say what went wrong.
-        let persistence = call.time_left().map_or(INGEST_PERSISTENCE, |left| left.mul_f64(0.9));
-        let is_small = input.table.rows().is_some_and(|rows| rows <= MOST_ROWS_OF_A_VISIT);
-        let patience =
-            if is_small && ingest.part.is_none() { Patience::BRIEF } else { Patience::LONG };
-        let sent = self.0.gateways.call(patience, persistence, attempt);
-        let result = self.0.runtime.wait(&mut call, sent);
-        locate(result, &[input]).map_err(|error| doubt.conclude(error, &ingest.key))
-    }
-
-    /// Saves the next ingest a round trip. An embedded store, which is tried only once, asks anew.
-    pub(crate) fn hear_of(&self, version: Version) {
-        if let Gateways::Remote(..) = self.0.gateways {
-            let mut known = self.0.version.lock();
-            *known = Some(version).max(*known);
-        }
-    }
-
-    /// Whether no earlier call is known to have used this key. A caller who sends a key again to
-    /// settle a doubt takes `Unavailable` to be about the batch, and not just about this call.
-    fn is_unused(&self, Ingest { catalog, key, part, .. }: &Ingest) -> bool {
-        part.is_none()
-            && !self.0.keys_in_doubt.lock().contains(&(catalog.clone(), key.clone()))
-            && matches!(
-                self.receipt(catalog, key, Call::default().within(Some(LAST_LOOK))),
-                Ok(None)
-            )
+        let sent = self.0.session.send(ingest, doubt, rows, input.table.rows(), call.time_left());
+        locate(self.0.runtime.wait(&mut call, sent), &[input])
     }
 
     /// The receipt for `key`. None means "not so far": only sending the key again settles a doubt.
@@ -201,7 +135,7 @@ impl Sky {
     /// Which nodes answer, and whether every segment is safe. It fails until batches can be taken.
     pub fn health(&self, mut call: Call) -> Result<Health> {
         let health = self.ask(&mut call, |gateway| gateway.far.clone().health())?;
-        self.hear_of(health.version);
+        self.0.session.hear_of(health.version);
         Ok(health)
     }
 
@@ -211,6 +145,7 @@ impl Sky {
         all.retain(|metrics| metrics.node.is_some());
         let own = self
             .0
+            .session
             .gateways
             .all()
             .iter()
@@ -232,6 +167,6 @@ impl Sky {
         call: &mut Call,
         ask: impl Fn(GatewayPeer) -> Asked,
     ) -> Result<T> {
-        self.0.runtime.wait(call, self.0.gateways.call(Patience::BRIEF, QUERY_PERSISTENCE, ask))
+        self.0.runtime.wait(call, self.0.session.ask(ask))
     }
 }
