@@ -110,7 +110,7 @@ impl Ledger {
             *self.growth.lock() = Growth { checkpoint_bytes: bytes.len(), entry_bytes: 0 };
         }
         for (position, bytes) in stretch.entries {
-            let entry = decode(&bytes, format_args!("entry {position} of the ledger"))?;
+            let entry = Entry::decode(position, &bytes)?;
             let verdict = state.apply(position, entry);
             self.growth.lock().entry_bytes += bytes.len() + BYTES_PER_ENTRY;
             let mut verdicts = self.verdicts.lock();
@@ -125,6 +125,13 @@ impl Ledger {
             )));
         }
         Ok(state)
+    }
+}
+
+impl Entry {
+    /// The entry whose `bytes` a log has at `position`.
+    pub fn decode(position: Position, bytes: &[u8]) -> Result<Self> {
+        decode(bytes, format_args!("entry {position} of the ledger"))
     }
 }
 

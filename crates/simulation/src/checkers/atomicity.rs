@@ -1,0 +1,66 @@
+//! An ingest may be delayed or refused, but is never half-applied, and a refusal is for ever.
+//!
+//! That a batch is whole in every answer follows from exactness, for the model has no halves.
+
+use std::sync::Arc;
+
+use skyweave_error::{Error, Result};
+use skyweave_ledger::Entry;
+use skyweave_protocol::Receipt;
+
+use super::Promise;
+use crate::history::{Parcel, Sending, Step};
+use crate::world::World;
+
+pub(crate) fn on_send(world: &World, parcel: &Arc<Parcel>) {
+    let new = Sending { parcel: parcel.clone(), may_commit: true, committed_at: Vec::new() };
+    world.history.lock().sendings.entry(parcel.name()).or_insert(new).may_commit = true;
+}
+
+pub(crate) fn on_step(world: &World, Step { entry, before, after, .. }: &Step) {
+    let Entry::Commit(commit) = entry else { return };
+    let (mut history, key) = (world.history.lock(), &commit.key);
+    if after.version() == before.version() {
+        return;
+    }
+    if history.at(before.version()).get(&commit.catalog).is_some_and(|of| of.contains_key(key)) {
+        world.trace.violate(Promise::Atomicity, format_args!("{key} was applied twice"));
+    } else if !history.sending_of(commit).may_commit {
+        world.trace.violate(Promise::Atomicity, format_args!("{key} landed after its last word"));
+    }
+}
+
+pub(crate) fn on_result(world: &World, parcel: &Arc<Parcel>, result: &Result<Receipt>) {
+    let (mut history, key) = (world.history.lock(), &parcel.key);
+    let batch_at = |version| history.at(version).get(&parcel.catalog)?.get(key).cloned();
+    let is_ours = |of: &Arc<Parcel>| Arc::ptr_eq(of, parcel);
+    let is_stored =
+        batch_at(history.state.version()).is_some_and(|of| of.parcels.iter().any(is_ours));
+    let has_rival = |other: &Sending| {
+        other.parcel.key == *key && other.parcel.part == parcel.part && !is_ours(&other.parcel)
+    };
+    let is_true = match result {
+        Ok(receipt) if receipt.parts_awaited > 0 => {
+            history.sendings[&parcel.name()].committed_at.iter().any(|&at| at <= receipt.version)
+        }
+        Ok(receipt) => batch_at(receipt.version).is_some_and(|batch| {
+            batch.version == receipt.version
+                && batch.parcels.iter().any(is_ours)
+                && batch.rows().count() as u64 == receipt.rows
+        }),
+        Err(Error::Conflict(_)) => history.sendings.values().any(has_rival),
+        Err(Error::Unavailable(_)) => !is_stored,
+        Err(Error::NotFound(_) | Error::OutcomeUnknown(_)) => true,
+        Err(Error::InvalidInput(_) | Error::Denied(_)) => false,
+    };
+    if !is_true {
+        let told = result.as_ref().map(|receipt| (receipt.version, receipt.rows));
+        world.trace.violate(Promise::Atomicity, format_args!("{key} was falsely told {told:?}"));
+    }
+    // A part that lingers may begin its load again, if that has been given up meanwhile.
+    let is_final = match result {
+        Ok(_) | Err(Error::Unavailable(_)) => parcel.part.is_none(),
+        Err(_) => false,
+    };
+    history.sendings.entry(parcel.name()).and_modify(|sending| sending.may_commit = !is_final);
+}

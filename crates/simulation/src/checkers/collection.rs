@@ -1,0 +1,74 @@
+//! Nothing is collected while the ledger, or a query whose gateway is in touch, could need it.
+
+use std::collections::BTreeSet;
+
+use skyweave_error::Result;
+use skyweave_ledger::State;
+use skyweave_protocol::Reply;
+use skyweave_store::{Epoch, SegmentId};
+
+use super::Promise;
+use crate::setup::{Scenario, node_called};
+use crate::world::World;
+
+/// A gateway that has had a fault may take this long to catch up with the ledger.
+const RECOVERY_MS: u64 = 10_000;
+
+/// The copies that each node must keep.
+pub(crate) fn kept(world: &World, state: &State) -> Vec<BTreeSet<SegmentId>> {
+    let mut kept = vec![BTreeSet::new(); world.setup.nodes];
+    for (node, segment) in state.kept() {
+        kept[node_called(&state.members.get(node).name)].insert(segment);
+    }
+    kept
+}
+
+/// A copy that must be kept, and was there at the last look, can have gone only through a fault.
+pub(crate) fn inspect(world: &World) {
+    let state = world.history.lock().state.clone();
+    let mut disks = world.disks.lock();
+    for (node, kept) in kept(world, &state).into_iter().enumerate() {
+        let packs = disks.packs(node, "");
+        let held: BTreeSet<_> = packs.iter().flat_map(|(_, sound)| sound.iter().copied()).collect();
+        let seen = std::mem::replace(&mut disks.bays[node].seen, Vec::from_iter(&kept & &held));
+        for gone in seen.iter().filter(|segment| !held.contains(segment)) {
+            world.trace.count("copies collected", 1);
+            if kept.contains(gone) {
+                world.trace.violate(Promise::Collection, format_args!("node{node} lost {gone}"));
+            }
+        }
+    }
+}
+
+/// A query that a gateway has planned.
+#[derive(Clone, Copy)]
+pub(crate) struct Reader {
+    gateway: usize,
+    began_ms: u64,
+    /// It planned on a state that is no later than this.
+    epoch: Epoch,
+}
+
+impl Reader {
+    pub(crate) fn new(world: &World, gateway: usize, began_ms: u64) -> Self {
+        Self { gateway, began_ms, epoch: world.history.lock().state.calendar.now }
+    }
+
+    pub(crate) fn on_reply(self, world: &World, reply: &Result<Reply>) {
+        let troubled_until_ms = world.troubled_until_ms.lock()[self.gateway];
+        let is_in_touch = troubled_until_ms == 0 || troubled_until_ms + RECOVERY_MS < self.began_ms;
+        // A survey is worked out at once, and needs nothing while its one reply waits.
+        let is_survey = reply.as_ref().is_ok_and(|reply| reply.progress == 1.0 && reply.rows == 0);
+        if is_in_touch && !is_survey {
+            let calendar = world.history.lock().state.calendar.clone();
+            let is_slow = 1000 * (calendar.now.0 - self.epoch.0) > world.setup.lease_ms();
+            world.trace.count("replies that outlasted a lease", is_slow.into());
+            if calendar.fence > self.epoch {
+                world.trace.violate(Promise::Collection, "the fence passed a connected query");
+            }
+        }
+        if let (Scenario::Calm, Err(error)) = (world.setup.scenario, reply) {
+            world.trace.violate(Promise::Collection, format_args!("with no fault, {error}"));
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! One checker for each promise. They see what clients see, the true log, and the disks' bytes.
+
+pub(crate) mod atomicity;
+pub(crate) mod candour;
+pub(crate) mod collection;
+pub(crate) mod completeness;
+pub(crate) mod composure;
+pub(crate) mod durability;
+pub(crate) mod exactness;
+pub(crate) mod freshness;
+pub(crate) mod healing;
+pub(crate) mod patience;
+pub(crate) mod rollback;
+
+use crate::history::Step;
+use crate::world::World;
+
+/// Something that must hold in every run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// Every pair is reported once, as the reference has it.
+    Exactness,
+    /// What is acknowledged survives the loss of a rack and a node.
+    Durability,
+    /// A query reflects all that was acknowledged before it began.
+    Freshness,
+    /// An answer is never silently short.
+    Completeness,
+    /// A batch is applied whole and once, or not at all, and its sender is not misled as to which.
+    Atomicity,
+    /// Nothing is collected that the ledger or a connected query needs.
+    Collection,
+    /// Once the faults stop, the cluster heals, tidies up and comes to rest.
+    Healing,
+    /// A cluster that says it is healthy is so.
+    Candour,
+    /// A short outage moves nothing that was in its place.
+    Patience,
+    /// A ledger that has lost entries stops commits, reads and collection.
+    Rollback,
+    /// Nothing panics, and there is no internal error.
+    Composure,
+}
+
+pub(crate) fn on_step(world: &World, step: &Step) {
+    crate::tally::on_step(world, step);
+    atomicity::on_step(world, step);
+    durability::on_step(world, step);
+    patience::on_step(world, step);
+}

@@ -1,0 +1,26 @@
+//! A short outage moves no segment that was on its cell's own nodes.
+
+use skyweave_ledger::{Decision, Entry};
+
+use super::Promise;
+use crate::history::Step;
+use crate::setup::Scenario;
+use crate::tally::moved_in;
+use crate::world::World;
+
+pub(crate) fn on_step(world: &World, Step { entry, before, .. }: &Step) {
+    let (Scenario::Blips, Entry::Decide(_, Decision::Move(_, moves))) =
+        (world.setup.scenario, entry)
+    else {
+        return;
+    };
+    let copied = moves.iter().filter(|moved| !moved.added.is_empty());
+    for segment in copied.filter_map(|moved| moved_in(before, moved)) {
+        let (own, holders) =
+            (before.placement.nodes(segment.cell), before.members.having(&segment.holders));
+        let is_serving = |node| before.members.serving().any(|other| other == node);
+        if own.is_some_and(|own| own.iter().all(|&of| holders.contains(&of) && is_serving(of))) {
+            world.trace.violate(Promise::Patience, format_args!("{segment:?} was copied"));
+        }
+    }
+}

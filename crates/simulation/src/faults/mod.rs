@@ -1,0 +1,180 @@
+//! Faults of processes, clocks, the network and etcd. Each ends by itself.
+
+mod disks;
+
+use std::collections::BTreeSet;
+
+use crate::cluster::Cluster;
+use crate::setup::{CLIENTS, ETCD_MEMBERS, Host};
+use crate::world::Ambush;
+
+/// Something that goes wrong for about this many milliseconds.
+pub(crate) type Fault = fn(&mut Cluster, u64);
+
+/// A run has only some of these, so that one kind is not always hidden by another.
+pub(crate) const FAULTS: [Fault; 20] = [
+    Cluster::crash_one,
+    Cluster::crash_one,
+    Cluster::crash_rack,
+    Cluster::crash_all,
+    Cluster::pause_one,
+    Cluster::set_ambush,
+    Cluster::set_ambush,
+    Cluster::jump_clock,
+    Cluster::partition,
+    Cluster::partition,
+    Cluster::spoil_weather,
+    Cluster::upset_etcd,
+    Cluster::cut_power_in_mid_write,
+    Cluster::hamper_disk,
+    Cluster::mount_stranger,
+    Cluster::unmount_disk,
+    Cluster::lose_disks,
+    Cluster::lose_disks,
+    Cluster::damage_disk,
+    Cluster::damage_disk,
+];
+
+impl Cluster {
+    pub(crate) fn take_down(&mut self, host: Host, loses_power: bool, span_ms: u64) {
+        self.trouble(host, span_ms);
+        self.crash(host, loses_power);
+        self.after(span_ms, move |cluster| cluster.start(host));
+    }
+
+    /// Stops a gateway that has just sent a call, mostly for long enough to make a zombie of it.
+    pub(crate) fn ambush(&mut self, host: Host) {
+        let (dice, lease_ms) = (&self.world.dice, self.world.setup.lease_ms());
+        let (kind, span_ms) = (dice.within(0..4), dice.within(lease_ms / 2..4 * lease_ms));
+        self.world.trace.note("ambushes", format_args!("{host}, kind {kind}, for {span_ms} ms"));
+        match kind {
+            0 => self.take_down(host, true, span_ms / 4),
+            1 => self.cut([host].into(), (0..ETCD_MEMBERS).map(Host::Etcd).collect(), span_ms),
+            _ => self.pause(host, span_ms),
+        }
+    }
+
+    /// Excuses the gateways that a fault of `host` may keep from renewing their leases.
+    fn trouble(&mut self, host: Host, span_ms: u64) {
+        for (number, until_ms) in self.world.troubled_until_ms.lock().iter_mut().enumerate() {
+            if matches!(host, Host::Etcd(_)) || host == Host::Gateway(number) {
+                *until_ms = (*until_ms).max(self.world.trace.now_ms() + span_ms);
+            }
+        }
+        self.after(span_ms, |_| {});
+    }
+
+    fn any_server(&self) -> Host {
+        let (dice, setup) = (&self.world.dice, &self.world.setup);
+        let gateway = Host::Gateway(dice.within(0..setup.gateways));
+        if dice.one_in(3) { gateway } else { dice.pick(&setup.servers()) }
+    }
+
+    fn any_rack(&self) -> Vec<Host> {
+        let setup = &self.world.setup;
+        let rack = self.world.dice.within(0..setup.racks);
+        setup.servers().into_iter().filter(|&host| setup.rack(host) == rack).collect()
+    }
+
+    fn crash_these(&mut self, what: &'static str, hosts: &[Host], span_ms: u64) {
+        self.world.trace.note(what, format_args!("{hosts:?} for {span_ms} ms"));
+        for &host in hosts {
+            let dice = &self.world.dice;
+            self.take_down(host, !dice.one_in(4), span_ms + dice.within(0..2000));
+        }
+    }
+
+    fn crash_one(&mut self, span_ms: u64) {
+        self.crash_these("crashes of a process", &[self.any_server()], span_ms);
+    }
+
+    fn crash_rack(&mut self, span_ms: u64) {
+        let mut hosts = self.any_rack();
+        hosts.push(self.any_server());
+        self.crash_these("crashes of a rack and one more", &hosts, span_ms);
+    }
+
+    fn crash_all(&mut self, span_ms: u64) {
+        self.crash_these("crashes of everything", &self.world.setup.servers(), span_ms / 8);
+    }
+
+    fn pause_one(&mut self, span_ms: u64) {
+        let host = self.any_server();
+        self.world.trace.note("pauses", format_args!("{host} for {span_ms} ms"));
+        self.pause(host, span_ms);
+    }
+
+    fn pause(&mut self, host: Host, span_ms: u64) {
+        self.trouble(host, span_ms);
+        let until_ms = self.now_ms() + span_ms;
+        if let Some(process) = self.processes.get_mut(&host) {
+            process.pause(until_ms, self.world.dice.one_in(2));
+            self.world.network.lock().silent.insert(host);
+        }
+    }
+
+    fn set_ambush(&mut self, _: u64) {
+        let call =
+            self.world.dice.pick(&["stage", "stage", "copy", "recut", "holds", "stock", "sweep"]);
+        *self.world.ambush.lock() = Ambush::Set(call);
+    }
+
+    fn jump_clock(&mut self, _: u64) {
+        let (host, jump_ms) = (self.any_server(), self.world.dice.of_any_scale(1000..100_000_000));
+        self.world.trace.note("clock jumps", format_args!("{host} by {jump_ms} ms"));
+        self.processes.entry(host).and_modify(|process| process.jump_ms += jump_ms);
+    }
+
+    fn partition(&mut self, span_ms: u64) {
+        let world = self.world.clone();
+        let all: BTreeSet<_> =
+            world.setup.servers().into_iter().chain((0..CLIENTS).map(Host::Client)).collect();
+        let some = || all.iter().copied().filter(|_| world.dice.one_in(2)).collect::<BTreeSet<_>>();
+        let side = match world.dice.within(0..3) {
+            0 => [self.any_server()].into(),
+            1 => self.any_rack().into_iter().collect(),
+            _ => some(),
+        };
+        let rest = &(if world.dice.one_in(3) { some() } else { all.clone() }) - &side;
+        let (outwards, inwards) =
+            world.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+        let what = if outwards == inwards { "partitions" } else { "one-way partitions" };
+        world.trace.note(what, format_args!("{side:?} ({outwards}), {rest:?} for {span_ms} ms"));
+        if outwards {
+            self.cut(side.clone(), rest.clone(), span_ms);
+        }
+        if inwards {
+            self.cut(rest, side, span_ms);
+        }
+    }
+
+    fn cut(&mut self, from: BTreeSet<Host>, to: BTreeSet<Host>, span_ms: u64) {
+        self.trouble(Host::Etcd(0), span_ms);
+        let now_ms = self.now_ms();
+        let cuts = &mut self.world.network.lock().cuts;
+        cuts.retain(|(until_ms, ..)| now_ms < *until_ms);
+        cuts.push((now_ms + span_ms, from, to));
+    }
+
+    fn spoil_weather(&mut self, span_ms: u64) {
+        let one_in = self.world.dice.pick(&[4, 15, 60]);
+        self.world.trace.note("bad weather", format_args!("1 in {one_in} for {span_ms} ms"));
+        self.trouble(Host::Etcd(0), span_ms);
+        self.world.network.lock().weather = (self.now_ms() + span_ms, one_in);
+    }
+
+    fn upset_etcd(&mut self, span_ms: u64) {
+        self.trouble(Host::Etcd(0), span_ms);
+        let (world, now_ms) = (&self.world, self.now_ms());
+        let mut etcd = world.etcd.lock();
+        if world.dice.one_in(2) {
+            world.trace.note("elections", format_args!("for {} ms", span_ms / 3));
+            etcd.leaderless_until_ms = now_ms + span_ms / 3;
+        } else {
+            world.trace.note("lags of etcd", format_args!("for {span_ms} ms"));
+            for _ in 0..3 {
+                etcd.lags_until_ms[world.dice.within(0..ETCD_MEMBERS)] = now_ms + span_ms;
+            }
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! What has truly been committed, and the rows that each version must therefore show.
+//!
+//! Only the order of the entries, and which of them made a version, is taken from the ledger.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use skyweave_ledger::{Change, Commit, Entry, Part, Position, State, Version};
+use skyweave_reference::Source;
+
+use crate::checkers;
+use crate::world::World;
+
+/// What one ingest sends. Two under the same key and part differ in their number of rows.
+pub(crate) struct Parcel {
+    pub(crate) catalog: String,
+    pub(crate) key: String,
+    pub(crate) part: Option<Part>,
+    pub(crate) rows: Vec<Source>,
+}
+
+type ParcelName = (String, Option<u32>, u64);
+
+impl Parcel {
+    pub(crate) fn name(&self) -> ParcelName {
+        (self.key.clone(), self.part.map(|part| part.index), self.rows.len() as u64)
+    }
+}
+
+/// A parcel that has been sent.
+pub(crate) struct Sending {
+    pub(crate) parcel: Arc<Parcel>,
+    /// Whether its sender has been given no reason to think that it cannot be committed now.
+    pub(crate) may_commit: bool,
+    pub(crate) committed_at: Vec<Version>,
+}
+
+/// A batch, or as much of a bulk load as is in.
+#[derive(Clone)]
+pub(crate) struct Batch {
+    /// When it became visible or, until then, when its first part came.
+    pub(crate) version: Version,
+    pub(crate) parcels: Vec<Arc<Parcel>>,
+    pub(crate) is_retracted: bool,
+}
+
+impl Batch {
+    pub(crate) fn rows(&self) -> impl Iterator<Item = &Source> {
+        self.parcels.iter().flat_map(|parcel| &parcel.rows)
+    }
+}
+
+/// Each catalog's batches, by key.
+pub(crate) type Catalogs = imbl::OrdMap<String, imbl::OrdMap<String, Batch>>;
+
+#[derive(Default)]
+pub(crate) struct History {
+    pub(crate) state: State,
+    pub(crate) sendings: BTreeMap<ParcelName, Sending>,
+    /// The latest version that a client has been told of.
+    pub(crate) acknowledged: Version,
+    pub(crate) last_work_ms: u64,
+    pub(crate) rolled_back_ms: Option<u64>,
+    /// From version 1 on.
+    versions: Vec<Catalogs>,
+    loads: BTreeMap<(String, String), Batch>,
+}
+
+impl History {
+    pub(crate) fn at(&self, version: Version) -> Catalogs {
+        let index = (version.0 as usize).checked_sub(1);
+        index.and_then(|index| self.versions.get(index)).cloned().unwrap_or_default()
+    }
+
+    pub(crate) fn latest(&self) -> Catalogs {
+        self.versions.last().cloned().unwrap_or_default()
+    }
+
+    pub(crate) fn rows(&self, catalog: &str, version: Version) -> Vec<Source> {
+        let batches = self.at(version).get(catalog).cloned().unwrap_or_default();
+        let shown = batches.values().filter(|batch| !batch.is_retracted);
+        shown.flat_map(Batch::rows).cloned().collect()
+    }
+
+    pub(crate) fn sending_of(&mut self, commit: &Commit) -> &mut Sending {
+        let name =
+            (commit.key.clone(), commit.part.map(|part| part.index), commit.fingerprint.rows);
+        self.sendings.get_mut(&name).expect("a gateway commits only whole parcels")
+    }
+
+    /// Adds the version that `entry` has made.
+    fn add_version(&mut self, entry: &Entry) {
+        let (version, mut catalogs) = (self.state.version(), self.latest());
+        match entry {
+            Entry::Commit(commit) => {
+                let sending = self.sending_of(commit);
+                sending.committed_at.push(version);
+                let (parcel, name) =
+                    (sending.parcel.clone(), (commit.catalog.clone(), commit.key.clone()));
+                let empty = Batch { version, parcels: Vec::new(), is_retracted: false };
+                let mut batch = self.loads.remove(&name).unwrap_or(empty);
+                batch.parcels.push(parcel);
+                if batch.parcels.len() < commit.part.map_or(1, |part| part.count as usize) {
+                    self.loads.insert(name, batch);
+                } else {
+                    catalogs.entry(name.0).or_default().insert(name.1, Batch { version, ..batch });
+                }
+            }
+            Entry::Change(Change::Retract { catalog, key }, _) => {
+                if self.loads.remove(&(catalog.clone(), key.clone())).is_none() {
+                    catalogs[catalog][key].is_retracted = true;
+                }
+            }
+            Entry::Change(Change::Drop(name), as_of) => {
+                let mut batches = catalogs.get(name).into_iter().flat_map(|of| of.values());
+                if batches.any(|batch| batch.version <= *as_of) {
+                    catalogs.remove(name);
+                }
+            }
+            _ => {}
+        }
+        self.versions.push(catalogs);
+    }
+}
+
+/// An entry, and what it did.
+pub(crate) struct Step {
+    pub(crate) entry: Entry,
+    pub(crate) is_void: bool,
+    pub(crate) before: State,
+    pub(crate) after: State,
+}
+
+impl World {
+    /// Applies the next entry of the true log, and has it checked.
+    pub(crate) fn record(&self, position: Position, bytes: &[u8]) {
+        let entry = Entry::decode(position, bytes).expect("the truth can be read");
+        self.trace.mix(bytes);
+        let mut history = self.history.lock();
+        let before = history.state.clone();
+        let is_void = history.state.apply(position, entry.clone()).is_err();
+        let step = Step { entry, is_void, before, after: history.state.clone() };
+        if let (Entry::Change(Change::Drop(name), as_of), false) = (&step.entry, is_void) {
+            history.loads.retain(|whose, load| whose.0 != *name || load.version > *as_of);
+        }
+        if step.after.version() > step.before.version() {
+            history.add_version(&step.entry);
+        }
+        drop(history);
+        checkers::on_step(self, &step);
+    }
+}

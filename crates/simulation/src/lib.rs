@@ -1,0 +1,111 @@
+//! A whole cluster under faults, on one thread and from one seed.
+//!
+//! The nodes, the gateways with their steward, the log on etcd and the client's retries are the
+//! production code. The network, the disks, the clocks and etcd itself are models. The same seed
+//! always gives the same run, so whatever a checker finds can be looked at again, with a trace:
+//!
+//! ```sh
+//! make simulate SEEDS=0..10000
+//! make simulate SEEDS=4711
+//! ```
+
+#![expect(clippy::expect_used, reason = "a simulator that is itself at fault should stop")]
+
+mod checkers;
+mod cluster;
+mod dice;
+mod disks;
+mod etcd;
+mod faults;
+mod history;
+mod links;
+mod network;
+mod process;
+mod setup;
+mod stars;
+mod story;
+mod tally;
+mod trace;
+mod workload;
+mod world;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::fmt::time::FormatTime;
+
+pub use crate::checkers::Promise;
+use crate::dice::Dice;
+pub use crate::trace::Outcome;
+use crate::trace::Trace;
+
+/// A bug that is planted from outside the production code, to show that the checkers can fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Bug {
+    /// The disks say that they have synced a file, and have not.
+    SkipsSync,
+    /// Now and then a batch is acknowledged before it is committed.
+    AcknowledgesEarly,
+    /// Now and then a node is sent one unit fewer than was planned.
+    DropsUnit,
+}
+
+/// Runs one seed. With a `filter` such as `info`, it prints what every process logs.
+pub fn run(seed: u64, bug: Option<Bug>, filter: Option<&str>) -> Outcome {
+    let trace = Arc::new(Trace::default());
+    let tell = || {
+        let _printing = filter.map(|filter| {
+            let format = tracing_subscriber::fmt().with_ansi(false).with_target(false);
+            let printer =
+                format.with_timer(TrueTime(trace.clone())).with_env_filter(EnvFilter::new(filter));
+            tracing::subscriber::set_default(printer.finish())
+        });
+        let ids = Dice::new(!seed);
+        skyweave_store::draw_ids_from(move || ids.id());
+        story::Story::tell(&world::World::new(seed, bug, trace.clone()));
+    };
+    // The reference divides its work among the threads of the pool that it is called from.
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can start");
+    if catch_unwind(AssertUnwindSafe(|| pool.install(tell))).is_err() {
+        trace.violate(Promise::Composure, "the simulator panicked");
+    }
+    trace.outcome()
+}
+
+/// Runs each of `seeds`, on this many threads.
+pub fn run_all(seeds: Range<u64>, bug: Option<Bug>, threads: usize) -> BTreeMap<u64, Outcome> {
+    let (seeds, outcomes) = (Mutex::new(seeds), Mutex::new(BTreeMap::new()));
+    let work = || {
+        for seed in std::iter::from_fn(|| seeds.lock().next()) {
+            let outcome = run(seed, bug, None);
+            outcomes.lock().insert(seed, outcome);
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    outcomes.into_inner()
+}
+
+/// For each thing that is counted: in how many runs it happened, and how often in all.
+pub fn reach<'a>(
+    outcomes: impl Iterator<Item = &'a Outcome>,
+) -> BTreeMap<&'static str, (u64, u64)> {
+    let mut reach: BTreeMap<_, (u64, u64)> = BTreeMap::new();
+    for (what, &times) in outcomes.flat_map(|outcome| &outcome.counts) {
+        let (runs, total) = reach.entry(*what).or_default();
+        (*runs, *total) = (*runs + u64::from(times > 0), *total + times);
+    }
+    reach
+}
+
+struct TrueTime(Arc<Trace>);
+
+impl FormatTime for TrueTime {
+    fn format_time(&self, out: &mut Writer<'_>) -> std::fmt::Result {
+        write!(out, "{:7} ms", self.0.now_ms())
+    }
+}

@@ -1,0 +1,161 @@
+//! A gateway, as a client reaches it.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use async_trait::async_trait;
+use futures::stream::{self, BoxStream, StreamExt};
+use skyweave_client::Session;
+use skyweave_cluster::Gateway;
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{Change, Version};
+use skyweave_protocol::{
+    CatalogSummary, Heading, Health, Ingest, Metrics, Peer, Ping, Prepared, Receipt, Reply, Rows,
+    Run, Service,
+};
+use skyweave_query::Query;
+
+use crate::checkers::collection::Reader;
+use crate::setup::Host;
+use crate::world::World;
+use crate::{Bug, checkers};
+
+type Replies = BoxStream<'static, Result<Reply>>;
+
+/// The production client, over the gateways as `from` reaches them.
+pub(crate) fn to_gateways(world: &Arc<World>, from: Host) -> Session {
+    let reach = |number| {
+        let link = Arc::new(Link { world: world.clone(), from, number });
+        Peer::<dyn Service>::new(&Host::Gateway(number).to_string(), link)
+    };
+    Session::with((0..world.setup.gateways).map(reach).collect())
+}
+
+struct Link {
+    world: Arc<World>,
+    from: Host,
+    number: usize,
+}
+
+impl Link {
+    /// If the link breaks, the error is of the kind that `broken` makes.
+    async fn call_or<T: Send + 'static, Served: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        broken: fn(String) -> Error,
+        serve: impl FnOnce(Arc<Gateway>) -> Served + Send + 'static,
+    ) -> Result<T> {
+        let (world, number, to) = (self.world.clone(), self.number, Host::Gateway(self.number));
+        let serve = async move {
+            let gateway = world.gateways.lock().get(&number)?.clone();
+            let served = serve(gateway).await;
+            checkers::composure::on_reply(&world, &served);
+            Some(served)
+        };
+        let reply = self.world.call(self.from, to, serve).await;
+        reply.unwrap_or_else(|| Err(broken(format!("the link to {to} broke"))))
+    }
+
+    async fn call<T: Send + 'static, Served: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        serve: impl FnOnce(Arc<Gateway>) -> Served + Send + 'static,
+    ) -> Result<T> {
+        self.call_or(Error::Unavailable, serve).await
+    }
+
+    /// Reads a table once the gateway has been reached, so that a sender can give up before its end.
+    async fn upload(&self, Rows { heading, batches }: Rows) -> Result<Rows> {
+        self.ping().await?;
+        let batches: Vec<Result<RecordBatch>> = batches.collect().await;
+        Ok(Rows { heading, batches: stream::iter(batches).boxed() })
+    }
+
+    /// Asks for each reply in turn. No process but the one that began them can go on with them.
+    fn pull(self: Arc<Self>, origin: Arc<Gateway>, reader: Reader, replies: Replies) -> Replies {
+        let next = move |mut replies: Replies| {
+            let (link, world, origin) = (self.clone(), self.world.clone(), origin.clone());
+            let serve = move |gateway| async move {
+                if !Arc::ptr_eq(&gateway, &origin) {
+                    return Err(Error::Unavailable("the gateway has restarted".into()));
+                }
+                let reply = replies.next().await;
+                reply.iter().for_each(|reply| reader.on_reply(&world, reply));
+                Ok(reply.transpose()?.map(|reply| (reply, replies)))
+            };
+            async move { link.call(serve).await }
+        };
+        stream::try_unfold(replies, next).boxed()
+    }
+}
+
+/// The planted bug: a gateway that stores a batch behind the back of its receipt.
+async fn acknowledge_early(gateway: Arc<Gateway>, ingest: Ingest, rows: Rows) -> Result<Receipt> {
+    let (key, version) = (ingest.key.clone(), Version(gateway.clone().version().await?.0 + 1));
+    tokio::spawn(gateway.ingest(ingest, rows));
+    let (rows, parts_awaited, matches, has_expired, timings) = Default::default();
+    Ok(Receipt { key, version, rows, parts_awaited, matches, has_expired, timings })
+}
+
+#[async_trait]
+impl Ping for Link {
+    async fn ping(&self) -> Result<()> {
+        self.call(|gateway| async move { gateway.ping().await }).await
+    }
+}
+
+#[async_trait]
+impl Service for Link {
+    async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Receipt> {
+        let rows = self.upload(rows).await?;
+        if self.world.bug == Some(Bug::AcknowledgesEarly) && self.world.dice.one_in(10) {
+            return self.call(|gateway| acknowledge_early(gateway, ingest, rows)).await;
+        }
+        self.call_or(Error::OutcomeUnknown, |gateway| gateway.ingest(ingest, rows)).await
+    }
+
+    async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>> {
+        self.call(|gateway| gateway.receipt(catalog, key)).await
+    }
+
+    async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {
+        self.call(Service::catalogs).await
+    }
+
+    async fn version(self: Arc<Self>) -> Result<Version> {
+        self.call(Service::version).await
+    }
+
+    async fn change(self: Arc<Self>, change: Change, as_of: Version) -> Result<Version> {
+        self.call_or(Error::OutcomeUnknown, move |gateway| gateway.change(change, as_of)).await
+    }
+
+    async fn join(self: Arc<Self>, address: String) -> Result<String> {
+        self.call(|gateway| gateway.join(address)).await
+    }
+
+    async fn health(self: Arc<Self>) -> Result<Health> {
+        self.call(Service::health).await
+    }
+
+    async fn metrics(self: Arc<Self>, with_nodes: bool) -> Result<Vec<Metrics>> {
+        self.call(move |gateway| gateway.metrics(with_nodes)).await
+    }
+
+    async fn prepare(self: Arc<Self>, query: Query, uploads: Vec<Heading>) -> Result<Prepared> {
+        self.call(|gateway| gateway.prepare(query, uploads)).await
+    }
+
+    async fn run(self: Arc<Self>, run: Run, uploads: Vec<Rows>) -> Result<Replies> {
+        let mut uploaded = Vec::new();
+        for rows in uploads {
+            uploaded.push(self.upload(rows).await?);
+        }
+        let (world, number) = (self.world.clone(), self.number);
+        let begin = move |gateway: Arc<Gateway>| async move {
+            let began_ms = world.trace.now_ms();
+            let replies = gateway.clone().run(run, uploaded).await?;
+            Ok((gateway, Reader::new(&world, number, began_ms), replies))
+        };
+        let (origin, reader, replies) = self.call(begin).await?;
+        Ok(self.pull(origin, reader, replies))
+    }
+}

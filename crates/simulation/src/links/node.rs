@@ -1,0 +1,140 @@
+//! A node, as a gateway or another node reaches it. Any call may arrive late, or twice.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::ArrayRef;
+use async_trait::async_trait;
+use skyweave_batch::Recipe;
+use skyweave_cluster::StorageNode;
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{Position, Segment};
+use skyweave_protocol::{
+    Connect, Errand, Greeting, Hello, Made, Node, Ping, Stage, Stock, Sweep, Wanted, Work,
+};
+use skyweave_query::Piece;
+use skyweave_store::{SegmentId, StagingId};
+use tokio::time::sleep;
+
+use crate::disks::has_lost_power;
+use crate::setup::{Host, node_called};
+use crate::world::{Ambush, World};
+use crate::{Bug, checkers};
+
+pub(crate) fn to_nodes(world: &Arc<World>, from: Host) -> Connect {
+    let world = world.clone();
+    Arc::new(move |to| Ok(Arc::new(Link { world: world.clone(), from, number: node_called(to) })))
+}
+
+struct Link {
+    world: Arc<World>,
+    from: Host,
+    number: usize,
+}
+
+impl Link {
+    async fn call<Request, T, Served>(
+        &self,
+        name: &'static str,
+        request: Request,
+        serve: fn(Arc<StorageNode>, Request) -> Served,
+    ) -> Result<T>
+    where
+        Request: Clone + Send + 'static,
+        T: Send + 'static,
+        Served: Future<Output = Result<T>> + Send + 'static,
+    {
+        let (Self { world, from, number }, to) = (self, Host::Node(self.number));
+        let attempt = |request| {
+            let (world, number) = (world.clone(), *number);
+            async move {
+                let (node, disk) = world.nodes.lock().get(&number)?.clone();
+                let is_slow = world.trace.now_ms() < world.disks.lock().bays[number].slow_until_ms;
+                if is_slow && name != "ping" {
+                    sleep(Duration::from_millis(world.dice.of_any_scale(50..20_000))).await;
+                }
+                let served = serve(node, request).await;
+                checkers::composure::on_reply(&world, &served);
+                (!has_lost_power(&disk)).then_some(served)
+            }
+        };
+        if world.is_unlucky("calls doubled") {
+            let (again, late_ms) = (attempt(request.clone()), world.dice.of_any_scale(1..30_000));
+            let again = async move {
+                sleep(Duration::from_millis(late_ms)).await;
+                again.await;
+            };
+            world.send(*from, to, || drop(tokio::spawn(again)));
+        }
+        if *world.ambush.lock() == Ambush::Set(name) {
+            *world.ambush.lock() = Ambush::Sprung(*from);
+        }
+        let reply = world.call(*from, to, attempt(request)).await;
+        reply.unwrap_or_else(|| Err(Error::Unavailable(format!("the link to {to} broke"))))
+    }
+}
+
+#[async_trait]
+impl Ping for Link {
+    async fn ping(&self) -> Result<()> {
+        self.call("ping", (), |node, ()| async move { node.ping().await }).await
+    }
+}
+
+#[async_trait]
+impl Node for Link {
+    async fn greet(&self, hello: Hello) -> Result<Greeting> {
+        self.call("greet", hello, |node, hello| async move { node.greet(hello).await }).await
+    }
+
+    async fn stage(&self, stage: Stage) -> Result<()> {
+        self.call("stage", stage, |node, stage| async move { node.stage(stage).await }).await
+    }
+
+    /// As on the wire, only the news that a staging is garbage is worth a message.
+    fn settle(&self, staging: StagingId, position: Option<Position>) {
+        let (world, number) = (self.world.clone(), self.number);
+        if position.is_none() {
+            self.world.send(self.from, Host::Node(number), move || {
+                world.nodes.lock()[&number].0.settle(staging, None);
+            });
+        }
+    }
+
+    async fn answer(&self, mut work: Work) -> Result<Piece> {
+        if self.world.bug == Some(Bug::DropsUnit) && self.world.dice.one_in(50) {
+            work.units.pop();
+        }
+        self.call("answer", work, |node, work| async move { node.answer(work).await }).await
+    }
+
+    async fn read(&self, wanted: Wanted) -> Result<Vec<ArrayRef>> {
+        self.world.trace.count("segments fetched", 1);
+        self.call("read", wanted, |node, wanted| async move { node.read(wanted).await }).await
+    }
+
+    async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>> {
+        self.call("holds", segments, |node, all| async move { node.holds(all).await }).await
+    }
+
+    async fn take_stock(&self, expected: Vec<SegmentId>) -> Result<Stock> {
+        self.call("stock", expected, |node, all| async move { node.take_stock(all).await }).await
+    }
+
+    async fn copy(&self, errand: Errand<Segment>) -> Result<Vec<bool>> {
+        self.call("copy", errand, |node, errand| async move { node.copy(errand).await }).await
+    }
+
+    async fn recut(&self, errand: Errand<Recipe>) -> Result<Vec<Option<Vec<Made>>>> {
+        self.call("recut", errand, |node, errand| async move { node.recut(errand).await }).await
+    }
+
+    async fn sweep(&self, sweep: Sweep) -> Result<()> {
+        checkers::rollback::on_sweep(&self.world, self.from, &sweep);
+        self.call("sweep", sweep, |node, sweep| async move { node.sweep(sweep).await }).await
+    }
+
+    async fn metrics(&self) -> Result<String> {
+        self.call("metrics", (), |node, ()| async move { node.metrics().await }).await
+    }
+}

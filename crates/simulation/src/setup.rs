@@ -1,0 +1,118 @@
+//! What a seed decides before anything runs: the cluster, its settings, and what it is in for.
+
+use std::fmt;
+use std::time::Duration;
+
+use skyweave_cluster::{Settings, Upkeep};
+use skyweave_sky::{Radius, TilingPolicy};
+
+use crate::dice::Dice;
+
+pub(crate) const ETCD_MEMBERS: usize = 5;
+pub(crate) const CLIENTS: usize = 2;
+
+/// A machine. Each runs one process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Host {
+    Node(usize),
+    Gateway(usize),
+    Etcd(usize),
+    Client(usize),
+}
+
+impl fmt::Display for Host {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(number) => write!(out, "node{number}"),
+            Self::Gateway(number) => write!(out, "gateway{number}"),
+            Self::Etcd(number) => write!(out, "etcd{number}"),
+            Self::Client(number) => write!(out, "client{number}"),
+        }
+    }
+}
+
+/// The number of the node that has this name or address.
+pub(crate) fn node_called(name: &str) -> usize {
+    name.trim_start_matches("node").parse().expect("only nodes have addresses")
+}
+
+/// Which faults a run has, and so how much is demanded of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Scenario {
+    /// None, so that no query may fail.
+    Calm,
+    /// One node at a time is briefly down, which must move nothing.
+    Blips,
+    /// Any, but disks lose no more than a rack and a node before they are whole again.
+    Storm,
+    /// Any at all. Rows may be lost, but no answer may be wrong or silently short.
+    Ruin,
+    /// The whole ledger goes back to an earlier copy, and the cluster must stop.
+    Rollback,
+}
+
+#[derive(Debug)]
+pub(crate) struct Setup {
+    pub(crate) scenario: Scenario,
+    pub(crate) racks: usize,
+    /// The last of them, beyond those that the settings name, wait to be joined.
+    pub(crate) nodes: usize,
+    pub(crate) gateways: usize,
+    pub(crate) settings: Settings,
+    pub(crate) working_ms: u64,
+}
+
+impl Setup {
+    pub(crate) fn draw(dice: &Dice) -> Self {
+        let scenario = match dice.within(0..20) {
+            0 => Scenario::Calm,
+            1 => Scenario::Blips,
+            2 => Scenario::Rollback,
+            3..6 => Scenario::Ruin,
+            _ => Scenario::Storm,
+        };
+        let racks = dice.within(3..6);
+        let founders = dice.within(racks..9);
+        let seconds = |choices: &[u64]| Duration::from_secs(dice.pick(choices));
+        let upkeep = Upkeep {
+            repair_after: seconds(if scenario == Scenario::Blips { &[24] } else { &[2, 5, 12] }),
+            collect_after: seconds(&[6, 6, 12]),
+            keep_versions: seconds(&[3, 20, 10_000]),
+            traffic_per_cell: dice.pick(&[10, 50, u64::MAX]),
+            least_fold_bytes: dice.pick(&[2_000, 20_000]),
+        };
+        let tiling = TilingPolicy {
+            rows_per_cell: dice.pick(&[40, 120, 400]),
+            shallowest_order: 0,
+            margin: Radius::from_arcsec(dice.pick(&[2.0, 10.0])).expect("a margin is a radius"),
+        };
+        let settings = Settings {
+            name: String::new(),
+            nodes: (0..founders).map(|number| Host::Node(number).to_string()).collect(),
+            tiling,
+            upkeep,
+            accepts_weaker_promise: true,
+        };
+        let (nodes, gateways) = (founders + dice.within(0..3), dice.within(2..4));
+        Self { scenario, racks, nodes, gateways, settings, working_ms: dice.within(40_000..70_000) }
+    }
+
+    /// Every machine but the clients.
+    pub(crate) fn servers(&self) -> Vec<Host> {
+        let (nodes, gateways) = (0..self.nodes, 0..self.gateways);
+        let ours = nodes.map(Host::Node).chain(gateways.map(Host::Gateway));
+        ours.chain((0..ETCD_MEMBERS).map(Host::Etcd)).collect()
+    }
+
+    pub(crate) fn rack(&self, host: Host) -> usize {
+        let (Host::Node(number)
+        | Host::Gateway(number)
+        | Host::Etcd(number)
+        | Host::Client(number)) = host;
+        number % self.racks
+    }
+
+    pub(crate) fn lease_ms(&self) -> u64 {
+        self.settings.upkeep.collect_after.as_millis() as u64
+    }
+}

@@ -1,0 +1,179 @@
+//! The course of a run: work under faults, then calm, in which the cluster must put itself right.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::checkers::{Promise, collection, durability, healing};
+use crate::cluster::Cluster;
+use crate::faults::{FAULTS, Fault};
+use crate::setup::{CLIENTS, ETCD_MEMBERS, Host, Scenario};
+use crate::stars::Stars;
+use crate::workload::Client;
+use crate::world::{Ambush, World};
+
+const INSPECT_EVERY_MS: u64 = 3000;
+
+/// Many times what healing takes, so that only a cluster which is stuck runs out of it.
+const TIME_TO_HEAL_MS: u64 = 400_000;
+
+pub(crate) struct Story {
+    world: Arc<World>,
+    cluster: Cluster,
+    clients: Vec<Arc<Client>>,
+    inspected_ms: u64,
+}
+
+impl Story {
+    pub(crate) fn tell(world: &Arc<World>) {
+        world.trace.note("runs", format_args!("{:?}", world.setup));
+        let stars = Arc::new(Stars::draw(&world.dice, world.setup.settings.tiling));
+        let clients = (0..CLIENTS).map(|at| Client::new(world, Host::Client(at), stars.clone()));
+        let (clients, cluster) = (clients.collect(), Cluster::new(world.clone()));
+        let mut story = Self { world: world.clone(), cluster, clients, inspected_ms: 0 };
+        let working_ms = world.setup.working_ms;
+        match world.setup.scenario {
+            Scenario::Calm => story.work(working_ms, &[]),
+            Scenario::Blips => story.work_through_blips(working_ms),
+            Scenario::Rollback => return story.roll_back(working_ms),
+            Scenario::Storm | Scenario::Ruin => {
+                let faults: Vec<_> = FAULTS.into_iter().filter(|_| world.dice.one_in(2)).collect();
+                story.work(working_ms, &faults);
+            }
+        }
+        *world.ambush.lock() = Ambush::None;
+        story.wait_for(|story| story.is_busy().then(|| "calls or faults do not end".into()));
+        if world.setup.scenario == Scenario::Ruin {
+            story.pass(2 * world.setup.lease_ms());
+            story.ask(|client| async move { drop(client.read_everything(true).await) });
+        } else {
+            story.heal();
+        }
+    }
+
+    fn work(&mut self, span_ms: u64, faults: &[Fault]) {
+        let (world, end_ms) = (self.world.clone(), self.cluster.now_ms() + span_ms);
+        let (dice, calls_per_fault) = (&world.dice, world.dice.pick(&[3, 6, 12]));
+        while self.cluster.now_ms() < end_ms && !world.trace.has_violation() {
+            dice.pick(&self.clients).act(&mut self.cluster);
+            if !faults.is_empty() && dice.one_in(calls_per_fault) {
+                // A call takes some tens of milliseconds, so this strikes in the midst of one.
+                self.pass(dice.within(0..50));
+                dice.pick(faults)(
+                    &mut self.cluster,
+                    dice.of_any_scale(400..4 * world.setup.lease_ms()),
+                );
+            }
+            self.pass(dice.of_any_scale(4..4000));
+        }
+    }
+
+    fn work_through_blips(&mut self, span_ms: u64) {
+        let world = self.world.clone();
+        let longest_ms = world.setup.settings.upkeep.repair_after.as_millis() as u64 / 3;
+        while self.cluster.now_ms() < span_ms && !world.trace.has_violation() {
+            self.work(8000, &[]);
+            let node = Host::Node(world.dice.within(0..world.setup.nodes));
+            let down_ms = world.dice.within(100..longest_ms);
+            world.trace.note("short outages", format_args!("{node} for {down_ms} ms"));
+            self.cluster.take_down(node, true, down_ms);
+            self.work(down_ms, &[]);
+        }
+    }
+
+    /// Puts an old copy of the ledger on all its members, under gateways that may or may not restart.
+    fn roll_back(&mut self, span_ms: u64) {
+        let world = self.world.clone();
+        self.work(span_ms / 2, &[]);
+        let old = world.etcd.lock().keys.clone();
+        self.work(world.dice.within(5000..15_000), &[]);
+        world.trace.note("rollbacks", old.revision);
+        for member in 0..ETCD_MEMBERS {
+            self.cluster.take_down(Host::Etcd(member), true, 100);
+        }
+        world.etcd.lock().copies.fill(old.clone());
+        world.etcd.lock().keys = old;
+        world.history.lock().rolled_back_ms = Some(self.cluster.now_ms());
+        for gateway in (0..world.setup.gateways).filter(|_| !world.dice.one_in(3)) {
+            self.cluster.take_down(Host::Gateway(gateway), true, world.dice.within(1..5000));
+        }
+        // A gateway's first moments are when it knows least.
+        for _ in 0..10 {
+            self.work(3000, &[]);
+            let gateway = Host::Gateway(world.dice.within(0..world.setup.gateways));
+            self.cluster.take_down(gateway, true, 1);
+        }
+    }
+
+    fn heal(&mut self) {
+        let (world, calm_ms) = (self.world.clone(), self.cluster.now_ms());
+        self.wait_for(|story| {
+            healing::unfinished(&story.world).or_else(|| {
+                let health = story.ask(|client| async move { client.ask_health().await })?;
+                (!health.as_ref().is_ok_and(|of| of.is_healthy())).then(|| format!("{health:?}"))
+            })
+        });
+        world.trace.count("seconds to heal", (self.cluster.now_ms() - calm_ms) as usize / 1000);
+
+        let (rack, one_more) =
+            (world.dice.within(0..world.setup.racks), world.dice.within(0..world.setup.nodes));
+        let is_lost =
+            |&node: &usize| node == one_more || world.setup.rack(Host::Node(node)) == rack;
+        (0..world.setup.nodes)
+            .filter(is_lost)
+            .for_each(|of| self.cluster.crash(Host::Node(of), true));
+        if let Some(Err(error)) =
+            self.ask(|client| async move { client.read_everything(false).await })
+        {
+            world
+                .trace
+                .violate(Promise::Durability, format_args!("without a rack and a node, {error}"));
+        }
+    }
+
+    /// Lets time pass until nothing is `unfinished`.
+    fn wait_for(&mut self, unfinished: impl Fn(&mut Self) -> Option<String>) {
+        let deadline_ms = self.cluster.now_ms() + TIME_TO_HEAL_MS;
+        while !self.world.trace.has_violation()
+            && let Some(what) = unfinished(self)
+        {
+            if self.cluster.now_ms() > deadline_ms {
+                self.world.trace.violate(Promise::Healing, what);
+            }
+            self.pass(INSPECT_EVERY_MS);
+        }
+    }
+
+    /// The result of one call, unless a promise is broken first.
+    fn ask<T: Send + 'static, Call: Future<Output = T> + Send + 'static>(
+        &mut self,
+        call: impl FnOnce(Arc<Client>) -> Call,
+    ) -> Option<T> {
+        let result = Arc::new(Mutex::new(None));
+        self.clients[0].begin(&mut self.cluster, |client| {
+            let (call, result) = (call(client), result.clone());
+            async move { *result.lock() = Some(call.await) }
+        });
+        while self.clients[0].is_busy() && !self.world.trace.has_violation() {
+            self.pass(100);
+        }
+        result.lock().take()
+    }
+
+    fn is_busy(&self) -> bool {
+        self.cluster.has_plans() || self.clients.iter().any(Client::is_busy)
+    }
+
+    fn pass(&mut self, span_ms: u64) {
+        self.cluster.run_for(span_ms);
+        if self.cluster.now_ms() >= self.inspected_ms + INSPECT_EVERY_MS {
+            self.inspected_ms = self.cluster.now_ms();
+            durability::inspect(&self.world);
+            collection::inspect(&self.world);
+            for bay in self.world.disks.lock().bays.iter_mut().filter(|_| self.world.dice.one_in(5))
+            {
+                bay.backup = Some(bay.disk.after_power_loss(false));
+            }
+        }
+    }
+}

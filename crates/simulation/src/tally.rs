@@ -1,0 +1,80 @@
+//! Counting what the ledger's entries did, so that a run which did nothing cannot pass for a test.
+
+use skyweave_ledger::{Decision, Entry, Move, Segment, State, Version};
+
+use crate::history::Step;
+use crate::world::World;
+
+pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &Step) {
+    let (trace, position, version) = (&world.trace, after.position, after.version());
+    match entry {
+        Entry::Commit(commit) => {
+            let what = match (*is_void, version > before.version()) {
+                (true, _) if commit.epoch < before.calendar.fence => "commits fenced",
+                (true, _) => "commits otherwise void",
+                (false, true) => "commits",
+                (false, false) => "commits repeated",
+            };
+            trace.note(what, format_args!("{} at {position}, version {version}", commit.key));
+        }
+        Entry::Decide(term, _) if *term != before.term.number => {
+            trace.note("decisions of former stewards", position);
+        }
+        Entry::Decide(..) if *is_void => trace.note("decisions fenced", position),
+        _ if *is_void => {}
+        Entry::Claim(name, _) => trace.note("terms", name),
+        Entry::Change(change, _) => trace.note("changes", format_args!("{change:?}, {version}")),
+        Entry::Hold(_) => trace.count("holds", 1),
+        Entry::Join(members) => trace.note("joins", format_args!("{members:?}")),
+        Entry::Decide(_, Decision::Beat(_)) => {
+            trace.count("expiries", (after.calendar.horizon > before.calendar.horizon).into());
+        }
+        Entry::Decide(_, decision) => {
+            world.history.lock().last_work_ms = trace.now_ms();
+            tracing::debug!("{decision:?}");
+            on_decision(world, decision, before, after);
+        }
+        Entry::Found(_) | Entry::Place(_) => {}
+    }
+}
+
+fn on_decision(world: &World, decision: &Decision, before: &State, after: &State) {
+    let count = |what| world.trace.count(what, 1);
+    match decision {
+        Decision::Move(_, moves) => {
+            for moved in moves {
+                let Some(segment) = moved_in(before, moved) else { continue };
+                let holders = before.members.having(&segment.holders);
+                count(match moved.added.first() {
+                    None => "copies let go",
+                    Some(added) if holders.contains(&added.node) => "copies mended in place",
+                    Some(added) if is_own(before, segment, added.node) => "copies sent home",
+                    Some(_) => "copies made on stand-ins",
+                });
+            }
+        }
+        Decision::Replace(_, replacements) => {
+            for replacement in replacements {
+                let is_merge = replacement.new.iter().all(|new| new.cell == replacement.old[0].0);
+                count(if is_merge { "merges" } else { "divisions" });
+            }
+        }
+        Decision::Assign(cells, _) => {
+            world.trace.count("cells moved", cells.len());
+            let cells = |state: &State| state.tiling.cells(|_| true).count();
+            world.trace.count("splits for traffic", (cells(after) - cells(before)) / 3);
+        }
+        Decision::Release(node) => world.trace.note("nodes drained", node.0),
+        Decision::Beat(_) => {}
+    }
+}
+
+fn is_own(state: &State, segment: &Segment, node: skyweave_ledger::NodeId) -> bool {
+    state.placement.nodes(segment.cell).is_some_and(|own| own.contains(&node))
+}
+
+/// The segment that a move is about, if it is still there.
+pub(crate) fn moved_in<'a>(state: &'a State, moved: &Move) -> Option<&'a Segment> {
+    let is_meant = |(_, segment): &(Version, &Segment)| segment.id == moved.segment.1;
+    state.catalogs.segments().find(is_meant).map(|(_, segment)| segment)
+}

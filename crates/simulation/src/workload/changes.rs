@@ -1,0 +1,52 @@
+//! What an operator does: retract, drop and expire, join and drain, and ask how things are.
+
+use skyweave_client::Doubt;
+use skyweave_error::Result;
+use skyweave_ledger::{Change, Version};
+use skyweave_protocol::Health;
+
+use super::{Client, within};
+use crate::checkers::candour::Enquiry;
+use crate::checkers::freshness;
+use crate::setup::Host;
+
+impl Client {
+    pub(super) async fn change_catalogs(&self) {
+        let (dice, latest) = (&self.world.dice, self.world.history.lock().acknowledged);
+        let parcel = dice.pick_any(self.sent.lock().iter().cloned());
+        let change = match (dice.within(0..4), parcel) {
+            (0 | 1, Some(parcel)) => {
+                Change::Retract { catalog: parcel.catalog.clone(), key: parcel.key.clone() }
+            }
+            (2, _) => Change::Expire(Version(latest.0.saturating_sub(dice.within(0..5)))),
+            _ => Change::Drop(dice.pick(&["stars", "scratch"]).into()),
+        };
+        self.change(change).await;
+    }
+
+    pub(super) async fn change_nodes(&self) {
+        let (dice, nodes) = (&self.world.dice, self.world.setup.nodes);
+        if dice.one_in(2) {
+            return self.change(Change::Drain(Host::Node(dice.within(0..nodes)).to_string())).await;
+        }
+        let node = Host::Node(nodes - dice.of_any_scale(1..nodes as u64 + 1) as usize);
+        let joining = self.session.ask(|gateway| gateway.far.clone().join(node.to_string()));
+        let joined = within(self.patience(), joining).await;
+        self.world.trace.note("joins asked for", format_args!("{node}, {joined:?}"));
+    }
+
+    pub(crate) async fn ask_health(&self) -> Result<Health> {
+        let enquiry = Enquiry::now(&self.world);
+        let asking = self.session.ask(|gateway| gateway.far.clone().health());
+        let health = within(self.patience().max(std::time::Duration::from_secs(10)), asking).await;
+        health.inspect(|health| enquiry.on_health(&self.world, health))
+    }
+
+    async fn change(&self, change: Change) {
+        let doubt = Doubt::default();
+        let changed = within(self.patience(), self.session.change(&change, &doubt)).await;
+        let changed = changed.map_err(|error| doubt.conclude_change(error));
+        self.world.trace.note("changes asked for", format_args!("{change:?}, {changed:?}"));
+        changed.into_iter().for_each(|version| freshness::on_acknowledgement(&self.world, version));
+    }
+}

@@ -1,0 +1,92 @@
+//! Visits, keys that are sent again with the same rows or with others, and bulk loads in parts.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use skyweave_client::Doubt;
+use skyweave_error::Error;
+use skyweave_ledger::{Part, Version};
+use skyweave_protocol::Ingest;
+
+use super::{Client, within};
+use crate::checkers::{atomicity, exactness, freshness};
+use crate::history::Parcel;
+use crate::stars::table;
+
+impl Client {
+    pub(super) async fn send_visit(&self) {
+        self.send(self.parcel(self.catalog(), self.key(), None)).await;
+    }
+
+    pub(super) async fn send_again(&self) {
+        let count = self.sent.lock().len();
+        if count > 0 {
+            let recent = count - self.world.dice.of_any_scale(1..count as u64 + 1) as usize;
+            let parcel = self.sent.lock().remove(recent);
+            self.send(parcel).await;
+        }
+    }
+
+    /// Sends two different batches under one key, at once.
+    pub(super) async fn send_rival(&self) {
+        let first = self.parcel(self.catalog(), self.key(), None);
+        let rows = self.stars.visit(&self.world.dice, first.rows.len() + 1);
+        let (catalog, key) = (first.catalog.clone(), first.key.clone());
+        join_all(
+            [first, Arc::new(Parcel { catalog, key, part: None, rows })].map(|of| self.send(of)),
+        )
+        .await;
+    }
+
+    pub(super) async fn load_in_parts(&self) {
+        let (catalog, key, count) = (self.catalog(), self.key(), self.world.dice.within(2..5));
+        let part = |index| self.parcel(catalog.clone(), key.clone(), Some(Part { index, count }));
+        // Some loads are never finished.
+        let sent = count - u32::from(self.world.dice.one_in(5));
+        join_all((0..sent).map(|index| self.send(part(index)))).await;
+    }
+
+    fn key(&self) -> String {
+        format!("key{:x}", self.world.dice.id() as u64 >> 16)
+    }
+
+    fn parcel(&self, catalog: String, key: String, part: Option<Part>) -> Arc<Parcel> {
+        let count = self.world.dice.of_any_scale(2..64) as usize;
+        Arc::new(Parcel { catalog, key, part, rows: self.stars.visit(&self.world.dice, count) })
+    }
+
+    async fn send(&self, parcel: Arc<Parcel>) {
+        let (world, Parcel { catalog, key, part, rows }) = (&self.world, &*parcel);
+        let mut matches = Vec::new();
+        for other in ["night", "stars"].into_iter().filter(|_| part.is_none()) {
+            if world.dice.one_in(3) {
+                matches.push((other.to_owned(), self.radius()));
+            }
+        }
+        let (catalog, as_of) = (catalog.clone(), Version::default());
+        let ingest =
+            Ingest { catalog, key: key.clone(), matches: matches.clone(), part: *part, as_of };
+        let (doubt, patience) = (Doubt::default(), self.patience());
+
+        world.trace.note("ingests", format_args!("{:?} to {}", parcel.name(), parcel.catalog));
+        atomicity::on_send(world, &parcel);
+        let count = Some(rows.len() as u64);
+        let sending = self.session.send(&ingest, &doubt, || table(rows), count, Some(patience));
+        let sent = within(patience, sending).await;
+        let result = self.session.conclude(ingest, true, doubt, sent).await;
+        let what = match &result {
+            Ok(_) => "ingests acknowledged",
+            Err(Error::Unavailable(_)) => "ingests unavailable",
+            Err(Error::OutcomeUnknown(_)) => "ingests in doubt",
+            Err(Error::Conflict(_)) => "ingests in conflict",
+            Err(_) => "ingests otherwise refused",
+        };
+        world.trace.note(what, format_args!("{key}, {:?}", result.as_ref().map(|of| of.version)));
+        atomicity::on_result(world, &parcel, &result);
+        if let Ok(receipt) = &result {
+            freshness::on_acknowledgement(world, receipt.version);
+            exactness::on_receipt(world, &parcel, &matches, receipt);
+        }
+        self.sent.lock().push(parcel);
+    }
+}

@@ -1,0 +1,65 @@
+//! All that lies outside the processes, and that the checkers may therefore look at.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use skyweave_cluster::{Gateway, StorageNode};
+use skyweave_store::memory::Memory;
+
+use crate::Bug;
+use crate::dice::Dice;
+use crate::disks::Disks;
+use crate::etcd::Etcd;
+use crate::history::History;
+use crate::network::Network;
+use crate::setup::{Host, Setup};
+use crate::trace::Trace;
+
+/// There is only one thread. The locks are for the sake of traits that demand `Sync`.
+pub(crate) struct World {
+    pub(crate) setup: Setup,
+    pub(crate) bug: Option<Bug>,
+    pub(crate) dice: Dice,
+    pub(crate) trace: Arc<Trace>,
+    pub(crate) network: Mutex<Network>,
+    pub(crate) etcd: Mutex<Etcd>,
+    pub(crate) disks: Mutex<Disks>,
+    pub(crate) history: Mutex<History>,
+    /// The nodes that are running, each with the disk that it was started on.
+    pub(crate) nodes: Mutex<BTreeMap<usize, (Arc<StorageNode>, Memory)>>,
+    pub(crate) gateways: Mutex<BTreeMap<usize, Arc<Gateway>>>,
+    /// Until when each gateway may be out of touch with the ledger.
+    pub(crate) troubled_until_ms: Mutex<Vec<u64>>,
+    pub(crate) ambush: Mutex<Ambush>,
+}
+
+/// A fault that waits for a gateway to be in the middle of something, which chance seldom finds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ambush {
+    None,
+    /// For whoever next makes a call with this name.
+    Set(&'static str),
+    Sprung(Host),
+}
+
+impl World {
+    pub(crate) fn new(seed: u64, bug: Option<Bug>, trace: Arc<Trace>) -> Arc<Self> {
+        let dice = Dice::new(seed);
+        let setup = Setup::draw(&dice);
+        Arc::new(Self {
+            disks: Mutex::new(Disks::new(setup.nodes, bug)),
+            troubled_until_ms: Mutex::new(vec![0; setup.gateways]),
+            ambush: Mutex::new(Ambush::None),
+            network: Mutex::default(),
+            etcd: Mutex::default(),
+            history: Mutex::default(),
+            nodes: Mutex::default(),
+            gateways: Mutex::default(),
+            setup,
+            bug,
+            dice,
+            trace,
+        })
+    }
+}
