@@ -20,7 +20,7 @@ use async_trait::async_trait;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Catalog, Change, Entry, Ledger, Version};
+use skyweave_ledger::{Catalog, Change, Entry, Ledger, State, Version};
 use skyweave_protocol::{
     CatalogSummary, Connect, Heading, Health, Ingest, Metrics, Ping, Prepared, Receipt, Reply,
     Rows, Run, Service, Shipment,
@@ -89,7 +89,15 @@ impl Gateway {
     /// Follows the ledger, greets the nodes and stands by to be the steward, while the process lives.
     pub async fn keep_watch(self: Arc<Self>) {
         let steward = self.steward();
-        tokio::join!(self.roster.follow(), self.keep_enrolling(), steward.stand_by());
+        let is_enrolled = || self.enrolled.initialized();
+        tokio::join!(self.roster.follow(), self.keep_enrolling(), steward.stand_by(is_enrolled));
+    }
+
+    /// The latest state. Until it has greeted the nodes, a gateway can't tell a ledger that has
+    /// lost entries.
+    async fn latest(&self) -> Result<State> {
+        self.enrol().await?;
+        self.roster.latest().await
     }
 
     pub(crate) fn steward(&self) -> Steward {
@@ -121,7 +129,7 @@ impl Service for Gateway {
     }
 
     async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>> {
-        let state = self.roster.latest().await?;
+        let state = self.latest().await?;
         let Some(catalog) = state.catalogs.get(&catalog) else { return Ok(None) };
         let Some(batch) = catalog.batches.get(&key) else { return Ok(None) };
         let _admitted = admit(&self.batches).await?;
@@ -129,18 +137,17 @@ impl Service for Gateway {
     }
 
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {
-        let mut all: Vec<_> = self.roster.latest().await?.catalogs.iter().map(summarise).collect();
+        let mut all: Vec<_> = self.latest().await?.catalogs.iter().map(summarise).collect();
         all.sort_unstable_by(|a, b| a.name.cmp(&b.name));
         Ok(all)
     }
 
     async fn version(self: Arc<Self>) -> Result<Version> {
-        Ok(self.roster.latest().await?.version())
+        Ok(self.latest().await?.version())
     }
 
     async fn change(self: Arc<Self>, change: Change, as_of: Version) -> Result<Version> {
-        self.enrol().await?;
-        let after = self.roster.latest().await?.after(&change, as_of)?;
+        let after = self.latest().await?.after(&change, as_of)?;
         if let Change::Drain(_) = change {
             self.check_racks(&after).map_err(|error| invalid!("{error}"))?;
         }

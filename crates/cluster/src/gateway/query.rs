@@ -112,6 +112,7 @@ impl Gateway {
 
     /// The version to answer at, and a state that reaches it. An old one needs no word from the ledger.
     async fn pin(&self, at: Option<Version>) -> Result<(State, Version)> {
+        self.enrol().await?;
         let is_old = at.is_some_and(|at| at <= self.roster.ledger.known().version());
         let state = if is_old { self.roster.recent().await? } else { self.roster.latest().await? };
         let version = at.unwrap_or(state.version());

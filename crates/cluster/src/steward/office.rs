@@ -18,12 +18,12 @@ const BEATS_MISSED_BEFORE_A_CLAIM: u64 = 3;
 
 impl Steward {
     /// Is the steward whenever no other process is, for as long as this one lives.
-    pub(crate) async fn stand_by(&self) {
+    pub(crate) async fn stand_by(&self, has_greeted: impl Fn() -> bool) {
         let (mut seen, mut silent_seconds) = (Term::default(), 0);
         loop {
             sleep(Duration::from_secs(1)).await;
             // Until it has greeted the nodes, this process can't tell a ledger that has lost entries.
-            if self.roster.sightings().is_empty() {
+            if !has_greeted() {
                 continue;
             }
             let term = self.roster.ledger.known().term;
