@@ -6,6 +6,9 @@
 //!
 //! Each column of each segment is an Arrow stream with a checksum of its own, so a match reads and
 //! checks only the few columns that it needs, however wide the catalog is.
+//!
+//! A pack of a newer format is never deleted, so a flipped bit must not pass for one. Later formats
+//! are to repeat their number in the last two of the checksum's eight bytes, which this one leaves 0.
 
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::ops::Range;
@@ -62,8 +65,9 @@ impl Directory {
         }
         let format = u16::from_le_bytes([kind[6], kind[7]]);
         if format != FORMAT {
+            let is_newer = format > FORMAT && checksum[6..] == kind[6..];
             return Err(io::Error::new(
-                if format > FORMAT { ErrorKind::Unsupported } else { ErrorKind::InvalidData },
+                if is_newer { ErrorKind::Unsupported } else { ErrorKind::InvalidData },
                 format!("it has format {format}, and this Skyweave reads {FORMAT}"),
             ));
         }

@@ -87,11 +87,20 @@ fn a_pack_that_cannot_be_opened_stays_while_it_could_hold_a_last_copy() {
 fn a_pack_of_a_newer_format_is_never_deleted() {
     let real = Real::new();
     let pack = real.pack(1, [0]);
-    overwrite_end(&pack, &[99, 0]);
+    overwrite_end(&pack, b"\x63\0SKYWPK\x63\0");
     for store in [&real.store, &real.reopen()] {
         assert_eq!(sweep(store, 2, []), 0);
         assert!(store.check(id(0), None).unwrap_err().to_string().contains("format 99"));
     }
+}
+
+#[test]
+fn a_pack_whose_format_has_a_flipped_bit_is_deleted_like_any_other() {
+    let real = Real::new();
+    let pack = real.pack(1, [0]);
+    overwrite_end(&pack, &[3, 0]);
+    sweep(&real.store, 2, []);
+    assert!(!pack.exists());
 }
 
 #[test]
