@@ -63,7 +63,11 @@ struct Sweep<'a> {
 impl Sweep<'_> {
     /// What would become of a pack if all the copies that are thought to be sound were.
     fn verdict(&self, name: PackName, notes: &Notes) -> Verdict {
-        self.judge(name, notes, |segment| self.substitutes(name, segment).next().is_none())
+        let is_unreadable = matches!(notes.contents, Contents::Unreadable);
+        self.judge(name, notes, |segment| {
+            let is_ruined = is_unreadable || notes.damaged.contains(&segment.number);
+            self.substitutes(name, segment, is_ruined).next().is_none()
+        })
     }
 
     /// What should become of a pack, given of which kept segments it has the last copy.
@@ -93,16 +97,27 @@ impl Sweep<'_> {
         }
     }
 
-    /// A copy of an earlier epoch will not do: a delayed sweep that does not keep it may yet come.
-    fn substitutes(&self, name: PackName, segment: SegmentId) -> impl Iterator<Item = PackName> {
+    /// A copy of an earlier epoch will not do for a sound one: a delayed sweep that does not keep it
+    /// may yet come. It is still better than one that `is_ruined`.
+    fn substitutes(
+        &self,
+        name: PackName,
+        segment: SegmentId,
+        is_ruined: bool,
+    ) -> impl Iterator<Item = PackName> {
         let copies = self.copies.get(&segment).into_iter().flatten().copied();
-        copies.filter(move |other| *other != name && other.epoch >= name.epoch)
+        copies.filter(move |other| *other != name && (is_ruined || other.epoch >= name.epoch))
     }
 
     /// The kept segments in the span of a pack that have a sound and durable substitute right now.
-    fn replaced(&self, name: PackName) -> io::Result<BTreeSet<SegmentId>> {
+    fn replaced(
+        &self,
+        name: PackName,
+        is_ruined: impl Fn(SegmentId) -> bool,
+    ) -> io::Result<BTreeSet<SegmentId>> {
         let kept = || self.keep.range(name.span()).copied();
-        let others: BTreeSet<_> = kept().flat_map(|kept| self.substitutes(name, kept)).collect();
+        let substitutes = |segment| self.substitutes(name, segment, is_ruined(segment));
+        let others: BTreeSet<_> = kept().flat_map(substitutes).collect();
         let is_held =
             |segment: &SegmentId| match self.packs.note(name, |notes| notes.contents.clone()) {
                 Some(Contents::Segments(held)) => {
@@ -120,6 +135,7 @@ impl Sweep<'_> {
             for Segment { number, columns } in &directory.0 {
                 let segment = other.staging.segment(*number);
                 if wanted.contains(&segment)
+                    && substitutes(segment).any(|substitute| substitute == other)
                     && self.packs.noting(other, *number, reader.verify(columns)).is_ok()
                 {
                     wanted.remove(&segment);
@@ -135,7 +151,7 @@ impl Sweep<'_> {
 
     /// Deletes or rewrites a pack if its bytes bear out that it should be, and says what that freed.
     fn shrink(&self, name: PackName) -> io::Result<u64> {
-        let (opened, contents) = match self.packs.read(name) {
+        let (mut opened, contents) = match self.packs.read(name) {
             Ok((reader, directory)) => {
                 let contents = Contents::from(&directory);
                 (Some((reader, directory)), contents)
@@ -145,7 +161,15 @@ impl Sweep<'_> {
         };
         let Some(mut notes) = self.packs.survey(name) else { return Ok(0) };
         notes.contents = contents;
-        let replaced = self.replaced(name)?;
+        // The notes also hold against a segment any failure to read it, which is no proof.
+        let ruined = opened.as_mut().map(|(reader, directory)| {
+            let suspects = directory.0.iter().filter(|each| notes.damaged.contains(&each.number));
+            let ruined = suspects
+                .filter(|each| reader.verify(&each.columns).is_err_and(|cause| is_damage(&cause)));
+            ruined.map(|each| each.number).collect::<BTreeSet<_>>()
+        });
+        let is_ruined = |of: SegmentId| ruined.as_ref().is_none_or(|all| all.contains(&of.number));
+        let replaced = self.replaced(name, is_ruined)?;
         let is_last = |segment| !replaced.contains(&segment);
         match (self.judge(name, &notes, is_last), opened) {
             (Verdict::Delete, _) => self.packs.remove(name),

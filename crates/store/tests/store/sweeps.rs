@@ -84,6 +84,19 @@ fn a_pack_that_cannot_be_opened_stays_while_it_could_hold_a_last_copy() {
 }
 
 #[test]
+fn a_ruined_copy_goes_even_if_the_sound_one_is_of_an_earlier_epoch() {
+    let real = Real::new();
+    real.pack(1, [0, 1]);
+    let (torn, spoilt) = (real.pack(2, [0]), real.pack(2, [1]));
+    overwrite_end(&torn, b"nonsense");
+    spoil(&spoilt, 1);
+    scrub_all(&real.store);
+    sweep(&real.store, 3, [0, 1]);
+    assert!(!torn.exists() && !spoilt.exists());
+    assert_eq!(readable(&real.store, 0..2), [0, 1]);
+}
+
+#[test]
 fn a_pack_of_a_newer_format_is_never_deleted() {
     let real = Real::new();
     let pack = real.pack(1, [0]);
