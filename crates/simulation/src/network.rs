@@ -74,6 +74,15 @@ impl World {
         }
     }
 
+    /// Loses every message that is on its way to some machines.
+    pub(crate) fn reset_connections(&self, is_reset: impl Fn(Host) -> bool) {
+        let mut network = self.network.lock();
+        let lost: Vec<_> =
+            network.in_flight.extract_if(.., |_, (_, to, _)| is_reset(*to)).collect();
+        drop(network);
+        drop(lost);
+    }
+
     /// The next message that arrives by now, and where.
     pub(crate) fn receive(&self) -> Option<(Host, Delivery)> {
         let now_ms = self.trace.now_ms();

@@ -14,6 +14,9 @@ use crate::world::{Ambush, World};
 
 const INSPECT_EVERY_MS: u64 = 3000;
 
+/// How long the ledger is down while an old copy is put in its place.
+const RESTORING_MS: u64 = 5000;
+
 /// Many times what healing takes, so that only a cluster which is stuck runs out of it.
 const TIME_TO_HEAL_MS: u64 = 400_000;
 
@@ -86,19 +89,27 @@ impl Story {
         let world = self.world.clone();
         self.work(span_ms / 2, &[]);
         let old = world.etcd.lock().keys.clone();
-        self.work(world.dice.within(5000..15_000), &[]);
+        let lost_ms = world.dice.within(5000..15_000);
+        if world.dice.one_in(2) {
+            // This gateway never hears of the entries that are lost.
+            let absence_ms = lost_ms + RESTORING_MS + world.dice.within(4000..10_000);
+            self.cluster.isolate(Host::Gateway(0), absence_ms);
+        }
+        self.work(lost_ms, &[]);
         world.trace.note("rollbacks", old.revision);
         for member in 0..ETCD_MEMBERS {
-            self.cluster.take_down(Host::Etcd(member), true, 100);
+            self.cluster.take_down(Host::Etcd(member), true, RESTORING_MS);
         }
+        world.reset_connections(|to| matches!(to, Host::Etcd(_)));
         world.etcd.lock().copies.fill(old.clone());
         world.etcd.lock().keys = old;
         world.history.lock().rolled_back_ms = Some(self.cluster.now_ms());
-        for gateway in (0..world.setup.gateways).filter(|_| !world.dice.one_in(3)) {
+        for gateway in (1..world.setup.gateways).filter(|_| !world.dice.one_in(3)) {
             self.cluster.take_down(Host::Gateway(gateway), true, world.dice.within(1..5000));
         }
+        self.work(RESTORING_MS + 15_000, &[]);
         // A gateway's first moments are when it knows least.
-        for _ in 0..10 {
+        for _ in 0..5 {
             self.work(3000, &[]);
             let gateway = Host::Gateway(world.dice.within(0..world.setup.gateways));
             self.cluster.take_down(gateway, true, 1);

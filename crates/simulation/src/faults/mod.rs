@@ -54,6 +54,17 @@ impl Cluster {
         }
     }
 
+    /// Keeps a process from hearing anything, while its clock goes on.
+    pub(crate) fn isolate(&mut self, host: Host, span_ms: u64) {
+        self.world.trace.note("isolations", format_args!("{host} for {span_ms} ms"));
+        if self.world.dice.one_in(2) {
+            return self.pause_with(host, span_ms, false);
+        }
+        let servers: BTreeSet<_> = self.world.setup.servers().into_iter().collect();
+        self.cut([host].into(), servers.clone(), span_ms);
+        self.cut(servers, [host].into(), span_ms);
+    }
+
     /// Excuses the gateways that a fault of `host` may keep from renewing their leases.
     fn trouble(&mut self, host: Host, span_ms: u64) {
         for (number, until_ms) in self.world.troubled_until_ms.lock().iter_mut().enumerate() {
@@ -105,10 +116,14 @@ impl Cluster {
     }
 
     fn pause(&mut self, host: Host, span_ms: u64) {
+        self.pause_with(host, span_ms, self.world.dice.one_in(2));
+    }
+
+    fn pause_with(&mut self, host: Host, span_ms: u64, is_frozen: bool) {
         self.trouble(host, span_ms);
         let until_ms = self.now_ms() + span_ms;
         if let Some(process) = self.processes.get_mut(&host) {
-            process.pause(until_ms, self.world.dice.one_in(2));
+            process.pause(until_ms, is_frozen);
             self.world.network.lock().silent.insert(host);
         }
     }
