@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Entry, Ledger, Member, Members, NodeId, Position, State, Status};
+use skyweave_ledger::{Entry, Ledger, Member, Members, NodeId, Position, State, Status, Version};
 use skyweave_protocol::{Connect, Greeting, Hello};
 use skyweave_store::ClusterId;
 use tokio::time::{Instant, sleep};
@@ -15,6 +15,10 @@ use crate::leases::{Lease, Leases};
 use crate::peers::{NodePeer, Peers};
 
 const FOLLOW_EVERY: Duration = Duration::from_millis(500);
+
+/// A process that no node has answered for this long asks them again before it trusts the ledger,
+/// which may have been replaced by an old copy meanwhile. Replacing it takes longer than this.
+const IN_TOUCH_FOR: Duration = Duration::from_secs(10);
 
 /// What came of the last greeting to an address.
 #[derive(Clone)]
@@ -37,13 +41,27 @@ pub(crate) struct Roster {
     /// The highest position that any node has been told of.
     highest_position: Mutex<Position>,
     last_followed: Mutex<Option<Instant>>,
+    /// When the last round of greetings began that some node answered.
+    last_answered: Mutex<Option<Instant>>,
+    /// When the last round began that was made for being out of touch.
+    last_return: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl Roster {
     pub(crate) fn new(ledger: Ledger, connect: Connect, founders: Vec<String>) -> Self {
         let (leases, sightings, highest_position, last_followed) = Default::default();
-        let peers = Peers::new(connect);
-        Self { ledger, peers, founders, leases, sightings, highest_position, last_followed }
+        let (peers, (last_answered, last_return)) = (Peers::new(connect), Default::default());
+        Self {
+            ledger,
+            peers,
+            founders,
+            leases,
+            sightings,
+            highest_position,
+            last_followed,
+            last_answered,
+            last_return,
+        }
     }
 
     pub(crate) fn peer(&self, members: &Members, node: NodeId) -> Result<NodePeer> {
@@ -61,6 +79,9 @@ impl Roster {
 
     /// A state that has everything acknowledged before now, unless the ledger has lost some of it.
     pub(crate) async fn latest(&self) -> Result<State> {
+        if self.is_out_of_touch() {
+            self.get_in_touch().await?;
+        }
         let highest_position = *self.highest_position.lock();
         let state = self.ledger.latest().await?;
         if state.position < highest_position {
@@ -70,6 +91,25 @@ impl Roster {
             )));
         }
         Ok(state)
+    }
+
+    fn is_out_of_touch(&self) -> bool {
+        self.last_answered.lock().is_none_or(|at| at.elapsed() > IN_TOUCH_FOR)
+    }
+
+    /// Greets the nodes once the ledger has answered, and so once the network is back.
+    async fn get_in_touch(&self) -> Result<()> {
+        let (state, reached) = (self.ledger.latest().await?, Instant::now());
+        let mut last_return = self.last_return.lock().await;
+        if let Some(cluster) = state.cluster
+            && self.is_out_of_touch()
+            && last_return.is_none_or(|began| began < reached)
+        {
+            let began = Instant::now();
+            self.greet_all(cluster, &state, None).await;
+            *last_return = Some(began);
+        }
+        Ok(())
     }
 
     /// A state that is a second or so old at most, for work that the ledger will check anyway.
@@ -82,9 +122,18 @@ impl Roster {
         self.latest().await
     }
 
+    /// Appends an entry, unless the ledger has lost some. One more would hide that for good, for it
+    /// could land beyond all that the nodes have seen.
+    pub(crate) async fn propose(&self, entry: &Entry) -> Result<(Version, State)> {
+        if self.is_out_of_touch() || self.ledger.known().position < *self.highest_position.lock() {
+            self.latest().await?;
+        }
+        self.ledger.propose(entry).await
+    }
+
     /// Appends an entry that does no harm twice, so that a doubt about it is only a failure.
     pub(crate) async fn record(&self, entry: &Entry) -> Result<State> {
-        match self.ledger.propose(entry).await {
+        match self.propose(entry).await {
             Ok((_, state)) => Ok(state),
             Err(Error::OutcomeUnknown(problem)) => Err(Error::Unavailable(problem)),
             Err(error) => Err(error),
@@ -117,18 +166,7 @@ impl Roster {
     /// The same, with one more address.
     pub(crate) async fn call_roll_with(&self, newcomer: Option<&String>) -> Result<State> {
         let (cluster, state) = self.found().await?;
-        let mut addresses: BTreeSet<&String> = self.founders.iter().collect();
-        for (node, member) in state.members.iter() {
-            match state.members.status(node) {
-                Status::Left => addresses.remove(&member.address),
-                _ => addresses.insert(&member.address),
-            };
-        }
-        addresses.extend(newcomer);
-        let hello = Hello { cluster, position: state.position };
-        let greetings: Vec<_> = addresses.iter().map(|at| self.greet(at, hello)).collect();
-        let mut answering: Vec<Member> = join_all(greetings).await.into_iter().flatten().collect();
-
+        let mut answering = self.greet_all(cluster, &state, newcomer).await;
         let mut names = BTreeSet::new();
         if let Some(twice) = answering.iter().find(|member| !names.insert(&member.name)) {
             let name = &twice.name;
@@ -146,12 +184,37 @@ impl Roster {
     async fn found(&self) -> Result<(ClusterId, State)> {
         let mut state = self.ledger.known();
         if state.cluster.is_none() {
-            state = self.latest().await?;
+            state = self.ledger.latest().await?;
         }
         if state.cluster.is_none() {
             state = self.record(&Entry::Found(ClusterId::fresh())).await?;
         }
         Ok((state.cluster.ok_or_else(|| Error::internal("the cluster has no name"))?, state))
+    }
+
+    async fn greet_all(
+        &self,
+        cluster: ClusterId,
+        state: &State,
+        newcomer: Option<&String>,
+    ) -> Vec<Member> {
+        let mut addresses: BTreeSet<&String> = self.founders.iter().collect();
+        for (node, member) in state.members.iter() {
+            match state.members.status(node) {
+                Status::Left => addresses.remove(&member.address),
+                _ => addresses.insert(&member.address),
+            };
+        }
+        addresses.extend(newcomer);
+        let began = Instant::now();
+        let hello = Hello { cluster, position: state.position };
+        let greetings: Vec<_> = addresses.iter().map(|at| self.greet(at, hello)).collect();
+        let answering: Vec<Member> = join_all(greetings).await.into_iter().flatten().collect();
+        if !answering.is_empty() {
+            let mut last_answered = self.last_answered.lock();
+            *last_answered = Some(began).max(*last_answered);
+        }
+        answering
     }
 
     async fn greet(&self, address: &str, hello: Hello) -> Option<Member> {

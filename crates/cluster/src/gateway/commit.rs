@@ -31,7 +31,7 @@ impl Gateway {
         entry: &Entry,
     ) -> Result<(Version, State)> {
         staging.meet(Fate::InDoubt);
-        let proposed = self.roster.ledger.propose(entry).await;
+        let proposed = self.roster.propose(entry).await;
         staging.meet(match &proposed {
             Ok((_, state)) => Fate::Committed(state.position),
             Err(Error::OutcomeUnknown(_)) => Fate::InDoubt,

@@ -151,8 +151,7 @@ impl Service for Gateway {
         if let Change::Drain(_) = change {
             self.check_racks(&after).map_err(|error| invalid!("{error}"))?;
         }
-        let (version, _) =
-            self.roster.ledger.propose(&Entry::Change(change.clone(), as_of)).await?;
+        let (version, _) = self.roster.propose(&Entry::Change(change.clone(), as_of)).await?;
         tracing::info!(?change, version = version.0, "changed");
         Ok(version)
     }
