@@ -93,7 +93,7 @@ impl Roster {
         Ok(state)
     }
 
-    fn is_out_of_touch(&self) -> bool {
+    pub(crate) fn is_out_of_touch(&self) -> bool {
         self.last_answered.lock().is_none_or(|at| at.elapsed() > IN_TOUCH_FOR)
     }
 

@@ -32,10 +32,16 @@ impl Shift<'_> {
             scene.state.kept().for_each(|(node, segment)| kept[node.0 as usize].push(segment));
             kept
         });
+        let (kept, roster) = (kept.await?, &self.steward.roster);
+        // The round may have been paused for any time since it looked at the ledger.
+        roster.latest().await?;
+        if roster.is_out_of_touch() {
+            return Ok(());
+        }
         let mut sweeps = Vec::new();
-        for ((node, member), kept) in state.members.iter().zip(kept.await?) {
+        for ((node, member), kept) in state.members.iter().zip(kept) {
             if self.census.of(node).absence.is_none() {
-                let peer = self.steward.roster.peer(&state.members, node)?;
+                let peer = roster.peer(&state.members, node)?;
                 let sweep = Sweep { disk: member.disk, fence: state.calendar.fence, kept };
                 sweeps.push(timeout(SWEEP_TIMEOUT, async move { peer.far.sweep(sweep).await }));
             }
