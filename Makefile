@@ -13,7 +13,7 @@ CARGO_FLAGS := --workspace --release --locked
 CHECKED := $(foreach check,debug-assertions overflow-checks,\
 	--config 'profile.release.$(check)=true' --config 'profile.release.package."*".$(check)=false')
 
-.PHONY: build test audit lint fuzz demo cluster-demo clean tools
+.PHONY: build test simulate audit lint fuzz demo cluster-demo clean tools
 .NOTPARALLEL:
 
 # Asking for examples turns on the features that the tests' dependencies need, as `cargo test` will.
@@ -26,6 +26,12 @@ test: export SKYWEAVE_ETCD ?= $(CURDIR)/.venv/bin/etcd
 test: lint build
 	cargo test $(CARGO_FLAGS) $(CHECKED)
 	$(PYTHON) -m pytest
+
+# A range of seeds is summed up, and a single one is replayed with its trace.
+SEEDS ?= 0..1000
+simulate: tools
+	cargo build $(CARGO_FLAGS) $(CHECKED) --bin simulate --examples
+	$(RELEASE)/simulate $(SEEDS)
 
 # Partitions between real processes, in network namespaces. It needs Linux, iproute2 and root.
 SEED ?= 1

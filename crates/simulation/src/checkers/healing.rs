@@ -68,9 +68,6 @@ fn unfolded(world: &World, state: &State) -> Option<String> {
     let fold_bytes = checkpoint_bytes.max(world.setup.settings.upkeep.least_fold_bytes);
     let keys = world.etcd.lock().keys.values.clone();
     let entries = keys.keys().filter(|key| key.contains("/entries/")).count();
-    world
-        .trace
-        .count("ledgers seen folded", keys.keys().any(|key| key.ends_with("manifest")).into());
     (entries > ENTRIES_LEFT_BY_A_FOLD + 2 * fold_bytes / BYTES_PER_ENTRY)
         .then(|| format!("the log still has {entries} entries"))
 }

@@ -104,8 +104,15 @@ impl Member {
 
     fn apply(&self, transaction: &Transaction) -> Answer {
         let answer = self.world.etcd.lock().keys.apply(transaction);
-        let is_entry = |operation: &Operation| matches!(operation, Operation::Put { key, .. } if key.contains("/entries/"));
-        if answer.passed && transaction.then.iter().any(is_entry) {
+        let writes = |name: &str| {
+            let is_put = |operation: &Operation| match operation {
+                Operation::Put { key, .. } => key.contains(name),
+                _ => false,
+            };
+            answer.passed && transaction.then.iter().any(is_put)
+        };
+        self.world.trace.count("folds", writes("/manifest").into());
+        if writes("/entries/") {
             follow(&self.world, Position(answer.revision));
         }
         answer
@@ -135,6 +142,8 @@ impl EtcdMember for Member {
     }
 
     async fn read(&self, ranges: &[Range]) -> Result<Answer, Failure> {
+        let is_checkpoint = |range: &Range| !range.keys_only && range.start.contains("/chunks/");
+        self.world.trace.count("checkpoints loaded", ranges.iter().any(is_checkpoint).into());
         let (member, ranges) = (self.clone(), ranges.to_vec());
         self.call(async move { Ok(member.own_copy().pages(&ranges)) }).await
     }

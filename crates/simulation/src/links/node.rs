@@ -113,6 +113,10 @@ impl Node for Link {
         self.call("read", wanted, |node, wanted| async move { node.read(wanted).await }).await
     }
 
+    async fn read_all(&self, segments: Vec<SegmentId>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
+        self.call("read all", segments, |node, all| async move { node.read_all(all).await }).await
+    }
+
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>> {
         self.call("holds", segments, |node, all| async move { node.holds(all).await }).await
     }

@@ -42,7 +42,7 @@ impl Client {
         health.inspect(|health| enquiry.on_health(&self.world, health))
     }
 
-    async fn change(&self, change: Change) {
+    pub(super) async fn change(&self, change: Change) {
         let doubt = Doubt::default();
         let changed = within(self.patience(), self.session.change(&change, &doubt)).await;
         let changed = changed.map_err(|error| doubt.conclude_change(error));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use skyweave_client::Doubt;
 use skyweave_error::Error;
-use skyweave_ledger::{Part, Version};
+use skyweave_ledger::{Change, Part, Version};
 use skyweave_protocol::Ingest;
 
 use super::{Client, within};
@@ -16,6 +16,12 @@ use crate::stars::table;
 impl Client {
     pub(super) async fn send_visit(&self) {
         self.send(self.parcel(self.catalog(), self.key(), None)).await;
+    }
+
+    /// Drops a catalog while attempts at its last batch may still linger.
+    pub(super) async fn send_and_drop(&self) {
+        self.send(self.parcel("scratch".into(), self.key(), None)).await;
+        self.change(Change::Drop("scratch".into())).await;
     }
 
     pub(super) async fn send_again(&self) {
