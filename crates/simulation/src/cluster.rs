@@ -154,14 +154,10 @@ impl Cluster {
 impl Drop for Cluster {
     /// Processes and messages hold the world, and it holds them.
     fn drop(&mut self) {
+        self.world.network.lock().silent.extend(self.processes.keys());
         self.processes.clear();
-        let (world, _agenda) = (&self.world, std::mem::take(&mut self.agenda));
-        let servers =
-            (std::mem::take(&mut *world.nodes.lock()), std::mem::take(&mut *world.gateways.lock()));
-        drop(servers);
-        while world.network.lock().next_due_ms() < u64::MAX {
-            let network = std::mem::take(&mut *world.network.lock());
-            drop(network);
-        }
+        self.world.nodes.lock().clear();
+        self.world.gateways.lock().clear();
+        self.world.reset_connections(|_| true);
     }
 }

@@ -4,13 +4,16 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use skyweave_store::memory::{Inode, Memory};
-use skyweave_store::{Epoch, SegmentId, Store};
+use skyweave_store::{Epoch, SegmentId, StagingId, Store};
 
 use crate::Bug;
 use crate::dice::Dice;
 
 /// Far more than a run writes, and more than the steward wants to see free.
 pub(crate) const DISK_BYTES: u64 = 1 << 30;
+
+/// The segments of a pack that pass their checksums.
+type Sound = Arc<[SegmentId]>;
 
 pub(crate) struct Disks {
     pub(crate) bays: Vec<Bay>,
@@ -20,7 +23,7 @@ pub(crate) struct Disks {
     pub(crate) last_harm: Option<Epoch>,
     ignores_syncs: bool,
     /// The sound segments in the bytes at each address, which are held so that it is not reused.
-    packs: HashMap<usize, (Arc<Vec<u8>>, Arc<[SegmentId]>)>,
+    packs: HashMap<usize, (Arc<Vec<u8>>, Sound)>,
 }
 
 /// One node's place for a disk.
@@ -62,7 +65,7 @@ impl Disks {
     }
 
     /// The durable packs whose names begin with `prefix`, and the sound segments in each.
-    pub(crate) fn packs(&mut self, node: usize, prefix: &str) -> Vec<(String, Arc<[SegmentId]>)> {
+    pub(crate) fn packs(&mut self, node: usize, prefix: &str) -> Vec<(String, Sound)> {
         let state = self.bays[node].disk.state();
         let names = state.synced_names.range(prefix.to_owned()..);
         let packs = names
@@ -81,13 +84,13 @@ impl Disks {
 }
 
 /// Asks a store that has nothing but this pack, and so remembers nothing of it.
-fn sound_in(name: &str, bytes: &Arc<Vec<u8>>) -> Arc<[SegmentId]> {
+fn sound_in(name: &str, bytes: &Arc<Vec<u8>>) -> Sound {
     let disk = Memory::default();
     disk.state().names.insert(name.to_owned(), 0);
     disk.state().files.push(Inode { bytes: bytes.clone(), ..Inode::default() });
     let store = Store::on(Arc::new(disk)).expect("a working disk opens");
     let parts: Vec<&str> = name.split('-').collect();
-    let staging: skyweave_store::StagingId = parts[0].parse().expect("a pack names its staging");
+    let staging: StagingId = parts[0].parse().expect("a pack names its staging");
     let [lowest, highest] = [1, 2].map(|part| parts[part].parse().expect("a pack names its span"));
     let span = (lowest..=highest).map(|number| staging.segment(number));
     span.filter(|&segment| store.check(segment, None).is_ok()).collect()

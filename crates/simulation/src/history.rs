@@ -107,7 +107,8 @@ impl History {
                 }
             }
             Entry::Change(Change::Retract { catalog, key }, _) => {
-                if self.loads.remove(&(catalog.clone(), key.clone())).is_none() {
+                let unfinished = self.loads.remove(&(catalog.clone(), key.clone()));
+                if unfinished.is_none() {
                     catalogs[catalog][key].is_retracted = true;
                 }
             }

@@ -24,6 +24,9 @@ pub(crate) struct Network {
     /// By when they are due, and then by when they were sent.
     in_flight: BTreeMap<(u64, u64), (Host, Host, Delivery)>,
     sent: u64,
+    calls: u64,
+    /// The reply channels of calls that will never be answered, by when the calls began.
+    broken: BTreeMap<u64, Box<dyn Send>>,
     /// Until each time, nothing gets from the first machines to the second.
     pub(crate) cuts: Vec<(u64, BTreeSet<Host>, BTreeSet<Host>)>,
     /// Until this time, one message in so many is lost, as many are very late, and as many double.
@@ -86,6 +89,7 @@ impl World {
     /// The next message that arrives by now, and where.
     pub(crate) fn receive(&self) -> Option<(Host, Delivery)> {
         let now_ms = self.trace.now_ms();
+        self.network.lock().broken.clear();
         loop {
             let mut network = self.network.lock();
             let due = network.in_flight.first_entry().filter(|first| first.key().0 <= now_ms)?;
@@ -112,10 +116,10 @@ impl World {
         serve: impl Future<Output = Option<T>> + Send + 'static,
     ) -> Option<T> {
         let ((reply, replied), (abort, abortable)) = (oneshot::channel(), AbortHandle::new_pair());
-        let world = self.clone();
+        let (world, reply) = (self.clone(), Owed::new(self, reply));
         let serve = async move {
             match AssertUnwindSafe(serve).catch_unwind().await {
-                Ok(Some(answer)) => world.send(to, from, || drop(reply.send(answer))),
+                Ok(Some(answer)) => world.send(to, from, || reply.give(answer)),
                 Ok(None) => {}
                 Err(_) => world.trace.violate(Promise::Composure, format_args!("{to} panicked")),
             }
@@ -128,6 +132,34 @@ impl World {
         }
         hang_up.abort = None;
         answer
+    }
+}
+
+/// A reply that is owed. A dying runtime drops its tasks in an order that depends on other threads,
+/// so their callers are not woken then, but afterwards and in turn.
+struct Owed<T: Send + 'static> {
+    world: Arc<World>,
+    call: u64,
+    channel: Option<oneshot::Sender<T>>,
+}
+
+impl<T: Send> Owed<T> {
+    fn new(world: &Arc<World>, channel: oneshot::Sender<T>) -> Self {
+        let mut network = world.network.lock();
+        network.calls += 1;
+        Self { world: world.clone(), call: network.calls, channel: Some(channel) }
+    }
+
+    fn give(mut self, answer: T) {
+        drop(self.channel.take().map(|channel| channel.send(answer)));
+    }
+}
+
+impl<T: Send> Drop for Owed<T> {
+    fn drop(&mut self) {
+        if let Some(channel) = self.channel.take() {
+            self.world.network.lock().broken.insert(self.call, Box::new(channel));
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Counting what the ledger's entries did, so that a run which did nothing cannot pass for a test.
 
-use skyweave_ledger::{Decision, Entry, Move, Segment, State, Version};
+use skyweave_ledger::{Decision, Entry, Move, NodeId, Segment, State, Version};
 
 use crate::history::Step;
 use crate::world::World;
@@ -69,7 +69,7 @@ fn on_decision(world: &World, decision: &Decision, before: &State, after: &State
     }
 }
 
-fn is_own(state: &State, segment: &Segment, node: skyweave_ledger::NodeId) -> bool {
+fn is_own(state: &State, segment: &Segment, node: NodeId) -> bool {
     state.placement.nodes(segment.cell).is_some_and(|own| own.contains(&node))
 }
 

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use skyweave_error::{Error, Result};
-use skyweave_ledger::Entry;
+use skyweave_ledger::{Change, Entry, Version};
 use skyweave_protocol::Receipt;
 
 use super::Promise;
@@ -27,6 +27,20 @@ pub(crate) fn on_step(world: &World, Step { entry, before, after, .. }: &Step) {
         world.trace.violate(Promise::Atomicity, format_args!("{key} was applied twice"));
     } else if !history.sending_of(commit).may_commit {
         world.trace.violate(Promise::Atomicity, format_args!("{key} landed after its last word"));
+    }
+}
+
+/// A retraction or a drop has taken out, by `version`, all that was there when it was asked for.
+pub(crate) fn on_change(world: &World, change: &Change, asked_at: Version, version: Version) {
+    let (catalog, key) = match change {
+        Change::Retract { catalog, key } => (catalog, Some(key)),
+        Change::Drop(catalog) => (catalog, None),
+        _ => return,
+    };
+    let batches = world.history.lock().at(version).get(catalog).cloned().unwrap_or_default();
+    let mut meant = batches.iter().filter(|(other, _)| key.is_none_or(|key| key == *other));
+    if meant.any(|(_, batch)| batch.version <= asked_at && !batch.is_retracted) {
+        world.trace.violate(Promise::Atomicity, format_args!("{change:?} left rows in {version}"));
     }
 }
 

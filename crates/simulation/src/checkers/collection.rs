@@ -57,9 +57,7 @@ impl Reader {
     pub(crate) fn on_reply(self, world: &World, reply: &Result<Reply>) {
         let troubled_until_ms = world.troubled_until_ms.lock()[self.gateway];
         let is_in_touch = troubled_until_ms == 0 || troubled_until_ms + RECOVERY_MS < self.began_ms;
-        // A survey is worked out at once, and needs nothing while its one reply waits.
-        let is_survey = reply.as_ref().is_ok_and(|reply| reply.progress == 1.0 && reply.rows == 0);
-        if is_in_touch && !is_survey {
+        if is_in_touch {
             let calendar = world.history.lock().state.calendar.clone();
             let is_slow = 1000 * (calendar.now.0 - self.epoch.0) > world.setup.lease_ms();
             world.trace.count("replies that outlasted a lease", is_slow.into());

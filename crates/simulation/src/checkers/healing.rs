@@ -37,8 +37,8 @@ fn misplaced(state: &State) -> Option<String> {
         return Some(format!("{} is still draining", node.name));
     }
     // The segments of a dropped catalog or an unfinished load are not worth dividing.
-    let segments = state.catalogs.iter().flat_map(|catalog| catalog.segments.iter());
-    segments.into_iter().find_map(|segment| {
+    let mut segments = state.catalogs.iter().flat_map(|catalog| catalog.segments.iter());
+    segments.find_map(|segment| {
         let (own, holders) =
             (state.placement.nodes(segment.cell), members.having(&segment.holders));
         let is_home = own.is_some_and(|own| {

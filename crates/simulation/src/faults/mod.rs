@@ -12,10 +12,11 @@ use crate::world::Ambush;
 pub(crate) type Fault = fn(&mut Cluster, u64);
 
 /// A run has only some of these, so that one kind is not always hidden by another.
-pub(crate) const FAULTS: [Fault; 20] = [
+pub(crate) const FAULTS: [Fault; 21] = [
     Cluster::crash_one,
     Cluster::crash_one,
     Cluster::crash_rack,
+    Cluster::crash_most_nodes,
     Cluster::crash_all,
     Cluster::pause_one,
     Cluster::set_ambush,
@@ -47,6 +48,11 @@ impl Cluster {
         let (dice, lease_ms) = (&self.world.dice, self.world.setup.lease_ms());
         let (kind, span_ms) = (dice.within(0..4), dice.within(lease_ms / 2..4 * lease_ms));
         self.world.trace.note("ambushes", format_args!("{host}, kind {kind}, for {span_ms} ms"));
+        if dice.one_in(2) {
+            // Otherwise the client has nearly always had its batch committed by another gateway.
+            let gateways = (0..self.world.setup.gateways).map(Host::Gateway).collect();
+            self.cut((0..CLIENTS).map(Host::Client).collect(), gateways, span_ms);
+        }
         match kind {
             0 => self.take_down(host, true, span_ms / 4),
             1 => self.cut([host].into(), (0..ETCD_MEMBERS).map(Host::Etcd).collect(), span_ms),
@@ -105,6 +111,16 @@ impl Cluster {
         self.crash_these("crashes of a rack and one more", &hosts, span_ms);
     }
 
+    /// Leaves some of the sky unreachable, while the ledger and the gateways work.
+    fn crash_most_nodes(&mut self, span_ms: u64) {
+        let nodes = (0..self.world.setup.nodes).filter(|_| !self.world.dice.one_in(3));
+        self.crash_these(
+            "crashes of most nodes",
+            &nodes.map(Host::Node).collect::<Vec<_>>(),
+            span_ms,
+        );
+    }
+
     fn crash_all(&mut self, span_ms: u64) {
         self.crash_these("crashes of everything", &self.world.setup.servers(), span_ms / 8);
     }
@@ -129,8 +145,10 @@ impl Cluster {
     }
 
     fn set_ambush(&mut self, _: u64) {
-        let call =
-            self.world.dice.pick(&["stage", "stage", "copy", "recut", "holds", "stock", "sweep"]);
+        let call = self
+            .world
+            .dice
+            .pick(&["stage", "stage", "stage", "copy", "recut", "holds", "stock", "sweep"]);
         *self.world.ambush.lock() = Ambush::Set(call);
     }
 

@@ -11,7 +11,7 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{
     CatalogSummary, Heading, Health, Ingest, Metrics, Peer, Ping, Prepared, Receipt, Reply, Rows,
-    Run, Service,
+    Run, Service, Want,
 };
 use skyweave_query::Query;
 
@@ -70,7 +70,12 @@ impl Link {
     }
 
     /// Asks for each reply in turn. No process but the one that began them can go on with them.
-    fn pull(self: Arc<Self>, origin: Arc<Gateway>, reader: Reader, replies: Replies) -> Replies {
+    fn pull(
+        self: Arc<Self>,
+        origin: Arc<Gateway>,
+        reader: Option<Reader>,
+        replies: Replies,
+    ) -> Replies {
         let next = move |mut replies: Replies| {
             let (link, world, origin) = (self.clone(), self.world.clone(), origin.clone());
             let serve = move |gateway| async move {
@@ -78,7 +83,9 @@ impl Link {
                     return Err(Error::Unavailable("the gateway has restarted".into()));
                 }
                 let reply = replies.next().await;
-                reply.iter().for_each(|reply| reader.on_reply(&world, reply));
+                if let Some((reader, reply)) = reader.zip(reply.as_ref()) {
+                    reader.on_reply(&world, reply);
+                }
                 Ok(reply.transpose()?.map(|reply| (reply, replies)))
             };
             async move { link.call(serve).await }
@@ -151,9 +158,10 @@ impl Service for Link {
         }
         let (world, number) = (self.world.clone(), self.number);
         let begin = move |gateway: Arc<Gateway>| async move {
-            let began_ms = world.trace.now_ms();
+            // A survey is worked out at once, and needs nothing while its one reply waits.
+            let began_ms = (run.want != Want::Survey).then(|| world.trace.now_ms());
             let replies = gateway.clone().run(run, uploaded).await?;
-            Ok((gateway, Reader::new(&world, number, began_ms), replies))
+            Ok((gateway, began_ms.map(|at_ms| Reader::new(&world, number, at_ms)), replies))
         };
         let (origin, reader, replies) = self.call(begin).await?;
         Ok(self.pull(origin, reader, replies))

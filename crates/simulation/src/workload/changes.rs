@@ -1,5 +1,7 @@
 //! What an operator does: retract, drop and expire, join and drain, and ask how things are.
 
+use std::time::Duration;
+
 use skyweave_client::Doubt;
 use skyweave_error::Result;
 use skyweave_ledger::{Change, Version};
@@ -7,7 +9,7 @@ use skyweave_protocol::Health;
 
 use super::{Client, within};
 use crate::checkers::candour::Enquiry;
-use crate::checkers::freshness;
+use crate::checkers::{atomicity, freshness};
 use crate::setup::Host;
 
 impl Client {
@@ -38,15 +40,18 @@ impl Client {
     pub(crate) async fn ask_health(&self) -> Result<Health> {
         let enquiry = Enquiry::now(&self.world);
         let asking = self.session.ask(|gateway| gateway.far.clone().health());
-        let health = within(self.patience().max(std::time::Duration::from_secs(10)), asking).await;
+        let health = within(Duration::from_secs(30), asking).await;
         health.inspect(|health| enquiry.on_health(&self.world, health))
     }
 
     pub(super) async fn change(&self, change: Change) {
-        let doubt = Doubt::default();
+        let (doubt, asked_at) = (Doubt::default(), self.world.history.lock().state.version());
         let changed = within(self.patience(), self.session.change(&change, &doubt)).await;
         let changed = changed.map_err(|error| doubt.conclude_change(error));
         self.world.trace.note("changes asked for", format_args!("{change:?}, {changed:?}"));
-        changed.into_iter().for_each(|version| freshness::on_acknowledgement(&self.world, version));
+        if let Ok(version) = changed {
+            atomicity::on_change(&self.world, &change, asked_at, version);
+            freshness::on_acknowledgement(&self.world, version);
+        }
     }
 }
