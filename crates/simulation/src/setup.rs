@@ -91,6 +91,7 @@ impl Setup {
             nodes: (0..founders).map(|number| Host::Node(number).to_string()).collect(),
             tiling,
             upkeep,
+            most_calls: if scenario == Scenario::Storm && dice.one_in(8) { 3 } else { 256 },
             accepts_weaker_promise: true,
         };
         let (nodes, gateways) = (founders + dice.within(0..3), dice.within(2..4));

@@ -34,7 +34,7 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
             tracing::debug!("{decision:?}");
             on_decision(world, decision, before, after);
         }
-        Entry::Found(_) | Entry::Place(_) => {}
+        Entry::Found(_) | Entry::Place(_) | Entry::Restore(..) => {}
     }
 }
 

@@ -11,9 +11,10 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{
     CatalogSummary, Heading, Health, Ingest, Metrics, Peer, Ping, Prepared, Receipt, Reply, Rows,
-    Run, Service, Want,
+    Run, Service, Shipment, Want,
 };
 use skyweave_query::Query;
+use skyweave_store::SegmentId;
 
 use crate::checkers::collection::Reader;
 use crate::setup::Host;
@@ -133,6 +134,17 @@ impl Service for Link {
 
     async fn change(self: Arc<Self>, change: Change, as_of: Version) -> Result<Version> {
         self.call_or(Error::OutcomeUnknown, move |gateway| gateway.change(change, as_of)).await
+    }
+
+    async fn back_up(
+        self: Arc<Self>,
+        _: BoxStream<'static, Result<SegmentId>>,
+    ) -> Result<Shipment> {
+        unreachable!("no simulated client backs up")
+    }
+
+    async fn restore(self: Arc<Self>, _: Shipment) -> Result<Version> {
+        unreachable!("no simulated client restores")
     }
 
     async fn join(self: Arc<Self>, address: String) -> Result<String> {
