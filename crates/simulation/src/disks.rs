@@ -58,6 +58,12 @@ impl Disks {
         disk
     }
 
+    /// The highest position of the ledger that any node has been told of.
+    pub(crate) fn highest_position(&self) -> u64 {
+        let open = |bay: &Bay| Store::on(Arc::new(bay.disk.fork())).expect("a working disk opens");
+        self.bays.iter().map(|bay| open(bay).highest_position()).max().unwrap_or(0)
+    }
+
     /// Whether a node would still have a sound copy of `segment` if it lost power now.
     pub(crate) fn has(&mut self, node: usize, segment: SegmentId) -> bool {
         let packs = self.packs(node, &segment.staging.to_string());

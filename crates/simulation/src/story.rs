@@ -88,7 +88,8 @@ impl Story {
     fn roll_back(&mut self, span_ms: u64) {
         let world = self.world.clone();
         self.work(span_ms / 2, &[]);
-        let old = world.etcd.lock().keys.clone();
+        let (old, last_kept) =
+            (world.etcd.lock().keys.clone(), world.history.lock().state.position);
         let lost_ms = world.dice.within(5000..15_000);
         if world.dice.one_in(2) {
             // This gateway never hears of the entries that are lost.
@@ -96,6 +97,10 @@ impl Story {
             self.cluster.isolate(Host::Gateway(0), absence_ms);
         }
         self.work(lost_ms, &[]);
+        // A loss that no node has heard of cannot be noticed, and an idle spell loses nothing.
+        while world.disks.lock().highest_position() <= last_kept.0 && !world.trace.has_violation() {
+            self.work(1000, &[]);
+        }
         world.trace.note("rollbacks", old.revision);
         for member in 0..ETCD_MEMBERS {
             self.cluster.take_down(Host::Etcd(member), true, RESTORING_MS);
