@@ -1,0 +1,97 @@
+# The simulation
+
+The steward had been written and hardly run. Tests on real processes meet a few dozen faults in a
+minute, and cannot repeat one. [`crates/simulation`](../crates/simulation/src) runs the production
+nodes, gateways, steward, log on etcd and client retries on one thread, from one seed.
+
+## How a process is simulated
+
+A crash must kill the tasks that the production code spawns, and a pause must stop their timers.
+
+| option | why not |
+|---|---|
+| One paused runtime for all | Nothing says whose a spawned task is, short of routing every `spawn` through us |
+| `turmoil` | It steps every host at every tick, and a run lasts two minutes or so. Our seams are calls, not sockets |
+| **A paused runtime for each process, stepped when it has mail** | Chosen |
+
+Neither of the others was built, so there are no figures for them. A process without mail is stepped
+every 40 ms (gateways, clients) or 200 ms, so its timers may act that much late. Dropping the runtime is
+a crash, not stepping it is a pause, and `advance` is a jump of the clock. A run costs 0.18 s of a core.
+
+The production code changed in three ways: ids come from a source that a thread can seed, the store's
+disk in memory moved from its tests into the crate, and the client's retries became an asynchronous
+`Session`. Paused time needs tokio's `test-util`, which the whole workspace is therefore built with.
+
+A seed chooses a scenario (70% faults within the promise, 15% beyond it, and 5% each of no faults,
+short outages, and a rolled-back ledger), the cluster, small settings, and half of the faults.
+
+Durability does not wait for the fatal loss. At every commit, replacement and release, and every 3 s,
+it asks whether any way of losing the rest of a rack and a node would leave a segment with no synced
+copy. The allowance for harm is renewed only when the disks are whole and the fence has passed the last
+harm, for until then an entry may land that counts on what was lost.
+
+## What it found
+
+A seed means the same run only on the same code, so these are the seeds as they were then.
+
+| seeds | what was wrong | the fix |
+|---|---|---|
+| 3, 7, 974 | A gateway that had just started answered reads from a rolled-back ledger. Only writes waited for it to greet the nodes | Reads and claims wait too |
+| 414, 435, 107 | A gateway that was paused or cut off through a rollback read from the old ledger, and appended to it. All 16 such runs failed. Pins raise etcd's revision, so such an entry can land beyond all that the nodes have seen, and hide the loss | A process that no node has answered for 10 s greets them before it reads or appends |
+| 231 | A steward that was paused in mid-round sent its sweep after the rollback | It looks at the ledger again first |
+| 448, 1392 | A flipped bit in a pack's format made it "newer", and it was never deleted | A newer format must repeat its number |
+| 73, 301, 705 | A torn or rotten copy stayed for as long as its sound twin was of an earlier epoch | Any sound copy stands in for a ruined one |
+
+I expected wrong answers or lost rows from the steward. There were none: all that it found is in the
+last defence and in the sweep.
+
+The second fix rests on a clock. A gateway whose clock stands still through the whole rollback, or that
+is away for less than 10 s, is still fooled, and the scenario leaves those out. Closing that needs nodes
+to remember which log they heard of, and not only how far it went.
+
+## Mistakes in the simulator
+
+- Replay was not exact at first, and its test said so. A runtime that is dropped ends its tasks in an
+  order that depends on ids which all threads share, and so woke their callers in any order.
+- Seed 103385, alone of the first 10,000, was a rollback that lost no entry. The scenario now goes on
+  until some node has heard of one. The demands after the rollback are the same.
+
+## Can it fail?
+
+The three planted bugs are tests. A disk that skips syncs was caught in 18 of 20 runs, an early
+acknowledgement in 20, and a dropped unit in 20. Then each safeguard was taken out in turn, for 300
+seeds. The rows marked * are from the final code, and the others from a little earlier.
+
+| taken out | runs that failed | checker |
+|---|---|---|
+| the fence, at a commit or a decision * | 5 | durability |
+| the fence, in a sweep | 138 | durability, collection |
+| checksums before a release | 3 | durability |
+| holds | 68 | collection |
+| keeping replaced segments for queries | 3 | collection |
+| keeping a staging that is in doubt | 14 | durability |
+| the node's check of its disk | 31 | durability |
+| the sync of the folder | 300 | durability, candour, collection |
+| the pin before a query | 241 | freshness, rollback |
+| the write in a pin (etcd#20418) | 15 | freshness |
+| the client's doubt | 80 | atomicity |
+| refusing a batch from before a drop * | 1 | atomicity |
+| waiting for a silent node | 6 | patience |
+| unchecked bytes, in `health` | 2 | candour |
+| the term * | **0** | |
+| a replacement's check of its old segments | **0** | |
+| both of those * | 7 | exactness |
+| the ledger's own check of safe copies, at a commit or at a release | **0** | |
+| the write in a deletion (etcd#17780) | **0** | |
+
+The term and the replacement's check cover for each other. I did not find out why the last two rows pass.
+
+## 10,000 seeds
+
+Seeds 200000 to 209999 all pass, in 30 minutes of one core. They made 362,230 commits (601 more were
+fenced), 165,923 merges, 331,607 divisions, 48,029 splits for traffic, 44,373 folds and 7,284 drains.
+2,600 decisions came from former stewards, and 18.9 million rows of answers were checked. A cluster
+was healed, tidy and at rest 18 s after its last fault and call, on average.
+
+No run reached a steward's decision that was fenced within its own term. Not simulated at all: the wire,
+real threads, back-ups, answers too large for one piece, and ledger members that return with old disks.
