@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{TryFutureExt, join_all};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Entry, Ledger, Member, Members, NodeId, Position, State, Status, Version};
@@ -26,6 +26,7 @@ pub(crate) struct Sighting {
     pub(crate) answer: Result<Greeting>,
     /// When it last began to answer, or ceased to.
     pub(crate) since: Instant,
+    began: Instant,
 }
 
 /// The last sighting at each address.
@@ -218,9 +219,11 @@ impl Roster {
     }
 
     async fn greet(&self, address: &str, hello: Hello) -> Option<Member> {
+        let began = Instant::now();
         let greeted = async {
             let peer = self.peers.get(address)?;
-            peer.check(peer.far.greet(hello)).await
+            // A link may first report a failure from before its node came back.
+            peer.check(peer.far.greet(hello).or_else(|_| peer.far.greet(hello))).await
         };
         let answer = greeted.await;
         if let Ok(greeting) = &answer {
@@ -228,9 +231,13 @@ impl Roster {
             *highest_position = greeting.highest_position.max(*highest_position);
         }
         let mut sightings = self.sightings.lock();
+        // A greeting that timed out says nothing against a later one that was answered.
+        if sightings.get(address).is_some_and(|last| last.began > began) && answer.is_err() {
+            return None;
+        }
         let before = sightings.get(address).filter(|last| last.answer.is_ok() == answer.is_ok());
         let since = before.map_or_else(Instant::now, |last| last.since);
-        sightings.insert(address.to_owned(), Sighting { answer: answer.clone(), since });
+        sightings.insert(address.to_owned(), Sighting { answer: answer.clone(), since, began });
         let Greeting { name, rack, disk, .. } = answer.ok()?;
         Some(Member { name, rack, address: address.to_owned(), disk })
     }

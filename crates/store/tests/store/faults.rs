@@ -1,6 +1,6 @@
 //! Losses of power, failed operations and a full disk.
 
-use skyweave_store::ClusterId;
+use skyweave_store::{ClusterId, Disk};
 use skyweave_store::memory::Memory;
 
 use crate::*;
@@ -96,7 +96,7 @@ fn a_full_disk_refuses_and_can_still_be_swept() {
     let (pairs, refusal) = pairs.find_map(|(pair, staged)| Some((pair, staged.err()?))).unwrap();
     assert!(refusal.to_string().contains("the disk is full"), "{refusal}");
     assert_eq!(disk.state().names.len(), 1 + pairs as usize);
-    assert!(store.usage().free_bytes > 12_000);
+    assert!(disk.space().unwrap().free_bytes > 12_000 + store.usage().free_bytes);
 
     let kept: Vec<_> = (0..pairs).map(|pair| 2 * pair).collect();
     let overfull = disk.fork();
