@@ -78,6 +78,10 @@ impl Census {
             let finding = self.of_mut(node);
             match stock {
                 Ok(Stock { lacking, usage, traffic, .. }) => {
+                    // Errands that failed because it died are not held against it when it is back.
+                    finding
+                        .failing
+                        .take_if(|_| finding.stocked.is_some_and(|(of, _)| of != process));
                     (finding.absence, finding.stocked) = (None, Some((process, Instant::now())));
                     (finding.usage, finding.traffic) = (usage, traffic);
                     finding.lacking = lacking.into_iter().collect();

@@ -30,6 +30,9 @@ use crate::roster::Roster;
 /// Between rounds that found nothing to do.
 const IDLE_REST: Duration = Duration::from_secs(1);
 
+/// A round with fewer only keeps up with the night, and the next one need not hurry.
+const REWRITES_OF_A_BACKLOG: usize = 32;
+
 /// The steward shares a machine, so it rests this many times as long as it took to plan.
 const REST_PER_PLANNING: u32 = 10;
 
@@ -110,7 +113,7 @@ impl<'a> Shift<'a> {
         if is_urgent {
             return Ok(true);
         }
-        let is_recutting = self.recut(&state, true).await?;
+        let is_recutting = self.recut(&state, true).await? >= REWRITES_OF_A_BACKLOG;
         self.settled = state.version();
         let decisions = self.plan(&state, move |of| plan::rearrange(of, !is_repairing)).await?;
         let is_rearranging = !decisions.is_empty();
@@ -165,7 +168,7 @@ impl Steward {
         loop {
             let state = shift.look().await?;
             shift.settled = state.version();
-            if !shift.recut(&state, false).await? {
+            if shift.recut(&state, false).await? == 0 {
                 break;
             }
         }

@@ -18,13 +18,13 @@ use super::plan::{self, Rewrite, Scope};
 const REPLACEMENTS_PER_ENTRY: usize = 256;
 
 impl Shift<'_> {
-    /// Says whether any segment was replaced. Cells that have split are divided only if it `divides`.
-    pub(super) async fn recut(&mut self, state: &State, divides: bool) -> Result<bool> {
+    /// Says how many rewrites took effect. Cells that have split are divided only if it `divides`.
+    pub(super) async fn recut(&mut self, state: &State, divides: bool) -> Result<usize> {
         let (settled, staging) = (self.settled, StagingId::fresh());
         let scope = Scope { settled, divides, per_node: self.recutting.items };
         let rewrites = self.plan(state, move |scene| plan::recut(scene, scope, staging)).await?;
         if rewrites.is_empty() {
-            return Ok(false);
+            return Ok(0);
         }
         let mut shares: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
         for (number, rewrite) in rewrites.iter().enumerate() {
@@ -58,7 +58,7 @@ impl Shift<'_> {
             let replaced = some.iter().map(|replacement| replacement.old.len() as u64).sum();
             metrics::counter!("skyweave_segments_replaced_total").increment(replaced);
         }
-        Ok(!replacements.is_empty())
+        Ok(replacements.len())
     }
 
     async fn run(

@@ -1,7 +1,7 @@
 //! Losses of power, failed operations and a full disk.
 
-use skyweave_store::{ClusterId, Disk};
 use skyweave_store::memory::Memory;
+use skyweave_store::{ClusterId, Disk};
 
 use crate::*;
 

@@ -69,9 +69,19 @@ impl Scene {
     /// Where a segment of `cell` should be, given the nodes that can be `counted` on to have it:
     /// on the cell's own nodes, and on the same stand-ins as a new batch would choose.
     fn wanted(&self, cell: Cell, counted: &[NodeId]) -> Nodes {
+        self.wanted_among(cell, counted, |_| true)
+    }
+
+    /// The same, if only those nodes may be given a copy that `have_time`.
+    fn wanted_among(
+        &self,
+        cell: Cell,
+        counted: &[NodeId],
+        have_time: impl Fn(NodeId) -> bool,
+    ) -> Nodes {
         let members = &self.state.members;
         let will_do = |node: NodeId| {
-            self.is_open(node)
+            (self.is_open(node) && have_time(node))
                 || (counted.contains(&node) && members.status(node) == Status::Serving)
         };
         let own = self.state.placement.nodes(cell).into_iter().flatten().copied();

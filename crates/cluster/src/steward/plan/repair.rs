@@ -3,12 +3,16 @@
 //! One comparison covers a lost disk, a stand-in, a drain and a move alike: where a segment should
 //! be, against where it is.
 
-use skyweave_ledger::{Holders, Nodes, Placement, Segment, Version};
+use skyweave_ledger::{Holders, NodeId, Nodes, Placement, Segment, Version};
 
 use super::Scene;
 
 /// With one copy left that answers, the steward waits only this part as long for the others.
 const HASTE: u32 = 4;
+
+/// About what one node can fetch in a round. Each segment costs a file and a sync besides.
+const BYTES_PER_ROUND: u64 = 128 << 20;
+const BYTES_PER_SEGMENT: u64 = 32 << 10;
 
 /// What one segment needs.
 pub(in crate::steward) struct Mend {
@@ -17,6 +21,8 @@ pub(in crate::steward) struct Mend {
     pub(in crate::steward) segment: Segment,
     /// Whether it would not survive a rack and a node as it is.
     pub(in crate::steward) is_endangered: bool,
+    /// The nodes that have it, or that had and are expected back.
+    counted: Nodes,
     pub(in crate::steward) wanted: Nodes,
     pub(in crate::steward) copy_to: Nodes,
     /// The copies that can go, for all that are wanted are there.
@@ -28,7 +34,28 @@ pub(in crate::steward) fn repair(scene: &Scene) -> Vec<Mend> {
     let segments = scene.state.catalogs.segments();
     let mut mends: Vec<_> = segments.filter_map(|(owner, of)| mend(scene, owner, of)).collect();
     mends.sort_by_key(|mend| (!mend.is_endangered, mend.segment.holders.len()));
+    spread(scene, &mut mends);
     mends
+}
+
+/// An empty disk would take all its copies through its one link, and they would be in danger for
+/// as long. So what it has no time for this round goes to stand-ins, who hand it back later.
+fn spread(scene: &Scene, mends: &mut [Mend]) {
+    let members = &scene.state.members;
+    let mut queued_bytes = vec![0; members.iter().len()];
+    for mend in mends.iter_mut().take_while(|mend| mend.is_endangered) {
+        let has_time = |node: NodeId| queued_bytes[node.0 as usize] < BYTES_PER_ROUND;
+        if !mend.copy_to.iter().copied().all(has_time) {
+            let wanted = scene.wanted_among(mend.segment.cell, &mend.counted, has_time);
+            if members.is_safe(&wanted) {
+                mend.copy_to =
+                    wanted.iter().copied().filter(|of| !mend.counted.contains(of)).collect();
+            }
+        }
+        for node in &mend.copy_to {
+            queued_bytes[node.0 as usize] += mend.segment.bytes + BYTES_PER_SEGMENT;
+        }
+    }
 }
 
 fn mend(scene: &Scene, owner: Version, segment: &Segment) -> Option<Mend> {
@@ -59,5 +86,5 @@ fn mend(scene: &Scene, owner: Version, segment: &Segment) -> Option<Mend> {
     let holders = sources.iter().map(|&node| members.holder(node)).collect();
     let (segment, is_endangered) =
         (Segment { holders, ..segment.clone() }, !members.is_safe(&counted));
-    Some(Mend { owner, segment, is_endangered, wanted, copy_to, spare })
+    Some(Mend { owner, segment, is_endangered, counted, wanted, copy_to, spare })
 }

@@ -178,3 +178,14 @@ fn merging_waits_for_a_failing_node_and_then_does_without_it() {
     scene.census.of_mut(failing).failing = Some((scene.now - scene.upkeep.repair_after, scene.now));
     assert!(!rewrites(&scene, 4)[0].nodes.contains(&failing));
 }
+
+#[test]
+fn what_an_empty_disk_has_no_time_for_is_made_safe_on_stand_ins() {
+    let mut scene = Scene::of_ten_nodes();
+    scene.commit((0..192).map(cell), 16 << 20);
+    let lost = scene.state.kept().filter(|(node, _)| node.0 == 0).map(|(_, segment)| segment);
+    scene.census.of_mut(NodeId(0)).lacking = lost.collect();
+    let mends = repair(&scene);
+    let taken_by = |node| mends.iter().filter(|mend| mend.copy_to[..] == [NodeId(node)]).count();
+    assert!(mends.len() > 50 && (0..10).all(|node| (1..=9).contains(&taken_by(node))));
+}
