@@ -51,7 +51,7 @@ def rolled_back(nemesis, names):
 @contextmanager
 def flipped_while_stopped(nemesis, names):
     with killed(nemesis, names):
-        _flip(nemesis, names, ["*.pack", "*.wal", "db"])
+        damage(nemesis, names)
         yield
 
 
@@ -84,6 +84,10 @@ def wipe(nemesis, names):
 def roll_back(nemesis, names):
     for name in names:
         disks.roll_back(_disk(nemesis, name), _old_disk(nemesis, name))
+
+
+def damage(nemesis, names):
+    _flip(nemesis, names, ["*.pack", "*.wal", "db"])
 
 
 def send(nemesis, names, number):

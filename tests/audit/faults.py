@@ -60,6 +60,21 @@ def mid_repair(nemesis):
             nemesis.hold(fault)
 
 
+def before_health(harm, nemesis):
+    """Bad disks are left to answer nearly alone. Nodes start last, so that little is mended."""
+    _prepare(harm, nemesis)
+    victims = nemesis.victims
+    harmed = victims.rack_and("node")
+    nodes = [name for name in victims.all(role="node") if name in harmed]
+    others = [name for name in harmed if name not in nodes]
+    most = victims.most_nodes(but=harmed)
+    with nemesis.fault(harmed + most) as fault:
+        with blows.killed(nemesis, nodes), blows.killed(nemesis, others):
+            harm(nemesis, harmed)
+        with blows.killed(nemesis, most):
+            nemesis.hold(fault)
+
+
 def cold_start(harm, nemesis):
     """Everything starts at once, and one rack's disks are not as they were left."""
     _prepare(harm, nemesis)
@@ -138,6 +153,14 @@ FAULTS = {
         for state, blow in [
             ("running", blows.flipped_while_running),
             ("stopped", blows.flipped_while_stopped),
+        ]
+    },
+    **{
+        f"{verb} a rack and a node, then kill most nodes": partial(before_health, harm)
+        for verb, harm in [
+            ("wipe", blows.wipe),
+            ("roll back", blows.roll_back),
+            ("damage", blows.damage),
         ]
     },
     "kill most of the ledger": partial(

@@ -24,8 +24,8 @@ class Victims:
     def some(self, count, **wanted):
         return self._shuffled(self.all(**wanted))[:count]
 
-    def most_nodes(self):
-        return self.some(len(self.all(role="node")) * 2 // 3, role="node")
+    def most_nodes(self, but=()):
+        return self._shuffled(self.but(but, role="node"))[: len(self.all(role="node")) * 2 // 3]
 
     def rack(self):
         return self.all(rack=self.rack_name())
