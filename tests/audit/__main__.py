@@ -10,10 +10,12 @@ from pathlib import Path
 import numpy as np
 
 from tests.audit import checker, report
+from tests.audit.chores import BACK_UPS, EXPIRIES
 from tests.audit.console import Console
 from tests.audit.faults import FAULTS
+from tests.audit.full_disks import FULL_DISKS
 from tests.audit.partitions import PARTITIONS
-from tests.audit.run import run_local, run_partitioned
+from tests.audit.run import run_local, run_on_small_disks, run_partitioned
 from tests.audit.watch import watch, write_account
 from tests.local_cluster import BINARY
 
@@ -60,6 +62,9 @@ def main():
 
     for name, purpose, run, faults in [
         ("local", "every fault of processes and disks, in a seeded order", run_local, FAULTS),
+        ("expiry", "versions that expire while machines fail", run_local, EXPIRIES),
+        ("backup", "back-ups that are taken while machines fail", run_local, BACK_UPS),
+        ("full", "disks that fill up; needs root", run_on_small_disks, FULL_DISKS),
         ("partitions", "every partition; needs root", run_partitioned, PARTITIONS),
     ]:
         mode = add_mode(name, purpose, act=break_and_check, run=run, faults=faults)

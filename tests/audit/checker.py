@@ -15,6 +15,7 @@ retracted  A retraction follows its batch, and has one version however often it 
            acknowledged batch is always found. Its key stays used, under `durable` and `keys`.
 dropped    A drop follows all that its catalog held, and finds it unless an earlier drop was in
            doubt. From then on the name gives no answer until it is filled again, with fresh keys.
+expired    A version ends only by an `expire`, and within two seconds of it. Its receipts say so.
 marked     Sky is missing only if the caller allows it, and only under faults beyond the promise.
 available  Without one rack and one more process, patient calls succeed, and nothing crashes.
            Only a stream that has begun may raise, and only if a gateway is struck during it.
@@ -33,7 +34,18 @@ import numpy as np
 
 from tests.audit import reference
 from tests.audit.history import History, grouped, has_whole_receipt
-from tests.audit.record import NO_ANSWER, PATIENT_SECONDS, Drop, Ingest, Lookup, Query, Retract
+from tests.audit.record import (
+    NO_ANSWER,
+    PATIENT_SECONDS,
+    Drop,
+    Expire,
+    Ingest,
+    Lookup,
+    Query,
+    Retract,
+)
+
+EXPIRY_SECONDS = 2
 
 
 class Violation(NamedTuple):
@@ -74,6 +86,8 @@ def matches(_, history):
                 inside = reference.once_each(reference.pairs_within(batch.rows, batch.rows, radius))
                 expected[catalog] = np.concatenate([expected[catalog], inside])
         for call in filter(has_whole_receipt, history.calls_by_key[key]):
+            if call.is_expired:
+                continue
             if call.matches.keys() != expected.keys():
                 yield Violation("matches", f"it has matches with {list(call.matches)}", call)
                 continue
@@ -98,13 +112,15 @@ def fresh(record, history):
     receipts = grouped(receipts, lambda call: call.catalog)
     for query in record.only(Query):
         question = query.question
-        if query.error == "NotFound":
-            if all(_must_find(history, receipts, query, each) for each in question.catalogs):
-                yield Violation("fresh", "an acknowledged catalog was not found", query)
-        elif query.version is not None and question.at is not None:
+        owed = (_must_find(history, receipts, query, each) for each in question.catalogs)
+        if query.error == "NotFound" and all(owed):
+            yield Violation("fresh", "an acknowledged catalog was not found", query)
+        if query.version is None:
+            continue
+        if question.at is not None:
             if query.version != question.at:
                 yield Violation("fresh", f"version {question.at} was asked for", query)
-        elif query.version is not None and query.version < (newest := newest_by(query.began)):
+        elif query.version < (newest := newest_by(query.began)):
             yield Violation("fresh", f"version {newest} had been acknowledged", query)
 
 
@@ -193,6 +209,17 @@ def dropped(record, history):
                 yield Violation("dropped", f"there was no {catalog} to answer from", query)
 
 
+def expired(record, history):
+    receipts = list(filter(has_whole_receipt, record.calls))
+    for call in (call for call in receipts if call.is_expired):
+        if call.matches or not history.may_have_expired(call.version, call.ended):
+            yield Violation("expired", "it has matches, or nothing had ended its version", call)
+    answers = [call for call in record.only(Query) if call.error is None]
+    for call in answers + [call for call in receipts if not call.is_expired]:
+        if history.has_expired(call.version, call.began - EXPIRY_SECONDS):
+            yield Violation("expired", "its version had expired", call)
+
+
 def marked(record, _):
     for query in record.only(Query):
         if query.missing and not (query.question.allow_partial and _is_excused(record, query)):
@@ -231,6 +258,7 @@ def explicit(record, _):
         Ingest: ("Unavailable", "OutcomeUnknown", "Conflict"),
         Retract: ("Unavailable", "OutcomeUnknown", "NotFound"),
         Drop: ("Unavailable", "OutcomeUnknown", "NotFound"),
+        Expire: ("Unavailable", "OutcomeUnknown"),
         Lookup: ("Unavailable", "NotFound"),
         Query: ("Unavailable", "NotFound"),
     }
@@ -259,7 +287,7 @@ def _newest_by(calls):
 def _must_find(history, receipts, query, catalog):
     at = query.question.at if query.version is None else query.version
     if at is not None:
-        return history.exists(catalog, at)
+        return history.exists(catalog, at) and not history.may_have_expired(at, query.ended)
     lives = {call.life for call in receipts[catalog] if call.ended < query.began}
     drops = (history.drops_by_life.get((catalog, life), []) for life in lives)
     return any(
@@ -289,6 +317,7 @@ CHECKS = [
     settled,
     retracted,
     dropped,
+    expired,
     marked,
     available,
     live,

@@ -25,6 +25,10 @@ class Console:
         line = self._line(*arguments)
         subprocess.run(line, check=True, stdout=subprocess.DEVNULL, timeout=HEALING_SECONDS)
 
+    def run(self, *arguments):
+        """A command that may fail."""
+        return subprocess.run(self._line(*arguments), capture_output=True, text=True, check=False)
+
     def health(self):
         """What the cluster says of itself, or an empty dict if it does not answer."""
         line = self._line("health", "--json")

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tests.audit.record import Drop, Ingest, Lookup, Query, Retract
+from tests.audit.record import Drop, Expire, Ingest, Lookup, Query, Retract
 from tests.audit.rows import ROW
 
 
@@ -36,6 +36,7 @@ class History:
         self.calls_by_key = grouped(record.only(Lookup), lambda call: call.batch)
         self.retracts_by_key = grouped(record.only(Retract), lambda call: call.batch)
         self.drops_by_life = grouped(record.only(Drop), lambda call: (call.catalog, call.life))
+        self.expiries = [call for call in record.only(Expire) if call.error != "Unavailable"]
         self.batches = {}
         for key, calls in self.calls_by_key.items():
             if receipt := next(filter(has_whole_receipt, calls), None):
@@ -67,6 +68,13 @@ class History:
 
     def exists(self, catalog, version):
         return bool(self._living_keys(catalog, version))
+
+    def may_have_expired(self, version, instant):
+        return any(version < call.before and call.began < instant for call in self.expiries)
+
+    def has_expired(self, version, instant):
+        expiries = (call for call in self.expiries if call.error is None)
+        return any(version < call.before and call.ended < instant for call in expiries)
 
     def last_change(self, life):
         """The version of the last batch or retraction in one life of a catalog."""

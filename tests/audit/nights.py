@@ -61,6 +61,17 @@ NIGHTS = {
         "keep a node away until it is replaced",
         "pause a rack and the leader",
     ],
+    "one fault upon another": [
+        "wipe a rack and a node, then kill most nodes",
+        "roll back a rack and a node, then kill most nodes",
+        "damage a rack and a node, then kill most nodes",
+    ],
+    "expiry": [
+        "expire, and pause gateways in mid-commit",
+        "expire, and roll back a rack and the leader",
+        "expire, and restart everything with an old rack",
+    ],
+    "back-ups": ["back up, and wipe a rack and a node", "back up, and kill most nodes"],
 }
 
 
@@ -72,7 +83,7 @@ class Verdict(NamedTuple):
 def audit(folder, name):
     """The logs are kept, but not the disks, which are large."""
     record = run_local(folder, 1 + list(NIGHTS).index(name), NIGHTS[name])
-    for disks in ("data", "old-disks"):
+    for disks in ("data", "old-disks", "vault"):
         shutil.rmtree(folder / disks, ignore_errors=True)
     violations = [report.describe(each, record) for each in checker.check(record)]
     if violations:

@@ -42,6 +42,11 @@ class Call:
 
 
 @dataclass(kw_only=True)
+class Expire(Call):
+    before: int
+
+
+@dataclass(kw_only=True)
 class OnCatalog(Call):
     catalog: str
     # How often this name had been dropped. Only the client that drops a name writes to it.
@@ -73,6 +78,7 @@ class Lookup(OnBatch):
 
     row_count: int = 0
     parts_awaited: int = 0
+    is_expired: bool = False
     matches: dict[str, np.ndarray] = field(default_factory=dict)
 
 

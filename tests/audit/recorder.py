@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 
 import skyweave
-from tests.audit.record import Drop, Ingest, Lookup, Query, Retract
+from tests.audit.record import Drop, Expire, Ingest, Lookup, Query, Retract
 from tests.audit.reference import NO_PARTNER, PAIR
 from tests.audit.rows import ROW
 
@@ -26,7 +26,7 @@ def _array(table, dtype):
 def _note_receipt(call, receipt):
     if receipt is not None:
         call.version, call.row_count = receipt.version, receipt.rows
-        call.parts_awaited = receipt.parts_awaited
+        call.parts_awaited, call.is_expired = receipt.parts_awaited, receipt.expired
         call.matches = {name: _array(pairs, PAIR) for name, pairs in receipt.matches.items()}
 
 
@@ -92,6 +92,12 @@ class Recorder:
         call = Drop(**fields)
         with self._recording(call):
             call.version = self.sky.drop(call.catalog, timeout=call.timeout_seconds)
+        return call
+
+    def expire(self, **fields):
+        call = Expire(**fields)
+        with self._recording(call):
+            self.sky.expire(call.before, timeout=call.timeout_seconds)
         return call
 
     def ask(self, question, **fields):

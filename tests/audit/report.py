@@ -4,13 +4,15 @@ from collections import Counter
 from dataclasses import replace
 
 from tests.audit.history import grouped
-from tests.audit.record import PATIENT_SECONDS, Ingest, OnBatch, Query
+from tests.audit.record import PATIENT_SECONDS, Expire, Ingest, OnBatch, Query
 
 
 def subject(call):
     if isinstance(call, Query):
         question = call.question
         return question if isinstance(question.left, str) else replace(question, left="a table")
+    if isinstance(call, Expire):
+        return f"the versions before {call.before}"
     return f"{call.catalog}#{call.life}" + (f"/{call.key}" if isinstance(call, OnBatch) else "")
 
 

@@ -4,9 +4,11 @@ from contextlib import suppress
 
 import numpy as np
 
+from tests.audit.chores import BACK_UPS, EXPIRIES
 from tests.audit.console import Console
 from tests.audit.deployment import Deployment
 from tests.audit.faults import FAULTS
+from tests.audit.full_disks import FULL_DISKS, mounted
 from tests.audit.load import Load
 from tests.audit.nemesis import Nemesis, Stuck
 from tests.audit.partitions import PARTITIONS
@@ -21,13 +23,21 @@ OPTIONS = [
     "--repair-after=5",
     "--collect-after=3",
 ]
+LOCAL = FAULTS | EXPIRIES | BACK_UPS | FULL_DISKS
 
 
 def run_local(folder, seed, kinds, binary=BINARY, node_count=10):
     """The record of these faults, in this order. The seed fixes choices, but not their timing."""
     with Cluster(folder, f"--nodes={node_count}", *OPTIONS, binary=binary) as cluster:
         console = Console(binary, cluster.description["url"], cluster.description["token"])
-        return _night(cluster, console, seed, [(kind, FAULTS[kind]) for kind in kinds])
+        return _night(cluster, console, seed, [(kind, LOCAL[kind]) for kind in kinds])
+
+
+def run_on_small_disks(folder, seed, kinds, binary=BINARY, node_count=10):
+    with Cluster(folder, f"--nodes={node_count}", *OPTIONS, binary=binary) as cluster:
+        processes = cluster.processes()
+    with mounted(processes):
+        return run_local(folder, seed, kinds, binary, node_count)
 
 
 def run_partitioned(folder, seed, kinds, binary=BINARY, node_count=10):

@@ -7,7 +7,18 @@ import numpy as np
 import pytest
 
 from tests.audit import checker
-from tests.audit.record import Drop, Fault, Ingest, Lookup, Query, Question, Record, Retract, Wait
+from tests.audit.record import (
+    Drop,
+    Expire,
+    Fault,
+    Ingest,
+    Lookup,
+    Query,
+    Question,
+    Record,
+    Retract,
+    Wait,
+)
 from tests.audit.rows import Universe
 
 RANDOM = np.random.default_rng(1)
@@ -54,6 +65,15 @@ STORY = {
     "nothing to drop": Drop(catalog="c", life=1, **ABSENCE),
     "gone": search(),
     "before doubtful drop": search(11, NEW, at=11),
+    "last": Ingest(catalog="d", key="last", rows=NEW, row_count=len(NEW), version=14),
+    "later": Ingest(catalog="d", key="later", rows=BAD, row_count=len(BAD), version=15),
+    "expiry": Expire(before=15),
+    "not yet expired": search(11, NEW, at=11),
+    "soon expired": search(at=11),
+    "expired": search(at=11),
+    "expired receipt": Lookup(
+        catalog="d", key="last", row_count=len(NEW), version=14, is_expired=True
+    ),
 }
 
 
@@ -94,6 +114,9 @@ LIES = {
     "old rows in a new life": ("exact", {"new life": {"answer": np.concatenate([GOOD, NEW])}}),
     "an answer from before a retraction": ("fresh", {"after retraction": answered(3, BOTH)}),
     "an answer from before a drop": ("fresh", {"after drop": answered(7, GOOD)}),
+    "a stale absence": ("fresh", {"new life": ABSENCE | {"version": 8}}),
+    "a stale refusal": ("fresh", {"new life": REFUSAL | {"version": 8}}),
+    "an absence at another version": ("fresh", {"before drop": ABSENCE | {"version": 8}}),
     "a drop that hides the past": ("fresh", {"before drop": ABSENCE}),
     "a doubtful drop that hides the past": ("fresh", {"before doubtful drop": ABSENCE}),
     "a refused drop applied": ("fresh", {"still there": ABSENCE}),
@@ -116,6 +139,11 @@ LIES = {
     "a dropped catalog left empty": ("dropped", {"after drop": answered(8, NOTHING)}),
     "an answer between lives": ("dropped", {"between lives": answered(8, NOTHING)}),
     "a catalog back after a doubtful drop": ("dropped", {"gone": answered(13, NEW)}),
+    "a version that outlives its expiry": ("expired", {"expired": answered(11, NEW)}),
+    "matches that outlive their expiry": ("expired", {"expired receipt": {"is_expired": False}}),
+    "a receipt that expires unasked": ("expired", {"expiry": {"before": 14}}),
+    "a version that expires unasked": ("fresh", {"expiry": {"before": 11}}),
+    "a refused expiry applied": ("fresh", {"expiry": REFUSAL}),
     "a strange error of a retraction": ("explicit", {"unknown key": {"error": "Conflict"}}),
     "a strange error of a drop": ("explicit", {"refused drop": {"error": "InvalidInput"}}),
 }

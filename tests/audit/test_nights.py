@@ -3,13 +3,15 @@
 import pytest
 
 from tests.audit import report
+from tests.audit.chores import BACK_UP_SECONDS, BACK_UPS, EXPIRIES
 from tests.audit.faults import FAULTS
 from tests.audit.nights import NIGHTS
-from tests.audit.record import Drop, Ingest, Retract
+from tests.audit.record import Drop, Ingest, Lookup, Query, Retract
 
 
 def test_the_nights_meet_every_fault():
-    assert {kind for kinds in NIGHTS.values() for kind in kinds} == FAULTS.keys()
+    kinds = {kind for kinds in NIGHTS.values() for kind in kinds}
+    assert kinds - EXPIRIES.keys() - BACK_UPS.keys() == FAULTS.keys()
 
 
 @pytest.mark.parametrize("name", NIGHTS)
@@ -29,3 +31,10 @@ def test_gateways_are_struck_with_commits_under_way(nights):
             if "mid-commit" in fault.kind:
                 [blow] = (blow for blow in record.gateway_blows if fault.overlaps(blow))
                 assert any(map(blow.overlaps, record.only(Ingest)))
+
+
+def test_the_chores_get_done(nights):
+    expiry, back_ups = (nights[name].result().record for name in ("expiry", "back-ups"))
+    assert any(call.is_expired for call in expiry.only(Lookup))
+    restored = [call for call in back_ups.only(Query) if call.timeout_seconds == BACK_UP_SECONDS]
+    assert any(call.error is None for call in restored)
