@@ -40,6 +40,8 @@ pub(crate) enum Command {
     Node(servers::Node),
     Gateway(servers::Gateway),
     Ledger(servers::Ledger),
+    #[command(hide = true)]
+    LedgerGuard(servers::LedgerGuard),
     Secrets(secrets::Secrets),
     Token(secrets::Token),
     #[command(subcommand)]
@@ -67,6 +69,7 @@ impl Command {
             Self::Node(command) => command.run()?,
             Self::Gateway(command) => command.run()?,
             Self::Ledger(command) => command.run()?,
+            Self::LedgerGuard(command) => command.run()?,
             Self::Secrets(command) => command.run()?,
             Self::Token(command) => command.run()?,
             Self::Bench(command) => return command.run(),

@@ -1,10 +1,12 @@
 //! `skyweave ledger`: a process that becomes one member of the ledger's etcd.
 
+use std::env;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::process::{self, Command, Stdio};
 
-use skyweave_error::{Result, invalid};
-use skyweave_launcher::ledger_member::{LedgerMember, Member};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_launcher::ledger_member::{LedgerMember, Member, guard};
 use skyweave_security::LedgerSecrets;
 
 use super::{ServerOptions, prepare_process};
@@ -52,6 +54,9 @@ impl Ledger {
         let Self { name, listen, peer_listen, members, found, presume_lost, etcd, server } = self;
         let (dir, tls) = (server.dir, LedgerSecrets::load(&server.secrets)?.into());
         prepare_process()?;
+        let mut guard = Command::new(env::current_exe().map_err(Error::internal)?);
+        guard.arg("ledger-guard").arg(&dir).arg(process::id().to_string());
+        guard.stdin(Stdio::null()).stdout(Stdio::null()).spawn().map_err(Error::internal)?;
         let presumed_lost = presume_lost;
         let member = LedgerMember {
             name,
@@ -65,6 +70,19 @@ impl Ledger {
             presumed_lost,
         };
         match member.run()? {}
+    }
+}
+
+/// Pause a member of the ledger while its disk is nearly full. The member starts this itself
+#[derive(clap::Args)]
+pub(crate) struct LedgerGuard {
+    dir: PathBuf,
+    member: u32,
+}
+
+impl LedgerGuard {
+    pub(crate) fn run(self) -> Result<()> {
+        prepare_process().map(|()| guard(&self.dir, self.member))
     }
 }
 

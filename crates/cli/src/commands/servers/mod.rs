@@ -15,7 +15,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
 pub(super) use self::gateway::Gateway;
-pub(super) use self::ledger::Ledger;
+pub(super) use self::ledger::{Ledger, LedgerGuard};
 pub(super) use self::node::Node;
 
 /// Computing has threads of its own, so these only move bytes, and hundreds of processes may share
