@@ -14,6 +14,9 @@ use crate::world::{Ambush, World};
 
 const INSPECT_EVERY_MS: u64 = 3000;
 
+/// Some node must have heard of an entry within this long.
+const HEARING_MS: u64 = 5000;
+
 /// How long the ledger is down while an old copy is put in its place.
 const RESTORING_MS: u64 = 5000;
 
@@ -93,14 +96,17 @@ impl Story {
         let lost_ms = world.dice.within(5000..15_000);
         if world.dice.one_in(2) {
             // This gateway never hears of the entries that are lost.
-            let absence_ms = lost_ms + RESTORING_MS + world.dice.within(4000..10_000);
+            let absence_ms = lost_ms + HEARING_MS + RESTORING_MS + world.dice.within(4000..10_000);
             self.cluster.isolate(Host::Gateway(0), absence_ms);
         }
         self.work(lost_ms, &[]);
         // A loss that no node has heard of cannot be noticed, and an idle spell loses nothing.
-        while world.disks.lock().highest_position() <= last_kept.0 && !world.trace.has_violation() {
+        while world.history.lock().state.position <= last_kept && !world.trace.has_violation() {
             self.work(1000, &[]);
         }
+        self.work(HEARING_MS, &[]);
+        let has_heard = world.disks.lock().highest_position() > last_kept.0;
+        assert!(has_heard || world.trace.has_violation(), "no node heard of the ledger's progress");
         world.trace.note("rollbacks", old.revision);
         for member in 0..ETCD_MEMBERS {
             self.cluster.take_down(Host::Etcd(member), true, RESTORING_MS);
