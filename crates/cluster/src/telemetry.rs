@@ -20,6 +20,8 @@ pub fn install() -> Result<()> {
     let recorded = RECORDED.get_or_init(|| handle);
     // Only two readings with the same number here can be subtracted: a restart resets the counters.
     metrics::gauge!("skyweave_incarnation").set(uuid::Uuid::new_v4().as_fields().0);
+    // An alarm on a counter's rise needs to have seen it at zero.
+    metrics::counter!("skyweave_overloads_total").increment(0);
     // Samples pile up until they are folded into their buckets, even if nobody ever asks for them.
     tokio::spawn(async {
         loop {

@@ -133,6 +133,10 @@ impl EmbeddedLog {
 
 #[async_trait]
 impl Log for EmbeddedLog {
+    async fn absent_members(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     async fn append(&self, entry: Vec<u8>) -> Result<Position> {
         let appended = self.with(move |connection| {
             let transaction = connection.transaction_with_behavior(Immediate)?;

@@ -75,6 +75,11 @@ impl Ledger {
         self.through(pinned).await
     }
 
+    /// The log's members that are not serving it just now.
+    pub async fn absent_members(&self) -> Vec<String> {
+        self.log.absent_members().await
+    }
+
     /// The state to fold the log into, if the entries outweigh `least_bytes` and the last
     /// checkpoint too. So checkpoints at most double what is written.
     pub fn due_for_folding(&self, least_bytes: usize) -> Option<State> {

@@ -48,6 +48,9 @@ pub trait Log: Send + Sync {
     ///
     /// The entries since the checkpoint before it are kept, for followers that are a little behind.
     async fn fold(&self, checkpoint: Checkpoint) -> Result<()>;
+
+    /// Those of the machines that should have a copy of the log which are not serving it just now.
+    async fn absent_members(&self) -> Vec<String>;
 }
 
 /// Refuses a checkpoint that would hide entries yet to be appended.

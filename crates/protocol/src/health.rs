@@ -9,6 +9,8 @@ use skyweave_store::Usage;
 pub struct Health {
     /// Every node that has joined.
     pub nodes: Vec<NodeHealth>,
+    /// The addresses of the ledger's members that are not serving.
+    pub absent_ledger_members: Vec<String>,
     /// The gateway that is the steward, or last was.
     pub steward: Option<String>,
     /// The latest version.
@@ -29,6 +31,7 @@ impl Health {
     /// Whether all data is fully replicated, on disks that have been checked since they came back.
     pub fn is_healthy(&self) -> bool {
         self.endangered_segments == 0
+            && self.absent_ledger_members.is_empty()
             && self.nodes.iter().all(|node| node.usage.unchecked_bytes == 0)
     }
 }

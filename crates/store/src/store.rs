@@ -109,7 +109,7 @@ impl Store {
             return Ok(());
         }
         let problem = format!(
-            "{bytes} bytes are needed, and {reserve_bytes} of the {} left are in reserve",
+            "{bytes} bytes are needed, {} are left, and {reserve_bytes} must stay free",
             space.free_bytes
         );
         Err(io::Error::new(ErrorKind::StorageFull, problem))

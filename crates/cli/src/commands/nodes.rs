@@ -51,6 +51,7 @@ impl Health {
         let mut report = json!({
             "healthy": health.is_healthy(),
             "steward": health.steward,
+            "absent_ledger_members": health.absent_ledger_members,
             "version": health.version,
             "oldest_version": health.oldest_version,
             "unfinished_loads": health.unfinished_loads,

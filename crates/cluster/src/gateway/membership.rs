@@ -85,7 +85,9 @@ impl Gateway {
 
     /// Asks every node what it has, for the ledger knows only what each once confirmed.
     pub(super) async fn assess(&self) -> Result<Health> {
-        let state = self.roster.call_roll().await?;
+        let (state, absent_ledger_members) =
+            tokio::join!(self.roster.call_roll(), self.roster.ledger.absent_members());
+        let state = state?;
         self.check_founded(&state)?;
         let (members, mut census) = (&state.members, Census::default());
         census.update(&self.roster, &self.roster.sightings(), &state, Duration::ZERO).await;
@@ -98,6 +100,7 @@ impl Gateway {
         };
         let mut health = Health {
             nodes: members.iter().map(node_health).collect(),
+            absent_ledger_members,
             steward: state.term.steward.clone(),
             version: state.version(),
             oldest_version: state.calendar.horizon,

@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use skyweave_error::{Error, Result, invalid};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::protocol::{Answer, EtcdMember, Failure, Range, Transaction};
 
@@ -15,6 +16,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// Silence for this long brings in the next member. A request that went to a leader who then died
 /// is never answered, so this also bounds the time lost after an election.
 const HEDGE: Duration = Duration::from_millis(100);
+const ROLL_CALL: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(10);
 /// No copy is sent this near the deadline. It would be cut off unanswered, and so leave in doubt a
 /// request that every member had refused.
@@ -68,6 +70,14 @@ impl Members {
         transaction: &Transaction,
     ) -> Result<Answered, Unanswered> {
         self.ask(deadline, |member| member.transact(transaction)).await
+    }
+
+    /// The names of the members that do not answer a read, as one without a leader does not.
+    pub(super) async fn failing(&self, ranges: &[Range]) -> Vec<String> {
+        let reads = self.members.iter().map(|member| timeout(ROLL_CALL, member.read(ranges)));
+        let answers = self.members.iter().zip(join_all(Vec::from_iter(reads)).await);
+        let failed = answers.filter(|(_, answer)| !matches!(answer, Ok(Ok(_))));
+        failed.map(|(member, _)| member.name().to_owned()).collect()
     }
 
     /// Reads from any member that has `reached` the revision given.

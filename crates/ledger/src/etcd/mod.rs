@@ -100,6 +100,10 @@ impl EtcdLog {
 
 #[async_trait]
 impl Log for EtcdLog {
+    async fn absent_members(&self) -> Vec<String> {
+        self.members.failing(&[protocol::Range::key(&self.keys.head())]).await
+    }
+
     async fn append(&self, entry: Vec<u8>) -> Result<Position> {
         self.append_once(entry).await
     }
