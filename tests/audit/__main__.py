@@ -36,6 +36,7 @@ def break_and_check(options):
         (folder / "record.pickle").write_bytes(pickle.dumps(record))
         sys.exit(f"{len(violations)} violations; the logs and the record are in {folder}")
     shutil.rmtree(folder)
+    print("0 violations")
 
 
 def watch_and_check(options):
