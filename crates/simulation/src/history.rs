@@ -5,8 +5,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use skyweave_ledger::{Change, Commit, Entry, Part, Position, State, Version};
+use skyweave_ledger::{Change, Commit, Entry, NodeId, Part, Position, State, Status, Version};
 use skyweave_reference::Source;
+use skyweave_store::Epoch;
 
 use crate::checkers;
 use crate::world::World;
@@ -61,6 +62,8 @@ pub(crate) struct History {
     pub(crate) acknowledged: Version,
     pub(crate) last_work_ms: u64,
     pub(crate) rolled_back_ms: Option<u64>,
+    /// When each node was last draining, if it has been called back since.
+    pub(crate) recalled: BTreeMap<NodeId, Epoch>,
     /// From version 1 on.
     versions: Vec<Catalogs>,
     loads: BTreeMap<(String, String), Batch>,
@@ -143,6 +146,12 @@ impl World {
         let step = Step { entry, is_void, before, after: history.state.clone() };
         if let (Entry::Change(Change::Drop(name), as_of), false) = (&step.entry, is_void) {
             history.loads.retain(|whose, load| whose.0 != *name || load.version > *as_of);
+        }
+        for node in step.after.members.serving() {
+            let was_known = (node.0 as usize) < step.before.members.iter().len();
+            if was_known && step.before.members.status(node) != Status::Serving {
+                history.recalled.insert(node, step.after.calendar.now);
+            }
         }
         if step.after.version() > step.before.version() {
             history.add_version(&step.entry);

@@ -9,7 +9,7 @@ use crate::tally::moved_in;
 use crate::world::World;
 
 pub(crate) fn on_step(world: &World, Step { entry, before, .. }: &Step) {
-    let (Scenario::Blips, Entry::Decide(_, Decision::Move(_, moves))) =
+    let (Scenario::Blips, Entry::Decide(_, Decision::Move(planned, moves))) =
         (world.setup.scenario, entry)
     else {
         return;
@@ -18,7 +18,16 @@ pub(crate) fn on_step(world: &World, Step { entry, before, .. }: &Step) {
     for segment in copied.filter_map(|moved| moved_in(before, moved)) {
         let (own, holders) =
             (before.placement.nodes(segment.cell), before.members.having(&segment.holders));
-        let is_serving = |node| before.members.serving().any(|other| other == node);
+        // A copy that was planned for a drain may land just after the drain is called off.
+        let is_serving = |node| {
+            before.members.serving().any(|other| other == node)
+                && world
+                    .history
+                    .lock()
+                    .recalled
+                    .get(&node)
+                    .is_none_or(|recalled| recalled < planned)
+        };
         if own.is_some_and(|own| own.iter().all(|&of| holders.contains(&of) && is_serving(of))) {
             world.trace.violate(Promise::Patience, format_args!("{segment:?} was copied"));
         }
