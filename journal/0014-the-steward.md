@@ -73,7 +73,15 @@ waking. So the client sends a version that it knew of, and keeps the same one wh
 
 **Balancing waited for merging to rest**, which under steady ingest it never does.
 
+**A review found five more ways for one thing to hold up the rest:** a full disk that did not look full,
+for the store's reserve was counted as free; a node that had left and was still waited for; a drain that
+ended before a bulk load on that node had committed; a target that could reach none of its sources; and
+segments' sizes guessed from the mean row, which let a merge take 1.65 GB.
+
 ## Left open
+
+Repair of very many tiny segments is slow: about 1,000 a second on an overloaded machine, where one
+audit's 270,697 took 210 s against its limit of 120. Merging first would have left fewer to copy.
 
 A round looks at every segment, so the steward rests ten times as long as it planned for. That has not
 been measured beyond about 100,000 segments.

@@ -34,6 +34,13 @@ for a case with an absent member that could be proved safe from the disks alone,
 The price is that we write etcd's log and snapshot files, and read its database. They have been tried with
 3.4.23 only. Every restart also copies the whole ledger: 6 to 11 s for 100 MB, at a load of 260.
 
+## A full disk
+
+An audit filled the members' disks, and etcd died. Restarting it would need a supervisor, and the member's
+process is etcd itself. So a child of it watches the disk, pauses it under 72 MiB and wakes it above 80.
+The same run then passed. It is a crude tool: it cannot tell its own pause from an operator's, a paused
+member ignores SIGTERM, and if the child is killed during a pause, the member stays paused.
+
 ## Damage
 
 Logs and snapshots have checksums, which the launcher now checks. The database has none. etcd's check at

@@ -93,5 +93,10 @@ fenced), 165,923 merges, 331,607 divisions, 48,029 splits for traffic, 44,373 fo
 2,600 decisions came from former stewards, and 18.9 million rows of answers were checked. A cluster
 was healed, tidy and at rest 18 s after its last fault and call, on average.
 
+After the last changes, seeds 500000 to 509999 were run, and 509671 failed the checker of patience. A
+drain was called off 4 ms before a copy that had been planned for it landed, and the checker blamed an
+outage. It now excuses a copy that was planned no later than the epoch of the recall. A second reader
+agreed, and all 10,000 then passed. The table above was not made again.
+
 No run reached a steward's decision that was fenced within its own term. Not simulated at all: the wire,
 real threads, back-ups, answers too large for one piece, and ledger members that return with old disks.
