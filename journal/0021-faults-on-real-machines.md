@@ -41,7 +41,7 @@ It found no violation, and the 17 nights had no wrong answer and no failed visit
 | two racks' clocks jump by 400 days, in opposite ways | 182 (1,116) ms | |
 | a rack and a node come back with empty disks | 429 (954) ms | after 37 s |
 | a rack and a node are destroyed | 431 (842) ms | after 48 s, of which 30 are the wait |
-| they are replaced by empty machines, one by one | 122 to 161 (2,181) ms | throughout; each was refilled in about 40 s |
+| they are replaced by empty machines, one by one | 122 to 161 (2,181) ms, and 311 in the night after | throughout; each was refilled in about 40 s |
 
 Most of the time after a restart goes on reading the disks through. Slow disks were only simulated.
 
@@ -59,3 +59,13 @@ they were in danger for twice as long. On a disk of a terabyte that would be hou
 So we built both: refill it directly (a24998f), or give stand-ins whatever it has no time for in this
 round, and hand that back later. One node was wiped 3 s into each of six nights, alternately.
 
+| | safe again after | visits' p99 |
+|---|--:|--:|
+| directly | 5, 6, 6 s | 102, 250, 170 ms |
+| through stand-ins | 5, 5, 6 s | 77, 125, 99 ms |
+
+**That comparison failed to compare them.** The logs show the first design sending copies to 19 nodes
+in all three runs: the victim had died in the middle of an errand, and was shunned, as the four above
+were. The nights differ too, so the p99s say nothing. What we do know is that one link needs 30 to 40 s
+for a node's 1.3 GB, and all the links together 5 or 6. We kept the second design, which gets that by
+intent and not by luck. It costs sending the disk twice.
