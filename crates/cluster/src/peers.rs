@@ -4,9 +4,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::array::ArrayRef;
 use parking_lot::Mutex;
 use skyweave_error::Result;
-use skyweave_protocol::{Connect, Node, Patience, Peer};
+use skyweave_protocol::{Connect, Node, Patience, Peer, Wanted, race};
 
 /// A read that takes this long is raced even though its node answers, for its disk may be stuck.
 pub(crate) const PATIENCE: Patience =
@@ -33,4 +34,13 @@ impl Peers {
         known.insert(address.to_owned(), peer.clone());
         Ok(peer)
     }
+}
+
+/// Reads from the first of `holders` that can answer, leaving those that have been silent for last.
+pub(crate) async fn read_from(
+    mut holders: Vec<NodePeer>,
+    wanted: &Wanted,
+) -> Result<Vec<ArrayRef>> {
+    holders.sort_by_key(|peer| peer.is_suspect(PATIENCE));
+    race(holders, PATIENCE, |peer| async move { peer.far.read(wanted.clone()).await }).await
 }

@@ -1,6 +1,7 @@
 //! The cores and the working memory of a process, and the queues for them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use skyweave_error::{Error, Result};
@@ -140,4 +141,18 @@ pub(crate) fn start<T: Send + 'static>(
     work: impl Future<Output = Result<T>> + Send + 'static,
 ) -> impl Future<Output = Result<T>> + Send + Unpin {
     AbortOnDropHandle::new(tokio::spawn(work)).map(|joined| joined.map_err(Error::internal)?)
+}
+
+/// Takes `permits` if they come free within `patience`. Otherwise that counts as an overload.
+pub(crate) async fn take_turn(
+    room: &Arc<Semaphore>,
+    permits: u32,
+    patience: Duration,
+) -> Option<OwnedSemaphorePermit> {
+    let turn = tokio::time::timeout(patience, room.clone().acquire_many_owned(permits)).await;
+    let turn = turn.ok().and_then(Result::ok);
+    if turn.is_none() {
+        metrics::counter!("skyweave_overloads_total").increment(1);
+    }
+    turn
 }

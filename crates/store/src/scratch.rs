@@ -63,6 +63,11 @@ impl Scratch {
             .map_err(|cause| Error::writing(&self.space.folder, &cause))
     }
 
+    /// Whether this share has any file, and so anything to confirm.
+    pub fn has_spilled(&self) -> bool {
+        !self.spilled.lock().is_empty()
+    }
+
     /// Succeeds if every file that this share spilled still has the bytes that were written.
     pub fn confirm(&self) -> Result<()> {
         let spilled = self.spilled.lock().clone();

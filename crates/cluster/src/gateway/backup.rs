@@ -7,11 +7,11 @@ use arrow::array::RecordBatch;
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Holders, Layout, Members, Placement, Segment};
-use skyweave_protocol::{Shipment, race};
+use skyweave_protocol::Shipment;
 use skyweave_store::SegmentId;
 
 use super::Gateway;
-use crate::peers::{NodePeer, PATIENCE};
+use crate::peers::read_from;
 use crate::workers::start;
 
 /// No more segments than this wait in memory, however slow the caller is.
@@ -60,11 +60,7 @@ impl Gateway {
         let mut nodes: Vec<_> = segment.holders.iter().map(|holder| holder.node).collect();
         nodes.sort_by_key(|&node| Placement::affinity(segment.cell, node));
         let peers = nodes.into_iter().map(|node| self.roster.peer(members, node));
-        let mut peers = peers.collect::<Result<Vec<_>>>()?;
-        peers.sort_by_key(|peer| peer.is_suspect(PATIENCE));
-        let id = segment.id;
-        let read = |peer: NodePeer| async move { peer.far.read((id, None)).await };
-        let columns = race(peers, PATIENCE, read).await?;
+        let columns = read_from(peers.collect::<Result<_>>()?, &(segment.id, None)).await?;
         RecordBatch::try_new(layout.schema_of(segment.versions), columns).map_err(Error::internal)
     }
 }

@@ -75,7 +75,7 @@ impl Gateway {
             .collect();
         let carried = uploads.iter().map(|(segment, kept)| (*segment, kept.rows.clone())).collect();
         let piece = self.send(&job, units, carried).await?;
-        if !uploads.is_empty() {
+        if uploads.values().any(|kept| kept.scratch.has_spilled()) {
             let confirm = move || uploads.values().try_for_each(|kept| kept.scratch.confirm());
             self.workers.blocking(confirm).await?;
         }

@@ -32,6 +32,7 @@ use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
 use crate::roster::Roster;
 use crate::steward::Steward;
+use crate::workers::take_turn;
 use crate::{Upkeep, Workers, telemetry};
 
 /// A call waits this long for its turn. After that, its sender had better try another gateway.
@@ -107,9 +108,7 @@ impl Gateway {
 }
 
 async fn admit(calls: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
-    let turn = tokio::time::timeout(WAIT_FOR_A_TURN, calls.clone().acquire_owned()).await;
-    turn.ok().and_then(Result::ok).ok_or_else(|| {
-        metrics::counter!("skyweave_overloads_total").increment(1);
+    take_turn(calls, 1, WAIT_FOR_A_TURN).await.ok_or_else(|| {
         Error::Unavailable("the gateway is overloaded; try again, or send less at once".into())
     })
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use skyweave_error::{Error, Result};
+use skyweave_error::Result;
 use skyweave_ledger::{Batch, Catalog, Load, Snapshot, State, Version};
 use skyweave_protocol::{Ingest, Matches, Receipt, Timings};
 use skyweave_query::{Binding, Plan, Query, Source, Task};
@@ -87,7 +87,7 @@ impl Gateway {
         let cells = plan.cells();
         let replies = self.dispatch(self.job(plan, state), cells);
         let batches = replies.map_ok(|reply| reply.batches).try_concat().await?;
-        Ok::<_, Error>(Matches { catalog: name, schema, batches })
+        Ok(Matches { catalog: name, schema, batches })
     }
 }
 

@@ -47,6 +47,9 @@ pub(super) struct Sorted {
 impl Gateway {
     /// Succeeds if no row of `sorted` that waited on disk was damaged there. Ask after the last use.
     pub(super) async fn confirm(&self, sorted: &Sorted) -> Result<()> {
+        if !sorted.scratch.has_spilled() {
+            return Ok(());
+        }
         let scratch = sorted.scratch.clone();
         self.workers.blocking(move || scratch.confirm()).await
     }

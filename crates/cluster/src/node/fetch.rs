@@ -10,13 +10,13 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{NodeId, Segment};
-use skyweave_protocol::{Addresses, Connect, Node, Patience, Wanted, Work, race};
+use skyweave_protocol::{Addresses, Connect, Node, Patience, Wanted, Work};
 use skyweave_query::Slice;
 use skyweave_store::{Scratch, SegmentId, batch_bytes, nameless};
 
 use super::StorageNode;
 use crate::Workers;
-use crate::peers::{PATIENCE, Peers};
+use crate::peers::{PATIENCE, Peers, read_from};
 use crate::shelf::{Fetched, Kept};
 
 /// Other nodes' segments are kept on disk up to this size, since neighbouring units want the same.
@@ -104,10 +104,7 @@ impl Fetcher {
     ) -> Result<Vec<ArrayRef>> {
         let known = |holder| addresses.iter().find(|(node, _)| *node == holder);
         let peers = holders.into_iter().filter_map(known).map(|(_, at)| self.peers.get(at));
-        let mut peers = peers.collect::<Result<Vec<_>>>()?;
-        peers.sort_by_key(|peer| peer.is_suspect(PATIENCE));
-        let wanted = &wanted;
-        race(peers, PATIENCE, |peer| async move { peer.far.read(wanted.clone()).await }).await
+        read_from(peers.collect::<Result<_>>()?, &wanted).await
     }
 
     /// Lets go of segments that a unit failed on, in case their files are what is damaged.

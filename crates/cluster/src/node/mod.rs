@@ -19,11 +19,11 @@ use skyweave_protocol::{
 use skyweave_query::Piece;
 use skyweave_store::{DiskId, Scratch, SegmentId, StagingId, Store, batch_bytes, fresh_id};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
 
 use self::fetch::Fetcher;
 use self::traffic::Traffic;
 use crate::shelf::{Fetched, Shelf};
+use crate::workers::take_turn;
 use crate::{Workers, telemetry};
 
 /// Past this much that waits for the disk, a request waits to join it, and is then refused.
@@ -89,9 +89,7 @@ impl StorageNode {
         work: impl FnOnce(&Store) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let kib = (bytes >> 10).clamp(LEAST_WAITING_KIB, MOST_WAITING_KIB) as u32;
-        let room = timeout(WAIT_FOR_ROOM, self.free_kib.clone().acquire_many_owned(kib)).await;
-        let room = room.ok().and_then(Result::ok).ok_or_else(|| {
-            metrics::counter!("skyweave_overloads_total").increment(1);
+        let room = take_turn(&self.free_kib, kib, WAIT_FOR_ROOM).await.ok_or_else(|| {
             let name = &self.name;
             Error::Unavailable(format!("the disk of node {name} is not keeping up; try again"))
         })?;

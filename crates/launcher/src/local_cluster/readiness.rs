@@ -4,7 +4,7 @@ use std::net::TcpStream;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use skyweave_client::{Call, Health, Sky, Status};
+use skyweave_client::{Call, Health, NodeHealth, Sky, Status};
 use skyweave_error::{Error, Result};
 use skyweave_security::LedgerSecrets;
 
@@ -66,10 +66,7 @@ impl LocalCluster {
         self.with_role(Role::Gateway).try_for_each(|gateway| {
             self.await_that(gateway, all, || {
                 let health = self.health(&self.url_of(&gateway.address))?;
-                let silent = health
-                    .nodes
-                    .iter()
-                    .find(|node| node.trouble.is_some() && node.status != Status::Left);
+                let silent = health.nodes.iter().find(|node| is_awaited(node));
                 silent.map_or(Ok(()), |node| {
                     Err(Error::Unavailable(format!("{} does not answer", node.member.name)))
                 })
@@ -104,10 +101,10 @@ impl LocalCluster {
             Role::Gateway => true,
             // With no gateway to ask, there is none to wait for.
             Role::Node => self.health(&self.url()).ok().is_none_or(|health| {
-                health.nodes.iter().any(|node| {
-                    let is_awaited = node.trouble.is_some() && node.status != Status::Left;
-                    node.member.name == process.name && !is_awaited
-                })
+                health
+                    .nodes
+                    .iter()
+                    .any(|node| node.member.name == process.name && !is_awaited(node))
             }),
         }
     }
@@ -153,6 +150,10 @@ impl LocalCluster {
         let secrets = LedgerSecrets::load(&self.folder.secrets());
         secrets.and_then(|secrets| voters(&members, &TlsFiles::from(secrets))).unwrap_or_default()
     }
+}
+
+fn is_awaited(node: &NodeHealth) -> bool {
+    node.trouble.is_some() && node.status != Status::Left
 }
 
 /// A gateway opens its second port last, and a member that waits for a quorum has no other.
