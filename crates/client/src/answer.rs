@@ -10,7 +10,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::Result;
 use skyweave_ledger::Version;
 use skyweave_protocol::{Reply, Run, Want};
-use skyweave_query::Query;
+use skyweave_query::Question;
 use skyweave_sky::Key;
 
 use crate::call::SharedProgress;
@@ -25,7 +25,7 @@ type Replies = BoxStream<'static, Result<Reply>>;
 #[derive(Clone)]
 pub struct Answer {
     sky: Sky,
-    query: Query,
+    question: Question,
     uploads: Vec<Input>,
     version: Version,
     schema: SchemaRef,
@@ -35,13 +35,13 @@ pub struct Answer {
 impl Answer {
     pub(crate) fn prepare(
         sky: Sky,
-        query: Query,
+        question: Question,
         uploads: Vec<Input>,
         mut call: Call,
     ) -> Result<Self> {
         let headings = || uploads.iter().map(Input::heading).collect();
-        let prepared =
-            sky.ask(&mut call, |gateway| gateway.far.clone().prepare(query.clone(), headings()))?;
+        let prepared = sky
+            .ask(&mut call, |gateway| gateway.far.clone().prepare(question.clone(), headings()))?;
         let narrow = |(input, columns): (Input, &Vec<String>)| {
             let table =
                 input.table.select(&columns.iter().map(String::as_str).collect::<Vec<_>>())?;
@@ -49,8 +49,8 @@ impl Answer {
         };
         let uploads =
             uploads.into_iter().zip(&prepared.upload_columns).map(narrow).collect::<Result<_>>()?;
-        let (version, query) = (prepared.version, Query { at: Some(prepared.version), ..query });
-        Ok(Self { sky, query, uploads, version, schema: prepared.schema, missing: Vec::new() })
+        let (version, question) = (prepared.version, question.pinned(prepared.version));
+        Ok(Self { sky, question, uploads, version, schema: prepared.schema, missing: Vec::new() })
     }
 
     /// Leaves out the cells that depend on data that is unreachable now, and lists them in
@@ -112,7 +112,7 @@ impl Answer {
 
     fn run(&self, gateway: &GatewayPeer, want: Want, progress: &SharedProgress) -> Replies {
         progress.restart(&self.uploads);
-        let run = Run { query: self.query.clone(), want, missing: self.missing.clone() };
+        let run = Run { missing: self.missing.clone(), ..Run::new(self.question.clone(), want) };
         let uploads = self.uploads.iter().map(|input| input.rows(progress)).collect();
         let progress = progress.clone();
         let replies = stream::once(gateway.far.clone().run(run, uploads)).try_flatten();

@@ -48,5 +48,5 @@ pub use skyweave_ledger::{Layout, Part, Status, Version};
 pub use skyweave_protocol::{
     CatalogSummary, Health, Matches, Metrics, NodeHealth, Receipt, Timings,
 };
-pub use skyweave_query::{Condition, Find, Join, Keep, Query, Side, Source};
+pub use skyweave_query::{Condition, Find, Join, Keep, Query, Question, Side, Source, Statement};
 pub use skyweave_sky::{Angle, Cell, Key, Position, Radius, Region, TilingPolicy};

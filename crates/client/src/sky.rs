@@ -8,7 +8,7 @@ use futures::future::join_all;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Version;
 use skyweave_protocol::{CatalogSummary, Health, Ingest, Metrics, Peer, Receipt, Service};
-use skyweave_query::Query;
+use skyweave_query::Question;
 use skyweave_sky::TilingPolicy;
 use skyweave_wire::RemoteGateway;
 use tokio::task::spawn_blocking;
@@ -127,9 +127,14 @@ impl Sky {
         self.ask(&mut call, |gateway| gateway.far.clone().catalogs())
     }
 
-    /// Checks a query and pins its version. Its rows are computed when the answer is read.
-    pub fn query(&self, query: Query, uploads: Vec<Input>, call: Call) -> Result<Answer> {
-        Answer::prepare(self.clone(), query, uploads, call)
+    /// Checks a query or a statement and pins its version. Its rows are computed when the answer is read.
+    pub fn query(
+        &self,
+        question: impl Into<Question>,
+        uploads: Vec<Input>,
+        call: Call,
+    ) -> Result<Answer> {
+        Answer::prepare(self.clone(), question.into(), uploads, call)
     }
 
     /// Which nodes answer, and whether every segment is safe. It fails until batches can be taken.

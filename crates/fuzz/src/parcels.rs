@@ -102,7 +102,10 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         conditions: vec![Condition { sql: "id < 9 or name like '0%'".into(), side: None }],
         ..Query::all_pairs(left, stored(), Radius::USUAL_MARGIN)
     };
-    let run = |query| Run { query, want: Want::Rows, missing: vec![0..1 << 58, 7 << 58..8 << 58] };
+    let run = |query: Query| Run {
+        missing: vec![0..1 << 58, 7 << 58..8 << 58],
+        ..Run::new(query, Want::Rows)
+    };
     let matched =
         Ingest { matches: vec![("stars".into(), Radius::USUAL_MARGIN)], ..ingest("stars", "a") };
     let part = Ingest { part: Some(Part { index: 0, count: 1 }), ..ingest("new", "a") };
@@ -110,7 +113,9 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         record(|gateway| gateway.catalogs()),
         record(|gateway| gateway.metrics(true)),
         record(|gateway| gateway.receipt("stars".into(), "first".into())),
-        record(|gateway| gateway.prepare(pairs(Source::Upload(0)), vec![rows(stars(0)).heading])),
+        record(|gateway| {
+            gateway.prepare(pairs(Source::Upload(0)).into(), vec![rows(stars(0)).heading])
+        }),
         record(|gateway| gateway.run(run(pairs(Source::Upload(0))), vec![rows(stars(3))])),
         record(|gateway| gateway.ingest(matched, rows(stars(3)))),
         record(|gateway| gateway.ingest(part, rows(stars(3)))),

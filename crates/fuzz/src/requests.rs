@@ -76,7 +76,8 @@ async fn call(bytes: &mut Unstructured<'_>, site: &Site) -> Result<bool> {
         return Ok(succeeded(site.gateway.clone().ingest(ingest, table(bytes)?).await));
     }
     let want = *bytes.choose(&[Want::Rows, Want::Rows, Want::Count, Want::Survey])?;
-    let run = Run { query: query(bytes)?, want, missing: few(bytes, keys)? };
+    let run = Run::new(query(bytes)?, want);
+    let run = Run { missing: few(bytes, keys)?, ..run };
     Ok(succeeded(site.answer(run, vec![table(bytes)?]).await))
 }
 

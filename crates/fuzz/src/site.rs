@@ -92,7 +92,7 @@ impl Site {
 
     /// How many rows the gateway sends for `query`.
     pub async fn count(&self, query: Query) -> Result<u64> {
-        self.answer(Run { query, want: Want::Rows, missing: Vec::new() }, Vec::new()).await
+        self.answer(Run::new(query, Want::Rows), Vec::new()).await
     }
 
     /// How many rows the gateway sends for `run`.

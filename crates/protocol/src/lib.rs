@@ -10,6 +10,7 @@ mod node;
 mod peer;
 mod service;
 mod timings;
+mod user;
 
 pub use backup::{SegmentRows, Shipment};
 pub use chores::{Errand, Made, Stock, Sweep};
@@ -21,3 +22,4 @@ pub use service::{
     Run, Service, Want,
 };
 pub use timings::{Stopwatch, Timings};
+pub use user::User;

@@ -12,7 +12,7 @@ use skyweave_ledger::{NodeId, Position, Segment};
 use skyweave_query::{Piece, Task, Unit};
 use skyweave_store::{ClusterId, DiskId, Epoch, SegmentId, StagingId};
 
-use crate::{Errand, Made, Ping, Stock, Sweep};
+use crate::{Errand, Made, Ping, Stock, Sweep, User};
 
 /// A node, near or far. It knows nothing of the ledger or of other nodes but what a call tells it.
 #[async_trait]
@@ -109,6 +109,8 @@ pub struct Work {
     pub carried: HashMap<SegmentId, RecordBatch>,
     /// Where the holders of the other segments are, the likeliest to answer first.
     pub addresses: Addresses,
+    /// Whose share of the node it uses.
+    pub user: User,
 }
 
 /// Where some nodes are.

@@ -11,11 +11,11 @@ use serde::{Deserialize, Serialize};
 use skyweave_batch::ColumnNames;
 use skyweave_error::{Result, invalid};
 use skyweave_ledger::{Change, Layout, Part, Version, schema_bytes};
-use skyweave_query::Query;
+use skyweave_query::Question;
 use skyweave_sky::{EVERY_KEY, Key, Radius};
 use skyweave_store::SegmentId;
 
-use crate::{Health, Metrics, Ping, Shipment, Timings};
+use crate::{Health, Metrics, Ping, Shipment, Timings, User};
 
 /// A batch with more rows than this is a bulk load, for which throughput matters and waits do not.
 pub const MOST_ROWS_OF_A_VISIT: u64 = 1_000_000;
@@ -59,7 +59,11 @@ pub trait Service: Ping {
     async fn metrics(self: Arc<Self>, with_nodes: bool) -> Result<Vec<Metrics>>;
 
     /// Checks a query and pins its version, without reading a row.
-    async fn prepare(self: Arc<Self>, query: Query, uploads: Vec<Heading>) -> Result<Prepared>;
+    async fn prepare(
+        self: Arc<Self>,
+        question: Question,
+        uploads: Vec<Heading>,
+    ) -> Result<Prepared>;
 
     /// Answers a query. The answer is complete if, and only if, the stream ends without an error.
     async fn run(
@@ -168,15 +172,23 @@ pub struct Prepared {
 /// One run of a query.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Run {
-    /// The query.
-    pub query: Query,
+    /// What is asked.
+    pub question: Question,
     /// What is wanted of it.
     pub want: Want,
     /// Left rows in these cells, which a survey found to be unanswerable, are left out.
     pub missing: Vec<Range<Key>>,
+    /// Whose share of the cluster it uses. A gateway's port takes this from the token.
+    #[serde(skip)]
+    pub user: User,
 }
 
 impl Run {
+    /// A run over the whole sky.
+    pub fn new(question: impl Into<Question>, want: Want) -> Self {
+        Self { question: question.into(), want, missing: Vec::new(), user: User::default() }
+    }
+
     /// Refuses `missing` ranges that no survey would have found.
     pub fn check(&self) -> Result<()> {
         let ends = self.missing.iter().flat_map(|keys| [keys.start, keys.end]);

@@ -10,12 +10,14 @@ mod filter;
 mod grammar;
 mod plan;
 mod query;
+mod question;
 mod schedule;
 mod task;
 mod unit;
 
 pub use plan::Plan;
 pub use query::{Condition, Find, Join, Keep, Query, Side, Source};
+pub use question::{Question, Statement};
 pub use schedule::schedule;
 pub use task::{Binding, Task};
 pub use unit::{Piece, Segments, Shown, Slice, Unit};

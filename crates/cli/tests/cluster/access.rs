@@ -121,7 +121,13 @@ fn a_nodes_certificate_brings_no_plan_or_batch_to_a_node_and_does_not_open_the_l
         is_count: false,
     });
     let task = Arc::new(task.unwrap());
-    let work = Work { task, units: Vec::new(), carried: HashMap::new(), addresses: Vec::new() };
+    let work = Work {
+        task,
+        units: Vec::new(),
+        carried: HashMap::new(),
+        addresses: Vec::new(),
+        user: "mallory".into(),
+    };
     let [node, member] = ["node-0", "ledger-0"].map(|name| site.process(name));
     let gateway_secrets = GatewaySecrets::load(&site.path("c/secrets")).unwrap();
     let node_secrets = NodeSecrets::load(&site.path("c/secrets")).unwrap();

@@ -189,7 +189,7 @@ fn served_calls(site: &Site, address: &str, is_encrypted: bool, token: Option<&s
     let tls =
         is_encrypted.then(|| client_tls(Some(&site.path("c/secrets/authority.pem"))).unwrap());
     let query = Query::search(Source::Catalog("optical".into()));
-    let run = Run { query: query.clone(), want: Want::Count, missing: Vec::new() };
+    let run = Run::new(query.clone(), Want::Count);
     let (catalog, key, as_of) = ("new".into(), "k".into(), Version(0));
     let ingest = Ingest { catalog, key, matches: Vec::new(), part: None, as_of };
     let heading = Heading { schema: Arc::new(Schema::empty()), names: Default::default() };
@@ -211,7 +211,7 @@ fn served_calls(site: &Site, address: &str, is_encrypted: bool, token: Option<&s
             gateway.clone().restore(shipment).await.err(),
             gateway.clone().health().await.err(),
             gateway.clone().metrics(true).await.err(),
-            gateway.clone().prepare(query, Vec::new()).await.err(),
+            gateway.clone().prepare(query.into(), Vec::new()).await.err(),
             gateway.run(run, Vec::new()).await.err(),
         ]
     });

@@ -9,7 +9,7 @@ use arrow::array::RecordBatch;
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Members, NodeId, Placement, State};
-use skyweave_protocol::{Reply, Work, race};
+use skyweave_protocol::{Reply, User, Work, race};
 use skyweave_query::{Piece, Plan, Unit, schedule};
 use skyweave_sky::Cell;
 use skyweave_store::SegmentId;
@@ -31,14 +31,15 @@ pub(super) struct Job {
     pub(super) plan: Plan,
     pub(super) members: Arc<Members>,
     pub(super) uploads: HashMap<SegmentId, Arc<Kept>>,
+    user: User,
     _lease: Lease,
 }
 
 impl Gateway {
     /// A job whose segments, as `state` has them, stay where they are for as long as it lives.
-    pub(super) fn job(&self, plan: Plan, state: &State) -> Job {
+    pub(super) fn job(&self, plan: Plan, state: &State, user: User) -> Job {
         let (members, uploads) = (state.members.clone(), HashMap::new());
-        Job { plan, members, uploads, _lease: self.roster.lease(state) }
+        Job { plan, members, uploads, user, _lease: self.roster.lease(state) }
     }
 
     /// The answer for the left rows of `cells`.
@@ -122,7 +123,7 @@ impl Gateway {
             .iter()
             .map(|(_, node, _)| (*node, job.members.get(*node).address.clone()))
             .collect();
-        let work = Work { task, units, carried, addresses };
+        let work = Work { task, units, carried, addresses, user: job.user.clone() };
         let peers = ranked.into_iter().take(MOST_ATTEMPTS).map(|(_, _, peer)| peer).collect();
         let call = |peer: NodePeer| {
             let work = work.clone();

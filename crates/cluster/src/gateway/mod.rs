@@ -25,7 +25,7 @@ use skyweave_protocol::{
     CatalogSummary, Connect, Heading, Health, Ingest, Metrics, Ping, Prepared, Receipt, Reply,
     Rows, Run, Service, Shipment,
 };
-use skyweave_query::Query;
+use skyweave_query::Question;
 use skyweave_sky::TilingPolicy;
 use skyweave_store::{Scratch, SegmentId};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
@@ -181,8 +181,12 @@ impl Service for Gateway {
         Ok(metrics)
     }
 
-    async fn prepare(self: Arc<Self>, query: Query, uploads: Vec<Heading>) -> Result<Prepared> {
-        self.prepare_query(query, &uploads).await
+    async fn prepare(
+        self: Arc<Self>,
+        question: Question,
+        uploads: Vec<Heading>,
+    ) -> Result<Prepared> {
+        self.prepare_query(query::only_query(question)?, &uploads).await
     }
 
     async fn run(

@@ -8,7 +8,7 @@ use skyweave_batch::{Intake, Purpose};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Holders, SegmentIndex, Snapshot, State, Version};
 use skyweave_protocol::{Heading, Prepared, Reply, Rows, Run, Stopwatch, Want};
-use skyweave_query::{Binding, Find, Plan, Query, Side, Source, Task};
+use skyweave_query::{Binding, Find, Plan, Query, Question, Side, Source, Task};
 use skyweave_sky::Radius;
 use skyweave_store::StagingId;
 
@@ -17,6 +17,15 @@ use super::dispatch::Job;
 use super::sorting::Incoming;
 use crate::shelf::Kept;
 use crate::workers::start;
+
+pub(super) fn only_query(question: Question) -> Result<Query> {
+    match question {
+        Question::Query(query) => Ok(query),
+        Question::Statement(_) => {
+            Err(invalid!("this gateway takes no SQL; use a match or a search"))
+        }
+    }
+}
 
 impl Gateway {
     pub(super) async fn prepare_query(
@@ -58,12 +67,13 @@ impl Gateway {
         uploads: Vec<Rows>,
     ) -> Result<BoxStream<'static, Result<Reply>>> {
         let mut stopwatch = Stopwatch::start();
-        let (state, version) = self.pin(run.query.at).await?;
+        let (state, version) = self.pin(run.question.at()).await?;
         stopwatch.lap("pin");
         let headings: Vec<_> = uploads.iter().map(|rows| rows.heading.clone()).collect();
-        let (task, intakes) = self.bind(run.query, &headings, &state, version, run.want)?;
+        let (task, intakes) =
+            self.bind(only_query(run.question)?, &headings, &state, version, run.want)?;
         let plan = Plan { task: Arc::new(task), tiling: state.tiling.clone(), sources: Vec::new() };
-        let mut job = self.job(plan, &state);
+        let mut job = self.job(plan, &state, run.user);
         let mut uploaded = Vec::new();
         for (table, (rows, intake)) in uploads.into_iter().zip(intakes).enumerate() {
             let incoming = Incoming {

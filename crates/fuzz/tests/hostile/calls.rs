@@ -20,7 +20,7 @@ use skyweave_sky::{Angle, Key, Position, Region};
 
 fn search(region: Option<Region>) -> Run {
     let query = Query { region, ..Query::search(Source::Catalog("stars".into())) };
-    Run { query, want: Want::Rows, missing: Vec::new() }
+    Run::new(query, Want::Rows)
 }
 
 fn replace(input: &[u8], old: &[u8], new: &[u8]) -> Vec<u8> {

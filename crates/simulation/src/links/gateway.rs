@@ -13,7 +13,7 @@ use skyweave_protocol::{
     CatalogSummary, Heading, Health, Ingest, Metrics, Peer, Ping, Prepared, Receipt, Reply, Rows,
     Run, Service, Shipment, Want,
 };
-use skyweave_query::Query;
+use skyweave_query::Question;
 use skyweave_store::SegmentId;
 
 use crate::checkers::collection::Reader;
@@ -159,8 +159,12 @@ impl Service for Link {
         self.call(move |gateway| gateway.metrics(with_nodes)).await
     }
 
-    async fn prepare(self: Arc<Self>, query: Query, uploads: Vec<Heading>) -> Result<Prepared> {
-        self.call(|gateway| gateway.prepare(query, uploads)).await
+    async fn prepare(
+        self: Arc<Self>,
+        question: Question,
+        uploads: Vec<Heading>,
+    ) -> Result<Prepared> {
+        self.call(|gateway| gateway.prepare(question, uploads)).await
     }
 
     async fn run(self: Arc<Self>, run: Run, uploads: Vec<Rows>) -> Result<Replies> {

@@ -107,7 +107,7 @@ impl Client {
             Err(Error::NotFound(_)) => "queries of what is not there",
             Err(_) => "queries refused",
         };
-        let told = answered.as_ref().map(|(run, whole)| (run.query.at, whole.rows));
+        let told = answered.as_ref().map(|(run, whole)| (run.question.at(), whole.rows));
         world.trace.note(what, format_args!("{:?}, {told:?}", ask.catalogs()));
         match answered {
             Ok((run, whole)) => self.judge(&ask, &run, &whole),
@@ -123,7 +123,7 @@ impl Client {
         let uploads = || ask.upload.iter().map(|rows| table(rows));
         let headings = || uploads().map(|rows| rows.heading).collect();
         let preparing =
-            self.session.ask(|to| to.far.clone().prepare(ask.query.clone(), headings()));
+            self.session.ask(|to| to.far.clone().prepare(ask.query.clone().into(), headings()));
         let version = preparing.await?.version;
         if ask.query.at.is_none() {
             outset.on_version(&self.world, version);
@@ -143,7 +143,7 @@ impl Client {
             whole.await
         };
         let query = Query { at: Some(version), ..ask.query.clone() };
-        let mut run = Run { query, want: Want::Survey, missing: Vec::new() };
+        let mut run = Run::new(query, Want::Survey);
         if ask.allows_partial {
             run.missing = read(&run, Duration::ZERO).await?.missing;
         }
@@ -152,8 +152,9 @@ impl Client {
         Ok((run, whole))
     }
 
-    fn judge(&self, ask: &Ask, Run { query, missing, .. }: &Run, whole: &Reply) {
-        let (world, version) = (&self.world, query.at.expect("a run is pinned"));
+    fn judge(&self, ask: &Ask, Run { question, missing, .. }: &Run, whole: &Reply) {
+        let (world, query, at) = (&self.world, &ask.query, question.at());
+        let version = at.expect("a run is pinned");
         let rows = |source: &Source| match source {
             Source::Catalog(name) => world.history.lock().rows(name, version),
             Source::Upload(_) => ask.upload.clone().unwrap_or_default(),
@@ -185,7 +186,7 @@ impl Client {
             },
             ..search
         });
-        let what = format!("{query:?}, without {missing:?},");
+        let what = format!("{query:?} at {version}, without {missing:?},");
         match ask.want {
             Want::Count => {
                 completeness::on_count(world, &what, whole.rows, question.answer().len() as u64)

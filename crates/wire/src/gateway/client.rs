@@ -10,7 +10,7 @@ use skyweave_protocol::{
     CatalogSummary, Heading, Health, Ingest, Metrics, Ping, Prepared, Receipt, Reply, Rows, Run,
     Service, Shipment,
 };
-use skyweave_query::Query;
+use skyweave_query::Question;
 use skyweave_store::SegmentId;
 use tokio::sync::Mutex;
 use tonic::transport::ClientTlsConfig;
@@ -130,8 +130,12 @@ impl Service for RemoteGateway {
         self.ask(Request::Metrics { with_nodes }, Vec::new()).await?.note().await
     }
 
-    async fn prepare(self: Arc<Self>, query: Query, uploads: Vec<Heading>) -> Result<Prepared> {
-        self.ask(Request::Prepare(query, uploads), Vec::new()).await?.note().await
+    async fn prepare(
+        self: Arc<Self>,
+        question: Question,
+        uploads: Vec<Heading>,
+    ) -> Result<Prepared> {
+        self.ask(Request::Prepare(question, uploads), Vec::new()).await?.note().await
     }
 
     async fn run(

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{Heading, Ingest, Run, Shipment};
-use skyweave_query::Query;
+use skyweave_query::Question;
 use tokio::sync::Mutex;
 
 pub use client::RemoteGateway;
@@ -33,7 +33,7 @@ enum Request {
     Catalogs,
     Health,
     Metrics { with_nodes: bool },
-    Prepare(Query, Vec<Heading>),
+    Prepare(Question, Vec<Heading>),
     Run(Run, Vec<Heading>),
     Version,
     Change(Change, Version),

@@ -9,7 +9,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_batch::{check_unpacked, unpacked_bytes};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Change;
-use skyweave_protocol::{Heading, Receipt, Rows, Service};
+use skyweave_protocol::{Heading, Receipt, Rows, Run, Service, User};
 use skyweave_security::{Right, Tokens, check_exposure};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
@@ -60,7 +60,7 @@ impl Handler for Port {
             self.tokens.check(Some(&token), right)?;
         }
         let served = self
-            .serve(request, Arc::new(Mutex::new(inbox)))
+            .serve(user.as_str().into(), request, Arc::new(Mutex::new(inbox)))
             .instrument(tracing::info_span!("call", user))
             .await;
         served.inspect_err(|error| tracing::info!(user, %error, "refused"))
@@ -87,7 +87,12 @@ fn rights_for(request: &Request) -> &'static [Right] {
 }
 
 impl Port {
-    async fn serve(&self, request: Request, inbox: Arc<Mutex<Inbox>>) -> Result<Outbox> {
+    async fn serve(
+        &self,
+        user: User,
+        request: Request,
+        inbox: Arc<Mutex<Inbox>>,
+    ) -> Result<Outbox> {
         let gateway = self.gateway.clone();
         let rows = |heading: Heading| {
             let batches = receive_series(inbox.clone())
@@ -113,10 +118,11 @@ impl Port {
             }
             Request::Health => single(&gateway.health().await?, &[]),
             Request::Metrics { with_nodes } => single(&gateway.metrics(with_nodes).await?, &[]),
-            Request::Prepare(query, headings) => {
-                single(&gateway.prepare(query, headings).await?, &[])
+            Request::Prepare(question, headings) => {
+                single(&gateway.prepare(question, headings).await?, &[])
             }
             Request::Run(run, headings) => {
+                let run = Run { user, ..run };
                 let replies = gateway.run(run, headings.into_iter().map(rows).collect()).await?;
                 send_series(replies.map_ok(|mut reply| {
                     let batches = std::mem::take(&mut reply.batches);

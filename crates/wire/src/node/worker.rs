@@ -53,7 +53,7 @@ impl PhysicalExtensionCodec for Codec {
                 .ok_or_else(|| Error::internal("not a plan of units"))?;
             let (carried, batches): (Vec<SegmentId>, Vec<RecordBatch>) =
                 work.carried.into_iter().unzip();
-            pack(&(work.task.binding(), work.units, work.addresses, carried), &batches)?
+            pack(&(work.task.binding(), work.units, work.addresses, work.user, carried), &batches)?
                 .encode(out)
                 .map_err(Error::internal)
         };
@@ -68,11 +68,11 @@ impl PhysicalExtensionCodec for Codec {
         _: &dyn PhysicalProtoConverterExtension,
     ) -> PlanResult<Arc<dyn ExecutionPlan>> {
         let decode = || {
-            let ((binding, units, addresses, carried), batches) =
+            let ((binding, units, addresses, user, carried), batches) =
                 unpack(FlightData::decode(bytes).map_err(Error::internal)?)?;
             let carried = Vec::into_iter(carried).zip(batches).collect();
             UnitsExec::new(
-                Work { task: Arc::new(Task::new(binding)?), units, carried, addresses },
+                Work { task: Arc::new(Task::new(binding)?), units, carried, addresses, user },
                 self.0.clone(),
             )
         };

@@ -1,0 +1,61 @@
+//! The two ways to ask: a query of a fixed form, or a statement in SQL.
+
+use serde::{Deserialize, Serialize};
+use skyweave_ledger::Version;
+
+use crate::Query;
+
+/// Anything whose answer is a table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// A search or a match.
+    Query(Query),
+    /// SQL.
+    Statement(Statement),
+}
+
+/// One read-only statement in SQL.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Statement {
+    /// The SQL.
+    pub text: String,
+    /// What it calls each of the tables that come with it and are not stored.
+    pub uploads: Vec<String>,
+    /// The snapshot to ask; the latest if none.
+    pub at: Option<Version>,
+}
+
+impl Statement {
+    /// A statement about the latest version of what is stored.
+    pub fn new(text: impl Into<String>) -> Self {
+        Self { text: text.into(), uploads: Vec::new(), at: None }
+    }
+}
+
+impl Question {
+    /// The snapshot to ask; the latest if none.
+    pub fn at(&self) -> Option<Version> {
+        let (Self::Query(Query { at, .. }) | Self::Statement(Statement { at, .. })) = self;
+        *at
+    }
+
+    /// The same question, about `version`.
+    #[must_use]
+    pub fn pinned(mut self, version: Version) -> Self {
+        let (Self::Query(Query { at, .. }) | Self::Statement(Statement { at, .. })) = &mut self;
+        *at = Some(version);
+        self
+    }
+}
+
+impl From<Query> for Question {
+    fn from(query: Query) -> Self {
+        Self::Query(query)
+    }
+}
+
+impl From<Statement> for Question {
+    fn from(statement: Statement) -> Self {
+        Self::Statement(statement)
+    }
+}
