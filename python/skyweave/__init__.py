@@ -12,6 +12,7 @@
 
 from skyweave._native import VERSION
 from skyweave.errors import (
+    Cancelled,
     Conflict,
     Denied,
     Error,
@@ -30,6 +31,7 @@ __version__: str = VERSION
 __all__ = [
     "MOC",
     "Box",
+    "Cancelled",
     "Catalog",
     "Cone",
     "Conflict",

@@ -27,3 +27,7 @@ class Unavailable(Error):
 
 class OutcomeUnknown(Error):
     """An ingest may have committed. Send the same key again to find out."""
+
+
+class Cancelled(Error):
+    """A query was cancelled, by its user or by an operator. Find out why before asking again."""

@@ -18,7 +18,8 @@ Exit codes:
   4  denied: you lack the right to do this
   5  conflict: the key was used with other data
   6  unavailable: it timed out or the disk is full, and nothing was applied
-  7  outcome unknown: the ingest may have committed, so send the same key again";
+  7  outcome unknown: the ingest may have committed, so send the same key again
+  8  cancelled: the query was ended by `skyweave cancel`";
 
 pub(crate) const WRONG_ANSWER: u8 = 1;
 
@@ -38,5 +39,6 @@ pub(crate) fn report(error: Error) -> ExitCode {
         Error::Conflict(_) => 5,
         Error::Unavailable(_) => 6,
         Error::OutcomeUnknown(_) => 7,
+        Error::Cancelled(_) => 8,
     })
 }

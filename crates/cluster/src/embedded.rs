@@ -15,7 +15,7 @@ use skyweave_sky::TilingPolicy;
 use skyweave_store::{Epoch, Scratch, Store, create_folder};
 use tokio::sync::Semaphore;
 
-use crate::{Gateway, Settings, StorageNode, Upkeep, Workers};
+use crate::{Gateway, Limits, Settings, StorageNode, Upkeep, Workers};
 
 const NODE: &str = "embedded";
 const LEDGER_FILE: &str = "ledger.sqlite";
@@ -61,7 +61,8 @@ pub async fn open_embedded(folder: &Path, tiling: TilingPolicy) -> Result<(Arc<G
         // A store does not know how long it has been closed, so versions stay until told to go.
         upkeep: Upkeep { keep_versions: Duration::MAX, ..Upkeep::default() },
         // Its callers are this process's own threads, which have nowhere else to go.
-        most_calls: Semaphore::MAX_PERMITS,
+        most_batches: Semaphore::MAX_PERMITS,
+        limits: Limits::EMBEDDED,
         accepts_weaker_promise: true,
     };
     let scratch = Scratch::new(&folder, Gateway::SCRATCH_MEMORY_BYTES);

@@ -17,7 +17,7 @@ pub mod telemetry;
 mod workers;
 
 pub use embedded::{lacks_embedded, open_embedded};
-pub use gateway::{Gateway, Settings};
+pub use gateway::{Gateway, Limits, Settings};
 pub use node::StorageNode;
 pub use steward::Upkeep;
 pub use workers::Workers;

@@ -34,7 +34,12 @@ pub enum Error {
     /// An ingest may have committed. Send the same key again to find out.
     #[error("{0}")]
     OutcomeUnknown(String),
+    /// A query was cancelled, by its user or by an operator. Find out why before asking again.
+    #[error("{0}")]
+    Cancelled(String),
 }
+
+const OVERLOADED: &str = "overloaded: ";
 
 impl Error {
     /// A failure to write under `path`, with the remedy that its cause suggests.
@@ -61,6 +66,16 @@ impl Error {
     /// A failure that no input should be able to cause.
     pub fn internal(cause: impl Display) -> Self {
         Self::Unavailable(format!("internal error: {cause}; please report this"))
+    }
+
+    /// A refusal by a process that is well, but has no room for the call just now.
+    pub fn overloaded(problem: impl Display) -> Self {
+        Self::Unavailable(format!("{OVERLOADED}{problem}"))
+    }
+
+    /// Whether this came from [`Error::overloaded`], so that waiting is likely to help.
+    pub fn is_overload(&self) -> bool {
+        matches!(self, Self::Unavailable(message) if message.starts_with(OVERLOADED))
     }
 
     /// Whether the very same call may succeed later, or elsewhere.
@@ -98,7 +113,8 @@ impl Error {
         | Self::Denied(message)
         | Self::Conflict(message)
         | Self::Unavailable(message)
-        | Self::OutcomeUnknown(message)) = &mut self;
+        | Self::OutcomeUnknown(message)
+        | Self::Cancelled(message)) = &mut self;
         *message = format!("{context}: {message}");
         self
     }

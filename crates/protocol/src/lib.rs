@@ -8,6 +8,7 @@ mod chores;
 mod health;
 mod node;
 mod peer;
+mod running;
 mod service;
 mod timings;
 mod user;
@@ -17,6 +18,7 @@ pub use chores::{Errand, Made, Stock, Sweep};
 pub use health::{Health, Metrics, NodeHealth};
 pub use node::{Addresses, Connect, Greeting, Hello, Node, Stage, Wanted, Work};
 pub use peer::{Patience, Peer, Ping, race};
+pub use running::Running;
 pub use service::{
     CatalogSummary, Heading, Ingest, MOST_ROWS_OF_A_VISIT, Matches, Prepared, Receipt, Reply, Rows,
     Run, Service, Want,

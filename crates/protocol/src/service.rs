@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -15,7 +16,7 @@ use skyweave_query::Question;
 use skyweave_sky::{EVERY_KEY, Key, Radius};
 use skyweave_store::SegmentId;
 
-use crate::{Health, Metrics, Ping, Shipment, Timings, User};
+use crate::{Health, Metrics, Ping, Running, Shipment, Timings, User};
 
 /// A batch with more rows than this is a bulk load, for which throughput matters and waits do not.
 pub const MOST_ROWS_OF_A_VISIT: u64 = 1_000_000;
@@ -71,6 +72,12 @@ pub trait Service: Ping {
         run: Run,
         uploads: Vec<Rows>,
     ) -> Result<BoxStream<'static, Result<Reply>>>;
+
+    /// This gateway's queries: those of `whose`, or everybody's. Its port takes that from the token.
+    async fn running(self: Arc<Self>, whose: Option<User>) -> Result<Vec<Running>>;
+
+    /// Ends one of the queries that [`Service::running`] lists, and says whether it was there.
+    async fn cancel(self: Arc<Self>, id: String, whose: Option<User>) -> Result<bool>;
 }
 
 /// A table's columns, and which of them hold ids and positions.
@@ -178,6 +185,8 @@ pub struct Run {
     pub want: Want,
     /// Left rows in these cells, which a survey found to be unanswerable, are left out.
     pub missing: Vec<Range<Key>>,
+    /// After this long, nobody is waiting for it any more, and the gateway ends it.
+    pub time_left: Option<Duration>,
     /// Whose share of the cluster it uses. A gateway's port takes this from the token.
     #[serde(skip)]
     pub user: User,
@@ -186,7 +195,8 @@ pub struct Run {
 impl Run {
     /// A run over the whole sky.
     pub fn new(question: impl Into<Question>, want: Want) -> Self {
-        Self { question: question.into(), want, missing: Vec::new(), user: User::default() }
+        let (missing, time_left, user) = Default::default();
+        Self { question: question.into(), want, missing, time_left, user }
     }
 
     /// Refuses `missing` ranges that no survey would have found.

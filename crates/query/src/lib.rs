@@ -15,6 +15,7 @@ mod schedule;
 mod task;
 mod unit;
 
+pub use answer::PIECE_BYTES;
 pub use plan::Plan;
 pub use query::{Condition, Find, Join, Keep, Query, Side, Source};
 pub use question::{Question, Statement};

@@ -5,15 +5,15 @@ use skyweave_error::Result;
 
 use crate::{Piece, Unit};
 
-/// The pieces of `bundles` and of whatever they leave over, as they finish.
+/// The pieces of `bundles` and of whatever they leave over, as they finish, each with its room.
 ///
 /// At most `width` are under way or waiting to be read. The stream ends after the last piece or
 /// after the first error, so an answer that ends without an error is complete.
-pub fn schedule<Answered: Future<Output = Result<Piece>>>(
+pub fn schedule<Room, Answered: Future<Output = Result<(Piece, Room)>>>(
     bundles: impl Iterator<Item = Vec<Unit>>,
     width: usize,
     answer: impl FnMut(Vec<Unit>) -> Answered,
-) -> impl Stream<Item = Result<Piece>> {
+) -> impl Stream<Item = Result<(Piece, Room)>> {
     let start = (bundles.fuse(), answer, Vec::new(), FuturesUnordered::new());
     stream::try_unfold(
         start,
@@ -25,9 +25,11 @@ pub fn schedule<Answered: Future<Output = Result<Piece>>>(
             {
                 running.push(answer(bundle));
             }
-            let Some(mut piece) = running.next().await.transpose()? else { return Ok(None) };
+            let Some((mut piece, room)) = running.next().await.transpose()? else {
+                return Ok(None);
+            };
             left_over.append(&mut piece.rest);
-            Ok(Some((piece, (bundles, answer, left_over, running))))
+            Ok(Some(((piece, room), (bundles, answer, left_over, running))))
         },
     )
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use skyweave_cluster::{Settings, Upkeep};
+use skyweave_cluster::{Limits, Settings, Upkeep};
 use skyweave_sky::{Radius, TilingPolicy};
 
 use crate::dice::Dice;
@@ -86,12 +86,16 @@ impl Setup {
             shallowest_order: 0,
             margin: Radius::from_arcsec(dice.pick(&[2.0, 10.0])).expect("a margin is a radius"),
         };
+        let is_cramped = scenario == Scenario::Storm && dice.one_in(8);
+        let cramped =
+            Limits { queries: 9, answer_memory_bytes: 1, reply_bytes: 500, ..Limits::default() };
         let settings = Settings {
             name: String::new(),
             nodes: (0..founders).map(|number| Host::Node(number).to_string()).collect(),
             tiling,
             upkeep,
-            most_calls: if scenario == Scenario::Storm && dice.one_in(8) { 3 } else { 256 },
+            most_batches: if is_cramped { 3 } else { 256 },
+            limits: if is_cramped { cramped } else { Limits::default() },
             accepts_weaker_promise: true,
         };
         let (nodes, gateways) = (founders + dice.within(0..3), dice.within(2..4));

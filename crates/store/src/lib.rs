@@ -24,6 +24,6 @@ pub use folder::create_folder;
 pub use id::{ClusterId, DiskId, Epoch, SegmentId, StagingId, draw_ids_from, fresh_id};
 pub use mapped::{detach, nameless};
 pub use reading::Reading;
-pub use scratch::Scratch;
+pub use scratch::{Charge, Quota, Scratch};
 pub use size::{array_bytes, batch_bytes};
 pub use store::{Store, Usage};

@@ -13,10 +13,23 @@ use skyweave_error::{Error, Result};
 
 use crate::{batch_bytes, mapped};
 
+/// Whatever holds some memory or disk in a caller's name, until it is dropped.
+pub type Charge = Box<dyn Send + Sync>;
+
+/// A caller's own limits on scratch space.
+pub trait Quota: Send + Sync {
+    /// Takes `bytes` of memory, if there is so much.
+    fn memory(&self, bytes: usize) -> Option<Charge>;
+
+    /// Takes `bytes` of disk, or says why not.
+    fn disk(&self, bytes: usize) -> Result<Charge>;
+}
+
 /// One user's share of the scratch space. Dropping it gives back its memory and its files.
 pub struct Scratch {
     space: Arc<Space>,
     held_bytes: AtomicUsize,
+    charges: Mutex<Vec<Charge>>,
     /// Each file with its checksum. It outlives its rows, for what was made of them may too.
     spilled: Mutex<Vec<(Buffer, u32)>>,
 }
@@ -24,13 +37,26 @@ pub struct Scratch {
 struct Space {
     folder: PathBuf,
     free_bytes: AtomicUsize,
+    quota: Option<Arc<dyn Quota>>,
 }
 
 impl Scratch {
     /// Space that spills to `folder` once all its shares together hold `memory_bytes`.
     pub fn new(folder: &Path, memory_bytes: usize) -> Self {
-        let space = Space { folder: folder.to_owned(), free_bytes: memory_bytes.into() };
-        Self { space: Arc::new(space), held_bytes: 0.into(), spilled: Mutex::default() }
+        let (folder, free_bytes) = (folder.to_owned(), memory_bytes.into());
+        Self::of(Arc::new(Space { folder, free_bytes, quota: None }))
+    }
+
+    /// Other space in the same folder, whose memory and disk are both taken from `quota`.
+    #[must_use]
+    pub fn charged_to(&self, quota: Arc<dyn Quota>) -> Self {
+        let folder = self.space.folder.clone();
+        Self::of(Arc::new(Space { folder, free_bytes: 0.into(), quota: Some(quota) }))
+    }
+
+    fn of(space: Arc<Space>) -> Self {
+        let (held_bytes, charges, spilled) = Default::default();
+        Self { space, held_bytes, charges, spilled }
     }
 
     /// Space that never spills.
@@ -41,7 +67,7 @@ impl Scratch {
     /// Another share of the same space.
     #[must_use]
     pub fn share(&self) -> Self {
-        Self { space: self.space.clone(), held_bytes: 0.into(), spilled: Mutex::default() }
+        Self::of(self.space.clone())
     }
 
     /// The same rows, either where they were or in a file that has no name.
@@ -57,6 +83,13 @@ impl Scratch {
         {
             self.held_bytes.fetch_add(bytes, Relaxed);
             return Ok(rows);
+        }
+        if let Some(quota) = &self.space.quota {
+            if let Some(charge) = quota.memory(bytes) {
+                self.charges.lock().push(charge);
+                return Ok(rows);
+            }
+            self.charges.lock().push(quota.disk(bytes)?);
         }
         tempfile::tempfile_in(&self.space.folder)
             .and_then(|file| self.spill(&file, &rows))

@@ -65,7 +65,7 @@ fn refusal(error: Error) -> (StatusCode, String) {
         Error::InvalidInput(_) => StatusCode::BAD_REQUEST,
         Error::NotFound(_) => StatusCode::NOT_FOUND,
         Error::Denied(_) => StatusCode::FORBIDDEN,
-        Error::Conflict(_) => StatusCode::CONFLICT,
+        Error::Conflict(_) | Error::Cancelled(_) => StatusCode::CONFLICT,
         Error::Unavailable(_) | Error::OutcomeUnknown(_) => StatusCode::SERVICE_UNAVAILABLE,
     };
     (status, format!("{error}\n"))

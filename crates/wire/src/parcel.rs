@@ -16,7 +16,7 @@ use skyweave_store::batch_bytes;
 pub(crate) const LARGEST_PARCEL_BYTES: usize = 1 << 30;
 
 /// The first byte of every note. Two processes that differ in it refuse each other.
-const PROTOCOL: u8 = 3;
+const PROTOCOL: u8 = 4;
 
 /// Packs a note and its batches. Neighbouring batches with one schema share an Arrow stream.
 pub(crate) fn pack(note: &impl Serialize, batches: &[RecordBatch]) -> Result<FlightData> {

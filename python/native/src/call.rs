@@ -15,6 +15,7 @@ mod errors {
     pyo3::import_exception!(skyweave.errors, Conflict);
     pyo3::import_exception!(skyweave.errors, Unavailable);
     pyo3::import_exception!(skyweave.errors, OutcomeUnknown);
+    pyo3::import_exception!(skyweave.errors, Cancelled);
 }
 
 /// The exception of the same name.
@@ -26,6 +27,7 @@ pub(crate) fn raise(error: Error) -> PyErr {
         Error::Conflict(message) => errors::Conflict::new_err(message),
         Error::Unavailable(message) => errors::Unavailable::new_err(message),
         Error::OutcomeUnknown(message) => errors::OutcomeUnknown::new_err(message),
+        Error::Cancelled(message) => errors::Cancelled::new_err(message),
     }
 }
 

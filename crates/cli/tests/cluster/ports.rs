@@ -212,6 +212,8 @@ fn served_calls(site: &Site, address: &str, is_encrypted: bool, token: Option<&s
             gateway.clone().health().await.err(),
             gateway.clone().metrics(true).await.err(),
             gateway.clone().prepare(query.into(), Vec::new()).await.err(),
+            gateway.clone().running(None).await.err(),
+            gateway.clone().cancel("none".into(), None).await.err(),
             gateway.run(run, Vec::new()).await.err(),
         ]
     });

@@ -9,12 +9,13 @@ use arrow::array::RecordBatch;
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Members, NodeId, Placement, State};
-use skyweave_protocol::{Reply, User, Work, race};
-use skyweave_query::{Piece, Plan, Unit, schedule};
+use skyweave_protocol::{Reply, Work, race};
+use skyweave_query::{PIECE_BYTES, Piece, Plan, Unit, schedule};
 use skyweave_sky::Cell;
-use skyweave_store::SegmentId;
+use skyweave_store::{SegmentId, batch_bytes};
 
 use super::Gateway;
+use super::sharing::{Room, Ticket, Window};
 use crate::leases::Lease;
 use crate::peers::{NodePeer, PATIENCE};
 use crate::shelf::{Fetched, Kept, Shelf};
@@ -23,7 +24,7 @@ use crate::workers::start;
 /// Any node can fetch what it lacks, so if this many fail, the data is what is unreachable.
 const MOST_ATTEMPTS: usize = 4;
 
-/// Pieces of rows that wait for a slow reader are held in memory, at up to 16 MiB each.
+/// More pieces of rows than this would only queue for the gateway's link.
 const MOST_PIECES_OF_ROWS: usize = 48;
 
 /// A plan, with what it takes to carry it out.
@@ -31,15 +32,17 @@ pub(super) struct Job {
     pub(super) plan: Plan,
     pub(super) members: Arc<Members>,
     pub(super) uploads: HashMap<SegmentId, Arc<Kept>>,
-    user: User,
+    pub(super) ticket: Arc<Ticket>,
+    window: Window,
     _lease: Lease,
 }
 
 impl Gateway {
     /// A job whose segments, as `state` has them, stay where they are for as long as it lives.
-    pub(super) fn job(&self, plan: Plan, state: &State, user: User) -> Job {
+    pub(super) fn job(&self, plan: Plan, state: &State, ticket: Arc<Ticket>) -> Job {
         let (members, uploads) = (state.members.clone(), HashMap::new());
-        Job { plan, members, uploads, user, _lease: self.roster.lease(state) }
+        let window = ticket.window(if plan.task.binding().is_count { 0 } else { PIECE_BYTES });
+        Job { plan, members, uploads, ticket, window, _lease: self.roster.lease(state) }
     }
 
     /// The answer for the left rows of `cells`.
@@ -62,14 +65,20 @@ impl Gateway {
         let pieces = schedule(bundles, width, move |units| {
             start(gateway.clone().answer(job.clone(), units))
         });
-        let reply = move |piece: Piece| {
+        let reply = move |(piece, room): (Piece, Room)| {
             let progress = begun.load(Relaxed) as f64 / total as f64;
-            Reply { batches: piece.batches, rows: piece.rows, missing: Vec::new(), progress }
+            room.until_taken(Reply {
+                batches: piece.batches,
+                rows: piece.rows,
+                missing: Vec::new(),
+                progress,
+            })
         };
-        pieces.map_ok(reply).boxed()
+        pieces.map_ok(reply).try_flatten().boxed()
     }
 
-    async fn answer(self: Arc<Self>, job: Arc<Job>, units: Vec<Unit>) -> Result<Piece> {
+    async fn answer(self: Arc<Self>, job: Arc<Job>, units: Vec<Unit>) -> Result<(Piece, Room)> {
+        let room = job.window.room().await;
         let named = units.iter().flat_map(Unit::slices).map(|(_, slice)| slice.segment);
         let uploads: HashMap<_, _> = named
             .filter_map(|segment| Some((segment, job.uploads.get(&segment)?.clone())))
@@ -80,7 +89,8 @@ impl Gateway {
             let confirm = move || uploads.values().try_for_each(|kept| kept.scratch.confirm());
             self.workers.blocking(confirm).await?;
         }
-        Ok(piece)
+        let room = job.window.fit(room, piece.batches.iter().map(batch_bytes).sum());
+        Ok((piece, room))
     }
 
     async fn send(
@@ -123,7 +133,7 @@ impl Gateway {
             .iter()
             .map(|(_, node, _)| (*node, job.members.get(*node).address.clone()))
             .collect();
-        let work = Work { task, units, carried, addresses, user: job.user.clone() };
+        let work = Work { task, units, carried, addresses, user: job.ticket.user.clone() };
         let peers = ranked.into_iter().take(MOST_ATTEMPTS).map(|(_, _, peer)| peer).collect();
         let call = |peer: NodePeer| {
             let work = work.clone();

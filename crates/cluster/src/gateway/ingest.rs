@@ -76,7 +76,7 @@ impl Gateway {
             stopwatch.lap("check");
             return Ok(Stored { state, version, rows: fingerprint.rows });
         }
-        let sorted = self.sort(incoming).await?;
+        let sorted = self.sort(incoming, &self.scratch).await?;
         stopwatch.lap("sort");
         // A slow sender may have taken any time.
         let state = self.roster.ledger.known();

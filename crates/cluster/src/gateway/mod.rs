@@ -8,6 +8,7 @@ mod membership;
 mod query;
 mod receipt;
 mod restore;
+mod sharing;
 mod sorting;
 mod staging;
 mod survey;
@@ -17,19 +18,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::StreamExt;
 use futures::stream::BoxStream;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Catalog, Change, Entry, Ledger, State, Version};
 use skyweave_protocol::{
     CatalogSummary, Connect, Heading, Health, Ingest, Metrics, Ping, Prepared, Receipt, Reply,
-    Rows, Run, Service, Shipment,
+    Rows, Run, Running, Service, Shipment, User,
 };
-use skyweave_query::Question;
-use skyweave_sky::TilingPolicy;
+use skyweave_query::{Query, Question};
+use skyweave_sky::{Overlap, TilingPolicy};
 use skyweave_store::{Scratch, SegmentId};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
+use self::sharing::Desk;
+pub use self::sharing::Limits;
 use crate::roster::Roster;
 use crate::steward::Steward;
 use crate::workers::take_turn;
@@ -37,6 +39,9 @@ use crate::{Upkeep, Workers, telemetry};
 
 /// A call waits this long for its turn. After that, its sender had better try another gateway.
 const WAIT_FOR_A_TURN: Duration = Duration::from_secs(1);
+
+/// A query whose region lies within this many cells is small, however crowded the sky is there.
+const CELLS_OF_A_SMALL_QUERY: usize = 16;
 
 /// How a gateway is set up.
 #[derive(Clone, Debug)]
@@ -49,8 +54,10 @@ pub struct Settings {
     pub tiling: TilingPolicy,
     /// How it keeps the cluster when it is the steward.
     pub upkeep: Upkeep,
-    /// How many batches it works on at once, and how many queries. It refuses more.
-    pub most_calls: usize,
+    /// How many batches it works on at once. It refuses more.
+    pub most_batches: usize,
+    /// What it has for queries.
+    pub limits: Limits,
     /// Whether to take batches with too few racks to survive the loss of one rack and one node.
     pub accepts_weaker_promise: bool,
 }
@@ -63,15 +70,15 @@ pub struct Gateway {
     settings: Settings,
     enrolled: OnceCell<()>,
     batches: Arc<Semaphore>,
-    queries: Arc<Semaphore>,
+    desk: Desk,
 }
 
 impl Gateway {
     /// How much of a gateway's scratch space should be memory. Sorted rows beyond it wait on disk.
     pub const SCRATCH_MEMORY_BYTES: usize = 1 << 30;
 
-    /// More calls than this would only wait, with their rows in memory.
-    pub const MOST_CALLS: usize = 256;
+    /// More batches than this would only wait, with their rows in memory.
+    pub const MOST_BATCHES: usize = 256;
 
     /// A gateway to the nodes that `connect` reaches. It waits for nothing.
     pub fn new(
@@ -82,9 +89,9 @@ impl Gateway {
         settings: Settings,
     ) -> Arc<Self> {
         let roster = Arc::new(Roster::new(ledger, connect, settings.nodes.clone()));
-        let [batches, queries] = [(); 2].map(|()| Arc::new(Semaphore::new(settings.most_calls)));
-        let enrolled = OnceCell::new();
-        Arc::new(Self { roster, workers, scratch, settings, enrolled, batches, queries })
+        let batches = Arc::new(Semaphore::new(settings.most_batches));
+        let (enrolled, desk) = (OnceCell::new(), Desk::new(settings.limits));
+        Arc::new(Self { roster, workers, scratch, settings, enrolled, batches, desk })
     }
 
     /// Follows the ledger, greets the nodes and stands by to be the steward, while the process lives.
@@ -101,6 +108,13 @@ impl Gateway {
         self.roster.latest().await
     }
 
+    fn is_small(&self, question: &Question) -> bool {
+        let Question::Query(Query { region: Some(region), .. }) = question else { return false };
+        let tiling = self.roster.ledger.known().tiling;
+        let mut cells = tiling.cells(|cell| region.overlap(cell) != Overlap::None);
+        cells.nth(CELLS_OF_A_SMALL_QUERY).is_none()
+    }
+
     pub(crate) fn steward(&self) -> Steward {
         let Settings { name, tiling, upkeep, .. } = self.settings.clone();
         Steward { name, roster: self.roster.clone(), workers: self.workers.clone(), upkeep, tiling }
@@ -109,7 +123,7 @@ impl Gateway {
 
 async fn admit(calls: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
     take_turn(calls, 1, WAIT_FOR_A_TURN).await.ok_or_else(|| {
-        Error::Unavailable("the gateway is overloaded; try again, or send less at once".into())
+        Error::overloaded("the gateway has too many batches; try again, or send fewer at once")
     })
 }
 
@@ -195,9 +209,19 @@ impl Service for Gateway {
         uploads: Vec<Rows>,
     ) -> Result<BoxStream<'static, Result<Reply>>> {
         run.check()?;
-        let admitted = admit(&self.queries).await?;
-        let replies = self.run_query(run, uploads).await?;
-        Ok(replies.inspect(move |_| _ = &admitted).boxed())
+        let ticket = self.desk.issue(&run);
+        let place = ticket.guard(self.desk.admit(&ticket, self.is_small(&run.question))).await?;
+        let uploads = uploads.into_iter().map(|rows| ticket.receive(rows)).collect();
+        let replies = ticket.guard(self.run_query(run, uploads, ticket.clone())).await?;
+        Ok(ticket.deliver(replies, place))
+    }
+
+    async fn running(self: Arc<Self>, whose: Option<User>) -> Result<Vec<Running>> {
+        Ok(self.desk.running(whose.as_ref()))
+    }
+
+    async fn cancel(self: Arc<Self>, id: String, whose: Option<User>) -> Result<bool> {
+        self.desk.cancel(&id, whose.as_ref())
     }
 }
 

@@ -14,6 +14,7 @@ use skyweave_store::StagingId;
 
 use super::Gateway;
 use super::dispatch::Job;
+use super::sharing::Ticket;
 use super::sorting::Incoming;
 use crate::shelf::Kept;
 use crate::workers::start;
@@ -65,6 +66,7 @@ impl Gateway {
         self: &Arc<Self>,
         run: Run,
         uploads: Vec<Rows>,
+        ticket: Arc<Ticket>,
     ) -> Result<BoxStream<'static, Result<Reply>>> {
         let mut stopwatch = Stopwatch::start();
         let (state, version) = self.pin(run.question.at()).await?;
@@ -73,7 +75,7 @@ impl Gateway {
         let (task, intakes) =
             self.bind(only_query(run.question)?, &headings, &state, version, run.want)?;
         let plan = Plan { task: Arc::new(task), tiling: state.tiling.clone(), sources: Vec::new() };
-        let mut job = self.job(plan, &state, run.user);
+        let mut job = self.job(plan, &state, ticket);
         let mut uploaded = Vec::new();
         for (table, (rows, intake)) in uploads.into_iter().zip(intakes).enumerate() {
             let incoming = Incoming {
@@ -184,11 +186,11 @@ impl Gateway {
         state: &State,
         job: &mut Job,
     ) -> Result<SegmentIndex> {
-        let sorted = self.sort(incoming).await?;
+        let scratch = self.scratch.charged_to(job.ticket.clone());
+        let sorted = self.sort(incoming, &scratch).await?;
         let cuts = self.cut(&sorted, state, &job.plan.tiling).await?;
         let begin = |group: std::ops::Range<usize>| {
-            let (cuts, scratch, lane) =
-                (cuts.clone(), self.scratch.share(), self.workers.lane(false));
+            let (cuts, scratch, lane) = (cuts.clone(), scratch.share(), self.workers.lane(false));
             async move {
                 let memory = lane
                     .reserve(cuts.cuts[group.clone()].iter().map(|cut| cut.bytes).sum())

@@ -6,12 +6,13 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use skyweave_error::Result;
 use skyweave_ledger::{Batch, Catalog, Load, Snapshot, State, Version};
-use skyweave_protocol::{Ingest, Matches, Receipt, Timings, User};
+use skyweave_protocol::{Ingest, Matches, Receipt, Timings};
 use skyweave_query::{Binding, Plan, Query, Source, Task};
 use skyweave_sky::Radius;
 
 use super::Gateway;
 use super::commit::Stored;
+use super::sharing::Ticket;
 
 impl Gateway {
     /// The receipt for an ingest that has been stored.
@@ -85,7 +86,7 @@ impl Gateway {
         let plan =
             Plan { task, tiling: state.tiling.clone(), sources: vec![batch, right.at(version)] };
         let cells = plan.cells();
-        let replies = self.dispatch(self.job(plan, state, User::default()), cells);
+        let replies = self.dispatch(self.job(plan, state, Ticket::unlimited()), cells);
         let batches = replies.map_ok(|reply| reply.batches).try_concat().await?;
         Ok(Matches { catalog: name, schema, batches })
     }

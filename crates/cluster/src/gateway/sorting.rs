@@ -55,8 +55,8 @@ impl Gateway {
     }
 
     /// Checks and sorts every row.
-    pub(super) async fn sort(&self, incoming: Incoming) -> Result<Sorted> {
-        let (margin, scratch) = (incoming.intake.layout.margin, Arc::new(self.scratch.share()));
+    pub(super) async fn sort(&self, incoming: Incoming, scratch: &Scratch) -> Result<Sorted> {
+        let (margin, scratch) = (incoming.intake.layout.margin, Arc::new(scratch.share()));
         let (share, may_be_visit) = (scratch.clone(), incoming.may_be_visit);
         let sort = move |intake: &Intake, chunk| {
             let (run, fingerprint) = intake.sort(chunk)?;

@@ -18,7 +18,7 @@ use crate::{Find, Keep, Piece, Segments, Side, Slice, Task, Unit};
 use run::Run;
 
 /// A piece is cut off near this size, and the rest of its unit is answered separately.
-const PIECE_BYTES: usize = 16 << 20;
+pub const PIECE_BYTES: usize = 16 << 20;
 
 /// The join itself holds this much for each pair.
 const BYTES_PER_PAIR: usize = 16;

@@ -65,7 +65,7 @@ pub(crate) fn on_result(world: &World, parcel: &Arc<Parcel>, result: &Result<Rec
         Err(Error::Conflict(_)) => history.sendings.values().any(has_rival),
         Err(Error::Unavailable(_)) => !is_stored,
         Err(Error::NotFound(_) | Error::OutcomeUnknown(_)) => true,
-        Err(Error::InvalidInput(_) | Error::Denied(_)) => false,
+        Err(Error::InvalidInput(_) | Error::Denied(_) | Error::Cancelled(_)) => false,
     };
     if !is_true {
         let told = result.as_ref().map(|receipt| (receipt.version, receipt.rows));

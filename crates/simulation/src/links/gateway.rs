@@ -11,7 +11,7 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{
     CatalogSummary, Heading, Health, Ingest, Metrics, Peer, Ping, Prepared, Receipt, Reply, Rows,
-    Run, Service, Shipment, Want,
+    Run, Running, Service, Shipment, User, Want,
 };
 use skyweave_query::Question;
 use skyweave_store::SegmentId;
@@ -181,5 +181,13 @@ impl Service for Link {
         };
         let (origin, reader, replies) = self.call(begin).await?;
         Ok(self.pull(origin, reader, replies))
+    }
+
+    async fn running(self: Arc<Self>, whose: Option<User>) -> Result<Vec<Running>> {
+        self.call(|gateway| gateway.running(whose)).await
+    }
+
+    async fn cancel(self: Arc<Self>, id: String, whose: Option<User>) -> Result<bool> {
+        self.call(|gateway| gateway.cancel(id, whose)).await
     }
 }

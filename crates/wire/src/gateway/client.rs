@@ -8,7 +8,7 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{
     CatalogSummary, Heading, Health, Ingest, Metrics, Ping, Prepared, Receipt, Reply, Rows, Run,
-    Service, Shipment,
+    Running, Service, Shipment, User,
 };
 use skyweave_query::Question;
 use skyweave_store::SegmentId;
@@ -148,5 +148,13 @@ impl Service for RemoteGateway {
         Ok(receive_series(Arc::new(Mutex::new(inbox)))
             .map_ok(|(reply, batches)| Reply { batches, ..reply })
             .boxed())
+    }
+
+    async fn running(self: Arc<Self>, _: Option<User>) -> Result<Vec<Running>> {
+        self.ask(Request::Running, Vec::new()).await?.note().await
+    }
+
+    async fn cancel(self: Arc<Self>, id: String, _: Option<User>) -> Result<bool> {
+        self.ask(Request::Cancel(id), Vec::new()).await?.note().await
     }
 }

@@ -40,6 +40,8 @@ enum Request {
     Join(String),
     BackUp,
     Restore,
+    Running,
+    Cancel(String),
 }
 
 type Item<Note> = Result<(Note, Vec<RecordBatch>)>;

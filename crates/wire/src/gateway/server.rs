@@ -60,7 +60,7 @@ impl Handler for Port {
             self.tokens.check(Some(&token), right)?;
         }
         let served = self
-            .serve(user.as_str().into(), request, Arc::new(Mutex::new(inbox)))
+            .serve(user.as_str().into(), &token, request, Arc::new(Mutex::new(inbox)))
             .instrument(tracing::info_span!("call", user))
             .await;
         served.inspect_err(|error| tracing::info!(user, %error, "refused"))
@@ -77,6 +77,8 @@ fn rights_for(request: &Request) -> &'static [Right] {
         | Request::Catalogs
         | Request::Prepare(..)
         | Request::Run(..)
+        | Request::Running
+        | Request::Cancel(_)
         | Request::Metrics { .. } => &[Right::Read],
         Request::Health
         | Request::Change(..)
@@ -90,10 +92,12 @@ impl Port {
     async fn serve(
         &self,
         user: User,
+        token: &str,
         request: Request,
         inbox: Arc<Mutex<Inbox>>,
     ) -> Result<Outbox> {
         let gateway = self.gateway.clone();
+        let whose = || self.tokens.check(Some(token), Right::Admin).err().map(|_| user.clone());
         let rows = |heading: Heading| {
             let batches = receive_series(inbox.clone())
                 .map_ok(|((), batches)| stream::iter(batches).map(checked));
@@ -121,6 +125,8 @@ impl Port {
             Request::Prepare(question, headings) => {
                 single(&gateway.prepare(question, headings).await?, &[])
             }
+            Request::Running => single(&gateway.running(whose()).await?, &[]),
+            Request::Cancel(id) => single(&gateway.cancel(id, whose()).await?, &[]),
             Request::Run(run, headings) => {
                 let run = Run { user, ..run };
                 let replies = gateway.run(run, headings.into_iter().map(rows).collect()).await?;

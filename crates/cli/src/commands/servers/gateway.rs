@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skyweave_client::TilingPolicy;
-use skyweave_cluster::{Settings, Upkeep, Workers};
+use skyweave_cluster::{Limits, Settings, Upkeep, Workers};
 use skyweave_error::{Result, invalid};
 use skyweave_ledger::{EtcdAccess, EtcdLog, EtcdTls, Ledger};
 use skyweave_security::{Credentials, GatewaySecrets, LEDGER_NAME, check_exposure};
@@ -126,7 +126,8 @@ impl Gateway {
                 traffic_per_cell: traffic_per_cell.unwrap_or(upkeep.traffic_per_cell),
                 ..upkeep
             },
-            most_calls: skyweave_cluster::Gateway::MOST_CALLS,
+            most_batches: skyweave_cluster::Gateway::MOST_BATCHES,
+            limits: Limits::default(),
             accepts_weaker_promise: self.options.accept_weaker_promise,
         }
     }

@@ -1,0 +1,148 @@
+//! The one rule by which places, memory and disk are shared: hold no more than you leave free.
+//!
+//! So a lone user can have half of anything, `n` busy users tend to an equal share with as much
+//! again to spare, and nobody has to know how many users there are. Accounts nest, and each level
+//! leaves as much for its siblings in turn: a user's lone query can have a third.
+
+use std::iter::successors;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+/// What somebody holds of a stock, which is also counted in every account above it.
+#[derive(Debug)]
+pub(crate) struct Account {
+    stock: Arc<Stock>,
+    parent: Option<Arc<Account>>,
+    held: AtomicUsize,
+    /// Those who wait do so in order, and only the first of them is woken.
+    queue: tokio::sync::Mutex<()>,
+}
+
+#[derive(Debug)]
+struct Stock {
+    size: usize,
+    /// Makes one step of looking and taking.
+    taking: Mutex<()>,
+    freed: Notify,
+}
+
+/// An amount that is held until this is dropped.
+pub(crate) struct Portion {
+    account: Arc<Account>,
+    amount: usize,
+}
+
+impl Account {
+    /// The account of a whole stock.
+    pub(super) fn of_stock(size: usize) -> Arc<Self> {
+        Self::new(Arc::new(Stock { size, taking: Mutex::default(), freed: Notify::new() }), None)
+    }
+
+    /// A new account within this one.
+    pub(super) fn open(self: &Arc<Self>) -> Arc<Self> {
+        Self::new(self.stock.clone(), Some(self.clone()))
+    }
+
+    fn new(stock: Arc<Stock>, parent: Option<Arc<Self>>) -> Arc<Self> {
+        Arc::new(Self { stock, parent, held: 0.into(), queue: tokio::sync::Mutex::default() })
+    }
+
+    pub(super) fn held(&self) -> usize {
+        self.held.load(Relaxed)
+    }
+
+    /// Adds `amount` if the rule allows it.
+    pub(super) fn try_add(&self, amount: usize) -> bool {
+        let _taking = self.stock.taking.lock();
+        let fits = amount + self.line().map(Self::held).sum::<usize>() <= self.stock.size;
+        if fits {
+            self.add(amount);
+        }
+        fits
+    }
+
+    /// Adds what is in use already, whatever the rule says.
+    pub(super) fn add(&self, amount: usize) {
+        self.line().for_each(|account| _ = account.held.fetch_add(amount, Relaxed));
+    }
+
+    pub(super) fn subtract(&self, amount: usize) {
+        self.line().for_each(|account| _ = account.held.fetch_sub(amount, Relaxed));
+        self.stock.freed.notify_waiters();
+    }
+
+    /// Takes `amount` if the rule allows it.
+    pub(super) fn try_take(self: &Arc<Self>, amount: usize) -> Option<Portion> {
+        self.try_add(amount).then(|| Portion { account: self.clone(), amount })
+    }
+
+    /// Takes `amount`, whatever the rule says.
+    pub(super) fn overdraw(self: &Arc<Self>, amount: usize) -> Portion {
+        self.add(amount);
+        Portion { account: self.clone(), amount }
+    }
+
+    /// Waits its turn, and then tries `take` whenever some of the stock is freed.
+    pub(super) async fn wait_for(&self, take: impl Fn() -> Option<Portion>) -> Portion {
+        let _first = self.queue.lock().await;
+        loop {
+            let freed = pin!(self.stock.freed.notified());
+            match take() {
+                Some(portion) => return portion,
+                None => freed.await,
+            }
+        }
+    }
+
+    fn line(&self) -> impl Iterator<Item = &Self> {
+        successors(Some(self), |account| account.parent.as_deref())
+    }
+}
+
+impl Drop for Portion {
+    fn drop(&mut self) {
+        self.account.subtract(self.amount);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn all_it_can(account: &Arc<Account>) -> Vec<Portion> {
+        std::iter::from_fn(|| account.try_take(1)).collect()
+    }
+
+    #[test]
+    fn each_greedy_user_leaves_half_of_what_there_was() {
+        let stock = Account::of_stock(64);
+        let taken: Vec<_> = (0..4).map(|_| all_it_can(&stock.open())).collect();
+        assert_eq!(taken.iter().map(Vec::len).collect::<Vec<_>>(), [32, 16, 8, 4]);
+        drop(taken);
+        assert_eq!(stock.held(), 0);
+    }
+
+    #[test]
+    fn a_user_never_has_more_than_half_however_many_queries_ask() {
+        let user = Account::of_stock(96).open();
+        let taken: Vec<_> = (0..100).map(|_| all_it_can(&user.open())).collect();
+        assert_eq!((taken[0].len(), user.held()), (32, 48));
+    }
+
+    #[test]
+    fn a_latecomer_gets_an_equal_share_as_the_first_user_gives_back() {
+        let stock = Account::of_stock(90);
+        let (first, second) = (stock.open(), stock.open());
+        let (mut early, mut late) = (all_it_can(&first), Vec::new());
+        for _ in 0..45 {
+            early.pop();
+            early.extend(all_it_can(&first));
+            late.extend(all_it_can(&second));
+        }
+        assert!(first.held().abs_diff(second.held()) <= 1, "{first:?} and {second:?}");
+    }
+}

@@ -1,0 +1,187 @@
+//! Sharing a gateway among its users: admitting queries, bounding what they hold, and ending them.
+
+mod account;
+mod pool;
+mod reading;
+mod ticket;
+mod window;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use skyweave_error::{Error, Result};
+use skyweave_protocol::{Run, Running, User};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use self::account::{Account, Portion};
+pub(super) use self::ticket::Ticket;
+pub(super) use self::window::{Room, Window};
+use super::WAIT_FOR_A_TURN;
+
+/// More of a user's queries than this would only wait to be refused, with their uploads in memory.
+const MOST_WAITING: usize = 32;
+
+/// What a gateway has for queries. One user gets at most half of each, and one query a third.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// How many run at once.
+    pub queries: usize,
+    /// Memory for rows that are on their way to their readers.
+    pub answer_memory_bytes: usize,
+    /// Memory for uploads, and for the sorts, groups and joins of SQL.
+    pub working_memory_bytes: usize,
+    /// Disk for uploads that do not fit in that.
+    pub upload_disk_bytes: usize,
+    /// A query is ended once its client has neither sent nor read anything for this long.
+    pub idle: Duration,
+    /// Rows are handed to a reader in replies of about this size at most.
+    pub reply_bytes: usize,
+}
+
+/// These suit a machine of 4 GiB.
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            queries: 96,
+            answer_memory_bytes: 384 << 20,
+            working_memory_bytes: 1 << 30,
+            upload_disk_bytes: 12 << 30,
+            idle: Duration::from_secs(600),
+            reply_bytes: 1 << 20,
+        }
+    }
+}
+
+impl Limits {
+    /// More than anything can use, and little enough to be added up.
+    const PLENTY: usize = usize::MAX / 8;
+
+    /// For callers in the same process, who have nowhere else to go: they queue for cores instead.
+    pub(crate) const EMBEDDED: Self = Self {
+        queries: Self::PLENTY,
+        answer_memory_bytes: 3 << 30,
+        working_memory_bytes: 3 << 30,
+        upload_disk_bytes: Self::PLENTY,
+        idle: Duration::MAX,
+        reply_bytes: Self::PLENTY,
+    };
+}
+
+/// The accounts of a gateway, a user or a query.
+struct Accounts {
+    answer_memory: Arc<Account>,
+    working_memory: Arc<Account>,
+    upload_disk: Arc<Account>,
+}
+
+impl Accounts {
+    fn of_stocks(sizes: [usize; 3]) -> Self {
+        let [answer_memory, working_memory, upload_disk] = sizes.map(Account::of_stock);
+        Self { answer_memory, working_memory, upload_disk }
+    }
+
+    fn open(&self) -> Self {
+        Self {
+            answer_memory: self.answer_memory.open(),
+            working_memory: self.working_memory.open(),
+            upload_disk: self.upload_disk.open(),
+        }
+    }
+}
+
+/// One user's part of the gateway.
+struct Share {
+    accounts: Accounts,
+    /// Small queries have a queue of their own, so that they never wait behind large ones.
+    small: Queue,
+    large: Queue,
+}
+
+struct Queue {
+    places: Arc<Account>,
+    waiting: Semaphore,
+}
+
+/// Where queries get their tickets and their places.
+pub(super) struct Desk {
+    limits: Limits,
+    places: Arc<Account>,
+    accounts: Accounts,
+    shares: Mutex<BTreeMap<User, Arc<Share>>>,
+    tickets: Mutex<Vec<Weak<Ticket>>>,
+}
+
+impl Desk {
+    pub(super) fn new(limits: Limits) -> Self {
+        let Limits { answer_memory_bytes, working_memory_bytes, upload_disk_bytes, .. } = limits;
+        let accounts =
+            Accounts::of_stocks([answer_memory_bytes, working_memory_bytes, upload_disk_bytes]);
+        let (shares, tickets) = Default::default();
+        Self { limits, places: Account::of_stock(limits.queries), accounts, shares, tickets }
+    }
+
+    /// A ticket for `run`, by which it can be listed and cancelled from now on.
+    pub(super) fn issue(&self, run: &Run) -> Arc<Ticket> {
+        let of_user = &self.share(&run.user).accounts;
+        // Each of the run's windows opens an account of its own.
+        let accounts = Accounts { answer_memory: of_user.answer_memory.clone(), ..of_user.open() };
+        let ticket = Ticket::new(run, accounts, self.limits);
+        let mut tickets = self.tickets.lock();
+        tickets.retain(|ticket| ticket.strong_count() > 0);
+        tickets.push(Arc::downgrade(&ticket));
+        ticket
+    }
+
+    /// Waits briefly for a place to run in.
+    pub(super) async fn admit(&self, ticket: &Ticket, is_small: bool) -> Result<Portion> {
+        let share = self.share(&ticket.user);
+        let Queue { places, waiting } = if is_small { &share.small } else { &share.large };
+        if let Some(place) = places.try_take(1) {
+            return Ok(place);
+        }
+        // A refusal that comes after the caller's timeout explains nothing.
+        let patience = WAIT_FOR_A_TURN.min(ticket.time_left() / 2);
+        if let Ok(_waiting) = waiting.try_acquire()
+            && let Ok(place) = timeout(patience, places.wait_for(|| places.try_take(1))).await
+        {
+            return Ok(place);
+        }
+        metrics::counter!("skyweave_overloads_total").increment(1);
+        let (user, all) = (&ticket.user, self.places.held());
+        Err(Error::overloaded(match share.small.places.held() + share.large.places.held() {
+            0 => format!("other users' {all} queries fill the gateway; try again"),
+            own => format!(
+                "user {user} has {own} of the gateway's {all} queries, which is their share; \
+                 try again, send fewer at once, or cancel some"
+            ),
+        }))
+    }
+
+    /// The queries of `whose`, or of everybody, oldest first.
+    pub(super) fn running(&self, whose: Option<&User>) -> Vec<Running> {
+        self.tickets(whose).iter().filter_map(|ticket| ticket.describe()).collect()
+    }
+
+    /// Cancels a query, and says whether there was one of that `id`.
+    pub(super) fn cancel(&self, id: &str, whose: Option<&User>) -> Result<bool> {
+        let ticket = self.tickets(whose).into_iter().find(|ticket| ticket.id == id);
+        ticket.map_or(Ok(false), |ticket| ticket.cancel())
+    }
+
+    fn tickets(&self, whose: Option<&User>) -> Vec<Arc<Ticket>> {
+        let is_theirs = |ticket: &Arc<Ticket>| whose.is_none_or(|user| *user == ticket.user);
+        self.tickets.lock().iter().filter_map(Weak::upgrade).filter(is_theirs).collect()
+    }
+
+    fn share(&self, user: &User) -> Arc<Share> {
+        let open = || {
+            let places = self.places.open();
+            let queue = || Queue { places: places.open(), waiting: Semaphore::new(MOST_WAITING) };
+            Arc::new(Share { accounts: self.accounts.open(), small: queue(), large: queue() })
+        };
+        self.shares.lock().entry(user.clone()).or_insert_with(open).clone()
+    }
+}

@@ -1,0 +1,80 @@
+//! A run's traffic with its client, who may stop sending or reading at any moment, and for good.
+
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+
+use futures::future::ready;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use skyweave_error::Result;
+use skyweave_protocol::{Reply, Rows};
+use skyweave_store::batch_bytes;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Ticket;
+use super::account::Portion;
+
+type Replies = BoxStream<'static, Result<Reply>>;
+
+impl Ticket {
+    /// The same rows. The run is idle for as long as it waits for them.
+    pub(crate) fn receive(self: &Arc<Self>, Rows { heading, mut batches }: Rows) -> Rows {
+        let ticket = self.clone();
+        let batches = stream::poll_fn(move |context| {
+            let polled = batches.poll_next_unpin(context);
+            ticket.note_idle(polled.is_pending());
+            polled
+        });
+        Rows { heading, batches: batches.boxed() }
+    }
+
+    /// The same rows, until the run must end. Then `replies` and `place` are dropped, whether or
+    /// not anybody is reading, and the next reply is the reason.
+    pub(crate) fn deliver(self: Arc<Self>, replies: Replies, place: Portion) -> Replies {
+        let (ticket, most_bytes) = (self.clone(), self.limits.reply_bytes);
+        let replies = replies
+            .map_ok(move |reply| stream::iter(divide(reply, most_bytes)).map(Ok))
+            .try_flatten()
+            .inspect_ok(move |reply| {
+                let _held = &place;
+                ticket.note_reply(reply);
+            });
+        let shared = Arc::new(Mutex::new((replies.boxed(), Waker::noop().clone())));
+        let (ticket, watched) = (self.clone(), shared.clone());
+        let watchdog = AbortOnDropHandle::new(tokio::spawn(async move {
+            let reason = ticket.end().await;
+            tracing::info!(user = %ticket.user, query = ticket.id, %reason, "ended");
+            let (replies, reader) = &mut *watched.lock();
+            *replies = stream::once(ready(Err(reason))).boxed();
+            reader.wake_by_ref();
+        }));
+        self.note_idle(true);
+        let next = stream::poll_fn(move |context| {
+            let (_held, (replies, reader)) = (&watchdog, &mut *shared.lock());
+            reader.clone_from(context.waker());
+            let polled = replies.poll_next_unpin(context);
+            self.note_idle(matches!(polled, Poll::Ready(_)));
+            polled
+        });
+        next.boxed()
+    }
+}
+
+/// A reply that has been handed over is out of the run's hands, and is copied twice on its way to
+/// the wire. So it is kept small: a stalled link holds little, and the copies stay in the cache.
+fn divide(reply: Reply, most_bytes: usize) -> Vec<Reply> {
+    if reply.batches.iter().map(batch_bytes).sum::<usize>() <= most_bytes {
+        return vec![reply];
+    }
+    let mut parts = Vec::new();
+    for batch in &reply.batches {
+        let (rows, count) = (batch.num_rows(), batch_bytes(batch).div_ceil(most_bytes).max(1));
+        let step = rows.div_ceil(count).max(1);
+        parts.extend((0..rows).step_by(step).map(|first| {
+            let part = batch.slice(first, step.min(rows - first));
+            let (rows, progress) = (part.num_rows() as u64, reply.progress);
+            Reply { batches: vec![part], rows, progress, ..Reply::default() }
+        }));
+    }
+    parts
+}

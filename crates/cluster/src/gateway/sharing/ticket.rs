@@ -1,0 +1,191 @@
+//! One run of a question: whose it is, what it may hold, how far it has come, and when it must end.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use datafusion::execution::memory_pool::MemoryPool;
+use parking_lot::Mutex;
+use skyweave_error::{Error, Result, invalid};
+use skyweave_protocol::{Reply, Run, Running, User};
+use skyweave_store::{Charge, Quota, fresh_id};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+use super::pool::Pool;
+use super::{Accounts, Limits, Window};
+
+/// A run's claim on the gateway. Whatever works for the run holds it.
+pub(crate) struct Ticket {
+    pub(crate) user: User,
+    pub(super) id: String,
+    pub(super) limits: Limits,
+    question: String,
+    issued: Instant,
+    time_allowed: Duration,
+    accounts: Accounts,
+    state: Mutex<State>,
+    cancelled: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    fate: Fate,
+    rows: u64,
+    progress: f64,
+    /// Since when the run has been waiting for its client, if it is.
+    idle_since: Option<Instant>,
+}
+
+#[derive(Default)]
+enum Fate {
+    #[default]
+    Open,
+    Shielded,
+    Ended(Error),
+}
+
+impl Ticket {
+    pub(super) fn new(run: &Run, accounts: Accounts, limits: Limits) -> Arc<Self> {
+        Arc::new(Self {
+            user: run.user.clone(),
+            id: format!("{:012x}", fresh_id().as_u128() % (1 << 48)),
+            question: run.summary(),
+            time_allowed: run.time_left.unwrap_or(Duration::MAX),
+            ..Self::blank(accounts, limits)
+        })
+    }
+
+    /// For a receipt's matches, which wait for nothing that queries hold, and are never ended.
+    pub(crate) fn unlimited() -> Arc<Self> {
+        Arc::new(Self::blank(Accounts::of_stocks([Limits::PLENTY; 3]), Limits::EMBEDDED))
+    }
+
+    fn blank(accounts: Accounts, limits: Limits) -> Self {
+        let (user, id, question, state, cancelled) = Default::default();
+        let (issued, time_allowed) = (Instant::now(), Duration::MAX);
+        Self { user, id, limits, question, issued, time_allowed, accounts, state, cancelled }
+    }
+
+    /// A window for one stream of pieces, each of which may be as large as `piece_bytes`.
+    pub(crate) fn window(&self, piece_bytes: usize) -> Window {
+        Window::new(self.accounts.answer_memory.open(), piece_bytes)
+    }
+
+    /// Memory for the operators of SQL, out of the user's share. They get an error past it.
+    #[allow(dead_code, reason = "no statement is planned yet")]
+    pub(crate) fn memory_pool(&self) -> Arc<dyn MemoryPool> {
+        Arc::new(Pool(self.accounts.working_memory.clone()))
+    }
+
+    /// Call this just before a commit. If it succeeds, no deadline and no cancelling will end the
+    /// run with an error that says that nothing happened. If it fails, do not commit.
+    #[allow(dead_code, reason = "no run commits yet")]
+    pub(crate) fn shield(&self) -> Result<()> {
+        match &mut self.state.lock().fate {
+            Fate::Ended(reason) => return Err(reason.clone()),
+            fate => *fate = Fate::Shielded,
+        }
+        Ok(())
+    }
+
+    /// The result of `work`, unless the run must end first.
+    pub(crate) async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            biased;
+            reason = self.end() => Err(reason),
+            result = work => result,
+        }
+    }
+
+    /// Waits until the run must end, and says why.
+    pub(super) async fn end(&self) -> Error {
+        loop {
+            let cancelled = pin!(self.cancelled.notified());
+            match self.check() {
+                Ok(good_for) => _ = timeout(good_for, cancelled).await,
+                Err(reason) => return reason,
+            }
+        }
+    }
+
+    /// How long the run can surely go on unless it is cancelled, or why it cannot.
+    fn check(&self) -> Result<Duration> {
+        let mut state = self.state.lock();
+        let idle = state.idle_since.map_or(Duration::ZERO, |since| since.elapsed());
+        let reason = match (&state.fate, self.time_left(), self.limits.idle.saturating_sub(idle)) {
+            (Fate::Ended(reason), ..) => return Err(reason.clone()),
+            (Fate::Shielded, ..) => return Ok(Duration::MAX),
+            (_, Duration::ZERO, _) => {
+                "the call timed out; make it again, allowing it longer".into()
+            }
+            (.., Duration::ZERO) => format!(
+                "the query was ended after waiting {:?} for its client; ask again, and keep reading",
+                self.limits.idle
+            ),
+            (_, time_left, patience_left) => return Ok(time_left.min(patience_left)),
+        };
+        state.fate = Fate::Ended(Error::Unavailable(reason.clone()));
+        Err(Error::Unavailable(reason))
+    }
+
+    pub(super) fn time_left(&self) -> Duration {
+        self.time_allowed.saturating_sub(self.issued.elapsed())
+    }
+
+    /// Ends the run, and says whether it was still going.
+    pub(super) fn cancel(&self) -> Result<bool> {
+        let id = &self.id;
+        match &mut self.state.lock().fate {
+            Fate::Ended(_) => return Ok(false),
+            Fate::Shielded => return Err(invalid!("query {id} is committing; let it finish")),
+            fate => *fate = Fate::Ended(Error::Cancelled(format!("query {id} was cancelled"))),
+        }
+        self.cancelled.notify_waiters();
+        Ok(true)
+    }
+
+    pub(super) fn note_idle(&self, is_idle: bool) {
+        self.state.lock().idle_since = is_idle.then(Instant::now);
+    }
+
+    pub(super) fn note_reply(&self, reply: &Reply) {
+        let mut state = self.state.lock();
+        state.rows += reply.rows;
+        state.progress = reply.progress;
+    }
+
+    pub(super) fn describe(&self) -> Option<Running> {
+        let state = self.state.lock();
+        (!matches!(state.fate, Fate::Ended(_))).then(|| Running {
+            id: self.id.clone(),
+            user: self.user.clone(),
+            question: self.question.clone(),
+            age: self.issued.elapsed(),
+            progress: state.progress,
+            rows: state.rows,
+        })
+    }
+}
+
+/// Uploads are kept in the run's working memory, and then on its share of the disk.
+impl Quota for Ticket {
+    fn memory(&self, bytes: usize) -> Option<Charge> {
+        Some(Box::new(self.accounts.working_memory.try_take(bytes)?))
+    }
+
+    fn disk(&self, bytes: usize) -> Result<Charge> {
+        let (disk, user) = (&self.accounts.upload_disk, &self.user);
+        if let Some(portion) = disk.try_take(bytes) {
+            return Ok(Box::new(portion));
+        }
+        if 3 * (disk.held() + bytes) > self.limits.upload_disk_bytes {
+            return Err(invalid!(
+                "the upload is too large for the gateway's disk; match it in parts, or ingest it"
+            ));
+        }
+        Err(Error::overloaded(format!(
+            "the uploads of user {user} fill their share of the gateway's disk; try again"
+        )))
+    }
+}

@@ -1,0 +1,91 @@
+//! How far a job may run ahead of its reader, in bytes.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use futures::stream::{self, Stream, StreamExt};
+use skyweave_error::Result;
+use skyweave_protocol::Reply;
+
+use super::account::{Account, Portion};
+
+/// However small the pieces have been, the next may be whole. It then overdraws only this many times.
+const MOST_SURPRISE: usize = 4;
+
+/// The pieces that one job has asked for, and that its reader has not yet taken.
+pub(crate) struct Window {
+    account: Arc<Account>,
+    piece_bytes: usize,
+    /// The room that the next piece is given.
+    likely_bytes: AtomicUsize,
+}
+
+/// Memory for one piece, from before it is asked for until its reader has taken it.
+pub(crate) struct Room(Portion);
+
+impl Room {
+    /// A stream of `reply` alone. Chained with others, it frees the room when the next is asked for.
+    pub(crate) fn until_taken(self, reply: Reply) -> impl Stream<Item = Result<Reply>> {
+        let Self(portion) = self;
+        stream::iter([Ok(reply)]).inspect(move |_| {
+            let _held = &portion;
+        })
+    }
+}
+
+impl Window {
+    pub(super) fn new(account: Arc<Account>, piece_bytes: usize) -> Self {
+        Self { account, piece_bytes, likely_bytes: piece_bytes.into() }
+    }
+
+    /// Waits for room to ask for another piece. An empty window always has it, so that no job
+    /// waits for another's reader.
+    pub(crate) async fn room(&self) -> Room {
+        let take = || match (self.account.held(), self.likely_bytes.load(Relaxed)) {
+            (0, bytes) => Some(self.account.overdraw(bytes)),
+            (_, bytes) => self.account.try_take(bytes),
+        };
+        Room(self.account.wait_for(take).await)
+    }
+
+    /// Exchanges `room` for that of the piece that came.
+    pub(crate) fn fit(&self, room: Room, bytes: usize) -> Room {
+        let remembered = self.likely_bytes.load(Relaxed) / 2;
+        let likely = bytes.max(remembered).max(self.piece_bytes / MOST_SURPRISE);
+        self.likely_bytes.store(likely, Relaxed);
+        let fitted = Room(self.account.overdraw(bytes));
+        drop(room);
+        fitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    fn fill(window: &Window) -> Vec<Room> {
+        std::iter::from_fn(|| window.room().now_or_never()).collect()
+    }
+
+    #[test]
+    fn stalled_readers_leave_every_other_job_one_piece_at_a_time() {
+        let stock = Account::of_stock(1000);
+        let windows: Vec<_> = (0..20).map(|_| Window::new(stock.open(), 100)).collect();
+        let stalled: Vec<_> = windows.iter().map(fill).collect();
+        assert_eq!((stalled[0].len(), stalled[19].len()), (5, 1));
+        let late = Window::new(stock.open(), 100);
+        assert_eq!([(); 2].map(|()| fill(&late).len()), [1, 1]);
+    }
+
+    #[test]
+    fn small_pieces_widen_a_window_and_a_large_one_narrows_it_again() {
+        let window = Window::new(Account::of_stock(1000).open(), 100);
+        let width_after = |sizes: &[usize]| {
+            sizes.iter().for_each(|&bytes| drop(window.fit(fill(&window).remove(0), bytes)));
+            fill(&window).len()
+        };
+        assert_eq!([width_after(&[]), width_after(&[1, 1, 1]), width_after(&[100])], [5, 20, 5]);
+    }
+}
