@@ -50,7 +50,8 @@ class Catalog:
         batches: How many batches they came in.
         margin_rows: How many more rows are copies in margins.
         cells: How many cells it has segments for.
-        id, ra, dec: The columns that have these roles.
+        id, ra, dec: The columns that have these roles, as none of a saved result does.
+        saved: Whether it is a saved result.
         schema: All its columns.
     """
 
@@ -60,7 +61,8 @@ class Catalog:
     batches: int
     margin_rows: int
     cells: int
-    id: str
-    ra: str
-    dec: str
+    id: str | None
+    ra: str | None
+    dec: str | None
+    saved: bool
     schema: pa.Schema = field(repr=False)

@@ -64,6 +64,20 @@ class Result:
         with self._call(timeout) as call:
             return self._answer.write(_arguments.path("path", path), call)
 
+    def save(self, name: str, *, timeout: float | None = None) -> int:
+        """Stores the rows as a table for `sql`, and gives the first version that has it.
+
+        The nodes compute and store it, as durably as a batch, and it appears whole or not at all.
+        A name that is taken is a `Conflict`; `drop` frees it. After `OutcomeUnknown`, saving this
+        same result again settles the doubt. It needs the right to ingest.
+
+        >>> version = sky.match("optical", "infrared", radius=2.0).save("pairs")
+        >>> sky.search("pairs").count()
+        2
+        """
+        with self._call(timeout) as call:
+            return self._answer.save(_arguments.text("name", name), call)
+
     def batches(self, *, timeout: float | None = None) -> Iterator[pa.RecordBatch]:
         """The rows, computed only as fast as they are read. A stream that breaks raises."""
         return self._stream(self._call(timeout))

@@ -32,6 +32,7 @@ def live(sky):
     for key, visit in VISITS.items():
         send(sky, key, visit)
     sky.ingest("names", NAMES)
+    sky.match("optical", "old", 60).save("pairs")
     sky.retract("seen", "visit-2")
     sky.drop("old")
     sky.ingest("old", crowds(9).drop_columns("mag"))
@@ -56,6 +57,7 @@ def answers(sky, version):
                 found[catalog, at] = rows_of(sky, catalog, at=at)
             except skyweave.NotFound as error:
                 found[catalog, at] = str(error)
+    found["saved"] = pairs(sky.search("pairs", at=version).to_arrow())
     for find in ["all", "nearest"]:
         found[find] = pairs(sky.match("seen", "optical", 5, find=find, at=version).to_arrow())
     for key in VISITS:

@@ -86,7 +86,7 @@ pub(crate) fn check_fits(given: &Schema, names: &ColumnNames, layout: &Layout) -
     Ok(())
 }
 
-fn column_type(field: &Field, is_id: bool, is_position: bool) -> Result<DataType> {
+pub(crate) fn column_type(field: &Field, is_id: bool, is_position: bool) -> Result<DataType> {
     let (name, given) = (field.name(), field.data_type());
     if is_id {
         return id_type(given).ok_or_else(|| {

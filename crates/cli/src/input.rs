@@ -29,7 +29,7 @@ impl InputFile {
 
     /// The columns of id, RA and declination. There is no id if the rows are to be numbered.
     pub(crate) fn columns(&self) -> (Option<&str>, [&str; 2]) {
-        let [id, ra, dec] = role_names(self.layout());
+        let [id, ra, dec] = self.layout().role_names().unwrap_or_default();
         (self.input.table.schema().index_of(id).is_ok().then_some(id), [ra, dec])
     }
 
@@ -47,9 +47,4 @@ impl InputFile {
             _ => error,
         }
     }
-}
-
-/// The names of the columns of id, RA and declination.
-pub(crate) fn role_names(layout: &Layout) -> [&str; 3] {
-    [layout.id, layout.ra, layout.dec].map(|column| layout.schema.field(column).name().as_str())
 }

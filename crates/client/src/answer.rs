@@ -17,7 +17,7 @@ use crate::call::SharedProgress;
 use crate::contiguous::contiguous;
 use crate::gateways::GatewayPeer;
 use crate::input::locate;
-use crate::{Call, Input, Sky};
+use crate::{Call, Doubt, Input, Sky};
 
 type Replies = BoxStream<'static, Result<Reply>>;
 
@@ -30,6 +30,8 @@ pub struct Answer {
     version: Version,
     schema: SchemaRef,
     missing: Vec<Range<Key>>,
+    /// Tells a gateway that a table is this very answer, saved already.
+    key: String,
 }
 
 impl Answer {
@@ -50,7 +52,16 @@ impl Answer {
         let uploads =
             uploads.into_iter().zip(&prepared.upload_columns).map(narrow).collect::<Result<_>>()?;
         let (version, question) = (prepared.version, question.pinned(prepared.version));
-        Ok(Self { sky, question, uploads, version, schema: prepared.schema, missing: Vec::new() })
+        let key = uuid::Uuid::new_v4().to_string();
+        Ok(Self {
+            sky,
+            question,
+            uploads,
+            version,
+            schema: prepared.schema,
+            missing: Vec::new(),
+            key,
+        })
     }
 
     /// Leaves out the cells that depend on data that is unreachable now, and lists them in
@@ -95,6 +106,18 @@ impl Answer {
         skyweave_formats::write_file(path, self.schema(), self.rows(call))
     }
 
+    /// Stores the rows as a table called `name`, atomically and durably, and gives the first version
+    /// that has it. If the outcome is unknown, saving this same answer again settles it.
+    pub fn save(&self, name: &str, mut call: Call) -> Result<Version> {
+        let (progress, doubt) = (call.progress.clone(), Doubt::default());
+        let run = |gateway, save| {
+            self.send(&gateway, Run { save: Some(save), ..self.to_run(Want::Rows) }, &progress)
+        };
+        let saving = self.sky.0.session.save(name, &self.key, &doubt, run);
+        let saved = locate(self.sky.0.runtime.wait(&mut call, saving), &self.uploads);
+        saved.map_err(|error| doubt.conclude_change(error))
+    }
+
     /// All the replies to one run, as one.
     fn whole(&self, want: Want, mut call: Call) -> Result<Reply> {
         let progress = call.progress.clone();
@@ -111,8 +134,15 @@ impl Answer {
     }
 
     fn run(&self, gateway: &GatewayPeer, want: Want, progress: &SharedProgress) -> Replies {
+        self.send(gateway, self.to_run(want), progress)
+    }
+
+    fn to_run(&self, want: Want) -> Run {
+        Run { missing: self.missing.clone(), ..Run::new(self.question.clone(), want) }
+    }
+
+    fn send(&self, gateway: &GatewayPeer, run: Run, progress: &SharedProgress) -> Replies {
         progress.restart(&self.uploads);
-        let run = Run { missing: self.missing.clone(), ..Run::new(self.question.clone(), want) };
         let uploads = self.uploads.iter().map(|input| input.rows(progress)).collect();
         let progress = progress.clone();
         let replies = stream::once(gateway.far.clone().run(run, uploads)).try_flatten();

@@ -31,6 +31,7 @@ mod doubt;
 mod gateways;
 mod input;
 mod runtime;
+mod save;
 mod session;
 mod sky;
 

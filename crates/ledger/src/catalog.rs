@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
+use skyweave_error::Result;
 use skyweave_sky::{Cell, Radius};
 
 use crate::{Fingerprint, Layout, Segment, SegmentIndex, Version, Versions};
@@ -65,6 +66,21 @@ impl Catalog {
     /// Whether `version` has this catalog.
     pub fn is_in(&self, version: Version) -> bool {
         self.created <= version && self.dropped.is_none_or(|dropped| version < dropped)
+    }
+
+    /// Succeeds unless this is a saved result, which cannot be matched or searched by region.
+    pub fn check_has_positions(&self) -> Result<()> {
+        self.layout.check_has_positions(&self.name)
+    }
+
+    /// The segments that were cut by the tiling, as those of a saved result were not.
+    pub fn cut_segments(&self) -> impl Iterator<Item = &Segment> {
+        (!self.layout.is_saved()).then(|| self.segments.iter()).into_iter().flatten()
+    }
+
+    /// About how many of its rows are at home in `cell`.
+    pub fn estimate_rows(&self, cell: Cell) -> u64 {
+        if self.layout.is_saved() { 0 } else { self.segments.estimate_rows(cell) }
     }
 
     /// Its rows at `version`.

@@ -108,6 +108,22 @@ impl Catalogs {
         }
     }
 
+    /// Succeeds if `name` can be given to a result that `is_saved`, or else can take a batch.
+    pub fn check_name(&self, name: &str, is_saved: bool) -> Result<()> {
+        let catalog = self.get(name);
+        if is_saved && (catalog.is_some() || self.loads().any(|(loaded, _)| loaded == name)) {
+            return Err(Error::Conflict(format!(
+                "the name '{name}' is taken; choose another, or drop what has it"
+            )));
+        }
+        if catalog.is_some_and(|catalog| catalog.layout.is_saved()) {
+            return Err(invalid!(
+                "'{name}' is a saved result, which takes no batches; choose another name"
+            ));
+        }
+        Ok(())
+    }
+
     /// The version and the fingerprint of what is stored under a key, or under one part of it.
     pub fn earlier(
         &self,
@@ -155,7 +171,7 @@ impl Catalogs {
         let layout = self.layout_for(&commit)?;
         let Commit { catalog, key, part, fingerprint, segments, matches, .. } = commit;
         for (matched, _) in matches.iter().filter(|(matched, _)| *matched != catalog) {
-            self.at(matched, self.version)?;
+            self.at(matched, self.version)?.check_has_positions()?;
         }
         let version = self.next_version();
         let footprint = Vec::new();
@@ -197,6 +213,7 @@ impl Catalogs {
                 )));
             }
         };
+        self.check_name(name, layout.is_saved())?;
         let joined = [catalog.map(|of| &of.layout), self.load(name, key).map(|of| &of.layout)];
         match joined.into_iter().flatten().find(|theirs| *theirs != layout) {
             None => Ok(layout.clone()),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
+use skyweave_error::{Result, invalid};
 use skyweave_sky::Radius;
 
 use crate::{Versions, schema_bytes};
@@ -12,6 +13,8 @@ use crate::{Versions, schema_bytes};
 ///
 /// A segment has these columns and then two more: each row's key, and its place in its batch.
 /// One that was merged from several batches has a third: each row's version.
+///
+/// A [saved result](Layout::saved) is kept as a catalog of one batch, with no ids or positions.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
     /// The columns that the catalog's users see.
@@ -28,6 +31,36 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// The layout of a saved result. No column has a role, and its segments have no more than these.
+    ///
+    /// Its rows are nowhere on the sky. Each segment is filed under a [point](skyweave_sky::Cell::point),
+    /// only so that it has nodes: those of the cell that the point is in.
+    pub fn saved(schema: SchemaRef) -> Self {
+        let none = schema.fields().len();
+        Self { schema, id: none, ra: none, dec: none, margin: Radius::ZERO }
+    }
+
+    /// Whether this is the layout of a saved result.
+    pub fn is_saved(&self) -> bool {
+        self.id == self.schema.fields().len()
+    }
+
+    /// Succeeds unless this is a saved result, which is called `name`.
+    pub fn check_has_positions(&self, name: &str) -> Result<()> {
+        if self.is_saved() {
+            return Err(invalid!(
+                "'{name}' is a saved result, whose rows have no place on the sky; ask it in SQL, or ingest it as a catalog"
+            ));
+        }
+        Ok(())
+    }
+
+    /// The names of the columns of id, RA and declination, unless this is a saved result.
+    pub fn role_names(&self) -> Option<[&str; 3]> {
+        let name = |column| self.schema.field(column).name().as_str();
+        (!self.is_saved()).then(|| [self.id, self.ra, self.dec].map(name))
+    }
+
     /// Which column of a segment holds the keys.
     pub fn key(&self) -> usize {
         self.schema.fields().len()
@@ -45,6 +78,9 @@ impl Layout {
 
     /// The columns of a segment of one version.
     pub fn segment_schema(&self) -> SchemaRef {
+        if self.is_saved() {
+            return self.schema.clone();
+        }
         let added =
             ["_key", "_place"].map(|name| Arc::new(Field::new(name, DataType::UInt64, false)));
         Arc::new(Schema::new(self.schema.fields().iter().cloned().chain(added).collect::<Vec<_>>()))

@@ -1,9 +1,10 @@
 //! What the ledger knows of segments, and how a catalog's are found by cell.
 
+use arrow::array::RecordBatch;
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use skyweave_sky::Cell;
-use skyweave_store::SegmentId;
+use skyweave_store::{SegmentId, batch_bytes};
 
 use crate::{Holders, Versions};
 
@@ -30,6 +31,13 @@ pub struct Segment {
 pub type SegmentKey = (Cell, SegmentId);
 
 impl Segment {
+    /// A segment of a saved result, filed under `point`, that no disk has confirmed yet.
+    pub fn saved(id: SegmentId, point: Cell, rows: &RecordBatch) -> Self {
+        let (home_rows, bytes) = (rows.num_rows() as u32, batch_bytes(rows) as u64);
+        let (versions, margin_rows, holders) = Default::default();
+        Self { id, cell: point, versions, home_rows, margin_rows, bytes, holders }
+    }
+
     /// How many rows it has, margin included.
     pub fn rows(&self) -> u32 {
         self.home_rows + self.margin_rows

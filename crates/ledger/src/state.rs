@@ -9,8 +9,8 @@ use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{ClusterId, Epoch, SegmentId};
 
 use crate::{
-    Calendar, Catalogs, Change, Commit, Contents, Decision, Entry, Holders, Members, Move, NodeId,
-    Origin, Placement, Position, Replacement, Segment, Status, Version, conflict,
+    Calendar, Catalog, Catalogs, Change, Commit, Contents, Decision, Entry, Holders, Members, Move,
+    NodeId, Origin, Placement, Position, Replacement, Segment, Status, Target, Version, conflict,
 };
 
 /// Everything in the log up to a position. Cloning is cheap, and any older snapshot is a filter.
@@ -74,7 +74,7 @@ impl State {
 
     /// About how many rows of all catalogs are at home in `cell`.
     pub fn estimate_rows(&self, cell: Cell) -> u64 {
-        self.catalogs.iter().map(|catalog| catalog.segments.estimate_rows(cell)).sum()
+        self.catalogs.iter().map(|catalog| catalog.estimate_rows(cell)).sum()
     }
 
     /// Every copy that must stay. Any other that was written before the fence is garbage for ever.
@@ -136,7 +136,8 @@ impl State {
             None => self.calendar.admit(commit.epoch)?,
         }
         self.check_safe(segments)?;
-        let cells: Vec<Cell> = segments.iter().map(|segment| segment.cell).collect();
+        let is_saved = matches!(&commit.target, Target::Like(layout) if layout.is_saved());
+        let cells: Vec<Cell> = segments.iter().filter(|_| !is_saved).map(|of| of.cell).collect();
         let version = self.catalogs.commit(commit)?;
         cells.into_iter().for_each(|cell| self.tiling.refine_to(cell));
         Ok(version)
@@ -147,7 +148,8 @@ impl State {
         if self.awaits_restore(origin)? {
             self.calendar.admit(epoch)?;
             self.check_safe(contents.segments().map(|(_, segment)| segment))?;
-            contents.segments().for_each(|(_, segment)| self.tiling.refine_to(segment.cell));
+            let cut = contents.catalogs.iter().flat_map(Catalog::cut_segments);
+            cut.for_each(|segment| self.tiling.refine_to(segment.cell));
             self.calendar.horizon = contents.horizon;
             self.restored_from = Some(origin);
             self.catalogs = Catalogs::restored(contents);

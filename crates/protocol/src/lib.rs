@@ -16,12 +16,12 @@ mod user;
 pub use backup::{SegmentRows, Shipment};
 pub use chores::{Errand, Made, Stock, Sweep};
 pub use health::{Health, Metrics, NodeHealth};
-pub use node::{Addresses, Connect, Greeting, Hello, Node, Stage, Wanted, Work};
+pub use node::{Addresses, Connect, Destination, Greeting, Hello, Node, Stage, Wanted, Work};
 pub use peer::{Patience, Peer, Ping, race};
 pub use running::Running;
 pub use service::{
     CatalogSummary, Heading, Ingest, MOST_ROWS_OF_A_VISIT, Matches, Prepared, Receipt, Reply, Rows,
-    Run, Service, Want,
+    Run, Save, Service, Want,
 };
 pub use timings::{Stopwatch, Timings};
 pub use user::User;

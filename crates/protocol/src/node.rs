@@ -111,6 +111,19 @@ pub struct Work {
     pub addresses: Addresses,
     /// Whose share of the node it uses.
     pub user: User,
+    /// Where to store the piece, if the answer is being saved. A small one is sent all the same.
+    pub destination: Option<Destination>,
+}
+
+/// A segment that a node is to make of a piece.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Destination {
+    /// The disk that the commit will name. A node that now has another refuses.
+    pub disk: DiskId,
+    /// When the attempt began.
+    pub epoch: Epoch,
+    /// The segment's name.
+    pub segment: SegmentId,
 }
 
 /// Where some nodes are.

@@ -187,24 +187,42 @@ pub struct Run {
     pub missing: Vec<Range<Key>>,
     /// After this long, nobody is waiting for it any more, and the gateway ends it.
     pub time_left: Option<Duration>,
+    /// If set, the rows are stored as a table instead of being sent.
+    pub save: Option<Save>,
     /// Whose share of the cluster it uses. A gateway's port takes this from the token.
     #[serde(skip)]
     pub user: User,
 }
 
+/// What to save an answer as.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Save {
+    /// The table's name, which nothing else may have.
+    pub name: String,
+    /// Stands for the answer. Saving it again under the same name changes nothing.
+    pub key: String,
+    /// Any version that the caller knows of. If the name was dropped since, this is refused.
+    pub as_of: Version,
+}
+
 impl Run {
     /// A run over the whole sky.
     pub fn new(question: impl Into<Question>, want: Want) -> Self {
-        let (missing, time_left, user) = Default::default();
-        Self { question: question.into(), want, missing, time_left, user }
+        let (missing, time_left, save, user) = Default::default();
+        Self { question: question.into(), want, missing, time_left, save, user }
     }
 
-    /// Refuses `missing` ranges that no survey would have found.
+    /// Refuses `missing` ranges that no survey would have found, and saving less than everything.
     pub fn check(&self) -> Result<()> {
         let ends = self.missing.iter().flat_map(|keys| [keys.start, keys.end]);
         if !ends.chain([EVERY_KEY.end]).is_sorted() {
             return Err(invalid!(
                 "the missing ranges are out of order or off the sky; send those of a survey"
+            ));
+        }
+        if self.save.is_some() && (self.want != Want::Rows || !self.missing.is_empty()) {
+            return Err(invalid!(
+                "only a whole answer can be saved, for a table would not say what it lacks; ask again without allow_partial"
             ));
         }
         Ok(())
@@ -234,4 +252,6 @@ pub struct Reply {
     pub missing: Vec<Range<Key>>,
     /// About how much of the query is done, from 0 to 1.
     pub progress: f64,
+    /// The first version that has the answer as a table, once it has been saved.
+    pub saved: Option<Version>,
 }

@@ -3,12 +3,14 @@
 //! A [`Query`] is bound to its catalogs' columns as a [`Task`]. A [`Plan`] divides the task into
 //! [`Unit`]s, each of which names every segment that it must read. Wherever those segments are,
 //! [`Task::answer`] turns a unit into a [`Piece`] of the answer, and [`schedule`] sees to it that
-//! every unit is answered once.
+//! every unit is answered once. A [`Backlog`] says which node answers which.
 
 mod answer;
+mod backlog;
 mod filter;
 mod grammar;
 mod plan;
+mod portion;
 mod query;
 mod question;
 mod schedule;
@@ -16,7 +18,9 @@ mod task;
 mod unit;
 
 pub use answer::PIECE_BYTES;
+pub use backlog::{Backlog, Share};
 pub use plan::Plan;
+pub use portion::Portion;
 pub use query::{Condition, Find, Join, Keep, Query, Side, Source};
 pub use question::{Question, Statement};
 pub use schedule::schedule;

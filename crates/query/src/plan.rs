@@ -59,11 +59,7 @@ impl Plan {
     /// The units for the left rows that are at home in `cell`.
     pub fn units(&self, cell: Cell) -> Vec<Unit> {
         // Left is home rows only. Their copies in other cells' margins own no pairs.
-        let with_home_rows = self.sources[Side::Left as usize]
-            .segments
-            .containing(cell)
-            .filter(|segment| segment.home_rows > 0);
-        let left = self.slices(Side::Left, with_home_rows, |_| cell.keys());
+        let left = self.slices(Side::Left, self.left_segments(cell), |_| cell.keys());
         let (mut right, mut rivals, mut kinds) = (Vec::new(), Vec::new(), &[false][..]);
         if let Some(join) = &self.task.binding().query.join {
             let radius = join.radius.angle();
@@ -85,6 +81,12 @@ impl Plan {
             is_for_unmatched,
         };
         left.iter().flat_map(|left| kinds.iter().map(|&kind| unit(left, kind))).collect()
+    }
+
+    /// The segments that may have left rows at home in `cell`. A saved result's are points in it.
+    pub(crate) fn left_segments(&self, cell: Cell) -> impl Iterator<Item = &Segment> {
+        let overlapping = self.sources[Side::Left as usize].segments.overlapping(cell);
+        overlapping.filter(|segment| segment.home_rows > 0)
     }
 
     /// Slices that hold every row of a side within `distance` of `cell`, and no row twice.

@@ -9,10 +9,10 @@ use crate::{Piece, Unit};
 ///
 /// At most `width` are under way or waiting to be read. The stream ends after the last piece or
 /// after the first error, so an answer that ends without an error is complete.
-pub fn schedule<Room, Answered: Future<Output = Result<(Piece, Room)>>>(
-    bundles: impl Iterator<Item = Vec<Unit>>,
+pub fn schedule<Bundle: From<Unit>, Room, Answered: Future<Output = Result<(Piece, Room)>>>(
+    bundles: impl Iterator<Item = Bundle>,
     width: usize,
-    answer: impl FnMut(Vec<Unit>) -> Answered,
+    answer: impl FnMut(Bundle) -> Answered,
 ) -> impl Stream<Item = Result<(Piece, Room)>> {
     let start = (bundles.fuse(), answer, Vec::new(), FuturesUnordered::new());
     stream::try_unfold(
@@ -20,8 +20,7 @@ pub fn schedule<Room, Answered: Future<Output = Result<(Piece, Room)>>>(
         move |(mut bundles, mut answer, mut left_over, mut running)| async move {
             // Taking the newest left-overs first keeps their number near the depth of their division.
             while running.len() < width
-                && let Some(bundle) =
-                    left_over.pop().map(|unit| vec![unit]).or_else(|| bundles.next())
+                && let Some(bundle) = left_over.pop().map(Bundle::from).or_else(|| bundles.next())
             {
                 running.push(answer(bundle));
             }

@@ -9,7 +9,7 @@ use skyweave_ledger::{Layout, Version};
 
 use crate::filter::Filter;
 use crate::grammar::check_size;
-use crate::{Query, Side, Slice};
+use crate::{Query, Side, Slice, Source};
 
 /// A query and the facts that fix its meaning. The same binding gives the same task everywhere.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,6 +49,13 @@ impl Task {
         }
         let sides: Vec<_> =
             [Side::Left, Side::Right].into_iter().zip(layouts.iter().map(AsRef::as_ref)).collect();
+        if query.join.is_some() || query.region.is_some() {
+            for (source, layout) in query.sources().zip(layouts) {
+                if let Source::Catalog(name) = source {
+                    layout.check_has_positions(name)?;
+                }
+            }
+        }
         check_size(&query.conditions)?;
         let mut filters = Vec::new();
         for condition in &query.conditions {
@@ -79,7 +86,10 @@ impl Task {
         let layout = self.layout(side);
         // In a self-match, the two sides are the same segments.
         let is_ours = |other: Side| other == side || self.is_self_match();
-        let mut columns = vec![layout.id, layout.ra, layout.dec, layout.key(), layout.place()];
+        let mut columns = Vec::new();
+        if !layout.is_saved() {
+            columns.extend([layout.id, layout.ra, layout.dec, layout.key(), layout.place()]);
+        }
         columns.extend(
             self.filters
                 .iter()

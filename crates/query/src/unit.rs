@@ -5,7 +5,7 @@ use std::ops::Range;
 use arrow::array::{ArrayRef, RecordBatch};
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
-use skyweave_ledger::{Holders, Version, Versions};
+use skyweave_ledger::{Holders, Segment, Version, Versions};
 use skyweave_sky::{Cell, Key};
 use skyweave_store::SegmentId;
 
@@ -82,6 +82,8 @@ pub struct Piece {
     pub rows: u64,
     /// The part of the units that did not fit in one piece.
     pub rest: Vec<Unit>,
+    /// The segment that has the rows, if they were stored instead of being sent.
+    pub stored: Option<Segment>,
 }
 
 /// Wherever a unit's segments are read from.

@@ -67,6 +67,9 @@ impl Add for Angle {
 pub struct Radius(Angle);
 
 impl Radius {
+    /// Only the very same position is this near.
+    pub const ZERO: Self = Self(Angle::from_arcsec(0.0));
+
     /// The margin of a new catalog, unless its store is told otherwise.
     pub const USUAL_MARGIN: Self = Self(Angle::from_arcsec(10.0));
 

@@ -87,6 +87,16 @@ impl Cell {
         (0..self.order).map(move |order| Self::containing(self.first_key, order))
     }
 
+    /// The cell that is `key` alone. No tiling is that fine.
+    pub const fn point(key: Key) -> Self {
+        Self::containing(key, Self::DEEPEST_ORDER)
+    }
+
+    /// Whether the cell is a single key.
+    pub const fn is_point(self) -> bool {
+        self.order == Self::DEEPEST_ORDER
+    }
+
     /// The centre of the cell.
     pub fn centre(self) -> Position {
         let (ra, dec) = cdshealpix::nested::center(self.order, self.index());

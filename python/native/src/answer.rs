@@ -37,6 +37,10 @@ impl Answer {
         waiter.wait(python, || self.0.write(&path, waiter.call()))
     }
 
+    fn save(&self, python: Python<'_>, name: &str, waiter: Waiter) -> PyResult<u64> {
+        waiter.wait(python, || self.0.save(name, waiter.call())).map(|version| version.0)
+    }
+
     fn table<'py>(&self, python: Python<'py>, waiter: Waiter) -> PyResult<Bound<'py, PyAny>> {
         let batches = waiter.wait(python, || self.0.collect(waiter.call()))?;
         export(python, self.0.schema(), batches)

@@ -221,9 +221,10 @@ fn receipt_fields(python: Python<'_>, receipt: Receipt) -> PyResult<Bound<'_, Py
 /// The fields of a `skyweave.Catalog`.
 fn catalog_fields(python: Python<'_>, catalog: CatalogSummary) -> PyResult<Bound<'_, PyDict>> {
     let (fields, layout) = (PyDict::new(python), catalog.layout);
-    for (role, column) in [("id", layout.id), ("ra", layout.ra), ("dec", layout.dec)] {
-        fields.set_item(role, layout.schema.field(column).name())?;
+    for (number, role) in ["id", "ra", "dec"].into_iter().enumerate() {
+        fields.set_item(role, layout.role_names().map(|names| names[number]))?;
     }
+    fields.set_item("saved", layout.is_saved())?;
     fields.set_item("name", catalog.name)?;
     fields.set_item("schema", layout.schema.to_pyarrow(python)?)?;
     fields.set_item("version", catalog.version.0)?;

@@ -19,6 +19,9 @@ pub(crate) struct OutputOptions {
     /// Print only the number of rows
     #[arg(long, conflicts_with = "output")]
     count: bool,
+    /// Store the rows as a table with this name, for `sql`, instead of fetching them
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["output", "count", "allow_partial"])]
+    save: Option<String>,
     /// Leave out the sky whose data is unreachable, and list it on standard error
     #[arg(long)]
     allow_partial: bool,
@@ -46,6 +49,10 @@ impl OutputOptions {
             signals::defer();
             let rows = answer.write(path, watch.call_with_bar(doing))?;
             return Ok(format!("wrote {} to {}", terminal::rows(rows), path.display()));
+        }
+        if let Some(name) = &self.save {
+            let version = answer.save(name, watch.call_with_bar(doing))?;
+            return Ok(format!("saved '{name}' at version {version}"));
         }
         if self.count {
             let rows = answer.count(watch.call_with_bar(doing))?;

@@ -6,11 +6,11 @@ use skyweave_client::CatalogSummary;
 use skyweave_error::Result;
 
 use crate::arguments::StoreOptions;
-use crate::input::role_names;
 use crate::terminal;
 
 const EXAMPLES: &str = "\
 MARGINS is how many rows are copied into the margins of cells, as a share of the rows.
+A saved result has none, and says so there.
 
 Example:
   skyweave catalogs --store sky";
@@ -52,16 +52,21 @@ fn margin_percent(catalog: &CatalogSummary) -> f64 {
 fn to_line(catalog: &CatalogSummary) -> [String; 6] {
     let [rows, batches, cells] =
         [catalog.rows, catalog.batches, catalog.cells].map(|count| HumanCount(count).to_string());
-    let margins = format!("{:.2}%", margin_percent(catalog));
+    let margins = if catalog.layout.is_saved() {
+        "saved".into()
+    } else {
+        format!("{:.2}%", margin_percent(catalog))
+    };
     [catalog.name.clone(), rows, batches, cells, margins, catalog.layout.column_names()]
 }
 
 fn to_json(catalog: &CatalogSummary) -> Value {
-    let [id, ra, dec] = role_names(&catalog.layout);
+    let [id, ra, dec] = catalog.layout.role_names().map_or([None; 3], |names| names.map(Some));
     let columns = (catalog.layout.schema.fields().iter())
         .map(|field| json!({"name": field.name(), "type": field.data_type().to_string()}));
     json!({
         "name": catalog.name,
+        "saved": catalog.layout.is_saved(),
         "version": catalog.version.0,
         "rows": catalog.rows,
         "batches": catalog.batches,

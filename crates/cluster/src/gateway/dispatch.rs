@@ -1,31 +1,31 @@
-//! Sending each bundle of units to the node that has its segments, or failing that to another.
+//! Carrying out a plan: sharing its cells among the nodes, and asking for no more than is read.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use arrow::array::RecordBatch;
+use futures::future::TryFutureExt;
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Members, NodeId, Placement, State};
-use skyweave_protocol::{Reply, Work, race};
-use skyweave_query::{PIECE_BYTES, Piece, Plan, Unit, schedule};
+use skyweave_ledger::{Members, NodeId, State};
+use skyweave_protocol::Reply;
+use skyweave_query::{Backlog, PIECE_BYTES, Piece, Plan, Share, Unit, schedule};
 use skyweave_sky::Cell;
 use skyweave_store::{SegmentId, batch_bytes};
 
 use super::Gateway;
+use super::save::Saving;
 use super::sharing::{Room, Ticket, Window};
 use crate::leases::Lease;
-use crate::peers::{NodePeer, PATIENCE};
-use crate::shelf::{Fetched, Kept, Shelf};
+use crate::peers::PATIENCE;
+use crate::shelf::Kept;
 use crate::workers::start;
-
-/// Any node can fetch what it lacks, so if this many fail, the data is what is unreachable.
-const MOST_ATTEMPTS: usize = 4;
 
 /// More pieces of rows than this would only queue for the gateway's link.
 const MOST_PIECES_OF_ROWS: usize = 48;
+
+/// Sharing out this many takes less time than waiting for a core may.
+const FEW_CELLS: usize = 512;
 
 /// A plan, with what it takes to carry it out.
 pub(super) struct Job {
@@ -33,16 +33,36 @@ pub(super) struct Job {
     pub(super) members: Arc<Members>,
     pub(super) uploads: HashMap<SegmentId, Arc<Kept>>,
     pub(super) ticket: Arc<Ticket>,
-    window: Window,
+    /// Set if the nodes are to store their pieces.
+    pub(super) saving: Option<Arc<Saving>>,
     _lease: Lease,
+}
+
+impl Job {
+    /// The same job, whose pieces the nodes store for `saving` if they can as they are.
+    pub(super) fn storing_for(self, saving: Option<Arc<Saving>>) -> Self {
+        Self { saving: saving.filter(|saving| saving.takes(self.plan.task.schema())), ..self }
+    }
+}
+
+/// The units of one request.
+struct Bundle {
+    units: Vec<Unit>,
+    /// What the backlog handed out. Units without go to the least busy node that has them.
+    share: Option<Share>,
+}
+
+impl From<Unit> for Bundle {
+    fn from(unit: Unit) -> Self {
+        Self { units: vec![unit], share: None }
+    }
 }
 
 impl Gateway {
     /// A job whose segments, as `state` has them, stay where they are for as long as it lives.
     pub(super) fn job(&self, plan: Plan, state: &State, ticket: Arc<Ticket>) -> Job {
         let (members, uploads) = (state.members.clone(), HashMap::new());
-        let window = ticket.window(if plan.task.binding().is_count { 0 } else { PIECE_BYTES });
-        Job { plan, members, uploads, ticket, window, _lease: self.roster.lease(state) }
+        Job { plan, members, uploads, ticket, saving: None, _lease: self.roster.lease(state) }
     }
 
     /// The answer for the left rows of `cells`.
@@ -52,99 +72,88 @@ impl Gateway {
         cells: Vec<Cell>,
     ) -> BoxStream<'static, Result<Reply>> {
         let mut width = 2 * self.workers.cores().max(job.members.iter().len());
-        if !job.plan.task.binding().is_count {
+        let sends_rows = !job.plan.task.binding().is_count && job.saving.is_none();
+        if sends_rows {
             width = width.min(MOST_PIECES_OF_ROWS);
         }
+        let window = Arc::new(job.ticket.window(if sends_rows { PIECE_BYTES } else { 0 }));
         let (gateway, job) = (self.clone(), Arc::new(job));
-        let (total, begun) = (cells.len(), Arc::new(AtomicUsize::new(0)));
-        let (planned, counted) = (job.clone(), begun.clone());
-        let bundles = cells.into_iter().flat_map(move |cell| {
-            counted.fetch_add(1, Relaxed);
-            planned.plan.bundles(cell)
-        });
-        let pieces = schedule(bundles, width, move |units| {
-            start(gateway.clone().answer(job.clone(), units))
-        });
-        let reply = move |(piece, room): (Piece, Room)| {
-            let progress = begun.load(Relaxed) as f64 / total as f64;
-            room.until_taken(Reply {
-                batches: piece.batches,
-                rows: piece.rows,
-                missing: Vec::new(),
-                progress,
-            })
+        let replies = async move {
+            let backlog = Arc::new(Mutex::new(gateway.backlog(&job, cells, width).await?));
+            let bundles = gateway.bundles(&job, &backlog);
+            let answer =
+                move |bundle| start(gateway.clone().answer(job.clone(), window.clone(), bundle));
+            let reply = move |(Piece { batches, rows, .. }, room): (Piece, Room)| {
+                let progress = backlog.lock().progress();
+                room.until_taken(Reply { batches, rows, progress, ..Reply::default() })
+            };
+            Ok::<_, Error>(schedule(bundles, width, answer).map_ok(reply).try_flatten())
         };
-        pieces.map_ok(reply).try_flatten().boxed()
+        replies.try_flatten_stream().boxed()
     }
 
-    async fn answer(self: Arc<Self>, job: Arc<Job>, units: Vec<Unit>) -> Result<(Piece, Room)> {
-        let room = job.window.room().await;
+    async fn backlog(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        cells: Vec<Cell>,
+        width: usize,
+    ) -> Result<Backlog> {
+        let (gateway, planned, is_small) = (self.clone(), job.clone(), cells.len() <= FEW_CELLS);
+        let plan = move || {
+            let portions = planned.plan.portions(&cells, width, &planned.members);
+            Ok(Backlog::new(portions, width, |node| gateway.load_of(&planned, node)))
+        };
+        if is_small {
+            plan()
+        } else {
+            self.workers.lane(job.plan.task.is_receipt()).compute(plan).await
+        }
+    }
+
+    /// How many requests of this gateway's `node` has, unless it is silent.
+    fn load_of(&self, job: &Job, node: NodeId) -> Option<usize> {
+        let peer = self.roster.peer(&job.members, node).ok()?;
+        (!peer.is_suspect(PATIENCE)).then(|| peer.calls())
+    }
+
+    /// The backlog's units, which are planned only when a request is due.
+    fn bundles(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        backlog: &Arc<Mutex<Backlog>>,
+    ) -> impl Iterator<Item = Bundle> + use<> {
+        let (gateway, job, backlog) = (self.clone(), job.clone(), backlog.clone());
+        let bundles = std::iter::from_fn(move || {
+            let share = backlog.lock().take(|node| gateway.load_of(&job, node).is_none())?;
+            let bundles = match share.cells[..] {
+                [cell] => job.plan.bundles(cell),
+                _ => vec![share.cells.iter().flat_map(|&cell| job.plan.units(cell)).collect()],
+            };
+            let mut share = Some(share);
+            Some(bundles.into_iter().map(move |units| Bundle { units, share: share.take() }))
+        });
+        bundles.flatten().filter(|bundle| !bundle.units.is_empty())
+    }
+
+    async fn answer(
+        self: Arc<Self>,
+        job: Arc<Job>,
+        window: Arc<Window>,
+        Bundle { units, share }: Bundle,
+    ) -> Result<(Piece, Room)> {
+        let room = window.room().await;
         let named = units.iter().flat_map(Unit::slices).map(|(_, slice)| slice.segment);
         let uploads: HashMap<_, _> = named
             .filter_map(|segment| Some((segment, job.uploads.get(&segment)?.clone())))
             .collect();
         let carried = uploads.iter().map(|(segment, kept)| (*segment, kept.rows.clone())).collect();
-        let piece = self.send(&job, units, carried).await?;
+        let mut piece = self.send(&job, units, share, carried).await?;
         if uploads.values().any(|kept| kept.scratch.has_spilled()) {
             let confirm = move || uploads.values().try_for_each(|kept| kept.scratch.confirm());
             self.workers.blocking(confirm).await?;
         }
-        let room = job.window.fit(room, piece.batches.iter().map(batch_bytes).sum());
+        job.saving.iter().for_each(|saving| saving.accept(&mut piece));
+        let room = window.fit(room, piece.batches.iter().map(batch_bytes).sum());
         Ok((piece, room))
-    }
-
-    async fn send(
-        &self,
-        job: &Job,
-        units: Vec<Unit>,
-        carried: HashMap<SegmentId, RecordBatch>,
-    ) -> Result<Piece> {
-        let mut rows_held: BTreeMap<NodeId, usize> = BTreeMap::new();
-        for (_, slice) in units.iter().flat_map(Unit::slices) {
-            for &holder in &slice.holders {
-                let is_same_disk = job.members.holder(holder.node) == holder;
-                *rows_held.entry(holder.node).or_default() +=
-                    if is_same_disk { slice.rows.len() } else { 0 };
-            }
-        }
-        let task = job.plan.task.clone();
-        if rows_held.is_empty() {
-            return self
-                .workers
-                .lane(false)
-                .compute(move || Shelf::new(None, carried, Fetched::new()).answer(&task, &units))
-                .await;
-        }
-
-        let sky = units.first().map_or(0..0, |unit| unit.left.keys.clone());
-        let mut ranked = Vec::new();
-        for (node, rows) in rows_held {
-            let peer = self.roster.peer(&job.members, node)?;
-            let affinity =
-                Placement::affinity(Cell::containing(sky.start, Cell::DEEPEST_ORDER), node);
-            ranked.push((
-                (peer.is_suspect(PATIENCE), Reverse(rows), peer.calls(), affinity),
-                node,
-                peer,
-            ));
-        }
-        ranked.sort_unstable_by_key(|(rank, ..)| *rank);
-        let addresses = ranked
-            .iter()
-            .map(|(_, node, _)| (*node, job.members.get(*node).address.clone()))
-            .collect();
-        let work = Work { task, units, carried, addresses, user: job.ticket.user.clone() };
-        let peers = ranked.into_iter().take(MOST_ATTEMPTS).map(|(_, _, peer)| peer).collect();
-        let call = |peer: NodePeer| {
-            let work = work.clone();
-            async move { peer.far.answer(work).await }
-        };
-        race(peers, PATIENCE, call).await.map_err(|error| match error {
-            Error::Unavailable(_) => error.within(format_args!(
-                "the sky at keys [{}, {}) is unreachable",
-                sky.start, sky.end
-            )),
-            other => other,
-        })
     }
 }

@@ -101,10 +101,12 @@ impl Gateway {
         let admit = |state: State| {
             let Ingest { catalog, key, matches, part, as_of } = ingest;
             state.catalogs.check_not_dropped(catalog, *as_of)?;
+            state.catalogs.check_name(catalog, false)?;
             let earlier = state.catalogs.earlier(catalog, key, *part)?;
             for (name, _) in matches.iter().filter(|(name, _)| name != catalog) {
                 let then = earlier.and_then(|(version, _)| state.catalogs.at(name, version).ok());
-                then.map_or_else(|| state.catalogs.at(name, state.version()), Ok)?;
+                then.map_or_else(|| state.catalogs.at(name, state.version()), Ok)?
+                    .check_has_positions()?;
             }
             let load = state.catalogs.load(catalog, key).map(|load| &load.layout);
             let known = load.or(state.catalogs.get(catalog).map(|catalog| &catalog.layout));
@@ -141,8 +143,7 @@ impl Gateway {
     }
 }
 
-fn check(ingest: &Ingest) -> Result<()> {
-    let Ingest { catalog, key, matches, part, .. } = ingest;
+pub(super) fn check_names(catalog: &str, key: &str) -> Result<()> {
     let is_plain = |c: char| c.is_alphanumeric() || "_-.+".contains(c);
     if catalog.len() > 128
         || !catalog.chars().all(is_plain)
@@ -156,6 +157,11 @@ fn check(ingest: &Ingest) -> Result<()> {
     if !(1..=1024).contains(&key.len()) {
         return Err(invalid!("the key is {} bytes long; give one of 1 to 1024", key.len()));
     }
+    Ok(())
+}
+
+fn check(Ingest { catalog, key, matches, part, .. }: &Ingest) -> Result<()> {
+    check_names(catalog, key)?;
     let mut named = std::collections::HashSet::new();
     if let Some((twice, _)) = matches.iter().find(|(name, _)| !named.insert(name)) {
         return Err(invalid!("'{twice}' is to be matched twice; name it once"));

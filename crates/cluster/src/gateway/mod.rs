@@ -2,12 +2,15 @@
 
 mod backup;
 mod commit;
+mod copies;
 mod dispatch;
 mod ingest;
 mod membership;
 mod query;
 mod receipt;
 mod restore;
+mod routing;
+mod save;
 mod sharing;
 mod sorting;
 mod staging;

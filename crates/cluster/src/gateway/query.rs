@@ -75,7 +75,7 @@ impl Gateway {
         let (task, intakes) =
             self.bind(only_query(run.question)?, &headings, &state, version, run.want)?;
         let plan = Plan { task: Arc::new(task), tiling: state.tiling.clone(), sources: Vec::new() };
-        let mut job = self.job(plan, &state, ticket);
+        let mut job = self.job(plan, &state, ticket.clone());
         let mut uploaded = Vec::new();
         for (table, (rows, intake)) in uploads.into_iter().zip(intakes).enumerate() {
             let incoming = Incoming {
@@ -119,7 +119,13 @@ impl Gateway {
             let timings = stopwatch.finish("skyweave_query_seconds");
             tracing::info!(parent: span, version = version.0, cells = cell_count, %timings, "answered");
         });
-        Ok(self.dispatch(job, cells).chain(log.filter_map(|()| ready(None))).boxed())
+        let schema = job.plan.task.schema().clone();
+        let answer = |saving| self.dispatch(job.storing_for(saving), cells);
+        let replies = match run.save {
+            Some(save) => self.save(save, &schema, ticket, |of| Ok(answer(Some(of)))).await?,
+            None => answer(None),
+        };
+        Ok(replies.chain(log.filter_map(|()| ready(None))).boxed())
     }
 
     /// The version to answer at, and a state that reaches it. An old one needs no word from the ledger.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Result, invalid};
-use skyweave_ledger::{Contents, Entry, Segment, State, Version};
+use skyweave_ledger::{Catalog, Contents, Entry, Segment, State, Version};
 use skyweave_protocol::{SegmentRows, Shipment};
 use skyweave_sky::{Cell, Tiling, TilingPolicy};
 use skyweave_store::{SegmentId, batch_bytes};
@@ -66,11 +66,11 @@ fn cells_to_place(
     policy: TilingPolicy,
 ) -> Vec<(Cell, u64)> {
     let mut bytes_cut_for: BTreeMap<Cell, u64> = BTreeMap::new();
-    for (_, segment) in contents.segments() {
+    for segment in contents.catalogs.iter().flat_map(Catalog::cut_segments) {
         tiling.refine_to(segment.cell);
         *bytes_cut_for.entry(segment.cell).or_default() += segment.bytes;
     }
-    let rows = |cell| contents.catalogs.iter().map(|of| of.segments.estimate_rows(cell)).sum();
+    let rows = |cell| contents.catalogs.iter().map(|of| of.estimate_rows(cell)).sum();
     let tiling = policy.refine(&tiling, rows, |_| 0);
     let mut cells: BTreeMap<Cell, u64> = BTreeMap::new();
     for (whole, bytes) in bytes_cut_for {

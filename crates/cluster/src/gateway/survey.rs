@@ -49,6 +49,11 @@ impl Gateway {
                 unseen.remove(&segment);
             }
         }
+        if !unseen.is_empty() && job.plan.task.binding().layouts.iter().any(|of| of.is_saved()) {
+            return Err(Error::Unavailable(
+                "part of the saved result is unreachable, and no part of the sky stands for it; try again".into(),
+            ));
+        }
 
         let mut missing: Vec<Range<Key>> = Vec::new();
         for cell in cells {

@@ -9,14 +9,17 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::ArrayRef;
+use arrow::compute::concat_batches;
 use async_trait::async_trait;
 use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Segment};
 use skyweave_protocol::{
-    Connect, Errand, Greeting, Hello, Made, Node, Ping, Stage, Stock, Sweep, Wanted, Work,
+    Connect, Destination, Errand, Greeting, Hello, Made, Node, Ping, Stage, Stock, Sweep, Wanted,
+    Work,
 };
 use skyweave_query::Piece;
+use skyweave_sky::Cell;
 use skyweave_store::{DiskId, Scratch, SegmentId, StagingId, Store, batch_bytes, fresh_id};
 use tokio::sync::Semaphore;
 
@@ -32,6 +35,9 @@ const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
 
 /// Each request that waits holds a thread, so none counts for less than this.
 const LEAST_WAITING_KIB: usize = 8 << 10;
+
+/// A smaller piece of a saved result costs less to send, and gather with others, than to store.
+const LEAST_STORED_BYTES: usize = 64 << 10;
 
 /// A node over one disk.
 pub struct StorageNode {
@@ -110,6 +116,24 @@ impl StorageNode {
         let (task, units) = (work.task.clone(), work.units.clone());
         self.workers.lane(task.is_receipt()).compute(move || shelf.answer(&task, &units)).await
     }
+
+    /// The same piece with its rows on this disk, if they are enough to be worth a segment.
+    async fn store_piece(&self, mut piece: Piece, work: &Work, to: Destination) -> Result<Piece> {
+        let bytes = piece.batches.iter().map(batch_bytes).sum();
+        let Some(unit) = work.units.first().filter(|_| bytes >= LEAST_STORED_BYTES) else {
+            return Ok(piece);
+        };
+        self.check_disk(to.disk)?;
+        let rows = match <[_; 1]>::try_from(std::mem::take(&mut piece.batches)) {
+            Ok([rows]) => rows,
+            Err(batches) => {
+                concat_batches(work.task.schema(), &batches).map_err(Error::internal)?
+            }
+        };
+        piece.stored = Some(Segment::saved(to.segment, Cell::point(unit.left.keys.start), &rows));
+        self.on_disk(bytes, move |store| store.stage(to.epoch, &[(to.segment, rows)])).await?;
+        Ok(piece)
+    }
 }
 
 #[async_trait]
@@ -159,7 +183,7 @@ impl Node for StorageNode {
         self.visits.fetch_add(work.task.is_receipt().into(), Relaxed);
         self.traffic.count(&work.units);
         // Nearly always everything is here, so what is lacking is only worked out after a failure.
-        match self.answer_from(&work, Fetched::new()).await {
+        let piece = match self.answer_from(&work, Fetched::new()).await {
             Err(Error::Unavailable(unread)) => {
                 let fetched =
                     self.fetch_lacking(&work).await.map_err(|error| error.within(unread))?;
@@ -168,6 +192,10 @@ impl Node for StorageNode {
                     .inspect_err(|_| self.fetcher.forget(&fetched))
             }
             answered => answered,
+        }?;
+        match work.destination {
+            Some(destination) => self.store_piece(piece, &work, destination).await,
+            None => Ok(piece),
         }
     }
 

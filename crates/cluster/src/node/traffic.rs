@@ -19,8 +19,12 @@ pub(super) struct Traffic {
 }
 
 impl Traffic {
-    /// Counts a bundle of units, which are all of one cell.
+    /// Counts a bundle of units, in which those of each cell are together.
     pub(super) fn count(&self, units: &[Unit]) {
+        units.chunk_by(|a, b| a.left.keys == b.left.keys).for_each(|units| self.count_cell(units));
+    }
+
+    fn count_cell(&self, units: &[Unit]) {
         let Some(cell) = units.first().map(Unit::cell) else { return };
         let mut seen = BTreeSet::new();
         let slices = units.iter().flat_map(Unit::slices).filter(|(_, of)| seen.insert(of.segment));

@@ -68,8 +68,7 @@ impl Task {
     fn search(&self, run: &Run<'_>) -> Result<Piece> {
         let mut piece = Piece::default();
         self.add_rows(&mut piece, run.selected_rows(), || {
-            let selected =
-                run.points().selected.map(|selected| BooleanArray::from(selected.to_vec()));
+            let selected = run.selected.clone().map(BooleanArray::from);
             let column = |_, column| match selected
                 .as_ref()
                 .filter(|selected| selected.false_count() > 0)

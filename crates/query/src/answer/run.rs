@@ -21,10 +21,11 @@ pub(super) struct Run<'a> {
     segments: &'a dyn Segments,
     /// Which rows of the segment these are. Everything else counts from the first of them.
     pub(super) rows: Range<usize>,
+    /// A saved result has no keys or positions, and is never asked for its points.
     keys: ScalarBuffer<Key>,
     ra_deg: ScalarBuffer<f64>,
     dec_deg: ScalarBuffer<f64>,
-    selected: Option<Vec<bool>>,
+    pub(super) selected: Option<Vec<bool>>,
 }
 
 impl<'a> Run<'a> {
@@ -47,6 +48,11 @@ impl<'a> Run<'a> {
         segments: &'a dyn Segments,
     ) -> Result<Self> {
         let layout = task.layout(side);
+        if layout.is_saved() {
+            let rows = slice.rows.start as usize..slice.rows.end as usize;
+            let (keys, ra_deg, dec_deg, selected) = Default::default();
+            return Ok(Self { task, side, slice, segments, rows, keys, ra_deg, dec_deg, selected });
+        }
         let columns = segments.read(slice.segment, &[layout.key(), layout.ra, layout.dec])?;
         let keys = values::<UInt64Type>(&columns[0])?;
         let in_keys = rows_in(&keys, slice.keys.clone());

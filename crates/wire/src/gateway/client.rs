@@ -41,12 +41,11 @@ impl RemoteGateway {
         let Link { address, data, pings } = &self.link;
         let channel = if matches!(request, Request::Ping) { pings } else { data };
         // When the link breaks, only the gateway knows how far a write had come.
-        let broken =
-            if matches!(request, Request::Ingest(..) | Request::Change(..) | Request::Restore) {
-                Error::OutcomeUnknown
-            } else {
-                Error::Unavailable
-            };
+        let broken = match request {
+            Request::Ingest(..) | Request::Change(..) | Request::Restore => Error::OutcomeUnknown,
+            Request::Run(Run { save: Some(_), .. }, _) => Error::OutcomeUnknown,
+            _ => Error::Unavailable,
+        };
         call(
             channel,
             address,

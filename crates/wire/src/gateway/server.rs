@@ -72,6 +72,7 @@ fn rights_for(request: &Request) -> &'static [Right] {
         Request::Ping | Request::Version => &[],
         // A receipt's matches are rows of other catalogs.
         Request::Ingest(ingest, _) if !ingest.matches.is_empty() => &[Right::Ingest, Right::Read],
+        Request::Run(run, _) if run.save.is_some() => &[Right::Ingest, Right::Read],
         Request::Ingest(..) | Request::Change(Change::Retract { .. }, _) => &[Right::Ingest],
         Request::Receipt { .. }
         | Request::Catalogs

@@ -119,7 +119,7 @@ fn marked_batches(piece: Result<Piece>, schema: &SchemaRef) -> Vec<Result<Record
         piece
             .as_ref()
             .map_err(Error::clone)
-            .and_then(|piece| pack(&(piece.rows, &piece.rest), &[])),
+            .and_then(|piece| pack(&(piece.rows, &piece.rest, &piece.stored), &[])),
     );
     let nulls = schema.fields().iter().map(|field| new_null_array(field.data_type(), 1)).collect();
     let last = RecordBatch::try_new(schema.clone(), nulls).map_err(Error::internal);
@@ -148,10 +148,15 @@ pub(super) fn piece_from(mut batches: Vec<RecordBatch>, schema: &SchemaRef) -> R
     });
     let mark =
         mark.ok_or_else(|| Error::Unavailable("a node's answer broke off; try again".into()))?;
-    let ((rows, rest), _) = unpack(FlightData::new().with_app_metadata(mark))?;
+    let ((rows, rest, stored), _) = unpack(FlightData::new().with_app_metadata(mark))?;
     let unmarked = |batch: RecordBatch| {
         let columns = batch.columns().iter().take(schema.fields().len()).cloned().collect();
         RecordBatch::try_new(schema.clone(), columns).map_err(Error::internal)
     };
-    Ok(Piece { batches: batches.into_iter().map(unmarked).collect::<Result<_>>()?, rows, rest })
+    Ok(Piece {
+        batches: batches.into_iter().map(unmarked).collect::<Result<_>>()?,
+        rows,
+        rest,
+        stored,
+    })
 }

@@ -53,9 +53,19 @@ impl PhysicalExtensionCodec for Codec {
                 .ok_or_else(|| Error::internal("not a plan of units"))?;
             let (carried, batches): (Vec<SegmentId>, Vec<RecordBatch>) =
                 work.carried.into_iter().unzip();
-            pack(&(work.task.binding(), work.units, work.addresses, work.user, carried), &batches)?
-                .encode(out)
-                .map_err(Error::internal)
+            pack(
+                &(
+                    work.task.binding(),
+                    work.units,
+                    work.addresses,
+                    work.user,
+                    work.destination,
+                    carried,
+                ),
+                &batches,
+            )?
+            .encode(out)
+            .map_err(Error::internal)
         };
         encode().map_err(external)
     }
@@ -68,11 +78,18 @@ impl PhysicalExtensionCodec for Codec {
         _: &dyn PhysicalProtoConverterExtension,
     ) -> PlanResult<Arc<dyn ExecutionPlan>> {
         let decode = || {
-            let ((binding, units, addresses, user, carried), batches) =
+            let ((binding, units, addresses, user, destination, carried), batches) =
                 unpack(FlightData::decode(bytes).map_err(Error::internal)?)?;
             let carried = Vec::into_iter(carried).zip(batches).collect();
             UnitsExec::new(
-                Work { task: Arc::new(Task::new(binding)?), units, carried, addresses, user },
+                Work {
+                    task: Arc::new(Task::new(binding)?),
+                    units,
+                    carried,
+                    addresses,
+                    user,
+                    destination,
+                },
                 self.0.clone(),
             )
         };

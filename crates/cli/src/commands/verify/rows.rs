@@ -10,7 +10,7 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_reference::{self as reference, Claim, Id};
 
 use crate::arguments::Asked;
-use crate::input::{InputFile, role_names};
+use crate::input::InputFile;
 use crate::watch::Watch;
 
 /// Every row of one side of a match.
@@ -24,14 +24,15 @@ pub(super) fn sources(
         Source::Catalog(name) => name,
     };
     let catalogs = asked.sides.sky.catalogs(watch.call())?;
-    let catalog = catalogs.iter().find(|catalog| catalog.name == *name).ok_or_else(|| {
-        Error::NotFound(format!("the catalog '{name}' has just been dropped; name another"))
-    })?;
-    let columns = role_names(&catalog.layout).map(String::from).into();
+    let layout = catalogs.iter().find(|catalog| catalog.name == *name).map(|of| &of.layout);
+    let (layout, [id, ra, dec]) =
+        layout.and_then(|of| Some((of, of.role_names()?))).ok_or_else(|| {
+            Error::NotFound(format!("the catalog '{name}' has just been dropped; name another"))
+        })?;
+    let columns = [id, ra, dec].map(String::from).into();
     let whole = Query { columns, at: Some(asked.answer.version()), ..Query::search(side.clone()) };
     let answer = asked.sides.sky.query(whole, Vec::new(), watch.call())?;
-    let [id, ra, dec] = role_names(&catalog.layout);
-    let id = Some((id, catalog.layout.schema.field(catalog.layout.id).data_type()));
+    let id = Some((id, layout.schema.field(layout.id).data_type()));
     let locate = |row| format!("row {row} of '{name}'");
     read_sources(answer.rows(watch.call_with_bar("searching")), id, [ra, dec], locate)
 }

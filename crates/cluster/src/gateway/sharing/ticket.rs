@@ -80,7 +80,6 @@ impl Ticket {
 
     /// Call this just before a commit. If it succeeds, no deadline and no cancelling will end the
     /// run with an error that says that nothing happened. If it fails, do not commit.
-    #[allow(dead_code, reason = "no run commits yet")]
     pub(crate) fn shield(&self) -> Result<()> {
         match &mut self.state.lock().fate {
             Fate::Ended(reason) => return Err(reason.clone()),

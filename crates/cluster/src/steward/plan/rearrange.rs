@@ -56,7 +56,10 @@ impl<'a> Board<'a> {
         };
         let mut cells: BTreeMap<_, _> = state.tiling.cells(|_| true).filter_map(placed).collect();
         for (_, segment) in state.catalogs.segments() {
-            cells.entry(segment.cell).and_modify(|(_, bytes)| *bytes += segment.bytes);
+            // A saved result's segment is filed under a point.
+            let cell = segment.cell;
+            let cell = if cell.is_point() { state.tiling.home(cell.keys().start) } else { cell };
+            cells.entry(cell).and_modify(|(_, bytes)| *bytes += segment.bytes);
         }
         let mut bytes_on_node = vec![0; state.members.iter().len()];
         for (nodes, bytes) in cells.values() {

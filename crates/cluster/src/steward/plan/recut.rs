@@ -110,7 +110,7 @@ pub(in crate::steward) fn is_untidy(state: &State) -> bool {
 /// The segments that each catalog has for each cell, the smallest first.
 fn by_cell(state: &State) -> impl Iterator<Item = (&Catalog, Vec<&Segment>)> {
     state.catalogs.kept().flat_map(|catalog| {
-        let mut segments = catalog.segments.iter().peekable();
+        let mut segments = catalog.cut_segments().peekable();
         std::iter::from_fn(move || {
             let cell = segments.peek()?.cell;
             let same = std::iter::from_fn(|| segments.next_if(|segment| segment.cell == cell));

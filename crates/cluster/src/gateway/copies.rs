@@ -1,0 +1,182 @@
+//! Asking nodes for copies of segments, stand-ins too if need be, until every one is safe.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream, StreamExt};
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{Members, NodeId, Nodes, Placement, Segment, State};
+use skyweave_protocol::Patience;
+use skyweave_sky::Cell;
+use tokio::task::JoinHandle;
+
+use super::Gateway;
+use super::staging::Staging;
+use crate::peers::NodePeer;
+
+/// A node that answers greetings is slow only after a second, plus this long for each megabyte:
+/// during a bulk load, it shares its link among many loaders.
+const PATIENCE_PER_MEGABYTE: Duration = Duration::from_secs(2);
+
+/// Where the copies of one segment stand.
+struct Copies {
+    confirmed: Nodes,
+    /// Asked, and neither failed nor overdue.
+    expected: Nodes,
+    asked: Nodes,
+}
+
+impl Copies {
+    fn on(confirmed: Nodes) -> Self {
+        Self { asked: confirmed.clone(), confirmed, expected: Nodes::new() }
+    }
+
+    /// Whom else to ask, so that the copies will be safe: the cell's own nodes while they answer,
+    /// then stand-ins, and only if all that falls short, nodes that have been silent.
+    fn next(
+        &self,
+        cell: Cell,
+        own: &[NodeId],
+        members: &Members,
+        is_suspect: impl Fn(NodeId) -> bool,
+    ) -> Nodes {
+        let mut planned: Nodes = self.confirmed.iter().chain(&self.expected).copied().collect();
+        let counted = planned.len();
+        if members.is_safe(&planned) {
+            return Nodes::new();
+        }
+        planned.extend(
+            own.iter().copied().filter(|&node| !self.asked.contains(&node) && !is_suspect(node)),
+        );
+        for asks_suspects in [false, true] {
+            let is_open =
+                |node| !self.asked.contains(&node) && (asks_suspects || !is_suspect(node));
+            let cost = |node| {
+                is_open(node).then(|| (!own.contains(&node), Placement::affinity(cell, node)))
+            };
+            members.make_safe(&mut planned, cost);
+        }
+        planned[counted..].into()
+    }
+}
+
+/// News of a request to one node for some of a group's segments.
+struct News {
+    node: NodeId,
+    segments: Vec<usize>,
+    /// None if the request is only overdue.
+    outcome: Option<Result<()>>,
+}
+
+impl Gateway {
+    /// The same segments, with holders that are safe. `request` has a node store some of them.
+    pub(super) async fn secure<Stored: Future<Output = Result<()>> + Send + 'static>(
+        &self,
+        staging: &Arc<Staging>,
+        group: Vec<Segment>,
+        state: &State,
+        patience: Patience,
+        request: impl Fn(NodeId, NodePeer, &[usize]) -> Stored,
+    ) -> Result<Vec<Segment>> {
+        let members = &state.members;
+        let is_suspect =
+            |node| self.roster.peer(members, node).map_or(true, |peer| peer.is_suspect(patience));
+
+        let mut copies: Vec<_> =
+            group.iter().map(|of| Copies::on(members.having(&of.holders))).collect();
+        let mut requests = stream::SelectAll::new();
+        let mut changed: Vec<usize> = (0..group.len()).collect();
+        changed.retain(|&segment| !members.is_safe(&copies[segment].confirmed));
+        let mut unsettled: BTreeSet<usize> = changed.iter().copied().collect();
+        let mut failure = None;
+        while !unsettled.is_empty() {
+            let mut asks: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
+            for segment in changed {
+                let cell = group[segment].cell;
+                let own = match state.placement.nodes(cell) {
+                    Some(own) => &own[..],
+                    // A restored segment waits on stand-ins until the steward has divided it,
+                    // and a saved one until its point is in a cell that has nodes.
+                    None if state.tiling.is_split(cell) || cell.is_point() => &[],
+                    None => return Err(Error::internal("a cell was not placed")),
+                };
+                for node in copies[segment].next(cell, own, members, is_suspect) {
+                    metrics::counter!("skyweave_stand_ins_total")
+                        .increment((!own.contains(&node)).into());
+                    copies[segment].asked.push(node);
+                    copies[segment].expected.push(node);
+                    asks.entry(node).or_default().push(segment);
+                }
+            }
+            for (node, segments) in asks {
+                let peer = self.roster.peer(members, node)?;
+                let megabytes =
+                    segments.iter().map(|&of| group[of].bytes).sum::<u64>() as f64 / 1e6;
+                let at_most = Duration::from_secs(1) + PATIENCE_PER_MEGABYTE.mul_f64(megabytes);
+                let stored = request(node, peer.clone(), &segments);
+                requests.push(ask(
+                    staging,
+                    node,
+                    peer,
+                    stored,
+                    segments,
+                    Patience { at_most, ..patience },
+                ));
+            }
+            let Some(News { node, segments, outcome }) = requests.next().await else {
+                let failure = failure
+                    .unwrap_or_else(|| Error::Unavailable("too few nodes have joined".into()));
+                return Err(
+                    failure.within("nothing was applied, for the rows could not be stored safely")
+                );
+            };
+            for &segment in &segments {
+                copies[segment].expected.retain(|expected| *expected != node);
+                if outcome == Some(Ok(())) {
+                    copies[segment].confirmed.push(node);
+                    if members.is_safe(&copies[segment].confirmed) {
+                        unsettled.remove(&segment);
+                    }
+                }
+            }
+            failure = failure.or(outcome.and_then(Result::err));
+            changed = segments;
+        }
+        let held = |(segment, copies): (Segment, Copies)| {
+            let holders = copies.confirmed.iter().map(|&node| members.holder(node)).collect();
+            Segment { holders, ..segment }
+        };
+        Ok(group.into_iter().zip(copies).map(held).collect())
+    }
+}
+
+/// Sends one request. Its news is its outcome and, before that, perhaps that it is overdue.
+fn ask(
+    staging: &Arc<Staging>,
+    node: NodeId,
+    peer: NodePeer,
+    stored: impl Future<Output = Result<()>> + Send + 'static,
+    segments: Vec<usize>,
+    patience: Patience,
+) -> BoxStream<'static, News> {
+    staging.involve(node, &peer);
+    // The request outlives its caller and holds the staging, so that garbage is discarded after it.
+    let (staging, called) = (staging.clone(), peer.clone());
+    let request =
+        tokio::spawn(async move { called.watch(stored).await.inspect(|()| drop(staging)) });
+    let next = move |(request, is_overdue): (Option<JoinHandle<Result<()>>>, bool)| {
+        let (peer, segments) = (peer.clone(), segments.clone());
+        async move {
+            let mut request = request?;
+            let outcome = tokio::select! {
+                biased;
+                joined = &mut request => Some(joined.map_err(Error::internal).flatten()),
+                () = peer.overdue(patience), if !is_overdue => None,
+            };
+            let rest = outcome.is_none().then_some(request);
+            Some((News { node, segments, outcome }, (rest, true)))
+        }
+    };
+    stream::unfold((Some(request), false), next).boxed()
+}

@@ -1,0 +1,110 @@
+//! Sending a bundle of units to the node that has its segments, or failing that to another.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{NodeId, Placement};
+use skyweave_protocol::{Patience, Work, race};
+use skyweave_query::{Piece, Share, Unit};
+use skyweave_sky::Cell;
+use skyweave_store::SegmentId;
+
+use super::Gateway;
+use super::dispatch::Job;
+use super::save::SAVING_PATIENCE;
+use crate::peers::{NodePeer, PATIENCE};
+use crate::shelf::{Fetched, Shelf};
+
+/// Any node can fetch what it lacks, so if this many fail, the data is what is unreachable.
+const MOST_ATTEMPTS: usize = 4;
+
+impl Gateway {
+    /// The piece for `units`, from the node that `share` names if it can give it.
+    pub(super) async fn send(
+        &self,
+        job: &Job,
+        units: Vec<Unit>,
+        share: Option<Share>,
+        carried: HashMap<SegmentId, RecordBatch>,
+    ) -> Result<Piece> {
+        let chosen = share.as_ref().and_then(|share| share.node);
+        let (task, holders) = (job.plan.task.clone(), self.rank(job, &units, chosen)?);
+        let Some((first, first_peer)) = holders.first() else {
+            let answer = move || Shelf::new(None, carried, Fetched::new()).answer(&task, &units);
+            return self.workers.lane(false).compute(answer).await;
+        };
+        let sky = units.first().map_or(0..0, |unit| unit.left.keys.clone());
+        let address = |(node, _): &(NodeId, _)| (*node, job.members.get(*node).address.clone());
+        let (addresses, user) = (holders.iter().map(address).collect(), job.ticket.user.clone());
+        let work = Work { task, units, carried, addresses, user, destination: None };
+        let call = async |peer: NodePeer| {
+            let holder = holders.iter().find(|(_, of)| Arc::ptr_eq(of, &peer));
+            match job.saving.as_ref().zip(holder) {
+                Some((saving, holder)) => self.answer_and_store(saving, holder, work.clone()).await,
+                None => peer.far.answer(work.clone()).await,
+            }
+        };
+        let patience = if job.saving.is_some() { SAVING_PATIENCE } else { PATIENCE };
+
+        // No other node has all of several cells. If the chosen one fails, each goes its own way.
+        if share.as_ref().is_some_and(|share| share.cells.len() > 1) {
+            if chosen == Some(*first)
+                && let Some(answered) =
+                    try_once(first_peer, patience, call(first_peer.clone())).await
+            {
+                return answered;
+            }
+            metrics::counter!("skyweave_failovers_total").increment(1);
+            return Ok(Piece { rest: work.units, ..Piece::default() });
+        }
+        let peers = holders.iter().take(MOST_ATTEMPTS).map(|(_, peer)| peer.clone()).collect();
+        race(peers, patience, &call).await.map_err(|error| match error {
+            Error::Unavailable(_) => error.within(format_args!(
+                "the sky at keys [{}, {}) is unreachable",
+                sky.start, sky.end
+            )),
+            other => other,
+        })
+    }
+
+    /// The nodes that hold any of the segments of `units`, the best to ask first.
+    fn rank(
+        &self,
+        job: &Job,
+        units: &[Unit],
+        chosen: Option<NodeId>,
+    ) -> Result<Vec<(NodeId, NodePeer)>> {
+        let mut rows_held: BTreeMap<NodeId, usize> = BTreeMap::new();
+        for (_, slice) in units.iter().flat_map(Unit::slices) {
+            for &holder in &slice.holders {
+                let is_same_disk = job.members.holder(holder.node) == holder;
+                *rows_held.entry(holder.node).or_default() +=
+                    if is_same_disk { slice.rows.len() } else { 0 };
+            }
+        }
+        let point = Cell::point(units.first().map_or(0, |unit| unit.left.keys.start));
+        let peer = |&node: &NodeId| Ok((node, self.roster.peer(&job.members, node)?));
+        let mut ranked = rows_held.keys().map(peer).collect::<Result<Vec<_>>>()?;
+        ranked.sort_by_cached_key(|(node, peer)| {
+            let (rows, affinity) = (Reverse(rows_held[node]), Placement::affinity(point, *node));
+            (peer.is_suspect(PATIENCE), chosen != Some(*node), rows, peer.calls(), affinity)
+        });
+        Ok(ranked)
+    }
+}
+
+/// The result of `call`, unless it is overdue or fails in a way that another node might not.
+async fn try_once(
+    peer: &NodePeer,
+    patience: Patience,
+    call: impl Future<Output = Result<Piece>>,
+) -> Option<Result<Piece>> {
+    tokio::select! {
+        biased;
+        answered = peer.watch(call) => Some(answered).filter(|of| !of.as_ref().is_err_and(Error::may_pass)),
+        () = peer.overdue(patience) => None,
+    }
+}

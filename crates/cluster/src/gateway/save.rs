@@ -1,0 +1,258 @@
+//! The path of a saved result: answer, store each piece where it was made, copy it, and commit.
+//!
+//! It is staged and committed as any batch is, so it has the same promises. But its rows stay off
+//! the gateway, unless a piece is too small to be a segment or the gateway made them itself.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
+use arrow::datatypes::Schema;
+use futures::FutureExt;
+use futures::channel::mpsc;
+use futures::future::ready;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use skyweave_batch::{conform, saved_layout};
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{
+    Commit, Entry, Fingerprint, Layout, NodeId, Segment, State, Target, Version,
+};
+use skyweave_protocol::{Destination, Errand, Patience, Reply, Save, Work};
+use skyweave_query::{Piece, Unit};
+use skyweave_sky::{Cell, EVERY_KEY};
+use skyweave_store::{SegmentId, batch_bytes, fresh_id};
+use tokio_util::sync::CancellationToken;
+
+use super::Gateway;
+use super::ingest::check_names;
+use super::sharing::Ticket;
+use super::staging::Staging;
+use crate::peers::NodePeer;
+
+/// A piece waits its turn to be copied, so one that is slow is seldom worth making again elsewhere.
+pub(super) const SAVING_PATIENCE: Patience =
+    Patience { silence: Duration::from_secs(1), at_most: Duration::from_secs(60) };
+
+/// Rows that come to the gateway are gathered into segments of about this size.
+const SEGMENT_BYTES: usize = 4 << 20;
+
+type Replies = BoxStream<'static, Result<Reply>>;
+
+/// One attempt to save a result.
+pub(super) struct Saving {
+    save: Save,
+    layout: Arc<Layout>,
+    state: State,
+    ticket: Arc<Ticket>,
+    staging: Arc<Staging>,
+    /// Each try at a piece has a number of its own, for two nodes need not make the same rows.
+    numbers: AtomicU32,
+    /// How many bytes each node has been chosen to copy.
+    copied_bytes: Mutex<Vec<u64>>,
+    stored: Mutex<Vec<Segment>>,
+}
+
+impl Saving {
+    /// Whether rows of `schema` can be stored just as a node makes them.
+    pub(super) fn takes(&self, schema: &Schema) -> bool {
+        let mut fields = schema.fields().iter().zip(self.layout.schema.fields());
+        fields.all(|(made, stored)| made.data_type() == stored.data_type())
+    }
+
+    /// Counts in the segment of a piece that is part of the answer, as one that lost a race is not.
+    pub(super) fn accept(&self, piece: &mut Piece) {
+        self.stored.lock().extend(piece.stored.take());
+    }
+
+    fn fresh_segment(&self) -> SegmentId {
+        self.staging.id.segment(self.numbers.fetch_add(1, Relaxed))
+    }
+
+    /// Of the cells that a piece was made from, a point in the one whose nodes have copied least.
+    fn choose_point(&self, units: &[Unit], maker: NodeId, bytes: u64) -> Option<Cell> {
+        let mut copied_bytes = self.copied_bytes.lock();
+        let others = |point| {
+            let own = self.state.placement.nodes(point).into_iter().flatten();
+            own.filter(|&&node| node != maker).map(|node| node.0 as usize)
+        };
+        let points = units.iter().map(|unit| Cell::point(unit.left.keys.start));
+        let point =
+            points.min_by_key(|&of| others(of).map(|node| copied_bytes[node]).sum::<u64>())?;
+        others(point).for_each(|node| copied_bytes[node] += bytes);
+        Some(point)
+    }
+}
+
+impl Gateway {
+    /// Saves the rows that `answer` gives, whose columns are `schema`, unless that has been done.
+    pub(super) async fn save(
+        self: &Arc<Self>,
+        save: Save,
+        schema: &Schema,
+        ticket: Arc<Ticket>,
+        answer: impl FnOnce(Arc<Saving>) -> Result<Replies>,
+    ) -> Result<Replies> {
+        check_names(&save.name, &save.key)?;
+        let layout = Arc::new(saved_layout(schema)?);
+        let state = self.latest().await?;
+        if let Some(done) = already_saved(&save, &state) {
+            return Ok(stream::once(ready(Ok(done))).boxed());
+        }
+        state.catalogs.check_not_dropped(&save.name, save.as_of)?;
+        state.catalogs.check_name(&save.name, true)?;
+        let copied_bytes = Mutex::new(vec![0; state.members.iter().len()]);
+        let saving = Arc::new(Saving {
+            staging: Staging::new(self.roster.lease(&state)),
+            numbers: AtomicU32::default(),
+            copied_bytes,
+            stored: Mutex::default(),
+            save,
+            layout,
+            state,
+            ticket,
+        });
+        let replies = answer(saving.clone())?;
+        let (news, progress) = mpsc::unbounded();
+        let replies = replies.inspect_ok(move |&Reply { rows, progress, .. }| {
+            let _ = news.unbounded_send(Ok(Reply { rows, progress, ..Reply::default() }));
+        });
+        let stored = self.clone().store_and_commit(saving, replies.boxed());
+        Ok(stream::select(progress, stored.into_stream()).boxed())
+    }
+
+    async fn store_and_commit(
+        self: Arc<Self>,
+        saving: Arc<Saving>,
+        replies: Replies,
+    ) -> Result<Reply> {
+        let Saving { save, layout, state, staging, .. } = &*saving;
+        let mut rows = 0;
+        let batches = replies.map_ok(|reply| {
+            rows += reply.rows;
+            stream::iter(reply.batches).map(Ok)
+        });
+        let groups = gather(batches.try_flatten().boxed()).map_ok(|(bytes, batches)| {
+            let (id, layout) = (saving.fresh_segment(), layout.clone());
+            (bytes, move || Ok(vec![segment_of(id, &layout, &batches)?]))
+        });
+        let mut segments = self.stage_groups(staging, groups.boxed(), state, false).await?;
+        segments.append(&mut saving.stored.lock());
+        if segments.iter().map(|segment| u64::from(segment.home_rows)).sum::<u64>() != rows {
+            return Err(Error::internal("the rows that were stored are not those of the answer"));
+        }
+
+        let count = segments.len();
+        let commit = Entry::Commit(Commit {
+            catalog: save.name.clone(),
+            key: save.key.clone(),
+            part: None,
+            as_of: save.as_of,
+            target: Target::Like(layout.clone()),
+            // The key stands for the question and its version, so any two attempts are the same.
+            fingerprint: Fingerprint { rows, hash: 0 },
+            epoch: staging.lease.epoch,
+            segments,
+            matches: Vec::new(),
+        });
+        saving.ticket.shield()?;
+        match self.publish(staging, &commit).await {
+            Ok((version, _)) => {
+                tracing::info!(
+                    name = save.name,
+                    rows,
+                    segments = count,
+                    version = version.0,
+                    "saved"
+                );
+                Ok(saved_at(version))
+            }
+            // A statement that draws at random may have given another attempt other rows.
+            Err(error @ Error::Conflict(_)) => {
+                already_saved(save, &self.roster.ledger.known()).ok_or(error)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Has `node` answer `work` and keep the piece, and then has other nodes copy it.
+    pub(super) async fn answer_and_store(
+        &self,
+        saving: &Saving,
+        &(node, ref peer): &(NodeId, NodePeer),
+        work: Work,
+    ) -> Result<Piece> {
+        let Saving { state, staging, .. } = saving;
+        let (members, epoch, units) = (&state.members, staging.lease.epoch, work.units.clone());
+        let (disk, segment) = (members.get(node).disk, saving.fresh_segment());
+        staging.involve(node, peer);
+        let destination = Some(Destination { disk, epoch, segment });
+        let mut piece = peer.far.answer(Work { destination, ..work }).await?;
+        let Some(mut segment) = piece.stored.take() else { return Ok(piece) };
+        segment.cell = saving.choose_point(&units, node, segment.bytes).unwrap_or(segment.cell);
+        segment.holders.push(members.holder(node));
+
+        // Once the only copy is out of reach, asking one stand-in after another would be in vain.
+        let is_lost = CancellationToken::new();
+        let copy = |taker: NodeId, taker_peer: NodePeer, _: &[usize]| {
+            let (maker, is_lost, id) = (peer.clone(), is_lost.clone(), segment.id);
+            let addresses = vec![(node, members.get(node).address.clone())];
+            let (disk, items) = (members.get(taker).disk, vec![segment.clone()]);
+            async move {
+                if taker_peer.far.copy(Errand { disk, epoch, items, addresses }).await? == [true] {
+                    return Ok(());
+                }
+                if maker.watch(maker.far.holds(vec![(id, None)])).await != Ok(vec![true]) {
+                    is_lost.cancel();
+                }
+                Err(Error::Unavailable("a node could not fetch a piece from another".into()))
+            }
+        };
+        let secured = self.secure(staging, vec![segment.clone()], state, SAVING_PATIENCE, copy);
+        let secured = is_lost.run_until_cancelled(secured).await.ok_or_else(|| {
+            Error::Unavailable(format!("node {} lost a piece", members.get(node).name))
+        })?;
+        Ok(Piece { stored: secured?.pop(), ..piece })
+    }
+}
+
+fn already_saved(Save { name, key, .. }: &Save, state: &State) -> Option<Reply> {
+    let saved = state.catalogs.get(name).filter(|catalog| catalog.layout.is_saved())?;
+    saved.batches.get(key).map(|batch| saved_at(batch.version))
+}
+
+fn saved_at(version: Version) -> Reply {
+    Reply { saved: Some(version), progress: 1.0, ..Reply::default() }
+}
+
+/// The batches in groups that each make a segment, with their bytes.
+fn gather(
+    batches: BoxStream<'_, Result<RecordBatch>>,
+) -> BoxStream<'_, Result<(usize, Vec<RecordBatch>)>> {
+    let groups = stream::try_unfold(batches.fuse(), |mut batches| async move {
+        let (mut bytes, mut group) = (0, Vec::new());
+        while bytes < SEGMENT_BYTES
+            && let Some(batch) = batches.try_next().await?
+        {
+            // A row takes some room even if all its columns are of the null type.
+            bytes += batch_bytes(&batch).max(batch.num_rows());
+            group.extend((batch.num_rows() > 0).then_some(batch));
+        }
+        Ok((!group.is_empty()).then_some(((bytes, group), batches)))
+    });
+    groups.boxed()
+}
+
+/// A segment of rows that came to the gateway, at a point drawn at random.
+fn segment_of(
+    id: SegmentId,
+    layout: &Layout,
+    batches: &[RecordBatch],
+) -> Result<(Segment, RecordBatch)> {
+    let batches = batches.iter().map(|batch| conform(batch, layout)).collect::<Result<Vec<_>>>()?;
+    let rows = concat_batches(&layout.schema, &batches).map_err(Error::internal)?;
+    let point = Cell::point((fresh_id().as_u128() % u128::from(EVERY_KEY.end)) as u64);
+    Ok((Segment::saved(id, point, &rows), rows))
+}

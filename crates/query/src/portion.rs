@@ -1,0 +1,114 @@
+//! What each cell of a plan will cost and who can answer it, with the dense ones divided.
+//!
+//! These are guesses. They decide who does what, and never what the answer is.
+
+use skyweave_ledger::{Members, NodeId, Nodes, Segment};
+use skyweave_sky::Cell;
+
+use crate::{Find, Plan, Side};
+
+/// Costs are in rows swept by the join, about 12 ns each. Its checksums pass this many rows in that.
+const ROWS_CHECKED_PER_SWEPT: u64 = 6;
+
+/// Looking one row up in a much larger run costs as much as sweeping this many.
+const SWEPT_PER_PROBE: u64 = 20;
+
+/// Opening a segment costs as much as sweeping this many.
+const SWEPT_PER_SEGMENT: u64 = 50;
+
+/// A row of the answer costs one for each word in it. A column of text or lists counts as this many.
+const WORDS_OF_A_VARYING_VALUE: usize = 4;
+
+/// Each part of a cell checks its whole segments again, so that must stay a small share of its cost.
+const LEAST_COST_PER_CHECKING: u64 = 8;
+
+/// Less than this is done in a few milliseconds.
+const LEAST_COST_DIVIDED: u64 = 500_000;
+
+/// With fewer requests than this for each that is under way at once, the last would finish alone.
+pub(crate) const ROUNDS: u64 = 4;
+
+/// The left rows that are at home in one cell, which may be smaller than the tiling's.
+#[derive(Clone, Debug)]
+pub struct Portion {
+    /// The cell.
+    pub cell: Cell,
+    /// About how much work it is, in rows swept.
+    pub cost: u64,
+    /// The nodes that have most of what it reads. None has anything of an upload.
+    pub nodes: Nodes,
+    /// How much of its cost each of its parts would bear in full.
+    pub(crate) checking: u64,
+}
+
+impl Plan {
+    /// The portion of the left rows in `cell`.
+    fn portion(&self, cell: Cell, members: &Members) -> Portion {
+        let join = self.task.binding().query.join.as_ref();
+        let mut rows_held: Vec<(NodeId, u64)> = Vec::new();
+        let mut checking = 0;
+        let mut rows_in_cell = |segment: &Segment| {
+            let rows = u64::from(segment.rows());
+            checking += SWEPT_PER_SEGMENT + rows / ROWS_CHECKED_PER_SWEPT;
+            for node in members.having(&segment.holders) {
+                match rows_held.iter_mut().find(|(of, _)| *of == node) {
+                    Some((_, held)) => *held += rows,
+                    None => rows_held.push((node, rows)),
+                }
+            }
+            rows >> (2 * cell.order().saturating_sub(segment.cell.order()))
+        };
+        let left: u64 = self.left_segments(cell).map(&mut rows_in_cell).sum();
+        let (mut swept, mut answered) = (0, left);
+        if let Some(join) = join {
+            let index = &self.sources[Side::Right as usize].segments;
+            let right: u64 = index.containing(cell).map(rows_in_cell).sum();
+            let fewer = left.min(right);
+            swept = (left + right).min(SWEPT_PER_PROBE * fewer);
+            // Each row of the sparser side is taken to have a counterpart, besides those of chance.
+            let share_of_cell =
+                join.radius.angle().radians().powi(2) * 3.0 * 4_f64.powi(cell.order().into());
+            let pairs = fewer + (left as f64 * right as f64 * share_of_cell) as u64;
+            answered = match join.find {
+                Find::All => pairs,
+                Find::Nearest(count) => pairs.min(left * u64::from(count.get())),
+                Find::Mutual => pairs.min(left),
+            };
+        }
+        let most = rows_held.iter().map(|(_, held)| *held).max();
+        let nodes = rows_held.iter().filter(|(_, held)| Some(*held) == most).map(|(node, _)| *node);
+        let cost = (checking + swept).saturating_add(answered.saturating_mul(self.words_per_row()));
+        Portion { cell, cost, nodes: nodes.collect(), checking }
+    }
+
+    /// The left rows of `cells`, in portions none of which is much of the work for `width` at once.
+    pub fn portions(&self, cells: &[Cell], width: usize, members: &Members) -> Vec<Portion> {
+        let mut pending: Vec<_> = cells.iter().map(|&cell| self.portion(cell, members)).collect();
+        let limit = LEAST_COST_DIVIDED.max(total_cost(&pending) / (ROUNDS * width as u64));
+        let region = self.task.binding().query.region.as_ref();
+        let mut divided = Vec::new();
+        while let Some(portion) = pending.pop() {
+            let Portion { cell, cost, checking, .. } = portion;
+            if cost <= limit.max(LEAST_COST_PER_CHECKING * checking)
+                || cell.is_point()
+                || self.task.layout(Side::Left).is_saved()
+            {
+                divided.push(portion);
+                continue;
+            }
+            let children = cell.children().filter(|&of| region.is_none_or(|at| at.may_touch(of)));
+            pending.extend(children.map(|child| self.portion(child, members)));
+        }
+        divided
+    }
+
+    fn words_per_row(&self) -> u64 {
+        let widths = self.task.schema().fields().iter().map(|of| of.data_type().primitive_width());
+        let words = widths.map(|bytes| bytes.map_or(WORDS_OF_A_VARYING_VALUE, |of| of.div_ceil(8)));
+        if self.task.binding().is_count { 1 } else { words.sum::<usize>().max(1) as u64 }
+    }
+}
+
+pub(crate) fn total_cost(portions: &[Portion]) -> u64 {
+    portions.iter().fold(0, |total, portion| total.saturating_add(portion.cost))
+}
