@@ -6,11 +6,14 @@ use arrow::array::RecordBatch;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use skyweave_client::{Angle, Condition, Position, Query, Radius, Region, Side, Source};
+use skyweave_client::{
+    Angle, Condition, Input, Position, Query, Radius, Region, Side, Source, Table,
+};
 use skyweave_error::Result;
 use skyweave_synth::{Catalog, Cone, Night, Visit, ids_of_night};
 
 use crate::bench::{DETECTIONS, Survey, VISIT_RADIUS_ARCSEC, name};
+use crate::check::touch;
 
 pub(crate) const FIELD_RADIUS_ARCSEC: f64 = 2.0;
 
@@ -20,10 +23,14 @@ const MIX: [(Kind, usize); 4] =
 
 /// COSMOS, the Chandra Deep Field South, Andromeda, the Large Magellanic Cloud and Baade's Window.
 const FAMOUS_FIELDS_DEG: [(f64, f64); 5] =
-    [(150.1, 2.2), (53.1, -28.1), (10.7, 41.3), (80.9, -69.8), (270.9, -30.0)];
+    [(150.1, 2.2), (53.1, -28.1), (10.7, 41.3), (80.9, -69.8), BAADES_WINDOW_DEG];
+pub(crate) const BAADES_WINDOW_DEG: (f64, f64) = (270.9, -30.0);
 
 /// The size of an upload, at a detection scale of 1.
 const UPLOAD_ROWS: f64 = 10_000.0;
+
+/// A match is small if it has at most this many left rows. Every cone and upload is small.
+const MOST_ROWS_OF_A_SMALL_MATCH: u64 = 1_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -42,6 +49,8 @@ pub(crate) struct Question {
     pub(crate) kind: Kind,
     pub(crate) send_offset: Duration,
     pub(crate) cone: Cone,
+    /// Whether it asks for little. This is settled before it is sent.
+    pub(crate) is_small: bool,
     /// Stands for the upload: a visit that is never stored.
     targets: Visit,
 }
@@ -54,6 +63,9 @@ pub(crate) fn questions(
     per_second: f64,
 ) -> Result<Vec<Question>> {
     let draws = &mut ChaCha8Rng::seed_from_u64(survey.seed ^ u64::from(night.number) << 48);
+    let sky = survey.sky()?;
+    let rows_in = |cone| sky.patch(Catalog::Optical, cone).candidates();
+    let rows_loaded = survey.patch.map_or(u64::MAX, rows_in);
     let count = (per_second * night.duration.as_secs_f64()) as usize;
     let mix = MIX.iter().flat_map(|&(kind, times)| std::iter::repeat_n(kind, times));
     let mut kinds: Vec<_> = mix.cycle().take(count).collect();
@@ -77,7 +89,16 @@ pub(crate) fn questions(
         let (cone, mut targets) = (Cone::new(ra_deg, dec_deg, radius_deg)?, any.clone());
         targets.field = cone;
         targets.rows = (UPLOAD_ROWS * night.detection_scale).ceil() as usize;
-        Ok(Question { kind, send_offset, cone, targets })
+        let left_rows = match kind {
+            Kind::Field => rows_in(cone).min(rows_loaded),
+            Kind::Tonight => {
+                let near = sent.iter().filter(|visit| touch(&visit.field, &cone));
+                near.map(|visit| visit.rows as u64).sum()
+            }
+            Kind::Cone | Kind::Upload => 0,
+        };
+        let is_small = left_rows <= MOST_ROWS_OF_A_SMALL_MATCH;
+        Ok(Question { kind, send_offset, cone, is_small, targets })
     };
     kinds.into_iter().enumerate().map(question).collect()
 }
@@ -103,10 +124,18 @@ impl Question {
             Kind::Cone => Query::search(optical),
             Kind::Upload => return Ok(Query::all_pairs(Source::Upload(0), optical, radius)),
         };
-        let (ra_deg, dec_deg) = self.cone.centre_deg();
-        let radius = Angle::from_degrees(self.cone.radius_deg());
-        Ok(Query { region: Some(Region::cone(Position::new(ra_deg, dec_deg)?, radius)?), ..query })
+        Ok(Query { region: Some(region_of(self.cone)?), ..query })
     }
+}
+
+pub(crate) fn region_of(cone: Cone) -> Result<Region> {
+    let (ra_deg, dec_deg) = cone.centre_deg();
+    Region::cone(Position::new(ra_deg, dec_deg)?, Angle::from_degrees(cone.radius_deg()))
+}
+
+pub(crate) fn uploads_of(upload: &Option<RecordBatch>) -> Vec<Input> {
+    let table = |rows: &RecordBatch| Table::from_batches(rows.schema(), vec![rows.clone()]);
+    upload.iter().map(table).map(Into::into).collect()
 }
 
 /// The search for all the detections of one night.

@@ -56,6 +56,8 @@ impl Survey {
 pub struct Bench {
     /// The way to it.
     pub sky: Sky,
+    /// The astronomers' own ways to it, which take turns. If there are none, they use that one.
+    pub astronomers: Vec<Sky>,
     /// What it holds, or is to hold.
     pub survey: Survey,
     /// A visit or a query that takes longer than this has failed. A bulk load has no limit.

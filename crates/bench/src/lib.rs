@@ -6,7 +6,9 @@
 mod astronomers;
 mod bench;
 mod check;
+mod comparison;
 mod costs;
+mod crowd;
 mod digest;
 mod load;
 mod play;
@@ -16,7 +18,9 @@ mod script;
 mod threads;
 
 pub use bench::{Bench, Survey};
+pub use comparison::Comparison;
 pub use costs::Costs;
+pub use crowd::Haul;
 pub use load::Loaded;
 pub use play::{Played, unix_time};
 pub use record::{Checked, QueryRecord, Record, VisitRecord};

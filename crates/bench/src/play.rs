@@ -5,12 +5,13 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use arrow::array::RecordBatch;
-use skyweave_client::{Batch, Radius, Table};
+use skyweave_client::{Batch, Radius, Sky};
 use skyweave_error::{Result, invalid};
 
-use crate::astronomers::{Kind, Question};
+use crate::astronomers::{Kind, Question, uploads_of};
 use crate::bench::{Bench, CATALOGS, DETECTIONS, VISIT_RADIUS_ARCSEC, name};
 use crate::costs::{Costs, own_cpu_seconds};
+use crate::crowd::Haul;
 use crate::digest::Digest;
 use crate::load::batch_of;
 use crate::record::{Checked, QueryRecord, Record, VisitRecord};
@@ -32,6 +33,14 @@ pub struct Played {
     /// For each query, its count or its rows or both, unless it failed.
     pub(crate) answers: Vec<Vec<Claim>>,
     pub(crate) detections_before: u64,
+}
+
+impl Played {
+    /// The same night, with what the users who crowded it got done.
+    #[must_use]
+    pub fn crowded_by(self, join: Option<Haul>, flood: Option<Haul>) -> Self {
+        Self { record: Record { join, flood, ..self.record }, ..self }
+    }
 }
 
 /// What the engine said of an answer.
@@ -71,10 +80,13 @@ impl Bench {
         let sender = Sender { bench: self, script: &script, start_unix, newest: 0.into() };
         let visits =
             script.visits.iter().map(|own| (start + script.schedule[own.0].send_offset, own));
-        let queries = script.queries.iter().map(|own| (start + own.0.send_offset, own));
+        let askers = self.astronomers.iter().cycle().chain(std::iter::repeat(&self.sky));
+        let queries = script.queries.iter().zip(askers);
+        let queries = queries.map(|(own, sky)| (start + own.0.send_offset, (own, sky)));
         let (visits, queries) = thread::scope(|scope| {
             scope.spawn(meanwhile);
-            let asked = scope.spawn(|| each_on_time(queries, |due, own| sender.ask(due, own)));
+            let asked =
+                scope.spawn(|| each_on_time(queries, |due, (own, sky)| sender.ask(sky, due, own)));
             (each_on_time(visits, |due, own| sender.send(due, own)), join(asked))
         });
         let sender_cpu_seconds = own_cpu_seconds() - cpu_before;
@@ -90,6 +102,8 @@ impl Bench {
             sender: script.sender,
             visits,
             queries,
+            join: None,
+            flood: None,
             costs,
             sender_cpu_seconds,
             checked: Checked::default(),
@@ -150,11 +164,13 @@ impl Sender<'_> {
 
     fn ask(
         &self,
+        sky: &Sky,
         due: Instant,
         own: &(Question, Option<RecordBatch>),
     ) -> (QueryRecord, Vec<Claim>) {
         let mut record = QueryRecord {
             kind: format!("{:?}", own.0.kind).to_lowercase(),
+            is_small: own.0.is_small,
             scheduled_unix_seconds: (self.start_unix + own.0.send_offset).as_secs_f64(),
             wait_ms: None,
             rows: 0,
@@ -162,22 +178,21 @@ impl Sender<'_> {
             version_acknowledged: self.newest.load(SeqCst),
             error: None,
         };
-        let claims = self.answer(own, due, &mut record);
+        let claims = self.answer(sky, own, due, &mut record);
         record.error = claims.as_ref().err().map(ToString::to_string);
         (record, claims.unwrap_or_default())
     }
 
     fn answer(
         &self,
+        sky: &Sky,
         (question, upload): &(Question, Option<RecordBatch>),
         due: Instant,
         record: &mut QueryRecord,
     ) -> Result<Vec<Claim>> {
         let Self { bench, script, .. } = self;
-        let uploads =
-            upload.iter().map(|rows| Table::from_batches(rows.schema(), vec![rows.clone()]));
-        let uploads = uploads.map(Into::into).collect();
-        let answer = bench.sky.query(question.query(script.night())?, uploads, bench.call())?;
+        let answer =
+            sky.query(question.query(script.night())?, uploads_of(upload), bench.call())?;
         let may_be_large = matches!(question.kind, Kind::Field | Kind::Tonight);
         let count = may_be_large.then(|| answer.count(bench.call())).transpose()?;
         let is_wanted = count.is_none_or(|rows| rows <= MOST_ROWS_DOWNLOADED);

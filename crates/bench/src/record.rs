@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use skyweave_client::Part;
 
-use crate::Costs;
+use crate::{Costs, Haul};
 
 /// One sender's night.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,6 +18,10 @@ pub struct Record {
     pub visits: Vec<VisitRecord>,
     /// Its queries, in order.
     pub queries: Vec<QueryRecord>,
+    /// What the user who joined the whole sky got done, if there was one.
+    pub join: Option<Haul>,
+    /// What the user who flooded the cluster got done, if there was one.
+    pub flood: Option<Haul>,
     /// What the whole cluster spent meanwhile, on all the senders.
     pub costs: Costs,
     /// The sender's own processor time, which includes an embedded store's.
@@ -52,6 +56,9 @@ pub struct VisitRecord {
 pub struct QueryRecord {
     /// `field`, `tonight`, `cone` or `upload`.
     pub kind: String,
+    /// Whether it asked for little.
+    #[serde(default)]
+    pub is_small: bool,
     /// When it was due to be sent.
     pub scheduled_unix_seconds: f64,
     /// From then until the whole answer was held; none if it failed.

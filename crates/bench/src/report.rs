@@ -31,11 +31,11 @@ impl Report {
         self.mistakes().next().is_none() && self.visits().all(|visit| visit.wait_ms.is_some())
     }
 
-    fn visits(&self) -> impl Iterator<Item = &VisitRecord> {
+    pub(crate) fn visits(&self) -> impl Iterator<Item = &VisitRecord> {
         self.0.iter().flat_map(|record| &record.visits)
     }
 
-    fn queries(&self) -> impl Iterator<Item = &QueryRecord> {
+    pub(crate) fn queries(&self) -> impl Iterator<Item = &QueryRecord> {
         self.0.iter().flat_map(|record| &record.queries)
     }
 
@@ -128,12 +128,18 @@ impl fmt::Display for Report {
         let waits = Waits::new(self.visits().map(|visit| visit.wait_ms));
         writeln!(out, "visits: {waits}")?;
         self.write_phases(out)?;
-        for kind in ["field", "tonight", "cone", "upload"] {
-            let asked = self.queries().filter(|query| query.kind == kind);
+        for kind in ["field", "tonight", "cone", "upload", "small"] {
+            let is_of =
+                |query: &&QueryRecord| query.kind == kind || kind == "small" && query.is_small;
+            let asked = self.queries().filter(is_of);
             let waits = Waits::new(asked.map(|query| query.wait_ms));
             if !waits.0.is_empty() {
                 writeln!(out, "{kind} queries: {waits}")?;
             }
+        }
+        for Record { join, flood, .. } in &self.0 {
+            join.iter().try_for_each(|haul| writeln!(out, "the whole-sky join: {haul}"))?;
+            flood.iter().try_for_each(|haul| writeln!(out, "the flood: {haul}"))?;
         }
         self.write_checks(out)?;
         self.write_costs(out, detections)?;
@@ -153,17 +159,17 @@ fn or_forever(wait_ms: Option<f64>) -> f64 {
 }
 
 /// Milliseconds in order, in which a failure is infinite.
-struct Waits(Vec<f64>);
+pub(crate) struct Waits(Vec<f64>);
 
 impl Waits {
-    fn new(waits_ms: impl Iterator<Item = Option<f64>>) -> Self {
+    pub(crate) fn new(waits_ms: impl Iterator<Item = Option<f64>>) -> Self {
         let mut waits: Vec<_> = waits_ms.map(or_forever).collect();
         waits.sort_by(f64::total_cmp);
         Self(waits)
     }
 
     /// The least wait that this share of them do not exceed.
-    fn percentile(&self, percent: usize) -> f64 {
+    pub(crate) fn percentile(&self, percent: usize) -> f64 {
         let rank = (self.0.len() * percent).div_ceil(100);
         self.0.get(rank.saturating_sub(1)).copied().unwrap_or(f64::NAN)
     }

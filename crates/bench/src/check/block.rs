@@ -51,7 +51,7 @@ impl Block {
 }
 
 /// Whether two fields may share a row. It errs towards yes.
-pub(super) fn touch(one: &Cone, other: &Cone) -> bool {
+pub(crate) fn touch(one: &Cone, other: &Cone) -> bool {
     let reach_deg = one.radius_deg() + other.radius_deg() + PADDING_DEG;
     (one.centre_deg().1 - other.centre_deg().1).abs() <= reach_deg
         && distance_deg(one, other) <= reach_deg

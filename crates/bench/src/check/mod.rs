@@ -11,12 +11,13 @@ use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
 use skyweave_error::Result;
-use skyweave_synth::Catalog;
+use skyweave_synth::{Catalog, Cone};
 
-use self::block::touch;
+pub(crate) use self::block::touch;
 use self::sweep::{Left, Sweep, Wanted};
 use crate::astronomers::{FIELD_RADIUS_ARCSEC, Kind, detections_of};
 use crate::bench::{Bench, CATALOGS, DETECTIONS, VISIT_RADIUS_ARCSEC, name};
+use crate::crowd::JOIN_RADIUS_ARCSEC;
 use crate::play::{Claim, Played};
 use crate::record::{Checked, Record};
 use crate::threads::{CALLS_AT_ONCE, several_at_once};
@@ -32,6 +33,10 @@ impl Bench {
             if let Some(version) = query.version.filter(|&version| version < floor) {
                 checked.mistakes.push(format!("query {at} saw version {version} after {floor}"));
             }
+        }
+        let flooded = played.record.flood.iter().flat_map(|haul| &haul.sizes);
+        for (at, sizes) in flooded.filter(|(_, sizes)| sizes.len() > 1) {
+            checked.mistakes.push(format!("the flood's query {at} had each of {sizes:?} rows"));
         }
         let finished = self.versions(played).and_then(|versions| {
             self.check_answers(played, &versions, &mut checked)?;
@@ -134,6 +139,12 @@ impl Bench {
                 .push((format!("{} query {at} at version {version}", query.kind), answer.clone()));
             checked.query_rows += answer.iter().map(downloaded).sum::<u64>();
             checked.counts += u64::from(matches!(answer[..], [Claim::Count(_)]));
+        }
+        if let Some(sizes) = record.join.as_ref().and_then(|haul| haul.sizes.get(&0)) {
+            let join = Some((Catalog::Infrared, JOIN_RADIUS_ARCSEC));
+            let field = Cone::new(0.0, 90.0, 180.0)?;
+            wanted.push(Wanted { left: vec![Left::Optical], field, is_cut_to_field: false, join });
+            claims.push(("the join".into(), sizes.iter().copied().map(Claim::Count).collect()));
         }
         let others = |at: usize| script.schedule[at].detections();
         let tables = tables.into_par_iter().enumerate();

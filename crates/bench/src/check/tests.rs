@@ -24,7 +24,7 @@ fn empty() -> (Bench, TempDir) {
     let (folder, patch) = (tempfile::tempdir().unwrap(), Cone::new(0.0, 60.0, 3.0).ok());
     let survey = Survey { seed: 7, scale: 0.01, patch, visit_count: 20, detection_scale: 0.01 };
     let sky = Sky::open(folder.path()).unwrap();
-    (Bench { sky, survey, timeout: Duration::from_secs(600) }, folder)
+    (Bench { sky, astronomers: Vec::new(), survey, timeout: Duration::from_secs(600) }, folder)
 }
 
 fn loaded() -> (Bench, TempDir) {

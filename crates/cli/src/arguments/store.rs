@@ -44,6 +44,11 @@ impl StoreOptions {
         self.reach(|folder| Sky::open(folder))
     }
 
+    /// The url of the cluster, if one is named, and what vouches for it.
+    pub(crate) fn cluster(&self) -> Option<(String, Option<PathBuf>)> {
+        self.store_and_url().1.map(|url| (url, self.authority.clone()))
+    }
+
     pub(crate) fn watch(&self) -> Watch {
         Watch::start(self.timeout)
     }

@@ -98,6 +98,7 @@ impl Cluster {
                             .collect_after
                             .unwrap_or(shape.collect_after_seconds),
                         keep_versions: options.keep_versions.or(shape.keep_versions),
+                        is_pinned: shape.is_pinned,
                     }
                 })?;
                 if let Some(promise) = cluster.shape().weaker_promise() {

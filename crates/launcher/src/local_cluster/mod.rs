@@ -3,6 +3,7 @@
 //! Each process is this same program, run as `node`, `gateway` or `ledger`. Between commands the
 //! cluster's only memory is its folder, which `folder.rs` describes.
 
+mod cores;
 mod folder;
 mod life;
 mod ports;
@@ -172,6 +173,11 @@ impl LocalCluster {
     pub fn http(&self, process: &Process) -> Option<String> {
         let address = process.second_address.as_ref().filter(|_| process.role == Role::Gateway)?;
         Some(format!("{}://{address}", if self.shape().tls { "https" } else { "http" }))
+    }
+
+    /// The folder of its secrets.
+    pub fn secrets(&self) -> PathBuf {
+        self.folder.secrets()
     }
 
     /// An admin's token.

@@ -34,6 +34,8 @@ pub struct Shape {
     pub collect_after_seconds: u64,
     /// The gateways' `--keep-versions`.
     pub keep_versions: Option<Duration>,
+    /// Whether each process is kept to a core of its own, by `taskset`.
+    pub is_pinned: bool,
 }
 
 impl Default for Shape {
@@ -51,6 +53,7 @@ impl Default for Shape {
             repair_after: Duration::from_secs(20),
             collect_after_seconds: 30,
             keep_versions: None,
+            is_pinned: false,
         }
     }
 }

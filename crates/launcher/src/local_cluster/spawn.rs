@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 
 use skyweave_error::{Error, Result};
 
+use super::cores::on_own_core;
 use super::life::Life;
 use super::{LocalCluster, Process, Role, folder};
 use crate::ledger_member::{Member, find_etcd};
@@ -28,7 +29,13 @@ impl LocalCluster {
 
     fn command(&self, process: &Process) -> Result<Command> {
         let Process { name, role, rack, address, second_address } = process;
-        let mut command = Command::new(env::current_exe().map_err(Error::internal)?);
+        let program = env::current_exe().map_err(Error::internal)?;
+        let mut command = Command::new(&program);
+        if self.shape().is_pinned {
+            command =
+                on_own_core(self.processes().iter().take_while(|of| of.name != *name).count())?;
+            command.arg(program);
+        }
         command.args([role.name(), "--listen", address]);
         command.arg("--dir").arg(self.folder.data(process));
         command.arg("--secrets").arg(self.folder.secrets());

@@ -1,13 +1,13 @@
-//! A cluster on this machine that lasts for one night.
+//! A cluster on this machine that lasts for one command.
 
 use std::time::Duration;
 use std::{env, thread};
 
 use skyweave_bench::unix_time;
-use skyweave_client::Sky;
 use skyweave_error::Result;
 use skyweave_launcher::local_cluster::{LocalCluster, Shape};
 
+use super::users::Users;
 use crate::arguments::values;
 use crate::signals::TemporaryFolder;
 use crate::terminal;
@@ -21,6 +21,9 @@ pub(super) struct LocalOptions {
     /// How many racks to spread them over
     #[arg(long, value_name = "N", default_value_t = 5, requires = "local_nodes")]
     racks: usize,
+    /// Give each of its processes one core, and the load the rest. This needs taskset
+    #[arg(long, requires = "local_nodes")]
+    pin: bool,
     /// This long into the night, kill the rack of the ledger's leader, which has a gateway too
     #[arg(long, value_name = "SECONDS", value_parser = values::seconds, requires = "local_nodes")]
     pub(super) kill_rack_at: Option<Duration>,
@@ -36,12 +39,23 @@ pub(super) struct Local {
 impl LocalOptions {
     /// Starts the cluster, if one is asked for.
     pub(super) fn start(&self) -> Result<Option<Local>> {
-        let Self { local_nodes: Some(nodes), racks, kill_rack_at } = *self else { return Ok(None) };
+        let Self { local_nodes: Some(nodes), racks, pin, kill_rack_at } = *self else {
+            return Ok(None);
+        };
         // No data outlives the night, so a small cluster's weaker promise can hurt nobody.
-        let shape =
-            |usual| Shape { nodes, racks, tls: true, accepts_weaker_promise: true, ..usual };
+        let shape = |usual| Shape {
+            nodes,
+            racks,
+            tls: true,
+            is_pinned: pin,
+            accepts_weaker_promise: true,
+            ..usual
+        };
         let (cluster, folder) =
             TemporaryFolder::create(&env::temp_dir(), |dir| LocalCluster::up(dir, shape))?;
+        if pin {
+            cluster.step_aside()?;
+        }
         let processes = cluster.processes().len();
         terminal::note(format_args!("started {processes} processes in {racks} racks"));
         Ok(Some(Local { cluster, kill_rack_at, _folder: folder }))
@@ -49,9 +63,8 @@ impl LocalOptions {
 }
 
 impl Local {
-    pub(super) fn connect(&self) -> Result<Sky> {
-        let cluster = &self.cluster;
-        Sky::connect(&cluster.url(), Some(&cluster.token()?), cluster.authority().as_deref())
+    pub(super) fn users(&self) -> Result<Users> {
+        Users::new(self.cluster.url(), self.cluster.authority(), &self.cluster.secrets())
     }
 
     /// Kills a rack when that is due, counting from now, if it is asked for.

@@ -1,9 +1,11 @@
 //! `skyweave bench`: load a synthetic sky, play a night on it, and report.
 
+mod crowd;
 mod load;
 mod local;
 mod night;
 mod report;
+mod users;
 
 use std::process::ExitCode;
 use std::time::Duration;
@@ -22,6 +24,7 @@ const USUAL_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) enum Bench {
     Load(load::Load),
     Night(night::Night),
+    Crowd(crowd::Crowd),
     Report(report::Merge),
 }
 
@@ -30,6 +33,7 @@ impl Bench {
         match self {
             Self::Load(command) => command.run().map(|()| ExitCode::SUCCESS),
             Self::Night(command) => command.run(),
+            Self::Crowd(command) => command.run().map(|()| ExitCode::SUCCESS),
             Self::Report(command) => command.run(),
         }
     }
@@ -61,6 +65,17 @@ struct SurveyOptions {
 }
 
 impl SurveyOptions {
+    /// The flags that tell another process of the same sky.
+    fn as_flags(&self) -> Vec<String> {
+        let mut flags = vec![format!("--scale={}", self.scale), format!("--seed={}", self.seed)];
+        flags.extend(self.detection_scale.map(|scale| format!("--detection-scale={scale}")));
+        flags.extend(self.cone.map(|cone| {
+            let (ra_deg, dec_deg) = cone.centre_deg();
+            format!("--cone={ra_deg},{dec_deg},{}", cone.radius_deg())
+        }));
+        flags
+    }
+
     fn bench(&self, sky: Sky, store: &StoreOptions) -> skyweave_bench::Bench {
         let survey = Survey {
             seed: self.seed,
@@ -71,6 +86,7 @@ impl SurveyOptions {
         };
         skyweave_bench::Bench {
             sky,
+            astronomers: Vec::new(),
             survey,
             timeout: store.watch().timeout().unwrap_or(USUAL_TIMEOUT),
         }

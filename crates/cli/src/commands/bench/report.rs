@@ -32,5 +32,9 @@ impl Merge {
 pub(super) fn print(records: Vec<Record>) -> Result<ExitCode> {
     let report = Report::new(records)?;
     terminal::print(&report)?;
-    Ok(if report.is_success() { ExitCode::SUCCESS } else { exit::WRONG_ANSWER.into() })
+    Ok(exit_code(report.is_success()))
+}
+
+pub(super) fn exit_code(is_success: bool) -> ExitCode {
+    if is_success { ExitCode::SUCCESS } else { exit::WRONG_ANSWER.into() }
 }

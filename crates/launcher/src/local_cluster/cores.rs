@@ -1,0 +1,59 @@
+//! Giving each process of a local cluster one core, as it would have on a small machine.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use skyweave_error::{Error, Result, invalid};
+
+use super::LocalCluster;
+
+impl LocalCluster {
+    /// Keeps this process, and those that it starts, off the cores of the cluster's own.
+    pub fn step_aside(&self) -> Result<()> {
+        let spare = allowed_cores()?.into_iter().skip(self.processes().len());
+        let spare = spare.map(|core| core.to_string()).collect::<Vec<_>>().join(",");
+        let mut taskset = Command::new("taskset");
+        taskset.args(["--all-tasks", "--pid", "--cpu-list", &spare]);
+        let status = taskset.arg(std::process::id().to_string()).stdout(Stdio::null()).status();
+        match status {
+            Ok(status) if status.success() => Ok(()),
+            _ => Err(invalid!("no core is left beside the cluster's; ask for fewer nodes")),
+        }
+    }
+}
+
+/// A command that runs its arguments on the core of the process with this number.
+pub(super) fn on_own_core(number: usize) -> Result<Command> {
+    let cores = allowed_cores()?;
+    let core = cores.get(number).ok_or_else(|| {
+        invalid!("{} cores are not one for each process; ask for fewer nodes", cores.len())
+    })?;
+    let mut command = Command::new("taskset");
+    command.args(["--cpu-list", &core.to_string()]);
+    Ok(command)
+}
+
+fn allowed_cores() -> Result<Vec<usize>> {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let list = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"));
+    list.and_then(cores_in)
+        .ok_or_else(|| Error::Unavailable("cannot read /proc; run a local cluster on Linux".into()))
+}
+
+/// The cores in a list such as `0-3,8`.
+fn cores_in(list: &str) -> Option<Vec<usize>> {
+    let mut cores = Vec::new();
+    for range in list.trim().split(',') {
+        let (first, last) = range.split_once('-').unwrap_or((range, range));
+        cores.extend(first.parse::<usize>().ok()?..=last.parse().ok()?);
+    }
+    Some(cores)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_list_of_cores_has_ranges_and_single_ones() {
+        assert_eq!(super::cores_in("\t2-4,8"), Some(vec![2, 3, 4, 8]));
+    }
+}
