@@ -132,7 +132,7 @@ fn stored(catalog: Catalog) -> Source {
     Source::Catalog(name(catalog).into())
 }
 
-fn optical_with_infrared(radius_arcsec: f64) -> Result<Query> {
+pub(crate) fn optical_with_infrared(radius_arcsec: f64) -> Result<Query> {
     let radius = Radius::from_arcsec(radius_arcsec)?;
     Ok(Query::all_pairs(stored(Catalog::Optical), stored(Catalog::Infrared), radius))
 }

@@ -7,6 +7,7 @@
 mod census;
 mod embedded;
 mod gateway;
+mod lane;
 mod leases;
 mod node;
 mod peers;
@@ -14,6 +15,7 @@ mod roster;
 mod shelf;
 mod steward;
 pub mod telemetry;
+mod turns;
 mod workers;
 
 pub use embedded::{lacks_embedded, open_embedded};

@@ -13,6 +13,10 @@ use skyweave_protocol::{Connect, Node, Patience, Peer, Wanted, race};
 pub(crate) const PATIENCE: Patience =
     Patience { at_most: Duration::from_secs(3), ..Patience::BRIEF };
 
+/// A query's units may wait their turn on a node for longer than that.
+pub(crate) const PATIENCE_IN_A_QUEUE: Patience =
+    Patience { while_busy: Duration::from_secs(60), ..PATIENCE };
+
 pub(crate) type NodePeer = Arc<Peer<dyn Node>>;
 
 pub(crate) struct Peers {

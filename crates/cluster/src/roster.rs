@@ -1,18 +1,20 @@
 //! A process's view of its cluster: the ledger, and which nodes answer as whom.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{TryFutureExt, join_all};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Entry, Ledger, Member, Members, NodeId, Position, State, Status, Version};
-use skyweave_protocol::{Connect, Greeting, Hello};
+use skyweave_protocol::{Connect, Greeting, Hello, Priority};
 use skyweave_store::ClusterId;
 use tokio::time::{Instant, sleep};
 
 use crate::leases::{Lease, Leases};
 use crate::peers::{NodePeer, Peers};
+use crate::workers::start_at;
 
 const FOLLOW_EVERY: Duration = Duration::from_millis(500);
 
@@ -33,7 +35,7 @@ pub(crate) struct Sighting {
 pub(crate) type Sightings = BTreeMap<String, Sighting>;
 
 pub(crate) struct Roster {
-    pub(crate) ledger: Ledger,
+    pub(crate) ledger: Arc<Ledger>,
     peers: Peers,
     /// The nodes to enter in the ledger when they first answer.
     founders: Vec<String>,
@@ -53,7 +55,7 @@ impl Roster {
         let (leases, sightings, highest_position, last_followed) = Default::default();
         let (peers, (last_answered, last_return)) = (Peers::new(connect), Default::default());
         Self {
-            ledger,
+            ledger: Arc::new(ledger),
             peers,
             founders,
             leases,
@@ -84,7 +86,7 @@ impl Roster {
             self.get_in_touch().await?;
         }
         let highest_position = *self.highest_position.lock();
-        let state = self.ledger.latest().await?;
+        let state = self.with_ledger(|ledger| async move { ledger.latest().await }).await?;
         if state.position < highest_position {
             return Err(Error::Unavailable(format!(
                 "the ledger ends at position {}, but a node has seen {highest_position}; restore the ledger's newest copy",
@@ -129,7 +131,20 @@ impl Roster {
         if self.is_out_of_touch() || self.ledger.known().position < *self.highest_position.lock() {
             self.latest().await?;
         }
-        self.ledger.propose(entry).await
+        let entry = entry.clone();
+        self.with_ledger(|ledger| async move { ledger.propose(&entry).await }).await
+    }
+
+    /// Calls to the ledger wait for one another, so one on a low thread would hold up visits.
+    async fn with_ledger<T: Send + 'static, Call: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        call: impl FnOnce(Arc<Ledger>) -> Call,
+    ) -> Result<T> {
+        let call = call(self.ledger.clone());
+        match Priority::current() {
+            Priority::High => call.await,
+            Priority::Low => start_at(Priority::High, call).await,
+        }
     }
 
     /// Appends an entry that does no harm twice, so that a doubt about it is only a failure.

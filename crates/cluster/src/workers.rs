@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use skyweave_error::{Error, Result};
+use skyweave_protocol::Priority;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
+
+use crate::lane::Lane;
 
 /// Room for three of the largest visits at once.
 const VISITS_MEMORY_KIB: usize = 512 << 10;
@@ -18,10 +21,12 @@ const OTHERS_MEMORY_KIB: usize = 768 << 10;
 #[cfg(target_os = "linux")]
 const BACKGROUND_NICENESS: i32 = 5;
 
-/// Visits have a lane of their own. They share the cores with queries and bulk loads, as the
-/// operating system sees fit, but never queue behind them.
+/// Visits have a lane of their own, and never queue behind queries and bulk loads. In a server, the
+/// threads of those give way to them too.
 #[derive(Clone)]
 pub struct Workers {
+    threads: Threads,
+    cores: usize,
     visits: Lane,
     others: Lane,
 }
@@ -33,7 +38,7 @@ impl Default for Workers {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Threads {
+pub(crate) enum Threads {
     Pooled,
     Inline,
 }
@@ -45,9 +50,9 @@ impl Workers {
     }
 
     fn on(threads: Threads, cores: usize) -> Self {
-        let [visits, others] =
-            [VISITS_MEMORY_KIB, OTHERS_MEMORY_KIB].map(|kib| Lane::new(threads, cores, kib));
-        Self { visits, others }
+        let visits = Lane::new(Priority::High, threads, cores, VISITS_MEMORY_KIB);
+        let others = Lane::new(Priority::Low, threads, cores, OTHERS_MEMORY_KIB);
+        Self { threads, cores, visits, others }
     }
 
     /// Runs work that mostly waits for the disk, and so need not queue for a core.
@@ -55,7 +60,7 @@ impl Workers {
         &self,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.others.threads.run(work).await
+        self.threads.run(Priority::current(), work).await
     }
 
     /// Runs work that nobody is waiting for, on a thread that gives way to all the others.
@@ -63,7 +68,7 @@ impl Workers {
         &self,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        if self.others.threads == Threads::Inline {
+        if self.threads == Threads::Inline {
             return work();
         }
         // A thread cannot take its priority back, so this is not one of the pool's.
@@ -79,58 +84,26 @@ impl Workers {
     }
 
     pub(crate) fn cores(&self) -> usize {
-        self.others.cores
+        self.cores
     }
 
+    /// A visit that came on a low thread stays low, so it must not hold up the others' lane.
     pub(crate) fn lane(&self, is_visit: bool) -> Lane {
+        let is_visit = is_visit && Priority::current() == Priority::High;
         if is_visit { self.visits.clone() } else { self.others.clone() }
     }
 }
 
-/// Runs computations off the async threads, in turn, and no more at once than there are cores.
-#[derive(Clone)]
-pub(crate) struct Lane {
-    threads: Threads,
-    cores: usize,
-    idle: Arc<Semaphore>,
-    memory_kib: usize,
-    free_kib: Arc<Semaphore>,
-}
-
-impl Lane {
-    fn new(threads: Threads, cores: usize, memory_kib: usize) -> Self {
-        let [idle, free_kib] = [cores, memory_kib].map(|permits| Arc::new(Semaphore::new(permits)));
-        Self { threads, cores, idle, memory_kib, free_kib }
-    }
-
-    /// Waits for a core, and computes on it.
-    pub(crate) async fn compute<T: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let core = self.idle.clone().acquire_owned().await.map_err(Error::internal)?;
-        self.threads
-            .run(move || {
-                let _core = core;
-                work()
-            })
-            .await
-    }
-
-    /// Waits until `bytes` of working memory are free, and holds them until the permit is dropped.
-    pub(crate) async fn reserve(&self, bytes: usize) -> Result<OwnedSemaphorePermit> {
-        let kib = bytes.div_ceil(1024).min(self.memory_kib) as u32;
-        self.free_kib.clone().acquire_many_owned(kib).await.map_err(Error::internal)
-    }
-}
-
 impl Threads {
-    async fn run<T: Send + 'static>(
+    pub(crate) async fn run<T: Send + 'static>(
         self,
+        priority: Priority,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         match self {
-            Self::Pooled => tokio::task::spawn_blocking(work).await.map_err(Error::internal)?,
+            Self::Pooled => {
+                priority.runtime().spawn_blocking(work).await.map_err(Error::internal)?
+            }
             Self::Inline => work(),
         }
     }
@@ -140,7 +113,16 @@ impl Threads {
 pub(crate) fn start<T: Send + 'static>(
     work: impl Future<Output = Result<T>> + Send + 'static,
 ) -> impl Future<Output = Result<T>> + Send + Unpin {
-    AbortOnDropHandle::new(tokio::spawn(work)).map(|joined| joined.map_err(Error::internal)?)
+    start_at(Priority::current(), work)
+}
+
+/// The same, on the threads of that priority.
+pub(crate) fn start_at<T: Send + 'static>(
+    priority: Priority,
+    work: impl Future<Output = Result<T>> + Send + 'static,
+) -> impl Future<Output = Result<T>> + Send + Unpin {
+    AbortOnDropHandle::new(priority.runtime().spawn(work))
+        .map(|joined| joined.map_err(Error::internal)?)
 }
 
 /// Takes `permits` if they come free within `patience`. Otherwise that counts as an overload.

@@ -8,6 +8,7 @@ mod chores;
 mod health;
 mod node;
 mod peer;
+mod priority;
 mod running;
 mod service;
 mod timings;
@@ -18,6 +19,7 @@ pub use chores::{Errand, Made, Stock, Sweep};
 pub use health::{Health, Metrics, NodeHealth};
 pub use node::{Addresses, Connect, Destination, Greeting, Hello, Node, Stage, Wanted, Work};
 pub use peer::{Patience, Peer, Ping, race};
+pub use priority::Priority;
 pub use running::Running;
 pub use service::{
     CatalogSummary, Heading, Ingest, MOST_ROWS_OF_A_VISIT, Matches, Prepared, Receipt, Reply, Rows,

@@ -111,6 +111,8 @@ pub struct Work {
     pub addresses: Addresses,
     /// Whose share of the node it uses.
     pub user: User,
+    /// Which of that user's queries it is for.
+    pub job: u64,
     /// Where to store the piece, if the answer is being saved. A small one is sent all the same.
     pub destination: Option<Destination>,
 }

@@ -12,6 +12,8 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use skyweave_error::{Error, Result};
 use tokio::time::{sleep, timeout};
 
+use crate::Priority;
+
 /// Silence is counted in these, not read off a clock, so a process that was paused blames nobody.
 const TICK: Duration = Duration::from_millis(100);
 
@@ -27,14 +29,21 @@ pub struct Patience {
     pub silence: Duration,
     /// Or, though it answers, when the call has taken this long.
     pub at_most: Duration,
+    /// But up to this long, not while it finishes other calls. It is then busy and not stuck, and
+    /// to ask another as well would add to the load just when there is too much.
+    pub while_busy: Duration,
 }
 
 impl Patience {
     /// For a call that is cheap to make twice, and that somebody is waiting for.
-    pub const BRIEF: Self = Self { silence: Duration::from_millis(400), at_most: Duration::MAX };
+    pub const BRIEF: Self = Self {
+        silence: Duration::from_millis(400),
+        at_most: Duration::MAX,
+        while_busy: Duration::ZERO,
+    };
 
     /// For a bulk load. It makes its peers slow to answer, and sending it twice makes them slower.
-    pub const LONG: Self = Self { silence: Duration::from_secs(4), at_most: Duration::MAX };
+    pub const LONG: Self = Self { silence: Duration::from_secs(4), ..Self::BRIEF };
 }
 
 /// Something that can be asked whether it is there.
@@ -50,6 +59,8 @@ pub struct Peer<Far: ?Sized> {
     pub far: Arc<Far>,
     address: String,
     replies: AtomicU64,
+    /// The replies that were to real calls, and not to pings.
+    results: AtomicU64,
     calls: AtomicUsize,
     /// The longest silence that has been seen since its last reply.
     silence_ms: AtomicU64,
@@ -59,11 +70,12 @@ pub struct Peer<Far: ?Sized> {
 impl<Far: Ping + ?Sized> Peer<Far> {
     /// A peer that is trusted until it fails to answer.
     pub fn new(address: &str, far: Arc<Far>) -> Arc<Self> {
-        let (replies, calls, silence_ms, is_being_probed) = Default::default();
+        let (replies, results, calls, silence_ms, is_being_probed) = Default::default();
         Arc::new(Self {
             far,
             address: address.to_owned(),
             replies,
+            results,
             calls,
             silence_ms,
             is_being_probed,
@@ -100,7 +112,10 @@ impl<Far: Ping + ?Sized> Peer<Far> {
             () = self.silent_for(GIVE_UP_AFTER) => Err(self.silence()),
         };
         match &result {
-            Ok(_) => self.note_reply(),
+            Ok(_) => {
+                self.results.fetch_add(1, Relaxed);
+                self.note_reply();
+            }
             Err(_) => self.probe(),
         }
         result
@@ -110,8 +125,20 @@ impl<Far: Ping + ?Sized> Peer<Far> {
     pub async fn overdue(self: &Arc<Self>, patience: Patience) {
         tokio::select! {
             biased;
-            () = sleep(patience.at_most) => {}
+            () = self.stuck_for(patience) => {}
             () = self.silent_for(patience.silence) => self.note_silence(patience.silence),
+        }
+    }
+
+    async fn stuck_for(&self, patience: Patience) {
+        let mut left = patience.while_busy;
+        loop {
+            let results = self.results.load(Relaxed);
+            sleep(patience.at_most).await;
+            left = left.saturating_sub(patience.at_most);
+            if left.is_zero() || self.results.load(Relaxed) == results {
+                return;
+            }
         }
     }
 
@@ -131,7 +158,8 @@ impl<Far: Ping + ?Sized> Peer<Far> {
     pub fn probe(self: &Arc<Self>) {
         if !self.is_being_probed.swap(true, Relaxed) {
             let peer = self.clone();
-            tokio::spawn(async move {
+            // Visits judge the peer by this ping too, so it must not wait behind queries.
+            Priority::High.runtime().spawn(async move {
                 let _ = peer.check(peer.far.ping()).await;
                 peer.is_being_probed.store(false, Relaxed);
             });
@@ -203,5 +231,45 @@ pub async fn race<Far: Ping + ?Sized, T, Call: Future<Output = Result<T>>>(
             },
             () = overdue => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+
+    struct Answering;
+
+    #[async_trait]
+    impl Ping for Answering {
+        async fn ping(&self) -> Result<()> {
+            Ok(())
+        }
+    }
+
+    /// When a call is overdue, if its peer finishes another each second for so many.
+    async fn overdue_after_seconds(busy_seconds: u32) -> u64 {
+        let (peer, began) = (Peer::new("a", Arc::new(Answering)), Instant::now());
+        let others = async {
+            for _ in 0..busy_seconds {
+                peer.watch(async { Ok(()) }).await.unwrap();
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let [at_most, while_busy] = [3, 30].map(Duration::from_secs);
+        let overdue = async {
+            peer.overdue(Patience { at_most, while_busy, ..Patience::BRIEF }).await;
+            began.elapsed().as_secs()
+        };
+        tokio::join!(overdue, others).0
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_busy_peer_is_raced_only_once_it_stops_finishing_calls_or_much_later() {
+        assert_eq!(overdue_after_seconds(0).await, 3);
+        assert_eq!(overdue_after_seconds(8).await, 12);
+        assert_eq!(overdue_after_seconds(100).await, 30);
     }
 }

@@ -4,6 +4,7 @@
 //! plan to the node's `datafusion-distributed` worker. Nothing here retries or decides anything:
 //! a failure of the link is an error like any other, and the caller knows what to do about it.
 
+mod door;
 mod exchange;
 mod gateway;
 mod link;

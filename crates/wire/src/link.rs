@@ -6,13 +6,16 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use futures::{Stream, TryStreamExt};
 use metrics::Counter;
 use skyweave_error::{Error, Result, invalid};
+use skyweave_protocol::Priority;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
-use tonic::transport::server::{Connected, TcpConnectInfo, TcpIncoming};
+use tonic::transport::server::{Connected, TcpConnectInfo};
 use tonic::transport::{Channel, ClientTlsConfig, Endpoint, Server, ServerTlsConfig};
+use tower::service_fn;
+
+use crate::door;
 
 /// Large enough that a visit never waits a round trip for permission to go on.
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
@@ -28,11 +31,12 @@ const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(20);
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Two connections to one process, each made when it is first used and again when it is lost.
+/// Three connections to one process, each made when it is first used and again when it is lost.
 #[derive(Clone)]
 pub(crate) struct Link {
     pub(crate) address: String,
-    pub(crate) data: Channel,
+    high: Channel,
+    low: Channel,
     /// Pings have a connection of their own, so that a busy peer is not taken for a dead one.
     pub(crate) pings: Channel,
 }
@@ -53,12 +57,29 @@ impl Link {
         if let Some(tls) = tls {
             endpoint = endpoint.tls_config(tls.clone()).map_err(bad)?;
         }
-        let data = endpoint.clone().keep_alive_timeout(KEEP_ALIVE_TIMEOUT).connect_lazy();
-        let pings = endpoint
-            .http2_keep_alive_interval(CONNECT_TIMEOUT)
-            .keep_alive_timeout(CONNECT_TIMEOUT)
-            .connect_lazy();
-        Ok(Self { address: address.to_owned(), data, pings })
+        let connect = |endpoint: &Endpoint, priority: Priority| {
+            // A channel's tasks stay on the runtime in which it is made.
+            let (runtime, address) = (priority.runtime(), address.to_owned());
+            let _entered = runtime.enter();
+            let connector = service_fn(move |_| door::connect(address.clone(), priority));
+            endpoint.connect_with_connector_lazy(connector)
+        };
+        let data = endpoint.clone().keep_alive_timeout(KEEP_ALIVE_TIMEOUT);
+        let pings =
+            endpoint.http2_keep_alive_interval(CONNECT_TIMEOUT).keep_alive_timeout(CONNECT_TIMEOUT);
+        Ok(Self {
+            address: address.to_owned(),
+            high: connect(&data, Priority::High),
+            low: connect(&data, Priority::Low),
+            pings: connect(&pings, Priority::High),
+        })
+    }
+
+    pub(crate) fn data(&self, priority: Priority) -> &Channel {
+        match priority {
+            Priority::High => &self.high,
+            Priority::Low => &self.low,
+        }
     }
 }
 
@@ -83,16 +104,15 @@ pub(crate) fn server(tls: Option<ServerTlsConfig>) -> Result<Server> {
 }
 
 /// Every connection has exactly one accepting end, so these counts add up to all the traffic.
-pub(crate) fn counted(listener: TcpListener) -> impl Stream<Item = io::Result<Counted>> {
-    let bytes = metrics::counter!("skyweave_network_bytes_total");
-    TcpIncoming::from(listener)
-        .with_nodelay(Some(true))
-        .map_ok(move |socket| Counted { socket, bytes: bytes.clone() })
-}
-
 pub(crate) struct Counted {
     socket: TcpStream,
     bytes: Counter,
+}
+
+impl Counted {
+    pub(crate) fn new(socket: TcpStream) -> Self {
+        Self { socket, bytes: metrics::counter!("skyweave_network_bytes_total") }
+    }
 }
 
 impl Connected for Counted {

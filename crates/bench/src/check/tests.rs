@@ -7,9 +7,10 @@ use skyweave_error::Error;
 use skyweave_synth::Cone;
 use tempfile::TempDir;
 
+use crate::crowd::optical_with_infrared;
 use crate::digest::Digest;
 use crate::play::Claim;
-use crate::{Bench, Played, Report, Survey, Workload};
+use crate::{Bench, Haul, Played, Report, Survey, Workload};
 
 const ALONE: Part = Part { index: 0, count: 1 };
 const WORKLOAD: Workload = Workload {
@@ -50,6 +51,20 @@ fn assert_mistakes(bench: &Bench, played: &Played, phrases: &[&str]) {
 fn swap(claim: Claim, out: Digest, into: Digest) -> Claim {
     let Claim::Rows(digest) = claim else { panic!("only rows can be swapped") };
     Claim::Rows(digest.with_swapped(out, into))
+}
+
+#[test]
+fn a_wrong_join_is_caught_and_so_is_a_flood_that_disagrees_with_itself() {
+    let (bench, _folder) = loaded();
+    let haul = |sizes: &[u64]| {
+        Some(Haul { sizes: [(0, sizes.iter().copied().collect())].into(), ..Haul::default() })
+    };
+    let join = bench.sky.query(optical_with_infrared(1.0).unwrap(), vec![], bench.call());
+    let pairs = join.unwrap().count(bench.call()).unwrap();
+    let played = play(&bench).crowded_by(haul(&[pairs]), haul(&[7]));
+    assert_mistakes(&bench, &played, &[]);
+    let played = played.crowded_by(haul(&[pairs, pairs + 1]), haul(&[7, 8]));
+    assert_mistakes(&bench, &played, &["the flood", "the join"]);
 }
 
 #[test]

@@ -127,6 +127,7 @@ fn a_nodes_certificate_brings_no_plan_or_batch_to_a_node_and_does_not_open_the_l
         carried: HashMap::new(),
         addresses: Vec::new(),
         user: "mallory".into(),
+        job: 0,
         destination: None,
     };
     let [node, member] = ["node-0", "ledger-0"].map(|name| site.process(name));

@@ -5,6 +5,7 @@
 mod access;
 mod lifecycle;
 mod ports;
+mod priority;
 mod servers;
 
 use std::path::PathBuf;

@@ -106,7 +106,8 @@ impl Gateway {
         if is_small {
             plan()
         } else {
-            self.workers.lane(job.plan.task.is_receipt()).compute(plan).await
+            let lane = self.workers.lane(job.plan.task.is_receipt());
+            lane.on_behalf_of(&job.ticket.asker()).compute(plan).await
         }
     }
 

@@ -11,6 +11,7 @@ use super::Gateway;
 use super::commit::Stored;
 use super::sorting::{Incoming, Sorted};
 use super::staging::Staging;
+use crate::turns::Asker;
 
 /// The rows of a part take the places from its index times this. No part has a trillion rows.
 const PLACES_PER_PART: u64 = 1 << 40;
@@ -66,6 +67,8 @@ impl Gateway {
             table: 0,
             first_place: ingest.part.map_or(0, |part| u64::from(part.index) * PLACES_PER_PART),
             may_be_visit: ingest.part.is_none(),
+            // All bulk loads together get one user's share.
+            asker: Asker::default(),
         };
         stopwatch.lap("admit");
         if let Some((version, fingerprint)) = earlier {

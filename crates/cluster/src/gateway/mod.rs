@@ -25,8 +25,8 @@ use futures::stream::BoxStream;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Catalog, Change, Entry, Ledger, State, Version};
 use skyweave_protocol::{
-    CatalogSummary, Connect, Heading, Health, Ingest, Metrics, Ping, Prepared, Receipt, Reply,
-    Rows, Run, Running, Service, Shipment, User,
+    CatalogSummary, Connect, Heading, Health, Ingest, Metrics, Ping, Prepared, Priority, Receipt,
+    Reply, Rows, Run, Running, Service, Shipment, User,
 };
 use skyweave_query::{Query, Question};
 use skyweave_sky::{Overlap, TilingPolicy};
@@ -72,7 +72,8 @@ pub struct Gateway {
     scratch: Scratch,
     settings: Settings,
     enrolled: OnceCell<()>,
-    batches: Arc<Semaphore>,
+    /// Places for each priority, so that loads and look-ups never take those of visits.
+    batches: [Arc<Semaphore>; 2],
     desk: Desk,
 }
 
@@ -92,7 +93,7 @@ impl Gateway {
         settings: Settings,
     ) -> Arc<Self> {
         let roster = Arc::new(Roster::new(ledger, connect, settings.nodes.clone()));
-        let batches = Arc::new(Semaphore::new(settings.most_batches));
+        let batches = [(); 2].map(|()| Arc::new(Semaphore::new(settings.most_batches)));
         let (enrolled, desk) = (OnceCell::new(), Desk::new(settings.limits));
         Arc::new(Self { roster, workers, scratch, settings, enrolled, batches, desk })
     }
@@ -122,12 +123,13 @@ impl Gateway {
         let Settings { name, tiling, upkeep, .. } = self.settings.clone();
         Steward { name, roster: self.roster.clone(), workers: self.workers.clone(), upkeep, tiling }
     }
-}
 
-async fn admit(calls: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
-    take_turn(calls, 1, WAIT_FOR_A_TURN).await.ok_or_else(|| {
-        Error::overloaded("the gateway has too many batches; try again, or send fewer at once")
-    })
+    async fn admit(&self) -> Result<OwnedSemaphorePermit> {
+        let calls = &self.batches[Priority::current() as usize];
+        take_turn(calls, 1, WAIT_FOR_A_TURN).await.ok_or_else(|| {
+            Error::overloaded("the gateway has too many batches; try again, or send fewer at once")
+        })
+    }
 }
 
 #[async_trait]
@@ -140,7 +142,7 @@ impl Ping for Gateway {
 #[async_trait]
 impl Service for Gateway {
     async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Receipt> {
-        let _admitted = admit(&self.batches).await?;
+        let _admitted = self.admit().await?;
         self.take_batch(&ingest, rows).await
     }
 
@@ -148,7 +150,7 @@ impl Service for Gateway {
         let state = self.latest().await?;
         let Some(catalog) = state.catalogs.get(&catalog) else { return Ok(None) };
         let Some(batch) = catalog.batches.get(&key) else { return Ok(None) };
-        let _admitted = admit(&self.batches).await?;
+        let _admitted = self.admit().await?;
         self.receipt_for(&state, catalog, &key, batch, &batch.matches).await.map(Some)
     }
 
@@ -180,7 +182,7 @@ impl Service for Gateway {
     }
 
     async fn restore(self: Arc<Self>, shipment: Shipment) -> Result<Version> {
-        let _admitted = admit(&self.batches).await?;
+        let _admitted = self.admit().await?;
         self.take_shipment(shipment).await
     }
 

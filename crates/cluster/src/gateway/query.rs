@@ -84,6 +84,7 @@ impl Gateway {
                 table,
                 first_place: 0,
                 may_be_visit: false,
+                asker: job.ticket.asker(),
             };
             uploaded.push(self.upload(incoming, &state, &mut job).await?);
         }
@@ -117,7 +118,7 @@ impl Gateway {
         let log = stream::once(async move {
             stopwatch.lap("answer");
             let timings = stopwatch.finish("skyweave_query_seconds");
-            tracing::info!(parent: span, version = version.0, cells = cell_count, %timings, "answered");
+            tracing::info!(parent: &span, version = version.0, cells = cell_count, %timings, "answered");
         });
         let schema = job.plan.task.schema().clone();
         let answer = |saving| self.dispatch(job.storing_for(saving), cells);
@@ -196,7 +197,7 @@ impl Gateway {
         let sorted = self.sort(incoming, &scratch).await?;
         let cuts = self.cut(&sorted, state, &job.plan.tiling).await?;
         let begin = |group: std::ops::Range<usize>| {
-            let (cuts, scratch, lane) = (cuts.clone(), scratch.share(), self.workers.lane(false));
+            let (cuts, scratch, lane) = (cuts.clone(), scratch.share(), sorted.lane.clone());
             async move {
                 let memory = lane
                     .reserve(cuts.cuts[group.clone()].iter().map(|cut| cut.bytes).sum())

@@ -15,8 +15,9 @@ use skyweave_store::SegmentId;
 use super::Gateway;
 use super::dispatch::Job;
 use super::save::SAVING_PATIENCE;
-use crate::peers::{NodePeer, PATIENCE};
+use crate::peers::{NodePeer, PATIENCE, PATIENCE_IN_A_QUEUE};
 use crate::shelf::{Fetched, Shelf};
+use crate::turns::Asker;
 
 /// Any node can fetch what it lacks, so if this many fail, the data is what is unreachable.
 const MOST_ATTEMPTS: usize = 4;
@@ -34,12 +35,18 @@ impl Gateway {
         let (task, holders) = (job.plan.task.clone(), self.rank(job, &units, chosen)?);
         let Some((first, first_peer)) = holders.first() else {
             let answer = move || Shelf::new(None, carried, Fetched::new()).answer(&task, &units);
-            return self.workers.lane(false).compute(answer).await;
+            return self
+                .workers
+                .lane(false)
+                .on_behalf_of(&job.ticket.asker())
+                .compute(answer)
+                .await;
         };
         let sky = units.first().map_or(0..0, |unit| unit.left.keys.clone());
         let address = |(node, _): &(NodeId, _)| (*node, job.members.get(*node).address.clone());
-        let (addresses, user) = (holders.iter().map(address).collect(), job.ticket.user.clone());
-        let work = Work { task, units, carried, addresses, user, destination: None };
+        let addresses = holders.iter().map(address).collect();
+        let Asker { user, job: number } = job.ticket.asker();
+        let work = Work { task, units, carried, addresses, user, job: number, destination: None };
         let call = async |peer: NodePeer| {
             let holder = holders.iter().find(|(_, of)| Arc::ptr_eq(of, &peer));
             match job.saving.as_ref().zip(holder) {
@@ -47,7 +54,11 @@ impl Gateway {
                 None => peer.far.answer(work.clone()).await,
             }
         };
-        let patience = if job.saving.is_some() { SAVING_PATIENCE } else { PATIENCE };
+        let patience = match job.saving {
+            Some(_) => SAVING_PATIENCE,
+            None if work.task.is_receipt() => PATIENCE,
+            None => PATIENCE_IN_A_QUEUE,
+        };
 
         // No other node has all of several cells. If the chosen one fails, each goes its own way.
         if share.as_ref().is_some_and(|share| share.cells.len() > 1) {

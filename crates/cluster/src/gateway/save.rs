@@ -33,8 +33,11 @@ use super::staging::Staging;
 use crate::peers::NodePeer;
 
 /// A piece waits its turn to be copied, so one that is slow is seldom worth making again elsewhere.
-pub(super) const SAVING_PATIENCE: Patience =
-    Patience { silence: Duration::from_secs(1), at_most: Duration::from_secs(60) };
+pub(super) const SAVING_PATIENCE: Patience = Patience {
+    silence: Duration::from_secs(1),
+    at_most: Duration::from_secs(60),
+    ..Patience::BRIEF
+};
 
 /// Rows that come to the gateway are gathered into segments of about this size.
 const SEGMENT_BYTES: usize = 4 << 20;

@@ -13,6 +13,8 @@ use skyweave_sky::{Radius, Tiling, TilingPolicy};
 use skyweave_store::Scratch;
 
 use super::Gateway;
+use crate::lane::Lane;
+use crate::turns::Asker;
 use crate::workers::start;
 
 /// Chunks grow with the table: small ones put every core to work at once, and large ones keep the
@@ -33,6 +35,7 @@ pub(super) struct Incoming {
     pub(super) first_place: u64,
     /// Whether it counts as a visit for as long as it is no larger than one.
     pub(super) may_be_visit: bool,
+    pub(super) asker: Asker,
 }
 
 /// A whole table as sorted runs.
@@ -40,6 +43,7 @@ pub(super) struct Sorted {
     runs: Vec<Run>,
     pub(super) fingerprint: Fingerprint,
     pub(super) is_visit: bool,
+    pub(super) lane: Lane,
     margin: Radius,
     scratch: Arc<Scratch>,
 }
@@ -58,6 +62,7 @@ impl Gateway {
     pub(super) async fn sort(&self, incoming: Incoming, scratch: &Scratch) -> Result<Sorted> {
         let (margin, scratch) = (incoming.intake.layout.margin, Arc::new(scratch.share()));
         let (share, may_be_visit) = (scratch.clone(), incoming.may_be_visit);
+        let asker = incoming.asker.clone();
         let sort = move |intake: &Intake, chunk| {
             let (run, fingerprint) = intake.sort(chunk)?;
             Ok((run.kept_in(&share)?, fingerprint))
@@ -66,7 +71,8 @@ impl Gateway {
             self.each_chunk(incoming, sort).await?.into_iter().unzip();
         let fingerprint: Fingerprint = fingerprints.into_iter().sum();
         let is_visit = may_be_visit && fingerprint.rows <= MOST_ROWS_OF_A_VISIT;
-        Ok(Sorted { runs, fingerprint, is_visit, margin, scratch })
+        let lane = self.workers.lane(is_visit).on_behalf_of(&asker);
+        Ok(Sorted { runs, fingerprint, is_visit, lane, margin, scratch })
     }
 
     /// Checks every row, and keeps only the fingerprint.
@@ -82,8 +88,7 @@ impl Gateway {
         tiling: &Tiling,
     ) -> Result<Arc<Cuts>> {
         let (policy, runs) = (self.tiling_policy(state), sorted.runs.clone());
-        let (state, tiling, lane) =
-            (state.clone(), tiling.clone(), self.workers.lane(sorted.is_visit));
+        let (state, tiling, lane) = (state.clone(), tiling.clone(), &sorted.lane);
         let refine = move || {
             let new_rows = |cell| runs.iter().map(|run| run.rows_in(cell)).sum();
             Ok(policy.refine(&tiling, new_rows, |cell| state.estimate_rows(cell)))
@@ -116,9 +121,10 @@ impl Gateway {
         work: impl Fn(&Intake, Chunk) -> Result<T> + Clone + Send + Sync + 'static,
     ) -> Result<Vec<T>> {
         let (intake, may_be_visit) = (incoming.intake.clone(), incoming.may_be_visit);
+        let asker = incoming.asker.clone();
         let begin = |(chunk, bytes): (Chunk, usize)| {
             let lane = self.workers.lane(may_be_visit && chunk.first_row < MOST_ROWS_OF_A_VISIT);
-            let (intake, work) = (intake.clone(), work.clone());
+            let (lane, intake, work) = (lane.on_behalf_of(&asker), intake.clone(), work.clone());
             async move {
                 let memory = lane.reserve(COPIES_WHILE_SORTING * bytes).await?;
                 let work = move || work(&intake, chunk).inspect(|_| drop(memory));

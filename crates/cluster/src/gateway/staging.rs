@@ -16,7 +16,7 @@ use skyweave_store::{StagingId, batch_bytes};
 use super::Gateway;
 use crate::leases::Lease;
 use crate::peers::NodePeer;
-use crate::workers::start;
+use crate::workers::start_at;
 
 /// Segments are built and sent this many bytes at a time. A visit is one group, and so costs each
 /// of its nodes one request and one sync.
@@ -117,7 +117,7 @@ impl Gateway {
             async move {
                 let lane = gateway.workers.lane(is_visit);
                 let memory = lane.reserve(copies * bytes).await?;
-                Ok(start(async move {
+                Ok(start_at(lane.priority, async move {
                     let group = lane.compute(build).await?;
                     gateway
                         .stage_group(&staging, group, &state, is_visit)

@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use skyweave_batch::{Recipe, Recut};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Segment;
-use skyweave_protocol::{Errand, Made, Node, Sweep};
+use skyweave_protocol::{Errand, Made, Node, Priority, Sweep};
 use skyweave_store::{Epoch, SegmentId, batch_bytes, nameless};
 use tokio::time::{Instant, sleep};
 
@@ -100,12 +100,14 @@ impl StorageNode {
         }
     }
 
-    /// Does one errand at a time, and rests after it if there were visits meanwhile.
+    /// Does one errand at a time, and rests after it if there were visits meanwhile. The copies
+    /// of a saved result are made on low threads, so they need no rest, and must hold up no repair.
     async fn in_turn<T>(&self, rest: u32, errand: impl Future<Output = Result<T>>) -> Result<T> {
-        let _turn = self.errands.acquire().await.map_err(Error::internal)?;
+        let priority = Priority::current();
+        let _turn = self.errands[priority as usize].acquire().await.map_err(Error::internal)?;
         let (began, visits) = (Instant::now(), self.visits.load(Relaxed));
         let outcome = errand.await?;
-        if self.visits.load(Relaxed) != visits {
+        if priority == Priority::High && self.visits.load(Relaxed) != visits {
             sleep(LONGEST_REST.min(began.elapsed() * rest)).await;
         }
         Ok(outcome)

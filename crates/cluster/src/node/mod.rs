@@ -15,8 +15,8 @@ use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Segment};
 use skyweave_protocol::{
-    Connect, Destination, Errand, Greeting, Hello, Made, Node, Ping, Stage, Stock, Sweep, Wanted,
-    Work,
+    Connect, Destination, Errand, Greeting, Hello, Made, Node, Ping, Priority, Stage, Stock, Sweep,
+    Wanted, Work,
 };
 use skyweave_query::Piece;
 use skyweave_sky::Cell;
@@ -25,7 +25,9 @@ use tokio::sync::Semaphore;
 
 use self::fetch::Fetcher;
 use self::traffic::Traffic;
+use crate::lane::Lane;
 use crate::shelf::{Fetched, Shelf};
+use crate::turns::Asker;
 use crate::workers::take_turn;
 use crate::{Workers, telemetry};
 
@@ -39,6 +41,9 @@ const LEAST_WAITING_KIB: usize = 8 << 10;
 /// A smaller piece of a saved result costs less to send, and gather with others, than to store.
 const LEAST_STORED_BYTES: usize = 64 << 10;
 
+/// Past this many requests for a core, those of whoever has most are refused.
+const MOST_WAITING_WORK: usize = 4096;
+
 /// A node over one disk.
 pub struct StorageNode {
     name: String,
@@ -47,13 +52,14 @@ pub struct StorageNode {
     store: Arc<Store>,
     workers: Workers,
     fetcher: Fetcher,
-    /// Room among the requests that wait for the disk.
-    free_kib: Arc<Semaphore>,
+    /// Room among the requests that wait for the disk, for each priority.
+    free_kib: [Arc<Semaphore>; 2],
     traffic: Traffic,
     /// How many times it has worked for a visit. Chores give way while this rises.
     visits: AtomicU64,
     greetings: Arc<Semaphore>,
-    errands: Semaphore,
+    /// One for each priority.
+    errands: [Semaphore; 2],
     sweeps: Arc<Semaphore>,
 }
 
@@ -74,11 +80,11 @@ impl StorageNode {
             store,
             fetcher: Fetcher::new(connect, spill, workers.clone()),
             workers,
-            free_kib: Arc::new(Semaphore::new(MOST_WAITING_KIB)),
+            free_kib: [(); 2].map(|()| Arc::new(Semaphore::new(MOST_WAITING_KIB))),
             traffic: Traffic::default(),
             visits: AtomicU64::default(),
             greetings: Arc::new(Semaphore::new(1)),
-            errands: Semaphore::new(1),
+            errands: [1, 1].map(Semaphore::new),
             sweeps: Arc::new(Semaphore::new(1)),
         })
     }
@@ -95,7 +101,8 @@ impl StorageNode {
         work: impl FnOnce(&Store) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let kib = (bytes >> 10).clamp(LEAST_WAITING_KIB, MOST_WAITING_KIB) as u32;
-        let room = take_turn(&self.free_kib, kib, WAIT_FOR_ROOM).await.ok_or_else(|| {
+        let free_kib = &self.free_kib[Priority::current() as usize];
+        let room = take_turn(free_kib, kib, WAIT_FOR_ROOM).await.ok_or_else(|| {
             let name = &self.name;
             Error::Unavailable(format!("the disk of node {name} is not keeping up; try again"))
         })?;
@@ -114,7 +121,25 @@ impl StorageNode {
     async fn answer_from(&self, work: &Work, fetched: Fetched) -> Result<Piece> {
         let shelf = Shelf::new(Some(self.store.clone()), work.carried.clone(), fetched);
         let (task, units) = (work.task.clone(), work.units.clone());
-        self.workers.lane(task.is_receipt()).compute(move || shelf.answer(&task, &units)).await
+        self.lane_for(work).compute(move || shelf.answer(&task, &units)).await
+    }
+
+    fn lane_for(&self, work: &Work) -> Lane {
+        let asker = Asker { user: work.user.clone(), job: work.job };
+        self.workers.lane(work.task.is_receipt()).on_behalf_of(&asker)
+    }
+
+    /// Gateways limit visits. An embedded store's queries have nowhere else to go.
+    fn check_room(&self, work: &Work) -> Result<()> {
+        if Priority::current() == Priority::High || self.lane_for(work).has_room(MOST_WAITING_WORK)
+        {
+            return Ok(());
+        }
+        metrics::counter!("skyweave_overloads_total").increment(1);
+        let (name, user) = (&self.name, &work.user);
+        Err(Error::overloaded(format!(
+            "node {name} has too much work waiting for {user}; try again, or send less at once"
+        )))
     }
 
     /// The same piece with its rows on this disk, if they are enough to be worth a segment.
@@ -179,9 +204,10 @@ impl Node for StorageNode {
     }
 
     async fn answer(&self, work: Work) -> Result<Piece> {
+        self.check_room(&work)?;
         metrics::counter!("skyweave_units_total").increment(work.units.len() as u64);
         self.visits.fetch_add(work.task.is_receipt().into(), Relaxed);
-        self.traffic.count(&work.units);
+        self.traffic.count(&work.units, (!work.task.is_receipt()).then_some(&work.user));
         // Nearly always everything is here, so what is lacking is only worked out after a failure.
         let piece = match self.answer_from(&work, Fetched::new()).await {
             Err(Error::Unavailable(unread)) => {

@@ -1,9 +1,13 @@
 //! How many rows a node reads for each cell, so that the steward can split the busy ones.
+//!
+//! A split is for good, and moves rows. So the queries of a cell's heaviest user are left out: it
+//! takes visits, or several astronomers, to make a cell busy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use skyweave_protocol::User;
 use skyweave_query::Unit;
 use skyweave_sky::Cell;
 
@@ -14,22 +18,40 @@ const CELLS_REPORTED: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Traffic {
-    rows_so_far: Mutex<BTreeMap<Cell, u64>>,
+    rows_so_far: Mutex<BTreeMap<Cell, Rows>>,
     busiest: Mutex<Vec<(Cell, u64)>>,
 }
 
+/// The rows that were read of one cell.
+#[derive(Default)]
+struct Rows {
+    for_visits: u64,
+    for_users: BTreeMap<User, u64>,
+}
+
+impl Rows {
+    fn that_count(&self) -> u64 {
+        let users = || self.for_users.values();
+        self.for_visits + users().sum::<u64>() - users().max().unwrap_or(&0)
+    }
+}
+
 impl Traffic {
-    /// Counts a bundle of units, in which those of each cell are together.
-    pub(super) fn count(&self, units: &[Unit]) {
-        units.chunk_by(|a, b| a.left.keys == b.left.keys).for_each(|units| self.count_cell(units));
+    /// Counts a bundle of units, in which those of each cell are together. A visit has no user.
+    pub(super) fn count(&self, units: &[Unit], user: Option<&User>) {
+        units
+            .chunk_by(|a, b| a.left.keys == b.left.keys)
+            .for_each(|units| self.count_cell(units, user));
     }
 
-    fn count_cell(&self, units: &[Unit]) {
+    fn count_cell(&self, units: &[Unit], user: Option<&User>) {
         let Some(cell) = units.first().map(Unit::cell) else { return };
         let mut seen = BTreeSet::new();
         let slices = units.iter().flat_map(Unit::slices).filter(|(_, of)| seen.insert(of.segment));
         let rows: u64 = slices.map(|(_, slice)| slice.rows.len() as u64).sum();
-        *self.rows_so_far.lock().entry(cell).or_default() += rows;
+        let mut so_far = self.rows_so_far.lock();
+        let Rows { for_visits, for_users } = so_far.entry(cell).or_default();
+        *user.map_or(for_visits, |user| for_users.entry(user.clone()).or_default()) += rows;
     }
 
     /// The busiest cells of the last whole window, with their rows a second.
@@ -41,10 +63,22 @@ impl Traffic {
         loop {
             tokio::time::sleep(Duration::from_secs(WINDOW_SECONDS)).await;
             let counted = std::mem::take(&mut *self.rows_so_far.lock()).into_iter();
-            let mut rates: Vec<_> = counted.map(|(of, rows)| (of, rows / WINDOW_SECONDS)).collect();
+            let mut rates: Vec<_> =
+                counted.map(|(of, rows)| (of, rows.that_count() / WINDOW_SECONDS)).collect();
             rates.sort_by_key(|&(_, rate)| std::cmp::Reverse(rate));
             rates.truncate(CELLS_REPORTED);
             *self.busiest.lock() = rates;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_one_user_can_make_a_cell_busy() {
+        let for_users = [("a".into(), 20), ("flooder".into(), 1 << 40), ("b".into(), 300)].into();
+        assert_eq!(Rows { for_visits: 1, for_users }.that_count(), 321);
     }
 }

@@ -17,8 +17,7 @@ impl LocalCluster {
         let log = || folder::append_to(&self.folder.log(process));
         let mut command = self.command(process)?;
         command.stdin(Stdio::null()).stdout(log()?).stderr(log()?).current_dir(&self.folder.0);
-        // In a group of its own, it is out of reach of the terminal's Ctrl-C.
-        let mut child = command.process_group(0).spawn().map_err(|cause| {
+        let mut child = in_own_session(&mut command).spawn().map_err(|cause| {
             Error::Unavailable(format!("cannot start {} ({cause}); raise the limits", process.name))
         })?;
         // No life outlasts a loss of power, so its file need not.
@@ -73,6 +72,14 @@ impl LocalCluster {
         };
         Ok(command)
     }
+}
+
+/// There it is out of reach of the terminal's Ctrl-C. Linux also shares the cores among sessions
+/// first, so its low threads give way to its own visits, and not to all else on the machine.
+#[expect(unsafe_code, reason = "the standard library has no stable way to start a session")]
+fn in_own_session(command: &mut Command) -> &mut Command {
+    // SAFETY: this is one system call, which neither allocates nor locks.
+    unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) }
 }
 
 pub(super) fn as_member(process: &Process) -> Member {

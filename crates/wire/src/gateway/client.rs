@@ -38,7 +38,8 @@ impl RemoteGateway {
     }
 
     async fn ask_with(&self, request: Request, rest: Outbox) -> Result<Inbox> {
-        let Link { address, data, pings } = &self.link;
+        let Link { address, pings, .. } = &self.link;
+        let data = self.link.data(request.priority());
         let channel = if matches!(request, Request::Ping) { pings } else { data };
         // When the link breaks, only the gateway knows how far a write had come.
         let broken = match request {

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 use skyweave_ledger::{Change, Version};
-use skyweave_protocol::{Heading, Ingest, Run, Shipment};
+use skyweave_protocol::{Heading, Ingest, Priority, Run, Shipment};
 use skyweave_query::Question;
 use tokio::sync::Mutex;
 
@@ -42,6 +42,25 @@ enum Request {
     Restore,
     Running,
     Cancel(String),
+}
+
+impl Request {
+    /// The connection that it belongs on.
+    fn priority(&self) -> Priority {
+        match self {
+            Self::Ingest(ingest, _) if ingest.part.is_none() => Priority::High,
+            // An operator must get through to a cluster that is flooded.
+            Self::Ping
+            | Self::Version
+            | Self::Health
+            | Self::Metrics { .. }
+            | Self::Change(..)
+            | Self::Running
+            | Self::Cancel(_)
+            | Self::Join(_) => Priority::High,
+            _ => Priority::Low,
+        }
+    }
 }
 
 type Item<Note> = Result<(Note, Vec<RecordBatch>)>;

@@ -9,7 +9,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_batch::{check_unpacked, unpacked_bytes};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Change;
-use skyweave_protocol::{Heading, Receipt, Rows, Run, Service, User};
+use skyweave_protocol::{Heading, Priority, Receipt, Rows, Run, Service, User};
 use skyweave_security::{Right, Tokens, check_exposure};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
@@ -19,7 +19,7 @@ use tracing::Instrument;
 
 use super::{Request, receive_series, receive_shipment, send_series, send_shipment};
 use crate::exchange::{self, Handler, Inbox, Outbox, single};
-use crate::link;
+use crate::{door, link};
 
 /// Serves `gateway` until the listener fails. Without `tls`, the listener must be on loopback.
 pub async fn serve_gateway(
@@ -30,11 +30,10 @@ pub async fn serve_gateway(
 ) -> Result<()> {
     check_exposure(listener.local_addr().map_err(Error::internal)?, tls.is_some())?;
     let port = exchange::service(Port { gateway, tokens });
-    link::server(tls)?
-        .add_service(port)
-        .serve_with_incoming(link::counted(listener))
-        .await
-        .map_err(Error::internal)
+    let serve = |incoming| {
+        Ok(link::server(tls.clone())?.add_service(port.clone()).serve_with_incoming(incoming))
+    };
+    door::serve(listener, serve).await
 }
 
 struct Port {
@@ -55,9 +54,14 @@ impl Handler for Port {
     }
 
     async fn handle(&self, (user, token): Self::Caller, mut inbox: Inbox) -> Result<Outbox> {
-        let request = inbox.note().await?;
+        let request: Request = inbox.note().await?;
         for &right in rights_for(&request) {
             self.tokens.check(Some(&token), right)?;
+        }
+        if Priority::is_divided()
+            && (Priority::current(), request.priority()) == (Priority::High, Priority::Low)
+        {
+            return Err(Error::Denied("this connection is for visits; use another".into()));
         }
         let served = self
             .serve(user.as_str().into(), &token, request, Arc::new(Mutex::new(inbox)))

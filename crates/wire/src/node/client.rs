@@ -10,7 +10,7 @@ use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Segment};
 use skyweave_protocol::{
-    Connect, Errand, Greeting, Hello, Made, Node, Ping, Stage, Stock, Sweep, Wanted, Work,
+    Connect, Errand, Greeting, Hello, Made, Node, Ping, Priority, Stage, Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::Piece;
 use skyweave_store::{SegmentId, StagingId};
@@ -37,11 +37,11 @@ impl RemoteNode {
         request: Request,
         batches: &[RecordBatch],
     ) -> Result<(Note, Vec<RecordBatch>)> {
-        let Link { address, data, pings } = &self.0;
+        let Link { address, pings, .. } = &self.0;
         let channel = if matches!(request, Request::Ping | Request::Greet(_) | Request::Metrics) {
             pings
         } else {
-            data
+            self.0.data(Priority::current())
         };
         call(channel, address, None, single(&request, batches), Error::Unavailable)
             .await?

@@ -14,7 +14,7 @@ use tonic::{Status, Streaming};
 
 use super::{Request, worker};
 use crate::exchange::{self, Handler, Inbox, Outbox, single};
-use crate::link;
+use crate::{door, link};
 
 const GATEWAYS_ONLY: &str = "a node takes plans and batches from gateways only";
 
@@ -29,15 +29,16 @@ pub async fn serve_node(
         Some(Role::Gateway) => Ok(request),
         _ => Err(Status::unauthenticated(GATEWAYS_ONLY)),
     };
-    link::server(Some(secrets.server_tls()))?
-        .add_service(InterceptedService::new(
-            worker::new(node.clone()).into_worker_server(),
-            from_gateways,
-        ))
-        .add_service(exchange::service(Port(node)))
-        .serve_with_incoming(link::counted(listener))
-        .await
-        .map_err(Error::internal)
+    door::serve(listener, |incoming| {
+        Ok(link::server(Some(secrets.server_tls()))?
+            .add_service(InterceptedService::new(
+                worker::new(node.clone()).into_worker_server(),
+                from_gateways,
+            ))
+            .add_service(exchange::service(Port(node.clone())))
+            .serve_with_incoming(incoming))
+    })
+    .await
 }
 
 struct Port(Arc<dyn Node>);

@@ -22,7 +22,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use http::{HeaderMap, HeaderValue};
 use prost::Message;
 use skyweave_error::{Error, Result};
-use skyweave_protocol::{Node, Work};
+use skyweave_protocol::{Node, Priority, Work};
 use skyweave_query::{Piece, Task};
 use skyweave_store::SegmentId;
 
@@ -59,6 +59,7 @@ impl PhysicalExtensionCodec for Codec {
                     work.units,
                     work.addresses,
                     work.user,
+                    work.job,
                     work.destination,
                     carried,
                 ),
@@ -78,7 +79,7 @@ impl PhysicalExtensionCodec for Codec {
         _: &dyn PhysicalProtoConverterExtension,
     ) -> PlanResult<Arc<dyn ExecutionPlan>> {
         let decode = || {
-            let ((binding, units, addresses, user, destination, carried), batches) =
+            let ((binding, units, addresses, user, job, destination, carried), batches) =
                 unpack(FlightData::decode(bytes).map_err(Error::internal)?)?;
             let carried = Vec::into_iter(carried).zip(batches).collect();
             UnitsExec::new(
@@ -88,6 +89,7 @@ impl PhysicalExtensionCodec for Codec {
                     carried,
                     addresses,
                     user,
+                    job,
                     destination,
                 },
                 self.0.clone(),
@@ -142,8 +144,9 @@ pub(super) async fn call(link: &Link, work: Work) -> Result<Piece> {
         "x-datafusion-distributed-config-distributed.collect_metrics",
         HeaderValue::from_static("false"),
     );
-    let [mut planner, mut executor] =
-        [(); 2].map(|()| create_worker_client(BoxCloneSyncChannel::new(link.data.clone())));
+    let [mut planner, mut executor] = [(); 2].map(|()| {
+        create_worker_client(BoxCloneSyncChannel::new(link.data(Priority::current()).clone()))
+    });
 
     // The worker forgets a plan when its messages end, and waits for one that is late. So the two
     // calls go together, in one round trip, and the first stays open until the second is done.

@@ -11,6 +11,7 @@ use std::{io, thread};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use skyweave_cluster::telemetry;
 use skyweave_error::{Error, Result, invalid};
+use skyweave_protocol::Priority;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
@@ -49,6 +50,7 @@ impl ServerOptions {
             .map_err(Error::internal)?;
         let served = runtime.block_on(async {
             telemetry::install()?;
+            Priority::divide()?;
             server.await
         });
         runtime.shutdown_background();

@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout};
 
 use super::pool::Pool;
 use super::{Accounts, Limits, Window};
+use crate::turns::Asker;
 
 /// A run's claim on the gateway. Whatever works for the run holds it.
 pub(crate) struct Ticket {
@@ -65,6 +66,14 @@ impl Ticket {
         let (user, id, question, state, cancelled) = Default::default();
         let (issued, time_allowed) = (Instant::now(), Duration::MAX);
         Self { user, id, limits, question, issued, time_allowed, accounts, state, cancelled }
+    }
+
+    /// Whose turns its work takes, here and on the nodes.
+    pub(crate) fn asker(&self) -> Asker {
+        Asker {
+            user: self.user.clone(),
+            job: u64::from_str_radix(&self.id, 16).unwrap_or_default(),
+        }
     }
 
     /// A window for one stream of pieces, each of which may be as large as `piece_bytes`.

@@ -1,0 +1,170 @@
+//! Computing off the async threads, in fair turns, and no more at once than there are cores.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use skyweave_error::{Error, Result};
+use skyweave_protocol::Priority;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use crate::turns::{Asker, Place, Turns};
+use crate::workers::Threads;
+
+/// What every turn counts for in a simulation, which may read no real clock.
+const SIMULATED_TURN: Duration = Duration::from_millis(10);
+
+type Queue = Arc<Mutex<Turns<oneshot::Sender<()>>>>;
+
+/// One asker's way into a lane.
+#[derive(Clone)]
+pub(crate) struct Lane {
+    pub(crate) priority: Priority,
+    threads: Threads,
+    queue: Queue,
+    memory_kib: usize,
+    free_kib: Arc<Semaphore>,
+    asker: Asker,
+}
+
+impl Lane {
+    pub(crate) fn new(
+        priority: Priority,
+        threads: Threads,
+        cores: usize,
+        memory_kib: usize,
+    ) -> Self {
+        let queue = Arc::new(Mutex::new(Turns::new(cores as u32)));
+        let free_kib = Arc::new(Semaphore::new(memory_kib));
+        Self { priority, threads, queue, memory_kib, free_kib, asker: Asker::default() }
+    }
+
+    /// The same lane, in the turns of one user's job. Visits are served in the order that they come.
+    pub(crate) fn on_behalf_of(self, asker: &Asker) -> Self {
+        match self.priority {
+            Priority::High => self,
+            Priority::Low => Self { asker: asker.clone(), ..self },
+        }
+    }
+
+    /// Whether the asker may join the queue, if it is to hold no more than `most_waiting`.
+    pub(crate) fn has_room(&self, most_waiting: usize) -> bool {
+        self.queue.lock().has_room_for(&self.asker.user, most_waiting)
+    }
+
+    /// Waits for a core, and computes on it. If this is dropped before then, nothing is computed.
+    pub(crate) async fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (turn, called) = Turn::queue_for(self);
+        called.await.map_err(Error::internal)?;
+        let (threads, priority) = (self.threads, self.priority);
+        let timed = move || {
+            let (before, result) = (thread_cpu_time(), work());
+            let spent = match threads {
+                Threads::Pooled => thread_cpu_time().saturating_sub(before),
+                Threads::Inline => SIMULATED_TURN,
+            };
+            if priority == Priority::Low {
+                metrics::gauge!("skyweave_query_cpu_seconds_total").increment(spent);
+            }
+            turn.end(spent);
+            result
+        };
+        threads.run(priority, timed).await
+    }
+
+    /// Waits until `bytes` of working memory are free, and holds them until the permit is dropped.
+    pub(crate) async fn reserve(&self, bytes: usize) -> Result<OwnedSemaphorePermit> {
+        let kib = bytes.div_ceil(1024).min(self.memory_kib) as u32;
+        self.free_kib.clone().acquire_many_owned(kib).await.map_err(Error::internal)
+    }
+}
+
+/// A place in the queue, and then a core. Dropping it gives up whichever it is.
+struct Turn {
+    queue: Queue,
+    asker: Asker,
+    place: Place,
+    spent: Duration,
+}
+
+impl Turn {
+    fn queue_for(Lane { queue, asker, .. }: &Lane) -> (Self, oneshot::Receiver<()>) {
+        let (bell, called) = oneshot::channel();
+        let place = queue.lock().join(asker, bell);
+        call_next(queue);
+        let (queue, asker) = (queue.clone(), asker.clone());
+        (Self { queue, asker, place, spent: Duration::ZERO }, called)
+    }
+
+    fn end(mut self, spent: Duration) {
+        self.spent = spent;
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.queue.lock().leave(&self.asker, self.place, self.spent);
+        call_next(&self.queue);
+    }
+}
+
+fn call_next(queue: &Queue) {
+    let bell = queue.lock().call_next();
+    // One who no longer listens is being dropped, and so gives the core back.
+    let _ = bell.map(|bell| bell.send(()));
+}
+
+/// Unlike the time on the wall, this leaves out whatever visits took meanwhile.
+fn thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use futures::{FutureExt, poll};
+
+    use super::*;
+
+    fn one_core() -> Lane {
+        Lane::new(Priority::Low, Threads::Pooled, 1, 1)
+    }
+
+    #[tokio::test]
+    async fn work_whose_caller_has_gone_is_not_done_and_keeps_no_core() {
+        let lane = one_core();
+        let (first, _) = Turn::queue_for(&lane);
+        let mut gone = [(); 2].map(|()| lane.compute::<()>(|| panic!("it was done")).boxed());
+        for work in &mut gone {
+            assert!(poll!(work).is_pending());
+        }
+        // One of them is given the core before it goes, and the other is still waiting.
+        drop(first);
+        gone.into_iter().rev().for_each(drop);
+        assert!(lane.has_room(1));
+        assert_eq!(Turn::queue_for(&lane).1.try_recv(), Ok(()));
+    }
+
+    #[tokio::test]
+    async fn a_user_is_charged_for_the_time_that_was_really_spent() {
+        let (lane, order) = (one_core(), Arc::new(Mutex::new(String::new())));
+        let work = |user: &'static str| {
+            let lane = lane.clone().on_behalf_of(&Asker { user: user.into(), job: 0 });
+            let (order, cost) =
+                (order.clone(), Duration::from_millis(if user == "a" { 50 } else { 0 }));
+            let spin = move || {
+                let end = thread_cpu_time() + cost;
+                while thread_cpu_time() < end {}
+                order.lock().push_str(user);
+                Ok(())
+            };
+            async move { lane.compute(spin).await }
+        };
+        join_all(["a", "a", "b", "b", "b"].map(work)).await;
+        assert_eq!(*order.lock(), "abbba");
+    }
+}

@@ -1,0 +1,205 @@
+//! Who gets the next free core: the waiting user who has had least of the cores lately.
+//!
+//! The same rule chooses among that user's jobs, so a small one does not wait for a huge one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use skyweave_protocol::User;
+
+/// Each time that every core has worked this long, half of what each has had is forgotten.
+const HALF_LIFE: Duration = Duration::from_secs(1);
+
+/// Less than this is forgotten altogether.
+const NEGLIGIBLE: Duration = Duration::from_micros(100);
+
+/// Whose turn it would be.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Asker {
+    pub(crate) user: User,
+    /// Tells that user's queries and loads apart.
+    pub(crate) job: u64,
+}
+
+/// A place in the queue. Earlier ones are less.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Place(u64);
+
+/// The queue for some cores. Each who waits leaves a `Bell`, by which to be told of their turn.
+pub(crate) struct Turns<Bell> {
+    cores: u32,
+    idle_cores: u32,
+    last_place: Place,
+    waiting: BTreeMap<Asker, BTreeMap<Place, Bell>>,
+    users: Tally<User>,
+    jobs: Tally<Asker>,
+    spent_since_fading: Duration,
+}
+
+impl<Bell> Turns<Bell> {
+    pub(crate) fn new(cores: u32) -> Self {
+        let (last_place, waiting, users, jobs, spent_since_fading) = Default::default();
+        Self { cores, idle_cores: cores, last_place, waiting, users, jobs, spent_since_fading }
+    }
+
+    /// Whether `user` may join a queue that holds `most_waiting`. Nobody may have more places than
+    /// are left free, so whoever fills it is refused long before anyone else.
+    pub(crate) fn has_room_for(&self, user: &User, most_waiting: usize) -> bool {
+        let all = self.waiting.iter();
+        let own = all.clone().filter(|(asker, _)| asker.user == *user);
+        all.chain(own).map(|(_, places)| places.len()).sum::<usize>() < most_waiting
+    }
+
+    pub(crate) fn join(&mut self, asker: &Asker, bell: Bell) -> Place {
+        self.last_place.0 += 1;
+        self.waiting.entry(asker.clone()).or_default().insert(self.last_place, bell);
+        self.last_place
+    }
+
+    /// Gives a core to whoever is next, if there is one of each.
+    pub(crate) fn call_next(&mut self) -> Option<Bell> {
+        let idle_cores = self.idle_cores.checked_sub(1)?;
+        let claims = self.waiting.iter().filter_map(|(asker, places)| {
+            Some((self.users.of(&asker.user), self.jobs.of(asker), *places.keys().next()?, asker))
+        });
+        let (.., place, asker) = claims.min()?;
+        self.idle_cores = idle_cores;
+        self.remove(&asker.clone(), place)
+    }
+
+    /// Gives up a place or, if its turn has come, the core on which it has `spent` so long.
+    pub(crate) fn leave(&mut self, asker: &Asker, place: Place, spent: Duration) {
+        if self.remove(asker, place).is_some() {
+            return;
+        }
+        self.idle_cores += 1;
+        self.users.add(&asker.user, spent);
+        self.jobs.add(asker, spent);
+        self.spent_since_fading += spent;
+        if self.spent_since_fading >= HALF_LIFE * self.cores {
+            self.spent_since_fading = Duration::ZERO;
+            self.users.fade();
+            self.jobs.fade();
+        }
+    }
+
+    fn remove(&mut self, asker: &Asker, place: Place) -> Option<Bell> {
+        let places = self.waiting.get_mut(asker)?;
+        let bell = places.remove(&place);
+        if places.is_empty() {
+            self.waiting.remove(asker);
+        }
+        bell
+    }
+}
+
+/// How much each has had lately.
+#[derive(Default)]
+struct Tally<Who>(BTreeMap<Who, Duration>);
+
+impl<Who: Clone + Ord> Tally<Who> {
+    fn of(&self, who: &Who) -> Duration {
+        self.0.get(who).copied().unwrap_or_default()
+    }
+
+    fn add(&mut self, who: &Who, spent: Duration) {
+        *self.0.entry(who.clone()).or_default() += spent;
+    }
+
+    fn fade(&mut self) {
+        self.0.values_mut().for_each(|spent| *spent /= 2);
+        self.0.retain(|_, spent| *spent >= NEGLIGIBLE);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One core, and requests that each take so many milliseconds.
+    struct Scene {
+        turns: Turns<usize>,
+        requests: Vec<(Asker, Place, u64)>,
+    }
+
+    impl Scene {
+        fn new() -> Self {
+            Self { turns: Turns::new(1), requests: Vec::new() }
+        }
+
+        fn ask(&mut self, user: &str, job: u64, count: usize, each_ms: u64) {
+            for _ in 0..count {
+                let asker = Asker { user: user.into(), job };
+                let place = self.turns.join(&asker, self.requests.len());
+                self.requests.push((asker, place, each_ms));
+            }
+        }
+
+        /// The users and jobs of the next requests to be served.
+        fn serve(&mut self, count: usize) -> String {
+            let mut served = Vec::new();
+            while served.len() < count
+                && let Some(next) = self.turns.call_next()
+            {
+                assert_eq!(self.turns.call_next(), None, "there is one core");
+                let (asker @ Asker { user, job }, place, ms) = &self.requests[next];
+                self.turns.leave(asker, *place, Duration::from_millis(*ms));
+                served.push(format!("{user}{job}"));
+            }
+            served.join(" ")
+        }
+    }
+
+    #[test]
+    fn five_hundred_requests_of_one_user_delay_another_by_one() {
+        let mut scene = Scene::new();
+        (0..500).for_each(|job| scene.ask("a", job, 1, 50));
+        scene.ask("b", 0, 3, 10);
+        assert_eq!(scene.serve(5), "a0 b0 b0 b0 a1");
+    }
+
+    #[test]
+    fn users_share_time_and_not_requests() {
+        let mut scene = Scene::new();
+        scene.ask("a", 0, 100, 90);
+        scene.ask("b", 0, 1000, 10);
+        assert!((45..=55).contains(&scene.serve(500).matches('a').count()));
+    }
+
+    #[test]
+    fn an_hour_of_having_the_core_alone_is_forgotten_in_seconds() {
+        let mut scene = Scene::new();
+        scene.ask("a", 0, 36_100, 100);
+        scene.serve(36_000);
+        scene.ask("b", 0, 100, 100);
+        assert!(scene.serve(30).contains('a'));
+    }
+
+    #[test]
+    fn a_small_job_does_not_wait_for_its_users_huge_one() {
+        let mut scene = Scene::new();
+        scene.ask("a", 1, 100, 10);
+        scene.serve(10);
+        scene.ask("a", 2, 2, 10);
+        assert_eq!(scene.serve(5), "a2 a2 a1 a1 a1");
+    }
+
+    #[test]
+    fn a_request_that_has_left_takes_no_turn_and_frees_no_core() {
+        let mut scene = Scene::new();
+        (0..3).for_each(|job| scene.ask("a", job, 1, 10));
+        scene.turns.leave(&scene.requests[1].0, scene.requests[1].1, Duration::ZERO);
+        assert_eq!(scene.serve(3), "a0 a2");
+    }
+
+    #[test]
+    fn those_who_fill_the_queue_leave_room_for_others() {
+        let mut scene = Scene::new();
+        for user in ["a", "b", "c"] {
+            while scene.turns.has_room_for(&user.into(), 64) {
+                scene.ask(user, 0, 1, 10);
+            }
+        }
+        assert_eq!(scene.requests.len(), 32 + 16 + 8);
+    }
+}

@@ -1,0 +1,84 @@
+//! A server's two sets of threads: those that serve visits, and those that give way to them.
+//!
+//! Work keeps its priority from process to process. A call that is made on a low thread travels on
+//! a connection of its own, whose other end is served by low threads too. So a query's encoding,
+//! encryption and copying give way just as its computing does.
+//!
+//! Only a server divides its threads. Anywhere else, all of this does nothing.
+
+use std::cell::Cell;
+use std::sync::OnceLock;
+
+use skyweave_error::{Error, Result};
+use tokio::runtime::{Builder, Handle, Runtime};
+
+static RUNTIMES: OnceLock<(Handle, Runtime)> = OnceLock::new();
+
+thread_local! {
+    static CURRENT: Cell<Priority> = const { Cell::new(Priority::High) };
+}
+
+/// Which threads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// For visits, pings, the ledger and the steward.
+    High,
+    /// For queries and bulk loads.
+    Low,
+}
+
+impl Priority {
+    /// Takes the caller's runtime for the high one, and starts a low one as large.
+    pub fn divide() -> Result<()> {
+        let high = Handle::current();
+        let low = Builder::new_multi_thread()
+            .worker_threads(high.metrics().num_workers())
+            .thread_name("low")
+            .on_thread_start(Self::lower)
+            .enable_all()
+            .build();
+        RUNTIMES.set((high, low.map_err(Error::internal)?)).map_err(|(_, low)| {
+            low.shutdown_background();
+            Error::internal("the threads are divided already")
+        })
+    }
+
+    /// Whether this process has low threads.
+    pub fn is_divided() -> bool {
+        RUNTIMES.get().is_some()
+    }
+
+    /// That of the calling thread.
+    pub fn current() -> Self {
+        CURRENT.get()
+    }
+
+    /// The runtime for work of this priority. A thread inherits its priority from the one that
+    /// starts it, so a low one must never call `spawn_blocking` on the high runtime.
+    pub fn runtime(self) -> Handle {
+        match (self, RUNTIMES.get()) {
+            (Self::High, Some((high, _))) => high.clone(),
+            (Self::Low, Some((_, low))) => low.handle().clone(),
+            (_, None) => Handle::current(),
+        }
+    }
+
+    /// Makes the calling thread a low one, for good.
+    pub fn lower() {
+        CURRENT.set(Self::Low);
+        give_way();
+    }
+}
+
+/// Any other thread that wakes takes the core from an idle one at once. From one that is only nice,
+/// it must wait for the end of a slice, at every step of a visit.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "no safe wrapper sets a thread's scheduling policy")]
+fn give_way() {
+    // SAFETY: the call only reads the parameters, for which zeroes are valid.
+    let _ = unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
+}
+
+/// Only on Linux is a priority the thread's own, and not the whole process's.
+#[cfg(not(target_os = "linux"))]
+fn give_way() {}
