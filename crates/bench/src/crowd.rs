@@ -24,10 +24,10 @@ pub(crate) const JOIN_RADIUS_ARCSEC: f64 = 1.0;
 const FLOODED_FIELDS: u32 = 8;
 const WIDEST_RING_DEG: f64 = 2.0;
 
-/// For each field, the radius of a cone in degrees, of a match in arcseconds, and whether it is
-/// only counted. In the bulge these have 4 to 40 million pairs. The last is wider than the margin.
-const FLOODED_MATCHES: [(f64, f64, bool); 3] =
-    [(0.1, 8.0, false), (0.3, 8.0, true), (0.03, 30.0, true)];
+/// For each field, the radius of a cone in degrees, of a match in arcseconds, and what becomes
+/// of it. In the bulge these have 4 to 40 million pairs. The last is wider than the margin.
+const FLOODED_MATCHES: [(f64, f64, Fate); 3] =
+    [(0.1, 8.0, Fate::Read), (0.3, 8.0, Fate::Counted), (0.03, 30.0, Fate::Counted)];
 
 /// The size of each field's upload, at a detection scale of 1.
 const FLOODED_UPLOAD_ROWS: f64 = 200_000.0;
@@ -54,14 +54,21 @@ impl fmt::Display for Haul {
 struct Heavy {
     query: Query,
     upload: Option<RecordBatch>,
-    is_counted: bool,
+    fate: Fate,
+}
+
+enum Fate {
+    Counted,
+    Read,
+    /// And then dropped.
+    Saved,
 }
 
 impl Bench {
-    /// Joins all of optical with infrared, again and again, for as long as `wait` takes.
+    /// Saves the join of optical with infrared, again and again, for as long as `wait` takes.
     pub fn keep_joining(&self, wait: impl FnOnce()) -> Result<Haul> {
         let query = optical_with_infrared(JOIN_RADIUS_ARCSEC)?;
-        Ok(self.keep_asking(&[Heavy { query, upload: None, is_counted: true }], 1, wait))
+        Ok(self.keep_asking(&[Heavy { query, upload: None, fate: Fate::Saved }], 1, wait))
     }
 
     /// Keeps `at_once` heavy queries going for as long as `wait` takes, and never backs off.
@@ -78,15 +85,15 @@ impl Bench {
                 let dec_deg = (dec_deg + ring_deg * north).clamp(-90.0, 90.0);
                 Cone::new(ra_deg + ring_deg * east, dec_deg, radius_deg)
             };
-            for (cone_deg, radius_arcsec, is_counted) in FLOODED_MATCHES {
+            for (cone_deg, radius_arcsec, fate) in FLOODED_MATCHES {
                 let region = Some(region_of(around(cone_deg)?)?);
                 let query = Query { region, ..optical_with_infrared(radius_arcsec)? };
-                questions.push(Heavy { query, upload: None, is_counted });
+                questions.push(Heavy { query, upload: None, fate });
             }
             targets.field = around(ring_deg)?;
             let radius = Radius::from_arcsec(JOIN_RADIUS_ARCSEC)?;
             let query = Query::all_pairs(Source::Upload(0), stored(Catalog::Optical), radius);
-            questions.push(Heavy { query, upload: Some(targets.detections()), is_counted: false });
+            questions.push(Heavy { query, upload: Some(targets.detections()), fate: Fate::Read });
         }
         Ok(self.keep_asking(&questions, at_once, wait))
     }
@@ -121,10 +128,16 @@ impl Bench {
 
     fn ask_heavy(&self, heavy: &Heavy, call: impl Fn() -> Call) -> Result<u64> {
         let answer = self.sky.query(heavy.query.clone(), uploads_of(&heavy.upload), call())?;
-        if heavy.is_counted {
-            return answer.count(call());
+        match heavy.fate {
+            Fate::Counted => answer.count(call()),
+            Fate::Read => answer.rows(call()).map(|batch| Ok(batch?.num_rows() as u64)).sum(),
+            Fate::Saved => {
+                let name = format!("joined-{}", answer.version().0);
+                answer.save(&name, call())?;
+                let rows = self.rows_in(&name)?.unwrap_or(0);
+                self.sky.drop(&name, self.call()).map(|_| rows)
+            }
         }
-        answer.rows(call()).map(|batch| Ok(batch?.num_rows() as u64)).sum()
     }
 }
 
