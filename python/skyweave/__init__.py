@@ -21,7 +21,7 @@ from skyweave.errors import (
     OutcomeUnknown,
     Unavailable,
 )
-from skyweave.records import Catalog, Receipt
+from skyweave.records import Catalog, Receipt, RunningQuery
 from skyweave.regions import MOC, Box, Cone, Polygon, Region
 from skyweave.result import Result
 from skyweave.sky import Sky, connect, open
@@ -44,6 +44,7 @@ __all__ = [
     "Receipt",
     "Region",
     "Result",
+    "RunningQuery",
     "Sky",
     "Unavailable",
     "connect",

@@ -1,4 +1,4 @@
-"""What a store reports about its batches and catalogs."""
+"""What a store reports about its batches, catalogs and queries."""
 
 from dataclasses import dataclass, field
 
@@ -66,3 +66,24 @@ class Catalog:
     dec: str | None
     saved: bool
     schema: pa.Schema = field(repr=False)
+
+
+@dataclass(frozen=True)
+class RunningQuery:
+    """A query that is under way.
+
+    Attributes:
+        id: What to cancel it by.
+        user: Who asked.
+        question: What they asked, in one line.
+        age_seconds: How long ago.
+        progress: About how much of it is done, from 0 to 1.
+        rows: How many rows it has sent or counted.
+    """
+
+    id: str
+    user: str
+    question: str
+    age_seconds: float
+    progress: float
+    rows: int

@@ -13,7 +13,7 @@ from skyweave._call import Call
 from skyweave._question import Pairing, Question
 from skyweave._tables import Names, is_catalog_name, sending
 from skyweave.errors import InvalidInput, OutcomeUnknown, Unavailable
-from skyweave.records import Catalog, Receipt
+from skyweave.records import Catalog, Receipt, RunningQuery
 from skyweave.regions import Region
 from skyweave.result import Result
 
@@ -242,6 +242,29 @@ class Sky:
         """
         with Call("catalogs", self._seconds(timeout), self._progress) as call:
             return [Catalog(**fields) for fields in self._open().catalogs(call)]
+
+    def queries(self, *, timeout: float | None = None) -> list[RunningQuery]:
+        """Your running queries or, with the admin right, everybody's. The oldest comes first.
+
+        >>> batches = sky.match("optical", "infrared", radius=2.0).batches()
+        >>> first = next(batches)
+        >>> [query.question for query in sky.queries()]
+        ['match optical with infrared at 2"']
+        """
+        with Call("queries", self._seconds(timeout), self._progress) as call:
+            return [RunningQuery(**fields) for fields in self._open().queries(call)]
+
+    def cancel(self, id: str, *, timeout: float | None = None) -> None:
+        """Ends one of `queries()`. Whoever is reading it gets `Cancelled`.
+
+        >>> batches = sky.search("optical").batches()
+        >>> first = next(batches)
+        >>> sky.cancel(sky.queries()[0].id)
+        >>> sky.queries()
+        []
+        """
+        with Call("cancel", self._seconds(timeout), self._progress) as call:
+            self._open().cancel(text("id", id), call)
 
     def retract(self, catalog: str, key: str, *, timeout: float | None = None) -> int:
         """Takes a batch out of a catalog, atomically, and returns the first version without it.

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::path::Path;
+use std::time::Instant;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -109,9 +110,13 @@ impl Answer {
     /// Stores the rows as a table called `name`, atomically and durably, and gives the first version
     /// that has it. If the outcome is unknown, saving this same answer again settles it.
     pub fn save(&self, name: &str, mut call: Call) -> Result<Version> {
-        let (progress, doubt) = (call.progress.clone(), Doubt::default());
+        let (progress, deadline, doubt) = (call.progress.clone(), call.deadline, Doubt::default());
         let run = |gateway, save| {
-            self.send(&gateway, Run { save: Some(save), ..self.to_run(Want::Rows) }, &progress)
+            self.send(
+                &gateway,
+                Run { save: Some(save), ..self.to_run(Want::Rows, deadline) },
+                &progress,
+            )
         };
         let saving = self.sky.0.session.save(name, &self.key, &doubt, run);
         let saved = locate(self.sky.0.runtime.wait(&mut call, saving), &self.uploads);
@@ -120,7 +125,7 @@ impl Answer {
 
     /// All the replies to one run, as one.
     fn whole(&self, want: Want, mut call: Call) -> Result<Reply> {
-        let progress = call.progress.clone();
+        let (progress, deadline) = (call.progress.clone(), call.deadline);
         let add = |mut whole: Reply, reply: Reply| async move {
             whole.rows += reply.rows;
             whole.batches.extend(reply.batches);
@@ -128,17 +133,16 @@ impl Answer {
             Ok(whole)
         };
         let whole = self.sky.ask(&mut call, |gateway| {
-            self.run(&gateway, want, &progress).try_fold(Reply::default(), add)
+            self.send(&gateway, self.to_run(want, deadline), &progress)
+                .try_fold(Reply::default(), add)
         });
         locate(whole, &self.uploads)
     }
 
-    fn run(&self, gateway: &GatewayPeer, want: Want, progress: &SharedProgress) -> Replies {
-        self.send(gateway, self.to_run(want), progress)
-    }
-
-    fn to_run(&self, want: Want) -> Run {
-        Run { missing: self.missing.clone(), ..Run::new(self.question.clone(), want) }
+    /// An attempt that begins now.
+    fn to_run(&self, want: Want, deadline: Option<Instant>) -> Run {
+        let time_left = deadline.map(|at| at.saturating_duration_since(Instant::now()));
+        Run { missing: self.missing.clone(), time_left, ..Run::new(self.question.clone(), want) }
     }
 
     fn send(&self, gateway: &GatewayPeer, run: Run, progress: &SharedProgress) -> Replies {
@@ -167,10 +171,11 @@ enum Flow {
 impl Rows {
     fn next_reply(&mut self) -> Result<Option<Reply>> {
         let (answer, progress) = (&self.answer, self.call.progress.clone());
+        let deadline = self.call.deadline;
         let (reply, gateway, replies) = match std::mem::replace(&mut self.flow, Flow::Over) {
             Flow::NotBegun => answer.sky.ask(&mut self.call, |gateway| {
                 // Until a reply has rows, nothing has been handed over that forbids beginning again.
-                let replies = answer.run(&gateway, Want::Rows, &progress);
+                let replies = answer.send(&gateway, answer.to_run(Want::Rows, deadline), &progress);
                 let mut replies =
                     replies.try_skip_while(|reply| ready(Ok(reply.batches.is_empty()))).boxed();
                 async move { Ok((replies.try_next().await?, gateway, replies)) }

@@ -9,11 +9,11 @@ use skyweave_ledger::Version;
 use skyweave_protocol::{Patience, Shipment};
 
 use crate::doubt::Doubt;
-use crate::gateways::GatewayPeer;
+use crate::gateways::{GatewayPeer, Persistence};
 use crate::{Call, Sky};
 
 /// An attempt that fails is followed by others for this long, which outlasts a gateway's restart.
-const PERSISTENCE: Duration = Duration::from_secs(10);
+const PERSISTENCE: Persistence = Persistence::of(Duration::from_secs(10));
 
 impl Sky {
     /// Backs up the latest version to a folder or to `s3://bucket/prefix`.

@@ -56,7 +56,7 @@ type Watcher = Box<dyn FnMut(Progress) -> ControlFlow<()> + Send>;
 /// The limits of one call. By default it has none.
 #[derive(Default)]
 pub struct Call {
-    deadline: Option<Instant>,
+    pub(crate) deadline: Option<Instant>,
     watcher: Option<Watcher>,
     last_watched: Option<Instant>,
     pub(crate) progress: SharedProgress,

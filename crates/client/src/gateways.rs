@@ -6,9 +6,29 @@ use std::time::Duration;
 
 use skyweave_error::{Result, invalid};
 use skyweave_protocol::{Patience, Peer, Service, race};
+use skyweave_store::fresh_id;
 use tokio::time::{Instant, sleep};
 
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
+
+/// Each overload doubles the pause, this many times at most, so that a flood does not spin.
+const MOST_DOUBLINGS: u32 = 3;
+
+/// How late a round of attempts may still begin.
+#[derive(Clone, Copy)]
+pub(crate) struct Persistence {
+    /// Counted from the first fault, which may come late in a long call.
+    pub(crate) after_a_fault: Duration,
+    /// Counted from the beginning of the call, as its timeout is.
+    pub(crate) after_an_overload: Duration,
+}
+
+impl Persistence {
+    /// As long for either.
+    pub(crate) const fn of(duration: Duration) -> Self {
+        Self { after_a_fault: duration, after_an_overload: duration }
+    }
+}
 
 pub(crate) type GatewayPeer = Arc<Peer<dyn Service>>;
 
@@ -29,18 +49,18 @@ impl Gateways {
     }
 
     /// Makes a repeatable call on the least busy gateway, and on others while it fails in a way that
-    /// may pass. No round of them begins later than `persistence` after the first one failed.
+    /// may pass.
     pub(crate) async fn call<T, Call: Future<Output = Result<T>>>(
         &self,
         patience: Patience,
-        persistence: Duration,
+        persistence: Persistence,
         call: impl Fn(GatewayPeer) -> Call,
     ) -> Result<T> {
         let (all, turn) = match self {
             Self::Embedded(only) => return call(only.clone()).await,
             Self::Remote(all, turn) => (all, turn),
         };
-        let mut first_failed = None;
+        let (began, mut first_fault, mut overloads) = (Instant::now(), None, 0);
         loop {
             let mut order = all.clone();
             order.rotate_left(turn.fetch_add(1, Relaxed) % all.len());
@@ -51,18 +71,29 @@ impl Gateways {
                 .iter()
                 .filter(|gateway| gateway.is_suspect(Patience::BRIEF))
                 .for_each(Peer::probe);
-            match race(order, patience, &call).await {
-                Err(error)
-                    if error.may_pass()
-                        && first_failed.get_or_insert_with(Instant::now).elapsed()
-                            < persistence =>
-                {
-                    sleep(PAUSE_BETWEEN_ROUNDS).await;
-                }
+            let error = match race(order, patience, &call).await {
+                Err(error) if error.may_pass() => error,
                 result => return result,
+            };
+            let (pause, since, persistence) = if error.is_overload() {
+                overloads += 1;
+                (backoff(overloads), began, persistence.after_an_overload)
+            } else {
+                let since = *first_fault.get_or_insert_with(Instant::now);
+                (PAUSE_BETWEEN_ROUNDS, since, persistence.after_a_fault)
+            };
+            match persistence.saturating_sub(since.elapsed()) {
+                Duration::ZERO => return Err(error),
+                left => sleep(pause.min(left)).await,
             }
         }
     }
+}
+
+/// A pause of random length, so that those who were refused together do not come back together.
+fn backoff(overloads: u32) -> Duration {
+    let longest = PAUSE_BETWEEN_ROUNDS * (1 << (overloads - 1).min(MOST_DOUBLINGS));
+    longest.mul_f64(0.5 + f64::from(fresh_id().as_u128() as u8) / 512.0)
 }
 
 /// Whether `grpc://host:port,host:port` or `grpc+tls://...` asks for TLS, and its addresses.

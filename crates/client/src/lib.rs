@@ -30,6 +30,7 @@ mod contiguous;
 mod doubt;
 mod gateways;
 mod input;
+mod running;
 mod runtime;
 mod save;
 mod session;
@@ -47,7 +48,7 @@ pub use skyweave_error::{Error, Result};
 pub use skyweave_formats::Table;
 pub use skyweave_ledger::{Layout, Part, Status, Version};
 pub use skyweave_protocol::{
-    CatalogSummary, Health, Matches, Metrics, NodeHealth, Receipt, Timings,
+    CatalogSummary, Health, Matches, Metrics, NodeHealth, Receipt, Running, Timings,
 };
 pub use skyweave_query::{Condition, Find, Join, Keep, Query, Question, Side, Source, Statement};
 pub use skyweave_sky::{Angle, Cell, Key, Position, Radius, Region, TilingPolicy};

@@ -11,13 +11,14 @@ use skyweave_protocol::{Ingest, MOST_ROWS_OF_A_VISIT, Patience, Peer, Receipt, R
 use tokio::time::timeout;
 
 use crate::doubt::{Doubt, in_doubt};
-use crate::gateways::{GatewayPeer, Gateways};
+use crate::gateways::{GatewayPeer, Gateways, Persistence};
 
 /// A refusal is tried again for this long, which outlasts an election or a gateway's restart.
 const QUERY_PERSISTENCE: Duration = Duration::from_secs(3);
 
-/// A visit is worth waiting for: it is tried until its timeout or, if it has none, for this long.
-const INGEST_PERSISTENCE: Duration = Duration::from_secs(30);
+/// A visit, and a turn at a busy gateway, are worth waiting for: they are tried until the call's
+/// timeout or, if it has none, for this long.
+const LONG_PERSISTENCE: Duration = Duration::from_secs(30);
 
 /// An ingest that has failed, even by timing out, may take this long more to look up its key.
 const LAST_LOOK: Duration = Duration::from_millis(500);
@@ -46,7 +47,17 @@ impl Session {
         &self,
         ask: impl Fn(Arc<Peer<dyn Service>>) -> Asked,
     ) -> Result<T> {
-        self.gateways.call(Patience::BRIEF, QUERY_PERSISTENCE, ask).await
+        self.ask_within(None, ask).await
+    }
+
+    pub(crate) async fn ask_within<T, Asked: Future<Output = Result<T>>>(
+        &self,
+        time_left: Option<Duration>,
+        ask: impl Fn(Arc<Peer<dyn Service>>) -> Asked,
+    ) -> Result<T> {
+        let persistence =
+            Persistence { after_a_fault: QUERY_PERSISTENCE, after_an_overload: most_of(time_left) };
+        self.gateways.call(Patience::BRIEF, persistence, ask).await
     }
 
     /// Sends a batch to one gateway after another. Only [`Session::conclude`] makes an error true.
@@ -70,8 +81,7 @@ impl Session {
             // Attempts that may both land share a version, so that no drop can come between.
             sent.await.inspect_err(|_| _ = as_of.lock().take_if(|_| doubt.is_clear()))
         };
-        // The last round ends just before the timeout, so that the error can say what went wrong.
-        let persistence = time_left.map_or(INGEST_PERSISTENCE, |left| left.mul_f64(0.9));
+        let persistence = Persistence::of(most_of(time_left));
         let is_small = row_count.is_some_and(|rows| rows <= MOST_ROWS_OF_A_VISIT);
         let patience =
             if is_small && ingest.part.is_none() { Patience::BRIEF } else { Patience::LONG };
@@ -129,4 +139,9 @@ impl Session {
         let is_in_doubt = self.keys_in_doubt.lock().contains(&(catalog.clone(), key.clone()));
         part.is_none() && !is_in_doubt && matches!(timeout(LAST_LOOK, look).await, Ok(Ok(None)))
     }
+}
+
+/// The last round ends just before the timeout, so that the error can say what went wrong.
+fn most_of(time_left: Option<Duration>) -> Duration {
+    time_left.map_or(LONG_PERSISTENCE, |left| left.mul_f64(0.9))
 }

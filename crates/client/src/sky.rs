@@ -172,6 +172,6 @@ impl Sky {
         call: &mut Call,
         ask: impl Fn(GatewayPeer) -> Asked,
     ) -> Result<T> {
-        self.0.runtime.wait(call, self.0.session.ask(ask))
+        self.0.runtime.wait(call, self.0.session.ask_within(call.time_left(), ask))
     }
 }

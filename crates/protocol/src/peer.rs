@@ -225,6 +225,8 @@ pub async fn race<Far: Ping + ?Sized, T, Call: Future<Output = Result<T>>>(
         tokio::select! {
             biased;
             ended = running.next() => match ended {
+                // A peer that is only busy is the one to come back to, so its refusal is the one to tell.
+                Some(Err(error)) if error.is_overload() => failure = Some(error),
                 Some(Err(error)) if error.may_pass() => failure = failure.or(Some(error)),
                 Some(result) => return result,
                 None => return Err(failure.unwrap_or_else(|| Error::Unavailable("there is nobody to ask".into()))),

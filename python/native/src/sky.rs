@@ -8,7 +8,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use skyweave_client::{
     self as client, Batch, CatalogSummary, Condition, Find, Join, Keep, Part, Query, Radius,
-    Receipt, Side, Source, TilingPolicy, Version,
+    Receipt, Running, Side, Source, TilingPolicy, Version,
 };
 
 use crate::answer::Answer;
@@ -90,6 +90,19 @@ impl Sky {
     ) -> PyResult<Vec<Bound<'py, PyDict>>> {
         let catalogs = waiter.wait(python, || self.0.catalogs(waiter.call()))?;
         catalogs.into_iter().map(|catalog| catalog_fields(python, catalog)).collect()
+    }
+
+    fn queries<'py>(
+        &self,
+        python: Python<'py>,
+        waiter: Waiter,
+    ) -> PyResult<Vec<Bound<'py, PyDict>>> {
+        let queries = waiter.wait(python, || self.0.queries(waiter.call()))?;
+        queries.into_iter().map(|query| running_fields(python, query)).collect()
+    }
+
+    fn cancel(&self, python: Python<'_>, id: &str, waiter: Waiter) -> PyResult<()> {
+        waiter.wait(python, || self.0.cancel(id, waiter.call()))
     }
 
     fn retract(
@@ -232,5 +245,17 @@ fn catalog_fields(python: Python<'_>, catalog: CatalogSummary) -> PyResult<Bound
     fields.set_item("rows", catalog.rows)?;
     fields.set_item("margin_rows", catalog.margin_rows)?;
     fields.set_item("cells", catalog.cells)?;
+    Ok(fields)
+}
+
+/// The fields of a `skyweave.RunningQuery`.
+fn running_fields(python: Python<'_>, query: Running) -> PyResult<Bound<'_, PyDict>> {
+    let fields = PyDict::new(python);
+    fields.set_item("id", query.id)?;
+    fields.set_item("user", query.user.to_string())?;
+    fields.set_item("question", query.question)?;
+    fields.set_item("age_seconds", query.age.as_secs_f64())?;
+    fields.set_item("progress", query.progress)?;
+    fields.set_item("rows", query.rows)?;
     Ok(fields)
 }

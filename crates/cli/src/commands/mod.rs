@@ -8,6 +8,7 @@ mod cluster;
 mod cross_match;
 mod ingest;
 mod nodes;
+mod queries;
 mod search;
 mod secrets;
 mod servers;
@@ -24,6 +25,8 @@ pub(crate) enum Command {
     Ingest(ingest::Ingest),
     Search(search::Search),
     Catalogs(catalogs::Catalogs),
+    Queries(queries::Queries),
+    Cancel(queries::Cancel),
     Retract(change::Retract),
     Drop(change::Drop),
     Expire(change::Expire),
@@ -55,6 +58,8 @@ impl Command {
             Self::Ingest(command) => command.run()?,
             Self::Search(command) => command.run()?,
             Self::Catalogs(command) => command.run()?,
+            Self::Queries(command) => command.run()?,
+            Self::Cancel(command) => command.run()?,
             Self::Retract(command) => command.run()?,
             Self::Drop(command) => command.run()?,
             Self::Expire(command) => command.run()?,

@@ -143,7 +143,7 @@ impl Desk {
             return Ok(place);
         }
         // A refusal that comes after the caller's timeout explains nothing.
-        let patience = WAIT_FOR_A_TURN.min(ticket.time_left() / 2);
+        let patience = WAIT_FOR_A_TURN.min(ticket.time_left() / 4);
         if let Ok(_waiting) = waiting.try_acquire()
             && let Ok(place) = timeout(patience, places.wait_for(|| places.try_take(1))).await
         {
