@@ -2,6 +2,7 @@
 
 mod columns;
 mod gateway;
+mod limits;
 mod output;
 mod question;
 mod region;
@@ -11,6 +12,7 @@ pub(crate) mod values;
 
 pub(crate) use columns::ColumnOptions;
 pub(crate) use gateway::GatewayOptions;
+pub(crate) use limits::LimitOptions;
 pub(crate) use output::OutputOptions;
 pub(crate) use question::{Asked, QuestionOptions};
 pub(crate) use region::RegionOptions;

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use skyweave_error::Result;
 use skyweave_launcher::local_cluster::{LocalCluster, Process, Shape};
 
-use crate::arguments::GatewayOptions;
+use crate::arguments::{GatewayOptions, LimitOptions};
 use crate::terminal;
 
 const EXAMPLES: &str = "\
@@ -37,6 +37,8 @@ pub(crate) enum Cluster {
         /// Print JSON instead of a table
         #[arg(long)]
         json: bool,
+        #[command(flatten)]
+        limits: LimitOptions,
     },
     /// Show which processes are alive, and whether all data is fully replicated
     Status {
@@ -78,7 +80,7 @@ pub(crate) struct Place {
 impl Cluster {
     pub(crate) fn run(self) -> Result<()> {
         match self {
-            Self::Up { place, nodes, racks, gateways, options, json } => {
+            Self::Up { place, nodes, racks, gateways, options, json, limits } => {
                 let cluster = LocalCluster::up(&place.dir, |shape| {
                     let nodes = nodes.unwrap_or(shape.nodes);
                     let margin_arcsec = options.margin.map(|margin| margin.angle().arcsec());
@@ -99,6 +101,7 @@ impl Cluster {
                             .unwrap_or(shape.collect_after_seconds),
                         keep_versions: options.keep_versions.or(shape.keep_versions),
                         is_pinned: shape.is_pinned,
+                        limits: limits.flags().or(shape.limits),
                     }
                 })?;
                 if let Some(promise) = cluster.shape().weaker_promise() {

@@ -36,6 +36,8 @@ pub struct Shape {
     pub keep_versions: Option<Duration>,
     /// Whether each process is kept to a core of its own, by `taskset`.
     pub is_pinned: bool,
+    /// The gateways' flags for what they share among users, such as `--queries=8`.
+    pub limits: Option<Vec<String>>,
 }
 
 impl Default for Shape {
@@ -54,6 +56,7 @@ impl Default for Shape {
             collect_after_seconds: 30,
             keep_versions: None,
             is_pinned: false,
+            limits: None,
         }
     }
 }

@@ -52,6 +52,7 @@ impl LocalCluster {
                 .args(shape.rows_per_cell.map(|rows| format!("--rows-per-cell={rows}")))
                 .args(shape.margin_arcsec.map(|arcsec| format!("--margin={arcsec}")))
                 .args(shape.traffic_per_cell.map(|rows| format!("--traffic-per-cell={rows}")))
+                .args(shape.limits.iter().flatten())
                 .arg(format!("--repair-after={}", shape.repair_after.as_secs_f64()))
                 .arg(format!("--collect-after={}", shape.collect_after_seconds))
                 .args(

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skyweave_client::TilingPolicy;
-use skyweave_cluster::{Limits, Settings, Upkeep, Workers};
+use skyweave_cluster::{Settings, Upkeep, Workers};
 use skyweave_error::{Result, invalid};
 use skyweave_ledger::{EtcdAccess, EtcdLog, EtcdTls, Ledger};
 use skyweave_security::{Credentials, GatewaySecrets, LEDGER_NAME, check_exposure};
@@ -16,7 +16,7 @@ use skyweave_web::{Readers, serve_web};
 use skyweave_wire::{connect_to_nodes, listen, serve_gateway};
 
 use super::ServerOptions;
-use crate::arguments::GatewayOptions;
+use crate::arguments::{GatewayOptions, LimitOptions};
 
 const EXAMPLES: &str = "\
 Example:
@@ -46,6 +46,8 @@ pub(crate) struct Gateway {
     server: ServerOptions,
     #[command(flatten)]
     options: GatewayOptions,
+    #[command(flatten)]
+    limits: LimitOptions,
     #[command(flatten)]
     etcd: EtcdOptions,
 }
@@ -127,7 +129,7 @@ impl Gateway {
                 ..upkeep
             },
             most_batches: skyweave_cluster::Gateway::MOST_BATCHES,
-            limits: Limits::default(),
+            limits: self.limits.limits(),
             accepts_weaker_promise: self.options.accept_weaker_promise,
         }
     }
