@@ -7,12 +7,20 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 import urllib.request
 from pathlib import Path
 
 import skyweave
 
 BINARY = Path(sys.executable).with_name("skyweave")
+
+
+def eventually(is_so):
+    deadline = time.monotonic() + 180
+    while not is_so():
+        assert time.monotonic() < deadline
+        time.sleep(0.2)
 
 
 class Cluster:
@@ -44,8 +52,15 @@ class Cluster:
     def health(self):
         return json.loads(self.operate("health", "--json").stdout)
 
-    def connect(self):
-        return skyweave.connect(self.description["url"], token=self.description["token"])
+    def token(self, user):
+        """A token with which `user` may read."""
+        line = [self.binary, "token", "--secrets", Path(self.folder, "secrets"), "--user", user]
+        return subprocess.check_output([*line, "--rights", "read"], text=True).strip()
+
+    def connect(self, user=None):
+        """Connects as the operator, or as a `user` who may only read."""
+        token = self.token(user) if user else self.description["token"]
+        return skyweave.connect(self.description["url"], token=token)
 
     def processes(self, **wanted):
         """The processes that have these fields, such as `role="node"`."""

@@ -15,18 +15,11 @@ import pytest
 import skyweave
 from tests import brute_force
 from tests.brute_force import assert_same, id_pairs
-from tests.local_cluster import Cluster
+from tests.local_cluster import Cluster, eventually
 from tests.skies import all_sky, crowds, rows_of
 
 STARS = pa.concat_tables([crowds(1), all_sky(2, 1500, first_id=1000)])
 PAIRS = brute_force.match(STARS, STARS, 3)
-
-
-def eventually(is_so):
-    deadline = time.monotonic() + 180
-    while not is_so():
-        assert time.monotonic() < deadline
-        time.sleep(0.2)
 
 
 @contextmanager

@@ -1,0 +1,63 @@
+"""A cluster with a crowd whose self-match nobody could wait for, and ways to watch it work."""
+
+import os
+import re
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+
+from tests.local_cluster import Cluster
+from tests.skies import crowds
+
+STARS = crowds(1)
+
+# Every two of these rows are a pair, so there are 125,000 million.
+CROWD_ROWS, ENDLESS_ARCSEC = 500_000, 9
+
+
+@contextmanager
+def crowded(folder, *options):
+    random = np.random.default_rng(0)
+    ra, dec = 30 + random.uniform(0, 3 / 3600, (2, CROWD_ROWS))
+    allowed = os.sched_getaffinity(0)
+    # On few cores, so that no machine is fast enough to finish what a test expects to be stopped.
+    os.sched_setaffinity(0, sorted(allowed)[-4:])
+    with Cluster(folder, *options) as cluster:
+        os.sched_setaffinity(0, allowed)
+        with cluster.connect() as sky:
+            sky.ingest("stars", STARS)
+            sky.ingest("crowd", pa.table({"id": np.arange(CROWD_ROWS), "ra": ra, "dec": dec}))
+        yield cluster
+
+
+def endless(sky, **options):
+    return sky.match("crowd", "crowd", ENDLESS_ARCSEC, **options)
+
+
+def stalled(sky):
+    """The batches of an endless answer, of which one has been read."""
+    batches = endless(sky).batches()
+    next(batches)
+    return batches
+
+
+def peak_mib(process):
+    status = Path(f"/proc/{process['pid']}/status").read_text()
+    return int(re.search(r"^VmHWM:\s*(\d+) kB", status, re.MULTILINE)[1]) >> 10
+
+
+def are_nodes_idle(cluster):
+    """Whether, for a second, no node is sent a unit and all together use under a fifth of a core."""
+
+    def read():
+        stats = (Path(f"/proc/{node['pid']}/stat") for node in cluster.processes(role="node"))
+        ticks = sum(int(field) for stat in stats for field in stat.read_text().split()[13:15])
+        return cluster.counter("skyweave_units_total"), ticks / os.sysconf("SC_CLK_TCK")
+
+    units_before, cpu_before_s = read()
+    time.sleep(1)
+    units, cpu_s = read()
+    return units == units_before and cpu_s - cpu_before_s < 0.2
