@@ -50,7 +50,7 @@ def peak_mib(process):
 
 
 def are_nodes_idle(cluster):
-    """Whether, for a second, no node is sent a unit and all together use under a fifth of a core."""
+    """Whether, for a second, no node gets a unit and together they use under a fifth of a core."""
 
     def read():
         stats = (Path(f"/proc/{node['pid']}/stat") for node in cluster.processes(role="node"))
