@@ -22,4 +22,5 @@ pub use names::ColumnNames;
 pub use recut::{Recipe, Recut};
 pub use run::Run;
 pub use saved::{conform, saved_layout};
+pub use types::stored_type;
 pub use unpacked::{check_unpacked, unpacked_bytes};

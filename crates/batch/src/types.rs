@@ -16,7 +16,7 @@ const WIDEST_BYTES: usize = 1 << 20;
 ///
 /// pandas, Polars and Parquet each have their own flavour of text, lists and categories. Storing
 /// one flavour lets batches from all of them join one catalog, and gives them one fingerprint.
-pub(crate) fn stored_type(given: &DataType) -> Option<DataType> {
+pub fn stored_type(given: &DataType) -> Option<DataType> {
     stored_within(given, DEEPEST)
 }
 

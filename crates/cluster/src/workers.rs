@@ -1,11 +1,13 @@
 //! The cores and the working memory of a process, and the queues for them.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_protocol::Priority;
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -20,6 +22,17 @@ const OTHERS_MEMORY_KIB: usize = 768 << 10;
 /// Such a thread gets about a quarter of a core that is busy, so it is slow but never stuck.
 #[cfg(target_os = "linux")]
 const BACKGROUND_NICENESS: i32 = 5;
+
+/// Planning SQL recurses as deep as a statement is nested.
+const ASIDE_STACK_BYTES: usize = 32 << 20;
+
+static ASIDE: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
+    let mut builder = Builder::new_multi_thread();
+    if Priority::is_divided() {
+        builder.on_thread_start(Priority::lower);
+    }
+    builder.thread_name("aside").thread_stack_size(ASIDE_STACK_BYTES).enable_time().build()
+});
 
 /// Visits have a lane of their own, and never queue behind queries and bulk loads. In a server, the
 /// threads of those give way to them too.
@@ -83,6 +96,18 @@ impl Workers {
         result.await.map_err(Error::internal)?
     }
 
+    /// Runs async work that may compute for long between its waits, away from the threads of visits.
+    pub(crate) async fn aside<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        if self.threads == Threads::Inline {
+            return work.await;
+        }
+        let runtime = ASIDE.as_ref().map_err(Error::internal)?;
+        AbortOnDropHandle::new(runtime.spawn(work)).await.map_err(Error::internal)?
+    }
+
     pub(crate) fn cores(&self) -> usize {
         self.cores
     }
@@ -123,6 +148,29 @@ pub(crate) fn start_at<T: Send + 'static>(
 ) -> impl Future<Output = Result<T>> + Send + Unpin {
     AbortOnDropHandle::new(priority.runtime().spawn(work))
         .map(|joined| joined.map_err(Error::internal)?)
+}
+
+/// The same items, made on `runtime` just before they are read. Dropping the result stops that.
+pub(crate) fn relay<T: Send + 'static>(
+    runtime: &Handle,
+    mut items: BoxStream<'static, Result<T>>,
+) -> BoxStream<'static, Result<T>> {
+    let (sender, receiver) = tokio::sync::mpsc::channel(1);
+    let maker = AbortOnDropHandle::new(runtime.spawn(async move {
+        while let Ok(room) = sender.reserve().await
+            && let Some(item) = items.next().await
+        {
+            room.send(item);
+        }
+    }));
+    let next = stream::try_unfold((receiver, maker), |(mut receiver, maker)| async move {
+        match receiver.recv().await {
+            Some(item) => Ok(Some((item?, (receiver, maker)))),
+            // The channel also closes if the maker panics, and that must not pass for the end.
+            None => maker.await.map(|()| None).map_err(Error::internal),
+        }
+    });
+    next.boxed()
 }
 
 /// Takes `permits` if they come free within `patience`. Otherwise that counts as an overload.

@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr as Sql, ExprWithAlias
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Layout;
 
-use crate::{Condition, Side, grammar};
+use crate::{Condition, Output, Side, Test, explain, grammar};
 
 /// Column names such as `Gmag` keep their case.
 static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
@@ -27,7 +27,8 @@ static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
 pub(crate) struct Filter {
     /// The columns of a segment that [`Filter::narrow`] needs, in order.
     pub(crate) columns: Vec<usize>,
-    sql: String,
+    /// As the caller wrote it, unless it is part of a statement.
+    sql: Option<String>,
     schema: SchemaRef,
     test: Arc<dyn PhysicalExpr>,
 }
@@ -81,6 +82,16 @@ impl Filter {
         Ok(filters)
     }
 
+    /// The filter that a gateway made from a statement.
+    pub(crate) fn decode(test: &Test, layouts: &[Arc<Layout>]) -> Result<Self> {
+        let schema = Output::schema(&test.inputs, layouts)?;
+        let columns = test.inputs.iter().filter_map(|input| match input {
+            Output::Column(_, column) => Some(*column),
+            Output::Separation => None,
+        });
+        Ok(Self { columns: columns.collect(), sql: None, test: test.decode(&schema)?, schema })
+    }
+
     /// The filter for `term`, or none if this side lacks one of its columns.
     fn on_side(term: &Sql, side: Side, layout: &Layout) -> Result<Option<Self>> {
         let sql = term.to_string();
@@ -127,7 +138,7 @@ impl Filter {
             ));
         }
         let columns = names.iter().map(|(column, _)| *column).collect();
-        Ok(Some(Self { columns, schema: schema.inner().clone(), test, sql }))
+        Ok(Some(Self { columns, schema: schema.inner().clone(), test, sql: Some(sql) }))
     }
 
     /// Sets aside the rows for which the condition is false or null. It is tried only on those that
@@ -146,7 +157,10 @@ impl Filter {
             None => self.test.evaluate(&rows),
         };
         let passed = passed.and_then(|passed| passed.into_array(selected.len()));
-        let passed = passed.map_err(|cause| unusable(&self.sql, &cause))?;
+        let passed = passed.map_err(|cause| match &self.sql {
+            Some(sql) => unusable(sql, &cause),
+            None => explain(cause),
+        })?;
         for (selected, passed) in selected.iter_mut().zip(passed.as_boolean()) {
             *selected &= passed == Some(true);
         }

@@ -7,10 +7,13 @@
 
 mod answer;
 mod backlog;
+mod failure;
 mod filter;
+mod functions;
 mod grammar;
 mod plan;
 mod portion;
+mod pushdown;
 mod query;
 mod question;
 mod schedule;
@@ -19,10 +22,13 @@ mod unit;
 
 pub use answer::PIECE_BYTES;
 pub use backlog::{Backlog, Share};
+pub use failure::{carry, explain};
+pub use functions::{Positions, SkyFunction};
 pub use plan::Plan;
 pub use portion::Portion;
+pub use pushdown::{Pushdown, Stage, Test, relabel};
 pub use query::{Condition, Find, Join, Keep, Query, Side, Source};
 pub use question::{Question, Statement};
 pub use schedule::schedule;
-pub use task::{Binding, Task};
+pub use task::{Binding, Output, Task};
 pub use unit::{Piece, Segments, Shown, Slice, Unit};

@@ -9,7 +9,7 @@ use skyweave_ledger::{Layout, Version};
 
 use crate::filter::Filter;
 use crate::grammar::check_size;
-use crate::{Query, Side, Slice, Source};
+use crate::{Pushdown, Query, Side, Slice, Source, Stage};
 
 /// A query and the facts that fix its meaning. The same binding gives the same task everywhere.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub struct Binding {
     pub left_since: Version,
     /// Whether only the number of rows is wanted.
     pub is_count: bool,
+    /// Set if the query is part of a statement.
+    pub pushdown: Option<Pushdown>,
 }
 
 /// A checked query, ready to answer units.
@@ -29,15 +31,37 @@ pub struct Binding {
 pub struct Task {
     binding: Binding,
     filters: Vec<(Side, Filter)>,
+    pub(crate) pair_test: Option<Filter>,
     pub(crate) outputs: Vec<Output>,
+    /// The columns of the outputs, which are those of the answer unless there is a stage.
+    pub(crate) built: SchemaRef,
     schema: SchemaRef,
 }
 
 /// Where a column of the answer comes from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Output {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Output {
+    /// A column of a side's layout.
     Column(Side, usize),
+    /// The separation of a pair in arcseconds, or null for a row without a partner.
     Separation,
+}
+
+impl Output {
+    /// A field for each of `outputs`. Those of a match are named for their sides.
+    pub fn schema(outputs: &[Self], layouts: &[Arc<Layout>]) -> Result<SchemaRef> {
+        let field = |output: &Self| {
+            let Self::Column(side, column) = *output else {
+                return Some(Field::new("sep_arcsec", DataType::Float64, true));
+            };
+            let field = layouts.get(side as usize)?.schema.fields().get(column)?.as_ref().clone();
+            let prefix = if layouts.len() > 1 { format!("{side}_") } else { String::new() };
+            let name = prefix + field.name();
+            Some(field.with_name(name))
+        };
+        let fields: Option<Vec<_>> = outputs.iter().map(field).collect();
+        Ok(Arc::new(Schema::new(fields.ok_or_else(|| Error::internal("no such column"))?)))
+    }
 }
 
 impl Task {
@@ -56,6 +80,21 @@ impl Task {
                 }
             }
         }
+        if let Some(Pushdown { filters, pair_test, outputs, stage }) = &binding.pushdown {
+            let filter = |(side, test): &(Side, _)| Ok((*side, Filter::decode(test, layouts)?));
+            let built = Output::schema(outputs, layouts)?;
+            return Ok(Self {
+                filters: filters.iter().map(filter).collect::<Result<_>>()?,
+                pair_test: pair_test
+                    .as_ref()
+                    .map(|test| Filter::decode(test, layouts))
+                    .transpose()?,
+                outputs: outputs.clone(),
+                schema: stage.as_ref().map_or(Ok(built.clone()), Stage::schema)?,
+                built,
+                binding,
+            });
+        }
         check_size(&query.conditions)?;
         let mut filters = Vec::new();
         for condition in &query.conditions {
@@ -63,7 +102,8 @@ impl Task {
         }
         let (outputs, fields): (Vec<_>, Vec<_>) =
             choose_columns(query, &sides)?.into_iter().unzip();
-        Ok(Self { binding, filters, outputs, schema: Arc::new(Schema::new(fields)) })
+        let schema = Arc::new(Schema::new(fields));
+        Ok(Self { binding, filters, pair_test: None, outputs, built: schema.clone(), schema })
     }
 
     /// What the task was made from.
@@ -85,7 +125,7 @@ impl Task {
     pub fn columns_read(&self, side: Side) -> Vec<usize> {
         let layout = self.layout(side);
         // In a self-match, the two sides are the same segments.
-        let is_ours = |other: Side| other == side || self.is_self_match();
+        let is_ours = |other: Side| other == side || self.has_one_source();
         let mut columns = Vec::new();
         if !layout.is_saved() {
             columns.extend([layout.id, layout.ra, layout.dec, layout.key(), layout.place()]);
@@ -96,9 +136,11 @@ impl Task {
                 .filter(|(of, _)| is_ours(*of))
                 .flat_map(|(_, filter)| &filter.columns),
         );
-        columns.extend(self.outputs.iter().filter_map(|output| match *output {
-            Output::Column(of, column) if is_ours(of) => Some(column),
-            _ => None,
+        columns.extend(self.outputs.iter().chain(self.pair_inputs()).filter_map(|output| {
+            match *output {
+                Output::Column(of, column) if is_ours(of) => Some(column),
+                _ => None,
+            }
         }));
         columns.sort_unstable();
         columns.dedup();
@@ -120,7 +162,16 @@ impl Task {
         self.filters.iter().filter(move |(filtered, _)| *filtered == side).map(|(_, filter)| filter)
     }
 
+    pub(crate) fn pair_inputs(&self) -> &[Output] {
+        let test = self.binding.pushdown.as_ref().and_then(|pushdown| pushdown.pair_test.as_ref());
+        test.map_or(&[], |test| &test.inputs)
+    }
+
     pub(crate) fn is_self_match(&self) -> bool {
+        self.has_one_source() && self.binding.pushdown.is_none()
+    }
+
+    fn has_one_source(&self) -> bool {
         self.binding.query.join.as_ref().is_some_and(|join| join.right == self.binding.query.left)
     }
 }

@@ -119,6 +119,7 @@ fn a_nodes_certificate_brings_no_plan_or_batch_to_a_node_and_does_not_open_the_l
         layouts: vec![catalog.layout.clone()],
         left_since: Version(0),
         is_count: false,
+        pushdown: None,
     });
     let task = Arc::new(task.unwrap());
     let work = Work {

@@ -14,6 +14,7 @@ mod save;
 mod sharing;
 mod sorting;
 mod staging;
+mod statement;
 mod survey;
 
 use std::collections::BTreeSet;
@@ -112,11 +113,15 @@ impl Gateway {
         self.roster.latest().await
     }
 
-    fn is_small(&self, question: &Question) -> bool {
-        let Question::Query(Query { region: Some(region), .. }) = question else { return false };
+    async fn is_small(self: &Arc<Self>, question: &Question) -> Result<bool> {
+        let region = match question {
+            Question::Query(Query { region: Some(region), .. }) => region,
+            Question::Query(_) => return Ok(false),
+            Question::Statement(statement) => return self.is_small_statement(statement).await,
+        };
         let tiling = self.roster.ledger.known().tiling;
         let mut cells = tiling.cells(|cell| region.overlap(cell) != Overlap::None);
-        cells.nth(CELLS_OF_A_SMALL_QUERY).is_none()
+        Ok(cells.nth(CELLS_OF_A_SMALL_QUERY).is_none())
     }
 
     pub(crate) fn steward(&self) -> Steward {
@@ -205,7 +210,10 @@ impl Service for Gateway {
         question: Question,
         uploads: Vec<Heading>,
     ) -> Result<Prepared> {
-        self.prepare_query(query::only_query(question)?, &uploads).await
+        match question {
+            Question::Query(query) => self.prepare_query(query, &uploads).await,
+            Question::Statement(statement) => self.prepare_statement(statement, &uploads).await,
+        }
     }
 
     async fn run(
@@ -215,9 +223,17 @@ impl Service for Gateway {
     ) -> Result<BoxStream<'static, Result<Reply>>> {
         run.check()?;
         let ticket = self.desk.issue(&run);
-        let place = ticket.guard(self.desk.admit(&ticket, self.is_small(&run.question))).await?;
+        let is_small = ticket.guard(self.is_small(&run.question)).await?;
+        let place = ticket.guard(self.desk.admit(&ticket, is_small)).await?;
         let uploads = uploads.into_iter().map(|rows| ticket.receive(rows)).collect();
-        let replies = ticket.guard(self.run_query(run, uploads, ticket.clone())).await?;
+        let replies = match run.question.clone() {
+            Question::Query(query) => {
+                ticket.guard(self.run_query(query, run, uploads, ticket.clone())).await?
+            }
+            Question::Statement(statement) => {
+                ticket.guard(self.run_statement(statement, run, uploads, ticket.clone())).await?
+            }
+        };
         Ok(ticket.deliver(replies, place))
     }
 

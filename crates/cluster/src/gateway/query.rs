@@ -1,15 +1,16 @@
 //! The path of a query: pin a version, bind it to its columns, take in its uploads, and plan.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_batch::{Intake, Purpose};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Holders, SegmentIndex, Snapshot, State, Version};
-use skyweave_protocol::{Heading, Prepared, Reply, Rows, Run, Stopwatch, Want};
-use skyweave_query::{Binding, Find, Plan, Query, Question, Side, Source, Task};
-use skyweave_sky::Radius;
+use skyweave_ledger::{Holders, Layout, SegmentIndex, Snapshot, State, Version};
+use skyweave_protocol::{Heading, Prepared, Reply, Rows, Run, Save, Stopwatch, Want};
+use skyweave_query::{Binding, Find, Plan, Query, Side, Source, Task};
+use skyweave_sky::{Key, Radius};
 use skyweave_store::StagingId;
 
 use super::Gateway;
@@ -19,13 +20,13 @@ use super::sorting::Incoming;
 use crate::shelf::Kept;
 use crate::workers::start;
 
-pub(super) fn only_query(question: Question) -> Result<Query> {
-    match question {
-        Question::Query(query) => Ok(query),
-        Question::Statement(_) => {
-            Err(invalid!("this gateway takes no SQL; use a match or a search"))
-        }
-    }
+/// What a task is answered from, and how much of the answer is wanted.
+pub(super) struct Reading<'a> {
+    pub(super) state: &'a State,
+    pub(super) version: Version,
+    pub(super) want: Want,
+    pub(super) missing: &'a [Range<Key>],
+    pub(super) save: Option<Save>,
 }
 
 impl Gateway {
@@ -64,18 +65,39 @@ impl Gateway {
 
     pub(super) async fn run_query(
         self: &Arc<Self>,
+        query: Query,
         run: Run,
         uploads: Vec<Rows>,
         ticket: Arc<Ticket>,
     ) -> Result<BoxStream<'static, Result<Reply>>> {
         let mut stopwatch = Stopwatch::start();
-        let (state, version) = self.pin(run.question.at()).await?;
+        let (state, version) = self.pin(query.at).await?;
         stopwatch.lap("pin");
         let headings: Vec<_> = uploads.iter().map(|rows| rows.heading.clone()).collect();
-        let (task, intakes) =
-            self.bind(only_query(run.question)?, &headings, &state, version, run.want)?;
-        let plan = Plan { task: Arc::new(task), tiling: state.tiling.clone(), sources: Vec::new() };
-        let mut job = self.job(plan, &state, ticket.clone());
+        let (task, _) = self.bind(query, &headings, &state, version, run.want)?;
+        let reading = Reading {
+            state: &state,
+            version,
+            want: run.want,
+            missing: &run.missing,
+            save: run.save,
+        };
+        self.run_task(Arc::new(task), uploads, reading, ticket, stopwatch).await
+    }
+
+    /// The answer to a query that is bound already, whether it came alone or in a statement.
+    pub(super) async fn run_task(
+        self: &Arc<Self>,
+        task: Arc<Task>,
+        uploads: Vec<Rows>,
+        Reading { state, version, want, missing, save }: Reading<'_>,
+        ticket: Arc<Ticket>,
+        mut stopwatch: Stopwatch,
+    ) -> Result<BoxStream<'static, Result<Reply>>> {
+        let headings: Vec<_> = uploads.iter().map(|rows| rows.heading.clone()).collect();
+        let intakes = self.intakes(&task.binding().query, &headings)?;
+        let plan = Plan { task, tiling: state.tiling.clone(), sources: Vec::new() };
+        let mut job = self.job(plan, state, ticket.clone());
         let mut uploaded = Vec::new();
         for (table, (rows, intake)) in uploads.into_iter().zip(intakes).enumerate() {
             let incoming = Incoming {
@@ -86,7 +108,7 @@ impl Gateway {
                 may_be_visit: false,
                 asker: job.ticket.asker(),
             };
-            uploaded.push(self.upload(incoming, &state, &mut job).await?);
+            uploaded.push(self.upload(incoming, state, &mut job).await?);
         }
         stopwatch.lap("upload");
         for source in job.plan.task.binding().query.sources() {
@@ -98,19 +120,18 @@ impl Gateway {
             });
         }
         // The gateway that surveyed may have known a finer tiling than this one does.
-        run.missing
+        missing
             .iter()
             .flat_map(|keys| [keys.start, keys.end])
             .for_each(|key| job.plan.tiling.cut_at(key));
         let mut cells = job.plan.cells();
-        if run.want == Want::Survey {
+        if want == Want::Survey {
             let missing = self.survey(&job, cells).await?;
             let reply = Reply { missing, progress: 1.0, ..Reply::default() };
             return Ok(stream::once(ready(Ok(reply))).boxed());
         }
         cells.retain(|cell| {
-            let next =
-                run.missing.get(run.missing.partition_point(|keys| keys.end <= cell.keys().start));
+            let next = missing.get(missing.partition_point(|keys| keys.end <= cell.keys().start));
             next.is_none_or(|keys| !keys.contains(&cell.keys().start))
         });
         stopwatch.lap("plan");
@@ -122,7 +143,7 @@ impl Gateway {
         });
         let schema = job.plan.task.schema().clone();
         let answer = |saving| self.dispatch(job.storing_for(saving), cells);
-        let replies = match run.save {
+        let replies = match save {
             Some(save) => self.save(save, &schema, ticket, |of| Ok(answer(Some(of)))).await?,
             None => answer(None),
         };
@@ -130,7 +151,7 @@ impl Gateway {
     }
 
     /// The version to answer at, and a state that reaches it. An old one needs no word from the ledger.
-    async fn pin(&self, at: Option<Version>) -> Result<(State, Version)> {
+    pub(super) async fn pin(&self, at: Option<Version>) -> Result<(State, Version)> {
         self.enrol().await?;
         let is_old = at.is_some_and(|at| at <= self.roster.ledger.known().version());
         let state = if is_old { self.roster.recent().await? } else { self.roster.latest().await? };
@@ -146,28 +167,24 @@ impl Gateway {
         version: Version,
         want: Want,
     ) -> Result<(Task, Vec<Arc<Intake>>)> {
-        let intake = |(number, heading): (usize, &Heading)| {
-            let purpose = Purpose::Upload(self.upload_margin(&query, number)?);
-            Intake::new(&heading.schema, &heading.names, purpose).map(Arc::new)
-        };
-        let intakes = uploads.iter().enumerate().map(intake).collect::<Result<Vec<_>>>()?;
-        let layout = |source: &Source| match source {
-            Source::Catalog(name) => Ok(state.catalogs.at(name, version)?.layout.clone()),
-            Source::Upload(number) => match intakes.get(*number) {
-                Some(intake) => Ok(intake.layout.clone()),
-                None => Err(invalid!(
-                    "the query names table {number}, which did not come with it; send it"
-                )),
-            },
-        };
-        let layouts = query.sources().map(layout).collect::<Result<_>>()?;
+        let intakes = self.intakes(&query, uploads)?;
+        let layouts = layouts(&query, &intakes, state, version)?;
         let binding = Binding {
             query,
             layouts,
             left_since: Version::default(),
             is_count: want != Want::Rows,
+            pushdown: None,
         };
         Ok((Task::new(binding)?, intakes))
+    }
+
+    pub(super) fn intakes(&self, query: &Query, uploads: &[Heading]) -> Result<Vec<Arc<Intake>>> {
+        let intake = |(number, heading): (usize, &Heading)| {
+            let purpose = Purpose::Upload(self.upload_margin(query, number)?);
+            Intake::new(&heading.schema, &heading.names, purpose).map(Arc::new)
+        };
+        uploads.iter().enumerate().map(intake).collect()
     }
 
     /// An upload is cut for one query, so its margin need be no wider than that query reaches.
@@ -196,7 +213,7 @@ impl Gateway {
         let scratch = self.scratch.charged_to(job.ticket.clone());
         let sorted = self.sort(incoming, &scratch).await?;
         let cuts = self.cut(&sorted, state, &job.plan.tiling).await?;
-        let begin = |group: std::ops::Range<usize>| {
+        let begin = |group: Range<usize>| {
             let (cuts, scratch, lane) = (cuts.clone(), scratch.share(), sorted.lane.clone());
             async move {
                 let memory = lane
@@ -226,4 +243,23 @@ impl Gateway {
         }
         Ok(index)
     }
+}
+
+/// The layout of each of the query's sources.
+pub(super) fn layouts(
+    query: &Query,
+    intakes: &[Arc<Intake>],
+    state: &State,
+    version: Version,
+) -> Result<Vec<Arc<Layout>>> {
+    let layout = |source: &Source| match source {
+        Source::Catalog(name) => Ok(state.catalogs.at(name, version)?.layout.clone()),
+        Source::Upload(number) => match intakes.get(*number) {
+            Some(intake) => Ok(intake.layout.clone()),
+            None => {
+                Err(invalid!("the query names table {number}, which did not come with it; send it"))
+            }
+        },
+    };
+    query.sources().map(layout).collect()
 }

@@ -81,6 +81,7 @@ impl Gateway {
             layouts: vec![catalog.layout.clone(), right.layout.clone()],
             left_since: version,
             is_count: false,
+            pushdown: None,
         })?);
         let schema = task.schema().clone();
         let plan =

@@ -2,14 +2,15 @@
 
 mod nearest;
 mod pairs;
+mod partners;
 mod rank;
 mod run;
 
 use std::ops::Range;
 
-use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
+use arrow::array::{ArrayRef, BooleanArray, RecordBatch, RecordBatchOptions};
 use arrow::compute::{concat_batches, filter};
-use skyweave_error::{Error, Result};
+use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::Angle;
 use skyweave_store::{batch_bytes, detach};
 
@@ -41,8 +42,15 @@ impl Task {
         }
         if whole.batches.len() > 1 {
             whole.batches =
-                vec![concat_batches(self.schema(), &whole.batches).map_err(Error::internal)?];
+                vec![concat_batches(&self.built, &whole.batches).map_err(Error::internal)?];
         }
+        let stage = self.binding().pushdown.as_ref().and_then(|pushdown| pushdown.stage.as_ref());
+        let Some((stage, rows)) = stage.zip(whole.batches.first()) else { return Ok(whole) };
+        let Some(staged) = stage.run(rows, bytes.max(2 * PIECE_BYTES))? else {
+            return Ok(Piece { rest: divide(units)?, ..Piece::default() });
+        };
+        whole.rows = staged.num_rows() as u64;
+        whole.batches = Vec::from_iter((whole.rows > 0).then_some(staged));
         Ok(whole)
     }
 
@@ -76,7 +84,7 @@ impl Task {
                 Some(selected) => filter(&run.column(column)?, selected).map_err(Error::internal),
                 None => detach(&run.column(column)?),
             };
-            self.batch(column, None)
+            self.batch(run.selected_rows(), column, None)
         })?;
         Ok(piece)
     }
@@ -97,6 +105,7 @@ impl Task {
 
     fn batch(
         &self,
+        rows: usize,
         column: impl Fn(Side, usize) -> Result<ArrayRef>,
         separations: Option<ArrayRef>,
     ) -> Result<RecordBatch> {
@@ -107,7 +116,9 @@ impl Task {
             }
         };
         let arrays = self.outputs.iter().map(array).collect::<Result<_>>()?;
-        RecordBatch::try_new(self.schema().clone(), arrays).map_err(Error::internal)
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        RecordBatch::try_new_with_options(self.built.clone(), arrays, &options)
+            .map_err(Error::internal)
     }
 }
 
@@ -118,6 +129,18 @@ struct Job<'a> {
     segments: &'a dyn Segments,
     left: Run<'a>,
     radius: Angle,
+}
+
+/// Smaller shares of `units`, whose rows a stage made too wide for one piece.
+fn divide(units: &[Unit]) -> Result<Vec<Unit>> {
+    match units {
+        [unit] if unit.left.rows.len() > 1 => {
+            let rows = unit.left.rows.start as usize..unit.left.rows.end as usize;
+            Ok(halves(&unit.left, rows).map(|left| Unit { left, ..unit.clone() }).collect())
+        }
+        [_] => Err(invalid!("the statement makes too much of a single row; choose fewer columns")),
+        _ => Ok(units.to_vec()),
+    }
 }
 
 /// `rows` of a slice's segment in two halves, so that what was too much for one piece is shared out.

@@ -43,13 +43,19 @@ impl<'a> Job<'a> {
         self.left = self.left.only(0..fitting);
 
         let (left, ranks) = (self.left.points(), self.left.ranks()?);
-        let nearest = self.search(left, |row| ranks.identity(row), &right, k)?;
         let mut rows: Vec<Row> = Vec::new();
-        for row in left.selected_rows() {
-            match nearest.of(row) {
-                [] => rows.push((row, None)),
-                neighbours => {
-                    rows.extend(neighbours.iter().map(|&neighbour| (row, Some(neighbour))))
+        if self.task.pair_test.is_some() {
+            // A statement asks only whether a row has a partner, and not which is the nearest.
+            let partners = self.any_partners(&right.runs)?;
+            rows.extend(left.selected_rows().map(|row| (row, partners[row])));
+        } else {
+            let nearest = self.search(left, |row| ranks.identity(row), &right, k)?;
+            for row in left.selected_rows() {
+                match nearest.of(row) {
+                    [] => rows.push((row, None)),
+                    neighbours => {
+                        rows.extend(neighbours.iter().map(|&neighbour| (row, Some(neighbour))))
+                    }
                 }
             }
         }
@@ -145,7 +151,7 @@ impl<'a> Job<'a> {
             let arrays: Vec<&dyn Array> = arrays.iter().map(AsRef::as_ref).collect();
             interleave(&arrays, &right_rows).map_err(Error::internal)
         };
-        self.task.batch(column, Some(Arc::new(separations)))
+        self.task.batch(rows.len(), column, Some(Arc::new(separations)))
     }
 }
 

@@ -31,7 +31,8 @@ impl Job<'_> {
             let right = Run::load(self.task, Side::Right, slice, self.segments)?;
             let pair_bytes = BYTES_PER_PAIR + left_bytes + right.output_bytes_per_row()?;
             let prober = if left_rows <= right.selected_rows() { Side::Left } else { Side::Right };
-            let pairs = self.join(&right, prober, room_bytes.div_ceil(pair_bytes))?;
+            let mut pairs = self.join(&right, prober, room_bytes.div_ceil(pair_bytes))?;
+            self.test(&mut pairs, &right, prober)?;
             let found = pairs.separation_arcsec.len();
             room_bytes = room_bytes.saturating_sub(found * pair_bytes);
 
@@ -53,7 +54,11 @@ impl Job<'_> {
                     let rows = if side == prober { &probing } else { &searched };
                     take(&run.column(column)?, rows, None).map_err(Error::internal)
                 };
-                self.task.batch(column, Some(Arc::new(Float64Array::from(pairs.separation_arcsec))))
+                self.task.batch(
+                    found,
+                    column,
+                    Some(Arc::new(Float64Array::from(pairs.separation_arcsec))),
+                )
             })?;
         }
         if slices.len() > 0 {

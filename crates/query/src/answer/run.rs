@@ -137,11 +137,10 @@ impl<'a> Run<'a> {
     /// The mean size of what one of these rows adds to a row of the answer.
     pub(super) fn output_bytes_per_row(&self) -> Result<usize> {
         let mut bytes = 0;
-        for output in &self.task.outputs {
+        let built = if self.task.binding().is_count { &[][..] } else { &self.task.outputs };
+        for output in built.iter().chain(self.task.pair_inputs()) {
             match *output {
-                Output::Column(side, column)
-                    if side == self.side && !self.task.binding().is_count =>
-                {
+                Output::Column(side, column) if side == self.side => {
                     bytes += array_bytes(&self.whole_column(column)?);
                 }
                 _ => {}

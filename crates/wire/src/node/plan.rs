@@ -7,7 +7,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, AsArray, BinaryArray, Int32Array, RecordBatch, RunArray, new_null_array,
+    Array, ArrayRef, AsArray, BinaryArray, Int32Array, RecordBatch, RecordBatchOptions, RunArray,
+    new_null_array,
 };
 use arrow::datatypes::{Field, Int32Type, Schema, SchemaRef};
 use arrow_flight::FlightData;
@@ -38,7 +39,7 @@ pub(super) struct UnitsExec {
 impl UnitsExec {
     pub(super) fn new(work: Work, node: Option<Arc<dyn Node>>) -> Result<Self> {
         let answer_schema = work.task.schema().clone();
-        let marked = with_mark(&RecordBatch::new_empty(answer_schema.clone()), None)?;
+        let marked = with_mark(&answer_schema, nulls(&answer_schema, 0), 0, None)?;
         let (ordering, partitions) =
             (EquivalenceProperties::new(marked.schema()), Partitioning::UnknownPartitioning(1));
         let properties = Arc::new(PlanProperties::new(
@@ -121,20 +122,29 @@ fn marked_batches(piece: Result<Piece>, schema: &SchemaRef) -> Vec<Result<Record
             .map_err(Error::clone)
             .and_then(|piece| pack(&(piece.rows, &piece.rest, &piece.stored), &[])),
     );
-    let nulls = schema.fields().iter().map(|field| new_null_array(field.data_type(), 1)).collect();
-    let last = RecordBatch::try_new(schema.clone(), nulls).map_err(Error::internal);
-    let rows = piece.iter().flat_map(|piece| &piece.batches).map(|batch| with_mark(batch, None));
-    rows.chain([last.and_then(|last| with_mark(&last, Some(&mark.app_metadata)))]).collect()
+    let rows = piece.iter().flat_map(|piece| &piece.batches);
+    let rows =
+        rows.map(|batch| with_mark(schema, batch.columns().to_vec(), batch.num_rows(), None));
+    rows.chain([with_mark(schema, nulls(schema, 1), 1, Some(&mark.app_metadata))]).collect()
 }
 
-fn with_mark(batch: &RecordBatch, mark: Option<&[u8]>) -> Result<RecordBatch> {
+fn nulls(schema: &Schema, rows: usize) -> Vec<ArrayRef> {
+    schema.fields().iter().map(|field| new_null_array(field.data_type(), rows)).collect()
+}
+
+fn with_mark(
+    schema: &Schema,
+    mut columns: Vec<ArrayRef>,
+    rows: usize,
+    mark: Option<&[u8]>,
+) -> Result<RecordBatch> {
     let (ends, marks): (Vec<_>, Vec<_>) =
-        (batch.num_rows() > 0).then_some((batch.num_rows() as i32, mark)).into_iter().unzip();
+        (rows > 0).then_some((rows as i32, mark)).into_iter().unzip();
     let column = RunArray::try_new(&Int32Array::from(ends), &BinaryArray::from(marks))
         .map_err(Error::internal)?;
-    let (schema, mut columns, _) = batch.clone().into_parts();
-    let mut fields = schema.fields().to_vec();
-    fields.push(Arc::new(Field::new("end_mark", column.data_type().clone(), true)));
+    let mut fields: Vec<_> =
+        schema.fields().iter().map(|field| field.as_ref().clone().with_nullable(true)).collect();
+    fields.push(Field::new("end_mark", column.data_type().clone(), true));
     columns.push(Arc::new(column));
     RecordBatch::try_new(Arc::new(Schema::new(fields)), columns).map_err(Error::internal)
 }
@@ -151,7 +161,9 @@ pub(super) fn piece_from(mut batches: Vec<RecordBatch>, schema: &SchemaRef) -> R
     let ((rows, rest, stored), _) = unpack(FlightData::new().with_app_metadata(mark))?;
     let unmarked = |batch: RecordBatch| {
         let columns = batch.columns().iter().take(schema.fields().len()).cloned().collect();
-        RecordBatch::try_new(schema.clone(), columns).map_err(Error::internal)
+        let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+        RecordBatch::try_new_with_options(schema.clone(), columns, &options)
+            .map_err(Error::internal)
     };
     Ok(Piece {
         batches: batches.into_iter().map(unmarked).collect::<Result<_>>()?,

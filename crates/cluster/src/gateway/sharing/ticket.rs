@@ -82,7 +82,6 @@ impl Ticket {
     }
 
     /// Memory for the operators of SQL, out of the user's share. They get an error past it.
-    #[allow(dead_code, reason = "no statement is planned yet")]
     pub(crate) fn memory_pool(&self) -> Arc<dyn MemoryPool> {
         Arc::new(Pool(self.accounts.working_memory.clone()))
     }

@@ -1,0 +1,185 @@
+//! The path of a statement: DataFusion works on threads of its own, and its leaves run as queries.
+
+use std::collections::HashSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use skyweave_error::{Result, invalid};
+use skyweave_ledger::{Layout, State, Version};
+use skyweave_protocol::{Heading, Prepared, Reply, Rows, Run, Save, Stopwatch, Want};
+use skyweave_query::{Query, Statement, Task};
+use skyweave_sky::Key;
+use skyweave_sql::{Cluster, Context, Memory, Planned, Upload};
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use super::query::Reading;
+use super::sharing::Ticket;
+use super::{CELLS_OF_A_SMALL_QUERY, Gateway};
+use crate::leases::Lease;
+use crate::workers::relay;
+
+/// The gateway, as one statement sees it.
+struct Leaves {
+    gateway: Arc<Gateway>,
+    pinned: (State, Version),
+    ticket: Arc<Ticket>,
+    want: Want,
+    missing: Vec<Range<Key>>,
+    /// The runtime that the call came on, which is the one that talks to nodes.
+    home: Handle,
+    /// A leaf may begin long after the version was pinned.
+    _lease: Lease,
+}
+
+impl Cluster for Leaves {
+    fn layouts(&self, query: &Query, uploads: &[Heading]) -> Result<Vec<Arc<Layout>>> {
+        let intakes = self.gateway.intakes(query, uploads)?;
+        super::query::layouts(query, &intakes, &self.pinned.0, self.pinned.1)
+    }
+
+    fn answer(
+        self: Arc<Self>,
+        task: Arc<Task>,
+        uploads: Vec<Rows>,
+    ) -> BoxStream<'static, Result<Reply>> {
+        let (home, aside) = (self.home.clone(), Handle::current());
+        let computed = |rows: Rows| Rows { batches: relay(&aside, rows.batches), ..rows };
+        let uploads = uploads.into_iter().map(computed).collect();
+        let begin = async move { self.run(task, uploads, None).await };
+        relay(&home, stream::once(begin).try_flatten().boxed())
+    }
+}
+
+impl Gateway {
+    pub(super) async fn prepare_statement(
+        self: &Arc<Self>,
+        statement: Statement,
+        uploads: &[Heading],
+    ) -> Result<Prepared> {
+        let names = |heading: &Heading| {
+            heading.schema.fields().iter().map(|field| field.name().clone()).collect()
+        };
+        let look = |planned: &Planned| planned.schema().clone();
+        let (version, schema) = self.look_at(statement, uploads, look).await?;
+        Ok(Prepared { version, schema, upload_columns: uploads.iter().map(names).collect() })
+    }
+
+    /// Whether `statement` reads so few cells that it need not queue with the large ones.
+    pub(super) async fn is_small_statement(
+        self: &Arc<Self>,
+        statement: &Statement,
+    ) -> Result<bool> {
+        if !statement.uploads.is_empty() {
+            return Ok(false);
+        }
+        let look = |planned: &Planned| planned.reads_at_most(CELLS_OF_A_SMALL_QUERY);
+        Ok(self.look_at(statement.clone(), &[], look).await?.1)
+    }
+
+    /// Plans `statement` as if its uploads were empty, and only to `look` at the plan.
+    async fn look_at<T: Send + 'static>(
+        self: &Arc<Self>,
+        statement: Statement,
+        uploads: &[Heading],
+        look: impl FnOnce(&Planned) -> T + Send + 'static,
+    ) -> Result<(Version, T)> {
+        let uploads = empty_uploads(&statement, uploads.iter())?;
+        let leaves = self.leaves(&statement, Want::Rows, Vec::new(), Ticket::unlimited()).await?;
+        let version = leaves.pinned.1;
+        let context = leaves.context(uploads, CancellationToken::new());
+        let plan = async move {
+            Ok((version, look(&Planned::new(&statement.text, context, Want::Rows).await?)))
+        };
+        self.workers.aside(plan).await
+    }
+
+    pub(super) async fn run_statement(
+        self: &Arc<Self>,
+        statement: Statement,
+        run: Run,
+        rows: Vec<Rows>,
+        ticket: Arc<Ticket>,
+    ) -> Result<BoxStream<'static, Result<Reply>>> {
+        let mut uploads = empty_uploads(&statement, rows.iter().map(|rows| &rows.heading))?;
+        let (want, is_partial) = (run.want, run.want == Want::Survey || !run.missing.is_empty());
+        let (scratch, is_saved) = (self.scratch.charged_to(ticket.clone()), run.save.is_some());
+        let leaves = self.leaves(&statement, want, run.missing, ticket).await?;
+        let stop = CancellationToken::new();
+        let stop_when_dropped = stop.clone().drop_guard();
+        let context = leaves.clone();
+        let plan = async move {
+            for (upload, rows) in uploads.iter_mut().zip(rows) {
+                upload.receive(rows.batches, &scratch).await?;
+            }
+            let context = context.context(uploads, stop);
+            if is_partial {
+                Planned::new(&statement.text, context.clone(), Want::Rows)
+                    .await?
+                    .check_may_be_partial()?;
+            }
+            let planned = Planned::new(&statement.text, context, want).await?;
+            let only_task = if is_saved { planned.only_task()? } else { None };
+            Ok((planned, only_task, Handle::current()))
+        };
+        let (planned, only_task, aside) = self.workers.aside(plan).await?;
+        let schema = planned.schema().clone();
+        let replies = || relay(&aside, planned.replies());
+        let replies = match (run.save, only_task) {
+            (None, _) => replies(),
+            // The nodes can store the pieces where they make them.
+            (save, Some(task)) => leaves.run(Arc::new(task), Vec::new(), save).await?,
+            (Some(save), None) => {
+                self.save(save, &schema, leaves.ticket.clone(), |_| Ok(replies())).await?
+            }
+        };
+        Ok(replies.inspect(move |_| _ = &stop_when_dropped).boxed())
+    }
+
+    async fn leaves(
+        self: &Arc<Self>,
+        statement: &Statement,
+        want: Want,
+        missing: Vec<Range<Key>>,
+        ticket: Arc<Ticket>,
+    ) -> Result<Arc<Leaves>> {
+        let pinned = self.pin(statement.at).await?;
+        let (_lease, home) = (self.roster.lease(&pinned.0), Handle::current());
+        Ok(Arc::new(Leaves { gateway: self.clone(), pinned, ticket, want, missing, home, _lease }))
+    }
+}
+
+impl Leaves {
+    async fn run(
+        &self,
+        task: Arc<Task>,
+        uploads: Vec<Rows>,
+        save: Option<Save>,
+    ) -> Result<BoxStream<'static, Result<Reply>>> {
+        let Self { gateway, pinned: (state, version), ticket, want, missing, .. } = self;
+        let reading = Reading { state, version: *version, want: *want, missing, save };
+        gateway.run_task(task, uploads, reading, ticket.clone(), Stopwatch::start()).await
+    }
+
+    fn context(self: Arc<Self>, uploads: Vec<Upload>, stop: CancellationToken) -> Arc<Context> {
+        // One run may have a third of the whole.
+        let most_bytes = self.gateway.settings.limits.working_memory_bytes / 3;
+        let (memory, pinned) =
+            (Memory { pool: self.ticket.memory_pool(), most_bytes }, self.pinned.clone());
+        Context::new(self, pinned, uploads, memory, stop)
+    }
+}
+
+fn empty_uploads<'a>(
+    statement: &Statement,
+    headings: impl ExactSizeIterator<Item = &'a Heading>,
+) -> Result<Vec<Upload>> {
+    let (names, tables) = (&statement.uploads, headings.len());
+    if names.len() != tables || names.iter().collect::<HashSet<_>>().len() != tables {
+        return Err(invalid!(
+            "{tables} tables came with the statement; give each a name of its own"
+        ));
+    }
+    names.iter().zip(headings).map(|(name, heading)| Upload::new(name, &heading.schema)).collect()
+}

@@ -1,0 +1,78 @@
+//! Partners that must pass a statement's test on both rows, besides being near.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Float64Array, UInt32Array};
+use arrow::compute::take;
+use skyweave_error::{Error, Result};
+use skyweave_sky::join::{Neighbour, Pairs, RunRow, pairs_within};
+use skyweave_sky::{Angle, Points};
+
+use super::run::Run;
+use super::{BYTES_PER_PAIR, Job, PIECE_BYTES};
+use crate::{Output, Side};
+
+impl Job<'_> {
+    /// Drops the pairs that fail the task's test, if it has one.
+    pub(super) fn test(&self, pairs: &mut Pairs, right: &Run<'_>, prober: Side) -> Result<()> {
+        let Some(test) = self.task.pair_test.as_ref().filter(|_| !pairs.probing.is_empty()) else {
+            return Ok(());
+        };
+        let column = |input: &Output| match *input {
+            Output::Column(side, column) => {
+                let run = if side == Side::Left { &self.left } else { right };
+                let rows = if side == prober { &pairs.probing } else { &pairs.searched };
+                take(&run.column(column)?, &UInt32Array::from(rows.clone()), None)
+                    .map_err(Error::internal)
+            }
+            Output::Separation => {
+                Ok(Arc::new(Float64Array::from(pairs.separation_arcsec.clone())) as ArrayRef)
+            }
+        };
+        let columns = self.task.pair_inputs().iter().map(column).collect::<Result<_>>()?;
+        let mut passed = vec![true; pairs.probing.len()];
+        test.narrow(columns, None, &mut passed)?;
+        retain(&mut pairs.probing, &passed);
+        retain(&mut pairs.searched, &passed);
+        retain(&mut pairs.separation_arcsec, &passed);
+        Ok(())
+    }
+
+    /// For each left row, any one partner among `right` that passes the test.
+    pub(super) fn any_partners(&self, right: &[Run<'_>]) -> Result<Vec<Option<Neighbour>>> {
+        let left = self.left.points();
+        let mut partners = vec![None; left.keys.len()];
+        let mut is_alone: Vec<_> = (0..partners.len()).map(|row| left.is_selected(row)).collect();
+        for (number, run) in (0..).zip(right) {
+            let passing = run.passing(Side::Right)?;
+            let searched = Points { selected: passing.as_deref(), ..run.points() };
+            let pair_bytes =
+                BYTES_PER_PAIR + self.left.output_bytes_per_row()? + run.output_bytes_per_row()?;
+            let (mut done, enough) = (0, PIECE_BYTES.div_ceil(pair_bytes));
+            while done < partners.len() {
+                let probing = Points {
+                    keys: &left.keys[done..],
+                    ra_deg: &left.ra_deg[done..],
+                    dec_deg: &left.dec_deg[done..],
+                    selected: Some(&is_alone[done..]),
+                };
+                let mut pairs = pairs_within(probing, searched, self.radius, enough, |_, _| true);
+                pairs.probing.iter_mut().for_each(|row| *row += done as u32);
+                self.test(&mut pairs, run, Side::Left)?;
+                for (pair, &row) in pairs.probing.iter().enumerate() {
+                    let separation = Angle::from_arcsec(pairs.separation_arcsec[pair]);
+                    let at = RunRow { run: number, row: pairs.searched[pair] };
+                    partners[row as usize] = Some(Neighbour { separation, at });
+                    is_alone[row as usize] = false;
+                }
+                done += pairs.rows_done;
+            }
+        }
+        Ok(partners)
+    }
+}
+
+fn retain<T>(values: &mut Vec<T>, passed: &[bool]) {
+    let mut passed = passed.iter();
+    values.retain(|_| passed.next() == Some(&true));
+}

@@ -1,0 +1,30 @@
+//! Our errors on their way through DataFusion, and its own in our terms.
+
+use datafusion::common::DataFusionError;
+use skyweave_error::{Error, invalid};
+
+/// Some of DataFusion's messages quote a whole plan.
+const LONGEST_CAUSE_BYTES: usize = 2000;
+
+/// An error that [`explain`] will find again, whatever DataFusion wraps it in.
+pub fn carry(error: Error) -> DataFusionError {
+    DataFusionError::External(error.into())
+}
+
+/// The error that was carried, or else the statement's fault: it would fail the same way again.
+pub fn explain(failure: DataFusionError) -> Error {
+    let root = failure.find_root();
+    if let DataFusionError::External(cause) = root
+        && let Some(error) = cause.downcast_ref::<Error>()
+    {
+        return error.clone();
+    }
+    if let DataFusionError::ResourcesExhausted(_) = root {
+        return invalid!(
+            "the statement needs more memory than it may have, to sort, group or join; add a LIMIT, a region or a filter, or choose fewer columns"
+        );
+    }
+    let cause = root.strip_backtrace();
+    let cause = &cause[..cause.floor_char_boundary(LONGEST_CAUSE_BYTES)];
+    invalid!("cannot run the statement ({cause}); correct it")
+}

@@ -1,0 +1,147 @@
+//! The part of a statement that runs where the cells are: tests before matching, and a stage after.
+//!
+//! Gateways make these, in DataFusion's own encoding. A client cannot send one.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::compute::concat_batches;
+use arrow::datatypes::{Schema, SchemaRef};
+use datafusion::common::Result as SqlResult;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::datasource::memory::MemorySourceConfig;
+use datafusion::execution::{SessionStateDefaults, TaskContext};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::prelude::SessionConfig;
+use datafusion_proto::bytes::{physical_plan_from_bytes, physical_plan_to_bytes};
+use datafusion_proto::physical_plan::DefaultPhysicalExtensionCodec;
+use datafusion_proto::physical_plan::from_proto::parse_physical_expr;
+use datafusion_proto::physical_plan::to_proto::serialize_physical_expr;
+use datafusion_proto::protobuf::PhysicalExprNode;
+use futures::TryStreamExt;
+use futures::executor::block_on;
+use prost::Message;
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result, contain, invalid};
+use skyweave_store::batch_bytes;
+
+use crate::{Output, Side, SkyFunction, explain};
+
+/// A stage works on this much at a time, so that what it computes on the way stays small.
+const SLICE_BYTES: usize = 256 << 10;
+const SLICE_ROWS: usize = 8192;
+
+static CONTEXT: LazyLock<Arc<TaskContext>> = LazyLock::new(|| {
+    let scalars = SessionStateDefaults::default_scalar_functions();
+    let scalars = scalars.into_iter().chain(SkyFunction::all());
+    let aggregates = SessionStateDefaults::default_aggregate_functions().into_iter();
+    Arc::new(TaskContext::new(
+        None,
+        String::new(),
+        SessionConfig::new().with_target_partitions(1),
+        scalars.map(|function| (function.name().to_owned(), function)).collect(),
+        Default::default(),
+        aggregates.map(|function| (function.name().to_owned(), function)).collect(),
+        Default::default(),
+        Arc::default(),
+    ))
+});
+
+/// What a statement asks of a query, in place of its columns and conditions.
+///
+/// As in SQL, the two sides are distinct even if they are one catalog: a row is its own partner.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Pushdown {
+    /// Rows of a side take part only if they pass.
+    pub filters: Vec<(Side, Test)>,
+    /// Two rows within the radius are partners only if they pass.
+    pub pair_test: Option<Test>,
+    /// The columns that are built.
+    pub outputs: Vec<Output>,
+    /// What is then done to each piece.
+    pub stage: Option<Stage>,
+}
+
+/// A condition, and the columns that it reads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Test {
+    pub(crate) inputs: Vec<Output>,
+    encoded: Vec<u8>,
+}
+
+impl Test {
+    /// Fails unless a node can decode it. `schema` has a field for each of `inputs`.
+    pub fn new(test: &Arc<dyn PhysicalExpr>, inputs: Vec<Output>, schema: &Schema) -> Result<Self> {
+        let encoded = serialize_physical_expr(test, &DefaultPhysicalExtensionCodec {});
+        let test = Self { inputs, encoded: encoded.map_err(explain)?.encode_to_vec() };
+        test.decode(schema).map(|_| test)
+    }
+
+    pub(crate) fn decode(&self, schema: &Schema) -> Result<Arc<dyn PhysicalExpr>> {
+        let node = PhysicalExprNode::decode(&self.encoded[..]).map_err(Error::internal)?;
+        parse_physical_expr(&node, &CONTEXT, schema, &DefaultPhysicalExtensionCodec {})
+            .map_err(explain)
+    }
+}
+
+/// A chain of DataFusion's operators, whose one leaf stands for the rows of a piece.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stage(Vec<u8>);
+
+impl Stage {
+    /// Fails unless a node can decode it.
+    pub fn new(plan: Arc<dyn ExecutionPlan>) -> Result<Self> {
+        let stage = Self(physical_plan_to_bytes(plan).map_err(explain)?.into());
+        stage.schema().map(|_| stage)
+    }
+
+    pub(crate) fn schema(&self) -> Result<SchemaRef> {
+        Ok(physical_plan_from_bytes(&self.0, &CONTEXT).map_err(explain)?.schema())
+    }
+
+    /// What the stage makes of `rows`, on this thread, unless that is more than `most_bytes`.
+    pub(crate) fn run(&self, rows: &RecordBatch, most_bytes: usize) -> Result<Option<RecordBatch>> {
+        // Tokio would have the operators yield now and then, to a scheduler that is not running.
+        let run = tokio::task::unconstrained(self.try_run(rows, most_bytes));
+        contain(|| Ok::<_, Error>(block_on(run)))
+            .map_err(|_| invalid!("the statement broke the SQL engine; write it another way"))?
+            .map_err(explain)
+    }
+
+    async fn try_run(
+        &self,
+        rows: &RecordBatch,
+        most_bytes: usize,
+    ) -> SqlResult<Option<RecordBatch>> {
+        let step = (SLICE_BYTES * rows.num_rows() / batch_bytes(rows).max(1)).clamp(1, SLICE_ROWS);
+        let feed = |operator: Arc<dyn ExecutionPlan>| {
+            if !operator.children().is_empty() {
+                return Ok(Transformed::no(operator));
+            }
+            let rows = relabel(rows, &operator.schema())?;
+            let slice = |start| rows.slice(start, step.min(rows.num_rows() - start));
+            let slices = (0..rows.num_rows()).step_by(step).map(slice).collect();
+            let source = MemorySourceConfig::try_new_exec(&[slices], rows.schema(), None)?;
+            Ok(Transformed::yes(source as _))
+        };
+        // Operators keep state, such as the worst of the best rows so far, so each run has its own.
+        let plan = physical_plan_from_bytes(&self.0, &CONTEXT)?.transform_up(feed)?.data;
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        let mut made = plan.execute(0, CONTEXT.clone())?;
+        while let Some(batch) = made.try_next().await? {
+            bytes += batch_bytes(&batch);
+            if bytes > most_bytes {
+                return Ok(None);
+            }
+            batches.push(batch);
+        }
+        Ok(Some(concat_batches(&plan.schema(), &batches)?))
+    }
+}
+
+/// The same columns under the names, nullability and metadata of `schema`.
+pub fn relabel(rows: &RecordBatch, schema: &SchemaRef) -> SqlResult<RecordBatch> {
+    let options = RecordBatchOptions::new().with_row_count(Some(rows.num_rows()));
+    Ok(RecordBatch::try_new_with_options(schema.clone(), rows.columns().to_vec(), &options)?)
+}

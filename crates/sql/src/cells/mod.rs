@@ -1,0 +1,16 @@
+//! The parts of a statement that are planned onto cells.
+
+mod absorb;
+mod feed;
+mod leaf;
+mod matching;
+mod nearness;
+mod operand;
+mod regions;
+mod scan;
+
+pub(crate) use absorb::physical_plan;
+pub(crate) use leaf::CellsExec;
+pub(crate) use matching::{Planning, onto_cells};
+pub(crate) use operand::Origin;
+pub(crate) use scan::Scan;

@@ -1,0 +1,85 @@
+//! What a statement is planned and run with.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::execution::memory_pool::MemoryPool;
+use futures::stream::BoxStream;
+use skyweave_error::Result;
+use skyweave_ledger::{Catalog, Layout, State, Version};
+use skyweave_protocol::{Heading, Reply, Rows};
+use skyweave_query::{Query, Task};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::Upload;
+
+/// Whatever answers the queries at the leaves of a statement's plan.
+pub trait Cluster: Send + Sync {
+    /// The layout of each of the query's sources.
+    fn layouts(&self, query: &Query, uploads: &[Heading]) -> Result<Vec<Arc<Layout>>>;
+
+    /// The task's answer, which is complete if, and only if, the stream ends without an error.
+    fn answer(
+        self: Arc<Self>,
+        task: Arc<Task>,
+        uploads: Vec<Rows>,
+    ) -> BoxStream<'static, Result<Reply>>;
+}
+
+/// What a statement's sorts, groups and joins may hold on the gateway.
+pub struct Memory {
+    /// Where they reserve it.
+    pub pool: Arc<dyn MemoryPool>,
+    /// The most that the pool will ever give. A join that is expected to need more is refused.
+    pub most_bytes: usize,
+}
+
+/// The tables that one statement sees, and the means to read them.
+pub struct Context {
+    pub(crate) cluster: Arc<dyn Cluster>,
+    pub(crate) state: State,
+    pub(crate) version: Version,
+    pub(crate) uploads: Vec<Arc<Upload>>,
+    pub(crate) memory: Memory,
+    pub(crate) stop: CancellationToken,
+    /// How much of each leaf is done.
+    pub(crate) progress: watch::Sender<Vec<f64>>,
+}
+
+impl Context {
+    /// Every catalog as `version` has it. Cancelling `stop` ends a computation that never waits.
+    pub fn new(
+        cluster: Arc<dyn Cluster>,
+        (state, version): (State, Version),
+        uploads: Vec<Upload>,
+        memory: Memory,
+        stop: CancellationToken,
+    ) -> Arc<Self> {
+        let (uploads, progress) = (uploads.into_iter().map(Arc::new).collect(), Default::default());
+        Arc::new(Self { cluster, state, version, uploads, memory, stop, progress })
+    }
+
+    pub(crate) fn catalogs(&self) -> impl Iterator<Item = &Catalog> {
+        self.state.catalogs.kept().filter(|catalog| catalog.is_in(self.version))
+    }
+
+    pub(crate) fn catalog(&self, name: &str) -> Result<&Catalog> {
+        self.state.catalogs.at(name, self.version)
+    }
+
+    /// Exactly how many rows the version has in `catalog`, so the same on every gateway.
+    pub(crate) fn rows(&self, catalog: &Catalog) -> u64 {
+        let retracted = catalog.retracted_by(self.version);
+        let is_seen =
+            |version| version <= self.version && retracted.binary_search(&version).is_err();
+        let seen = catalog.batches.values().filter(|batch| is_seen(batch.version));
+        seen.map(|batch| batch.fingerprint.rows).sum()
+    }
+}
+
+impl fmt::Debug for Context {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "version {}", self.version)
+    }
+}

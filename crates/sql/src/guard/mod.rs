@@ -1,0 +1,11 @@
+//! Any reader can send a statement, so each step of planning is given only what it can bear.
+//!
+//! The tokens are checked before they are parsed, the syntax before it is planned, and the plan
+//! before it is optimised.
+
+mod syntax;
+mod text;
+mod weight;
+
+pub(crate) use text::parse;
+pub(crate) use weight::check_plan;

@@ -1,0 +1,95 @@
+//! How large a plan's expressions could grow, once the optimiser has written them out in full.
+//!
+//! It puts a column's definition wherever the column is used, so `SELECT x + x AS x` doubles an
+//! expression with each subquery, though the text grows by one line.
+
+use std::collections::HashMap;
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::{
+    TreeNode, TreeNodeRecursion, TreeNodeRecursion::Continue, TreeNodeVisitor,
+};
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use skyweave_error::invalid;
+use skyweave_query::carry;
+
+use super::text::read_only;
+
+/// For all that one operator computes.
+const MOST_TERMS: usize = 4000;
+
+/// The optimiser writes an `IN` of so few values as comparisons.
+const SHORT_LIST: usize = 3;
+
+/// Refuses a plan that writes, or that could grow too large.
+pub(crate) fn check_plan(plan: &LogicalPlan) -> Result<()> {
+    plan.visit_with_subqueries(&mut Weights::default()).map(drop)
+}
+
+/// The terms in each computed column so far. Of two with one name, the larger counts.
+#[derive(Default)]
+struct Weights(HashMap<String, usize>);
+
+impl Weights {
+    fn terms(&self, expression: &Expr) -> usize {
+        let mut inside = 0_usize;
+        let _ = expression.apply_children(|child| {
+            let is_listed = matches!(expression, Expr::InList(_) | Expr::ScalarFunction(_));
+            if !(is_listed && matches!(child, Expr::Literal(..))) {
+                inside = inside.saturating_add(self.terms(child));
+            }
+            Ok(Continue)
+        });
+        let copies = match expression {
+            Expr::Column(column) => return self.0.get(&column.name).copied().unwrap_or(1),
+            Expr::Alias(_) => return inside,
+            Expr::Between(_) => 2,
+            Expr::InList(list) if list.list.len() <= SHORT_LIST => list.list.len(),
+            Expr::ScalarFunction(call) if ["coalesce", "nvl"].contains(&call.name()) => 2,
+            _ => 1,
+        };
+        inside.saturating_mul(copies).saturating_add(1)
+    }
+}
+
+impl TreeNodeVisitor<'_> for Weights {
+    type Node = LogicalPlan;
+
+    fn f_up(&mut self, plan: &LogicalPlan) -> Result<TreeNodeRecursion> {
+        use LogicalPlan as P;
+        match plan {
+            P::Ddl(_) | P::Dml(_) | P::Copy(_) | P::Statement(_) => return Err(carry(read_only())),
+            P::Unnest(_) => {
+                return Err(carry(invalid!(
+                    "a statement cannot use unnest; select the list whole"
+                )));
+            }
+            P::Values(_) | P::TableScan(_) => return Ok(Continue),
+            _ => {}
+        }
+        let terms: Vec<_> = plan.expressions().iter().map(|of| self.terms(of)).collect();
+        if terms.iter().fold(0_usize, |sum, &terms| sum.saturating_add(terms)) > MOST_TERMS {
+            return Err(carry(invalid!(
+                "the statement's expressions come to over {MOST_TERMS} terms when written out; simplify them"
+            )));
+        }
+        // A union takes its names from its first input, and any other operator from its expressions.
+        let of_input = |column: usize| {
+            let fields =
+                plan.inputs().into_iter().filter_map(|input| input.schema().fields().get(column));
+            fields.filter_map(|field| self.0.get(field.name()).copied()).max().unwrap_or(1)
+        };
+        let made: Vec<_> = match plan {
+            P::Projection(_) | P::Aggregate(_) => terms,
+            P::Union(_) | P::SubqueryAlias(_) => {
+                (0..plan.schema().fields().len()).map(of_input).collect()
+            }
+            _ => Vec::new(),
+        };
+        for (field, terms) in plan.schema().fields().iter().zip(made) {
+            let most = self.0.entry(field.name().clone()).or_default();
+            *most = terms.max(*most);
+        }
+        Ok(Continue)
+    }
+}

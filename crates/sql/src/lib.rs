@@ -1,0 +1,25 @@
+//! Statements in SQL, planned onto cells.
+//!
+//! DataFusion plans and runs a statement on the gateway, but the leaves of its plan are queries
+//! that the nodes answer. On the way from text to rows:
+//!
+//! 1. `guard` refuses what is not safe to plan, and `tables` gives names their meaning.
+//! 2. DataFusion optimises. Then `cells::matching` makes each join on a distance into a match, and
+//!    `joins` refuses those of the rest that would not fit in memory.
+//! 3. `cells::absorb` moves what it can of the operators above each leaf to the nodes.
+//! 4. [`Planned`] runs what is left, and asks a [`Cluster`] for the leaves' rows.
+
+mod cells;
+mod context;
+mod estimate;
+mod guard;
+mod joins;
+mod planned;
+mod session;
+mod tables;
+mod tap;
+mod upload;
+
+pub use context::{Cluster, Context, Memory};
+pub use planned::Planned;
+pub use upload::Upload;

@@ -1,0 +1,224 @@
+//! A statement from its text to its replies.
+
+use std::collections::HashSet;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use arrow::array::{AsArray, RecordBatch, StringArray};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
+use datafusion::common::Result as SqlResult;
+use datafusion::datasource::memory::MemorySourceConfig;
+use datafusion::execution::SessionState;
+use datafusion::functions_aggregate::count::count_all;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, cast};
+use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
+use datafusion::sql::planner::SqlToRel;
+use futures::FutureExt;
+use futures::future::ready;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_protocol::{Reply, Want};
+use skyweave_query::{Task, carry, explain, relabel};
+
+use crate::cells::{CellsExec, physical_plan};
+use crate::joins::place_joins;
+use crate::session::session;
+use crate::tables::Tables;
+use crate::{Context, estimate, guard};
+
+/// A list of ten thousand ids is no help to whoever reads a plan.
+const LONGEST_LINE_BYTES: usize = 1000;
+
+/// A statement that is ready to run, once.
+pub struct Planned {
+    context: Arc<Context>,
+    session: SessionState,
+    schema: SchemaRef,
+    plan: Arc<dyn ExecutionPlan>,
+    /// Whether the plan has one row, with the number of the statement's rows.
+    is_count: bool,
+    want: Want,
+}
+
+impl Planned {
+    /// Plans `text`, without reading a row. This and all that follows can keep a thread busy.
+    pub async fn new(text: &str, context: Arc<Context>, want: Want) -> Result<Self> {
+        let planned = AssertUnwindSafe(Self::plan(text, context, want)).catch_unwind().await;
+        planned.map_err(|_| broke())?.map_err(explain)
+    }
+
+    async fn plan(text: &str, context: Arc<Context>, want: Want) -> SqlResult<Self> {
+        let session = session(&context.memory)?;
+        context.progress.send_replace(Vec::new());
+        let (mut plan, is_explain) = analyse(text, &context, &session)?;
+        let nullable = |field: &Arc<Field>| field.as_ref().clone().with_nullable(true);
+        let mut schema =
+            Arc::new(Schema::new(Vec::from_iter(plan.schema().fields().iter().map(nullable))));
+        let is_count = want == Want::Count && !is_explain;
+        if is_count {
+            plan =
+                LogicalPlanBuilder::from(plan).aggregate(None::<Expr>, [count_all()])?.build()?;
+        }
+        let plan = session.optimizer().optimize(plan, &session, |_, _| {})?;
+        let mut plan = physical_plan(&place_joins(plan, &context)?, &session).await?;
+        if is_explain {
+            schema = Arc::new(Schema::new(vec![Field::new("plan", DataType::Utf8, true)]));
+            let lines = Arc::new(StringArray::from(describe(&*plan)));
+            let rows = RecordBatch::try_new(schema.clone(), vec![lines])?;
+            plan = MemorySourceConfig::try_new_exec(&[vec![rows]], schema.clone(), None)?;
+        }
+        Ok(Self { context, session, schema, plan, is_count, want })
+    }
+
+    /// The columns of the answer. All are nullable, and no two have one name.
+    pub fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    /// The task whose pieces are the whole answer, if there is one that reads only catalogs.
+    ///
+    /// Its columns are those of [`Planned::schema`], but some may not be nullable.
+    pub fn only_task(&self) -> Result<Option<Task>> {
+        let leaf = self.plan.downcast_ref::<CellsExec>().filter(|leaf| leaf.fed.is_empty());
+        leaf.map(CellsExec::task).transpose()
+    }
+
+    /// Whether all of its leaves together read no more than so many cells.
+    pub fn reads_at_most(&self, cells: usize) -> bool {
+        let (mut pending, mut read) = (vec![&self.plan], 0);
+        while let Some(operator) = pending.pop() {
+            pending.extend(operator.children());
+            if let Some(leaf) = operator.downcast_ref::<CellsExec>() {
+                pending.extend(&leaf.fed);
+                read += estimate::cells(&leaf.scan).take(cells + 1).count();
+            }
+        }
+        read <= cells
+    }
+
+    /// Succeeds if leaving cells out would only leave their rows out, and change no other.
+    pub fn check_may_be_partial(&self) -> Result<()> {
+        if self.plan.is::<CellsExec>() && self.context.progress.borrow().len() == 1 {
+            return Ok(());
+        }
+        Err(invalid!(
+            "a partial answer to this statement could have wrong rows, and not just too few; allow one only for a plain search or match, with no aggregate, order or limit"
+        ))
+    }
+
+    /// The answer, which is complete if, and only if, the stream ends without an error.
+    pub fn replies(self) -> BoxStream<'static, Result<Reply>> {
+        let replies = match self.plan.downcast_ref::<CellsExec>() {
+            Some(leaf) => leaf.replies(self.session.task_ctx()),
+            None => self.run(),
+        };
+        let finish = move |reply: Result<Reply>| {
+            let mut reply = reply?;
+            if let Some(count) = reply.batches.first().filter(|_| self.is_count) {
+                reply.rows = count.column(0).as_primitive::<Int64Type>().value(0) as u64;
+            }
+            let batches = reply.batches.iter().filter(|_| self.want == Want::Rows);
+            let batches = batches.map(|batch| relabel(batch, &self.schema).map_err(explain));
+            Ok(Reply { batches: batches.collect::<Result<_>>()?, ..reply })
+        };
+        let replies = AssertUnwindSafe(replies.map(finish)).catch_unwind();
+        replies.map(|reply| reply.unwrap_or_else(|_| Err(broke()))).boxed()
+    }
+
+    /// The plan's rows and, in between, word of its leaves' progress.
+    fn run(&self) -> BoxStream<'static, Result<Reply>> {
+        let (plan, context) = (self.plan.clone(), self.session.task_ctx());
+        let batches = stream::once(async { execute_stream(plan, context) }).try_flatten();
+        let batches = batches.try_filter(|batch| ready(batch.num_rows() > 0)).boxed();
+        let start = (batches, self.context.progress.subscribe());
+        let replies = stream::try_unfold(start, |(mut batches, mut leaves)| async move {
+            let batch = tokio::select! {
+                biased;
+                batch = batches.try_next() => match batch.map_err(explain)? {
+                    None => return Ok(None),
+                    batch => batch,
+                },
+                Ok(()) = leaves.changed() => None,
+            };
+            let progress = {
+                let leaves = leaves.borrow_and_update();
+                leaves.iter().sum::<f64>() / leaves.len().max(1) as f64
+            };
+            let rows = batch.as_ref().map_or(0, RecordBatch::num_rows) as u64;
+            let reply =
+                Reply { batches: Vec::from_iter(batch), rows, progress, ..Reply::default() };
+            Ok(Some((reply, (batches, leaves))))
+        });
+        replies.boxed()
+    }
+}
+
+/// A panic would come again on any gateway, so it is not reported as something that may pass.
+fn broke() -> Error {
+    invalid!("the statement broke the SQL engine; write it another way, and please report this")
+}
+
+/// The statement's plan with its types settled, and whether it is only to be explained.
+fn analyse(
+    text: &str,
+    context: &Arc<Context>,
+    session: &SessionState,
+) -> SqlResult<(LogicalPlan, bool)> {
+    let tables = Tables { context, options: session.config_options() };
+    let (statement, is_explain) = guard::parse(text, &tables.all()).map_err(carry)?;
+    let plan = SqlToRel::new(&tables).sql_statement_to_plan(statement)?;
+    guard::check_plan(&plan)?;
+    let plan = session.analyzer().execute_and_check(plan, tables.options, |_, _| {})?;
+    Ok((plainly(plan)?, is_explain))
+}
+
+/// The same rows as any library can take them: text is `Utf8`, and `a.id, b.id` are `a_id, b_id`.
+fn plainly(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
+    let schema = plan.schema().clone();
+    if schema.fields().is_empty() {
+        return Err(carry(invalid!("the statement selects no columns; select at least one")));
+    }
+    let (mut seen, mut shared) = (HashSet::new(), HashSet::new());
+    shared.extend(
+        schema
+            .fields()
+            .iter()
+            .map(|field| field.name())
+            .filter(|name| !seen.insert((*name).clone())),
+    );
+    let mut columns = Vec::new();
+    for (column, field) in schema.columns().into_iter().zip(schema.fields()) {
+        let mut name = column.name.clone();
+        if let Some(table) = column.relation.as_ref().filter(|_| shared.contains(&name)) {
+            name = format!("{}_{name}", table.table());
+            while !seen.insert(name.clone()) {
+                name.push('_');
+            }
+        }
+        columns.push(match field.data_type() {
+            DataType::Utf8View | DataType::LargeUtf8 => {
+                cast(Expr::Column(column), DataType::Utf8).alias(name)
+            }
+            _ if name == column.name => Expr::Column(column),
+            _ => Expr::Column(column).alias(name),
+        });
+    }
+    LogicalPlanBuilder::from(plan).project(columns)?.build()
+}
+
+/// A line for each operator, with its inputs indented below it.
+fn describe(plan: &dyn ExecutionPlan) -> Vec<String> {
+    let mut lines = vec![displayable(plan).one_line().to_string().trim_end().to_owned()];
+    let mut inputs = plan.children();
+    if let Some(leaf) = plan.downcast_ref::<CellsExec>() {
+        lines.extend(leaf.on_nodes().into_iter().map(|step| format!("  on the nodes: {step}")));
+        inputs.extend(&leaf.fed);
+    }
+    for line in lines.iter_mut().filter(|line| line.len() > LONGEST_LINE_BYTES) {
+        line.replace_range(line.floor_char_boundary(LONGEST_LINE_BYTES).., "...");
+    }
+    lines.extend(
+        inputs.into_iter().flat_map(|input| describe(&**input)).map(|line| format!("  {line}")),
+    );
+    lines
+}

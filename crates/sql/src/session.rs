@@ -1,0 +1,50 @@
+//! DataFusion, set up for one statement: no files, no catalog of its own, and one partition.
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
+use datafusion::optimizer::Optimizer;
+use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::prelude::SessionConfig;
+
+use crate::Memory;
+
+pub(crate) fn session(memory: &Memory) -> Result<SessionState> {
+    // The nodes are the parallelism. What is left for the gateway takes one core.
+    let mut config = SessionConfig::new().with_target_partitions(1);
+    let options = config.options_mut();
+    options.sql_parser.enable_ident_normalization = false;
+    options.sql_parser.map_string_types_to_utf8view = false;
+    options.execution.enable_recursive_ctes = false;
+    // A column keeps its unit as metadata, which the two levels of plan do not pass on alike.
+    options.execution.skip_physical_aggregate_schema_check = true;
+    options.optimizer.join_reordering = false;
+    options.optimizer.enable_topk_aggregation = false;
+    options.optimizer.enable_leaf_expression_pushdown = false;
+    // These share state between operators, which may end up on different machines.
+    options.optimizer.enable_topk_dynamic_filter_pushdown = false;
+    options.optimizer.enable_join_dynamic_filter_pushdown = false;
+    options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
+
+    // The one would hide conditions from the planning onto cells, and the other would merge the
+    // half of an aggregate that goes to the nodes with the half that stays.
+    let (mut logical, mut physical) = (Optimizer::new().rules, PhysicalOptimizer::new().rules);
+    logical.retain(|rule| rule.name() != "common_sub_expression_eliminate");
+    physical.retain(|rule| rule.name() != "CombinePartialFinalAggregate");
+
+    // DataFusion's spill files have no checksums, so a bad disk could change an answer.
+    let runtime =
+        RuntimeEnvBuilder::new().with_memory_pool(memory.pool.clone()).with_disk_manager_builder(
+            DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled),
+        );
+    Ok(SessionStateBuilder::new()
+        .with_config(config)
+        .with_runtime_env(Arc::new(runtime.build()?))
+        .with_optimizer_rules(logical)
+        .with_physical_optimizer_rules(physical)
+        .with_aggregate_functions(SessionStateDefaults::default_aggregate_functions())
+        .build())
+}

@@ -1,0 +1,153 @@
+//! What the names in a statement stand for: its tables, and the functions that it may call.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion::catalog::{MemTable, TableProvider};
+use datafusion::common::{Result, TableReference};
+use datafusion::config::ConfigOptions;
+use datafusion::datasource::provider_as_source;
+use datafusion::execution::SessionStateDefaults as Defaults;
+use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner};
+use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
+use skyweave_query::{SkyFunction, carry};
+
+use crate::Context;
+use crate::cells::Scan;
+use crate::upload::UploadTable;
+
+/// None of these makes a value much larger than it is given, or depends on chance or the clock.
+const SCALARS: &str = "abs acos acosh asin asinh atan atan2 atanh cbrt ceil cos cosh cot degrees \
+    exp floor isnan iszero ln log log10 log2 nanvl pi power radians round signum sin sinh sqrt tan \
+    tanh trunc coalesce greatest least nullif nvl btrim character_length contains ends_with left \
+    lower ltrim right rtrim split_part starts_with strpos substr upper date_part date_trunc";
+
+const AGGREGATES: &str = "avg bit_and bit_or bit_xor bool_and bool_or corr count covar_pop \
+    covar_samp first_value last_value max median min percentile_cont regr_intercept regr_r2 \
+    regr_slope stddev stddev_pop sum var var_pop";
+
+struct Functions {
+    scalars: Vec<Arc<ScalarUDF>>,
+    aggregates: Vec<Arc<AggregateUDF>>,
+    windows: Vec<Arc<WindowUDF>>,
+    planners: Vec<Arc<dyn ExprPlanner>>,
+}
+
+static FUNCTIONS: LazyLock<Functions> = LazyLock::new(|| {
+    let (mut scalars, mut aggregates) =
+        (Defaults::default_scalar_functions(), Defaults::default_aggregate_functions());
+    scalars.retain(|function| SCALARS.split(' ').any(|name| name == function.name()));
+    scalars.extend(SkyFunction::all());
+    aggregates.retain(|function| AGGREGATES.split(' ').any(|name| name == function.name()));
+    let (windows, planners) =
+        (Defaults::default_window_functions(), Defaults::default_expr_planners());
+    Functions { scalars, aggregates, windows, planners }
+});
+
+pub(crate) struct Tables<'a> {
+    pub(crate) context: &'a Arc<Context>,
+    pub(crate) options: &'a ConfigOptions,
+}
+
+impl Tables<'_> {
+    /// Every table's name and columns. An upload hides a catalog of the same name.
+    pub(crate) fn all(&self) -> Vec<(&str, &SchemaRef)> {
+        let uploads = self.context.uploads.iter().map(|upload| (&*upload.name, &upload.schema));
+        let catalogs =
+            self.context.catalogs().map(|catalog| (&*catalog.name, &catalog.layout.schema));
+        let mut all: Vec<_> = uploads.chain(catalogs).collect();
+        all.sort_by_key(|(name, _)| *name);
+        all.dedup_by_key(|(name, _)| *name);
+        all
+    }
+
+    fn table(&self, reference: &TableReference) -> Result<Arc<dyn TableProvider>> {
+        match &*reference.to_string().to_lowercase() {
+            "information_schema.tables" => {
+                listing(["table_name"], self.all().into_iter().map(|(name, _)| [name.to_owned()]))
+            }
+            "information_schema.columns" => {
+                let columns = self.all().into_iter().flat_map(|(table, schema)| {
+                    let fields = schema.fields().iter();
+                    fields
+                        .map(|of| [table.to_owned(), of.name().clone(), of.data_type().to_string()])
+                });
+                listing(["table_name", "column_name", "data_type"], columns)
+            }
+            _ => {
+                let name = reference.to_string();
+                match self.context.uploads.iter().find(|upload| upload.name == name) {
+                    Some(upload) => Ok(Arc::new(UploadTable(upload.clone()))),
+                    None => Ok(Arc::new(Scan::of_catalog(self.context, &name).map_err(carry)?)),
+                }
+            }
+        }
+    }
+}
+
+fn listing<const COLUMNS: usize>(
+    names: [&str; COLUMNS],
+    rows: impl Iterator<Item = [String; COLUMNS]>,
+) -> Result<Arc<dyn TableProvider>> {
+    let rows: Vec<_> = rows.collect();
+    let column = |column: usize| {
+        Arc::new(StringArray::from_iter_values(rows.iter().map(|row| &row[column]))) as ArrayRef
+    };
+    let batch = RecordBatch::try_from_iter(names.into_iter().zip((0..).map(column)))?;
+    Ok(Arc::new(MemTable::try_new(batch.schema(), vec![vec![batch]])?))
+}
+
+fn answers_to(name: &str, own: &str, aliases: &[String]) -> bool {
+    own.eq_ignore_ascii_case(name) || aliases.iter().any(|alias| alias.eq_ignore_ascii_case(name))
+}
+
+impl ContextProvider for Tables<'_> {
+    fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
+        self.table(&name).map(provider_as_source)
+    }
+
+    fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
+        &FUNCTIONS.planners
+    }
+
+    fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
+        FUNCTIONS.scalars.iter().find(|of| answers_to(name, of.name(), of.aliases())).cloned()
+    }
+
+    fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
+        FUNCTIONS.aggregates.iter().find(|of| answers_to(name, of.name(), of.aliases())).cloned()
+    }
+
+    fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
+        FUNCTIONS.windows.iter().find(|of| answers_to(name, of.name(), of.aliases())).cloned()
+    }
+
+    fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {
+        None
+    }
+
+    fn get_variable_type(&self, _: &[String]) -> Option<DataType> {
+        None
+    }
+
+    fn options(&self) -> &ConfigOptions {
+        self.options
+    }
+
+    fn udf_names(&self) -> Vec<String> {
+        FUNCTIONS.scalars.iter().map(|function| function.name().to_owned()).collect()
+    }
+
+    fn udaf_names(&self) -> Vec<String> {
+        FUNCTIONS.aggregates.iter().map(|function| function.name().to_owned()).collect()
+    }
+
+    fn udwf_names(&self) -> Vec<String> {
+        FUNCTIONS.windows.iter().map(|function| function.name().to_owned()).collect()
+    }
+
+    fn higher_order_function_names(&self) -> Vec<String> {
+        Vec::new()
+    }
+}

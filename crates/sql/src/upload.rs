@@ -1,0 +1,157 @@
+//! A table that comes with a statement. It waits in scratch space, for it may be read many times.
+
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
+use async_trait::async_trait;
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::Result as SqlResult;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::logical_expr::{Expr, TableType};
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
+use futures::stream::{self, BoxStream, TryStreamExt};
+use skyweave_batch::{check_unpacked, stored_type, unpacked_bytes};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_query::carry;
+use skyweave_store::{Scratch, detach};
+
+/// DataFusion finds columns by name, which takes time in the square of their number.
+const MOST_COLUMNS: usize = 1000;
+
+/// Operators work on a whole batch at once, and count all of its memory against each slice of it.
+const BATCH_ROWS: usize = 8192;
+
+/// An uploaded table. It needs neither ids nor positions.
+pub struct Upload {
+    pub(crate) name: String,
+    pub(crate) schema: SchemaRef,
+    kept: Vec<Arc<(RecordBatch, Scratch)>>,
+}
+
+impl Upload {
+    /// A table with these columns, and no rows yet.
+    pub fn new(name: &str, given: &Schema) -> Result<Self> {
+        if !(1..=MOST_COLUMNS).contains(&given.fields().len()) {
+            return Err(invalid!("give the table '{name}' from 1 to {MOST_COLUMNS} columns"));
+        }
+        Ok(Self { name: name.to_owned(), schema: stored_schema(given)?, kept: Vec::new() })
+    }
+
+    /// Takes in its rows.
+    pub async fn receive(
+        &mut self,
+        mut batches: BoxStream<'static, Result<RecordBatch>>,
+        scratch: &Scratch,
+    ) -> Result<()> {
+        while let Some(batch) = batches.try_next().await? {
+            let columns = stored_columns(batch.columns(), &self.schema)?;
+            let rows =
+                RecordBatch::try_new(self.schema.clone(), columns).map_err(Error::internal)?;
+            let share = scratch.share();
+            self.kept.push(Arc::new((share.keep(rows)?, share)));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn rows(&self) -> usize {
+        self.kept.iter().map(|kept| kept.0.num_rows()).sum()
+    }
+}
+
+/// The columns that a catalog would store for `given`.
+pub(crate) fn stored_schema(given: &Schema) -> Result<SchemaRef> {
+    let stored = |field: &FieldRef| {
+        let (name, given) = (field.name(), field.data_type());
+        let stored = stored_type(given)
+            .ok_or_else(|| invalid!("column '{name}' is {given}; convert it or leave it out"))?;
+        Ok(Field::new(name, stored, true).with_metadata(field.metadata().clone()))
+    };
+    Ok(Arc::new(Schema::new(given.fields().iter().map(stored).collect::<Result<Vec<_>>>()?)))
+}
+
+/// `columns` in the types of `schema`.
+pub(crate) fn stored_columns(columns: &[ArrayRef], schema: &Schema) -> Result<Vec<ArrayRef>> {
+    let wanted = || columns.iter().zip(schema.fields());
+    let fits = |(column, field): (&ArrayRef, &FieldRef)| {
+        stored_type(column.data_type()).as_ref() == Some(field.data_type())
+    };
+    if columns.len() != schema.fields().len() || !wanted().all(fits) {
+        return Err(invalid!(
+            "a batch has other columns than its table's heading; give every batch the table's schema"
+        ));
+    }
+    let bytes = wanted().map(|(column, field)| unpacked_bytes(column, field.data_type()));
+    check_unpacked(bytes.fold(0, usize::saturating_add))?;
+    let strictly = CastOptions { safe: false, ..CastOptions::default() };
+    let convert = |(column, field): (&ArrayRef, &FieldRef)| {
+        cast_with_options(column, field.data_type(), &strictly).map_err(|cause| {
+            invalid!("cannot use column '{}' ({cause}); convert it or leave it out", field.name())
+        })
+    };
+    wanted().map(convert).collect()
+}
+
+/// `rows` in batches of a size that suits DataFusion, each with memory of its own.
+pub(crate) fn copied_in_batches(rows: RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
+    (0..rows.num_rows()).step_by(BATCH_ROWS).map(move |start| {
+        let slice = rows.slice(start, BATCH_ROWS.min(rows.num_rows() - start));
+        if slice.num_columns() == 0 {
+            return Ok(slice);
+        }
+        let columns = slice.columns().iter().map(|column| detach(column)).collect::<Result<_>>()?;
+        RecordBatch::try_new(slice.schema(), columns).map_err(Error::internal)
+    })
+}
+
+/// An upload, as DataFusion reads it.
+#[derive(Clone)]
+pub(crate) struct UploadTable(pub(crate) Arc<Upload>);
+
+#[async_trait]
+impl TableProvider for UploadTable {
+    fn schema(&self) -> SchemaRef {
+        self.0.schema.clone()
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Temporary
+    }
+
+    async fn scan(
+        &self,
+        _: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        _: &[Expr],
+        limit: Option<usize>,
+    ) -> SqlResult<Arc<dyn ExecutionPlan>> {
+        let (schema, rows) = (self.0.schema.clone(), Arc::new(self.clone()));
+        Ok(Arc::new(StreamingTableExec::try_new(schema, vec![rows], projection, [], false, limit)?))
+    }
+}
+
+impl PartitionStream for UploadTable {
+    fn schema(&self) -> &SchemaRef {
+        &self.0.schema
+    }
+
+    fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
+        // Rows that waited on disk are copied first and confirmed after, so the copies are sound.
+        let read = |kept: Arc<(RecordBatch, Scratch)>| {
+            let copies: Vec<_> = copied_in_batches(kept.0.clone()).collect();
+            kept.1.confirm().map_or_else(|error| vec![Err(error)], |()| copies)
+        };
+        let batches = stream::iter(self.0.kept.clone().into_iter().flat_map(read));
+        Box::pin(RecordBatchStreamAdapter::new(self.0.schema.clone(), batches.map_err(carry)))
+    }
+}
+
+impl fmt::Debug for UploadTable {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(&self.0.name)
+    }
+}
