@@ -1,5 +1,6 @@
 //! What the astronomers cost the visits: quiet nights beside crowded ones.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use crate::Report;
@@ -35,8 +36,16 @@ impl fmt::Display for Comparison {
         let (quiet_ms, crowded_ms) =
             (p99_of("quiet", &self.quiet)?, p99_of("crowded", &self.crowded)?);
         let small = self.crowded.iter().flat_map(Report::queries).filter(|query| query.is_small);
+        for kind in BTreeSet::from_iter(small.clone().map(|query| &query.kind)) {
+            let waits = small.clone().filter(|query| query.kind == *kind);
+            writeln!(
+                out,
+                "small {kind} queries: {}",
+                Waits::new(waits.map(|query| query.wait_ms))
+            )?;
+        }
         let small = Waits::new(small.map(|query| query.wait_ms));
-        writeln!(out, "small queries: {small}")?;
+        writeln!(out, "all small queries: {small}")?;
         write!(
             out,
             "all_right={} quiet_p99_ms={quiet_ms:.1} crowded_p99_ms={crowded_ms:.1} ratio={:.2} \

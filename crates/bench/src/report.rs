@@ -35,7 +35,7 @@ impl Report {
         self.0.iter().flat_map(|record| &record.visits)
     }
 
-    pub(crate) fn queries(&self) -> impl Iterator<Item = &QueryRecord> {
+    pub(crate) fn queries(&self) -> impl Iterator<Item = &QueryRecord> + Clone {
         self.0.iter().flat_map(|record| &record.queries)
     }
 

@@ -1,17 +1,28 @@
 //! Who gets the next free core: the waiting user who has had least of the cores lately.
 //!
-//! The same rule chooses among that user's jobs, so a small one does not wait for a huge one.
+//! The same rule chooses among that user's jobs, so a small one does not wait for a huge one. Nor
+//! does it wait while other users catch up with what the huge one had: it is given an advance.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use skyweave_protocol::User;
 
-/// Each time that every core has worked this long, half of what each has had is forgotten.
-const HALF_LIFE: Duration = Duration::from_secs(1);
+/// Each time that every core has worked this long, half of what each user has had is forgotten.
+const HALF_LIFE_FOR_USERS: Duration = Duration::from_secs(1);
+
+/// A long job that seldom gets a turn must not come to look like a new one.
+const HALF_LIFE_FOR_JOBS: Duration = Duration::from_secs(16);
+
+/// A job is young until it has had this much, which is enough for a cone or a list of targets.
+const YOUTH: Duration = Duration::from_millis(50);
+
+/// How far ahead of the others a user may get for young jobs: more than one long request takes.
+/// It is divided among those that wait, so a flood of them gains nothing.
+const ADVANCE: Duration = Duration::from_millis(250);
 
 /// Less than this is forgotten altogether.
-const NEGLIGIBLE: Duration = Duration::from_micros(100);
+const NEGLIGIBLE: Duration = Duration::from_millis(1);
 
 /// Whose turn it would be.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,24 +33,27 @@ pub(crate) struct Asker {
 }
 
 /// A place in the queue. Earlier ones are less.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Place(u64);
 
 /// The queue for some cores. Each who waits leaves a `Bell`, by which to be told of their turn.
 pub(crate) struct Turns<Bell> {
-    cores: u32,
     idle_cores: u32,
     last_place: Place,
     waiting: BTreeMap<Asker, BTreeMap<Place, Bell>>,
     users: Tally<User>,
     jobs: Tally<Asker>,
-    spent_since_fading: Duration,
 }
 
 impl<Bell> Turns<Bell> {
     pub(crate) fn new(cores: u32) -> Self {
-        let (last_place, waiting, users, jobs, spent_since_fading) = Default::default();
-        Self { cores, idle_cores: cores, last_place, waiting, users, jobs, spent_since_fading }
+        Self {
+            idle_cores: cores,
+            last_place: Place(0),
+            waiting: BTreeMap::new(),
+            users: Tally::new(HALF_LIFE_FOR_USERS * cores),
+            jobs: Tally::new(HALF_LIFE_FOR_JOBS * cores),
+        }
     }
 
     /// Whether `user` may join a queue that holds `most_waiting`. Nobody may have more places than
@@ -59,8 +73,15 @@ impl<Bell> Turns<Bell> {
     /// Gives a core to whoever is next, if there is one of each.
     pub(crate) fn call_next(&mut self) -> Option<Bell> {
         let idle_cores = self.idle_cores.checked_sub(1)?;
+        let mut young_jobs: BTreeMap<&User, u32> = BTreeMap::new();
+        for asker in self.waiting.keys().filter(|asker| self.jobs.of(asker) < YOUTH) {
+            *young_jobs.entry(&asker.user).or_default() += 1;
+        }
         let claims = self.waiting.iter().filter_map(|(asker, places)| {
-            Some((self.users.of(&asker.user), self.jobs.of(asker), *places.keys().next()?, asker))
+            let advance =
+                young_jobs.get(&asker.user).map_or(Duration::ZERO, |&jobs| ADVANCE / jobs);
+            let standing = self.users.of(&asker.user) + (ADVANCE - advance);
+            Some((standing, self.jobs.of(asker), *places.keys().next()?, asker))
         });
         let (.., place, asker) = claims.min()?;
         self.idle_cores = idle_cores;
@@ -75,12 +96,6 @@ impl<Bell> Turns<Bell> {
         self.idle_cores += 1;
         self.users.add(&asker.user, spent);
         self.jobs.add(asker, spent);
-        self.spent_since_fading += spent;
-        if self.spent_since_fading >= HALF_LIFE * self.cores {
-            self.spent_since_fading = Duration::ZERO;
-            self.users.fade();
-            self.jobs.fade();
-        }
     }
 
     fn remove(&mut self, asker: &Asker, place: Place) -> Option<Bell> {
@@ -94,21 +109,29 @@ impl<Bell> Turns<Bell> {
 }
 
 /// How much each has had lately.
-#[derive(Default)]
-struct Tally<Who>(BTreeMap<Who, Duration>);
+struct Tally<Who> {
+    spent: BTreeMap<Who, Duration>,
+    half_life: Duration,
+    spent_since_fading: Duration,
+}
 
 impl<Who: Clone + Ord> Tally<Who> {
+    fn new(half_life: Duration) -> Self {
+        Self { spent: BTreeMap::new(), half_life, spent_since_fading: Duration::ZERO }
+    }
+
     fn of(&self, who: &Who) -> Duration {
-        self.0.get(who).copied().unwrap_or_default()
+        self.spent.get(who).copied().unwrap_or_default()
     }
 
     fn add(&mut self, who: &Who, spent: Duration) {
-        *self.0.entry(who.clone()).or_default() += spent;
-    }
-
-    fn fade(&mut self) {
-        self.0.values_mut().for_each(|spent| *spent /= 2);
-        self.0.retain(|_, spent| *spent >= NEGLIGIBLE);
+        *self.spent.entry(who.clone()).or_default() += spent;
+        self.spent_since_fading += spent;
+        if self.spent_since_fading >= self.half_life {
+            self.spent_since_fading = Duration::ZERO;
+            self.spent.values_mut().for_each(|spent| *spent /= 2);
+            self.spent.retain(|_, spent| *spent >= NEGLIGIBLE);
+        }
     }
 }
 
@@ -154,8 +177,9 @@ mod tests {
     fn five_hundred_requests_of_one_user_delay_another_by_one() {
         let mut scene = Scene::new();
         (0..500).for_each(|job| scene.ask("a", job, 1, 50));
+        scene.serve(1);
         scene.ask("b", 0, 3, 10);
-        assert_eq!(scene.serve(5), "a0 b0 b0 b0 a1");
+        assert_eq!(scene.serve(4), "b0 b0 b0 a1");
     }
 
     #[test]
@@ -182,6 +206,24 @@ mod tests {
         scene.serve(10);
         scene.ask("a", 2, 2, 10);
         assert_eq!(scene.serve(5), "a2 a2 a1 a1 a1");
+    }
+
+    #[test]
+    fn a_small_job_does_not_wait_for_others_to_catch_up_with_its_user() {
+        let mut scene = Scene::new();
+        scene.ask("a", 1, 9, 200);
+        scene.ask("b", 1, 9, 60);
+        assert_eq!(scene.serve(2), "a1 b1");
+        scene.ask("a", 2, 2, 10);
+        assert_eq!(scene.serve(3), "a2 a2 b1");
+    }
+
+    #[test]
+    fn a_flood_of_small_jobs_gets_no_more_than_its_share() {
+        let mut scene = Scene::new();
+        (0..1000).for_each(|job| scene.ask("a", job, 1, 10));
+        scene.ask("b", 0, 1000, 10);
+        assert!((245..=255).contains(&scene.serve(500).matches('a').count()));
     }
 
     #[test]
