@@ -142,11 +142,11 @@ impl Gateway {
         window: Arc<Window>,
         Bundle { units, share }: Bundle,
     ) -> Result<(Piece, Room)> {
-        let room = window.room().await;
         let named = units.iter().flat_map(Unit::slices).map(|(_, slice)| slice.segment);
         let uploads: HashMap<_, _> = named
             .filter_map(|segment| Some((segment, job.uploads.get(&segment)?.clone())))
             .collect();
+        let room = window.room(uploads.values().map(|kept| batch_bytes(&kept.rows)).sum()).await;
         let carried = uploads.iter().map(|(segment, kept)| (*segment, kept.rows.clone())).collect();
         let mut piece = self.send(&job, units, share, carried).await?;
         if uploads.values().any(|kept| kept.scratch.has_spilled()) {

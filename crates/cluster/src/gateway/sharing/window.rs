@@ -38,10 +38,10 @@ impl Window {
         Self { account, piece_bytes, likely_bytes: piece_bytes.into() }
     }
 
-    /// Waits for room to ask for another piece. An empty window always has it, so that no job
-    /// waits for another's reader.
-    pub(crate) async fn room(&self) -> Room {
-        let take = || match (self.account.held(), self.likely_bytes.load(Relaxed)) {
+    /// Waits for room to send `request_bytes` and get another piece. An empty window always has it,
+    /// so that no job waits for another's reader.
+    pub(crate) async fn room(&self, request_bytes: usize) -> Room {
+        let take = || match (self.account.held(), request_bytes + self.likely_bytes.load(Relaxed)) {
             (0, bytes) => Some(self.account.overdraw(bytes)),
             (_, bytes) => self.account.try_take(bytes),
         };
@@ -66,7 +66,7 @@ mod tests {
     use super::*;
 
     fn fill(window: &Window) -> Vec<Room> {
-        std::iter::from_fn(|| window.room().now_or_never()).collect()
+        std::iter::from_fn(|| window.room(0).now_or_never()).collect()
     }
 
     #[test]
