@@ -31,16 +31,17 @@ SLOW_READERS, SLOW_USERS, SLOW_FOR_S, SLOW_ROWS_PER_S = 20, 5, 20, 200_000
 
 
 class Gateway:
-    """The cluster's first gateway, freshly started, so that its peak memory is one job's alone."""
+    """A gateway that is freshly started, so that its peak memory is one job's alone."""
 
-    def __init__(self, cluster: Cluster, cores: list[int] | None = None):
-        cluster.send(cluster.processes(name="gateway-0"), signal.SIGKILL)
+    def __init__(self, cluster: Cluster, number: int = 0, *, on_one_core: bool = False):
+        name, allowed = f"gateway-{number}", sorted(os.sched_getaffinity(0))
+        cluster.send(cluster.processes(name=name), signal.SIGKILL)
         time.sleep(1)
-        allowed = os.sched_getaffinity(0)
-        os.sched_setaffinity(0, cores or allowed)
-        cluster.start(cluster.processes(name="gateway-0"))
+        os.sched_setaffinity(0, [allowed[-1 - number]] if on_one_core else allowed)
+        cluster.start(cluster.processes(name=name))
         os.sched_setaffinity(0, allowed)
-        self.pid = cluster.processes(name="gateway-0")[0]["pid"]
+        [process] = cluster.processes(name=name)
+        self.pid, self.address = process["pid"], process["address"]
 
     def peak_mib(self) -> int:
         """The most that has been resident, mapped files included."""
@@ -53,28 +54,35 @@ class Gateway:
         return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
+def connect(cluster: Cluster, gateways: list[Gateway], user: str) -> skyweave.Sky:
+    """A connection that knows only of `gateways`."""
+    addresses = ",".join(gateway.address for gateway in gateways)
+    return skyweave.connect(f"grpc+tls://{addresses}", token=cluster.token(user))
+
+
 def pairs_of(sky: skyweave.Sky) -> skyweave.Result:
     """The large answer."""
     return sky.match("optical", "infrared", RADIUS_ARCSEC)
 
 
-def read_fast(cluster: Cluster, repeats: int, cores: list[int] | None = None) -> dict:
+def read_fast(cluster: Cluster, repeats: int, count: int, *, on_one_core: bool) -> dict:
     """Read the large answer as fast as it comes, both as a stream and into one table."""
-    gateway, pairs = Gateway(cluster, cores), pairs_of(cluster.connect())
+    gateways = [Gateway(cluster, number, on_one_core=on_one_core) for number in range(count)]
+    pairs = pairs_of(connect(cluster, gateways, "fast"))
     figures = {"pairs": pairs.count()}
     ways = {
         "batches": lambda: sum(batch.num_rows for batch in pairs.batches()),
         "to_arrow": lambda: pairs.to_arrow().num_rows,
     }
     for name, read in ways.items():
-        rates, cpu_before_s = [], gateway.cpu_s()
+        rates, cpu_before_s = [], sum(map(Gateway.cpu_s, gateways))
         for _ in range(repeats):
             start_s = time.perf_counter()
             assert read() == figures["pairs"]
             rates.append(round(figures["pairs"] / (time.perf_counter() - start_s) / 1e6, 1))
-        cpu_s = round((gateway.cpu_s() - cpu_before_s) / repeats, 2)
+        cpu_s = round((sum(map(Gateway.cpu_s, gateways)) - cpu_before_s) / repeats, 2)
         figures[name] = {"million_rows_per_s": rates, "gateway_cpu_s": cpu_s}
-    return figures | {"gateway_peak_mib": gateway.peak_mib()}
+    return figures | {"gateway_peak_mib": max(map(Gateway.peak_mib, gateways))}
 
 
 def read_slowly(cluster: Cluster, readers: int) -> dict:
@@ -83,13 +91,13 @@ def read_slowly(cluster: Cluster, readers: int) -> dict:
 
     def dawdle(number: int) -> int:
         rows = 0
-        for batch in pairs_of(cluster.connect(f"slow-{number % SLOW_USERS}")).batches():
+        for batch in pairs_of(connect(cluster, [gateway], f"slow-{number % SLOW_USERS}")).batches():
             rows += batch.num_rows
             if is_over.wait(batch.num_rows / SLOW_ROWS_PER_S) and number > 0:
                 break
         return rows
 
-    other, waits_s = cluster.connect("other"), []
+    other, waits_s = connect(cluster, [gateway], "other"), []
     with ThreadPoolExecutor(readers) as threads:
         read, end_s = threads.map(dawdle, range(readers)), time.perf_counter() + SLOW_FOR_S
         while (start_s := time.perf_counter()) < end_s:
@@ -107,12 +115,16 @@ def read_slowly(cluster: Cluster, readers: int) -> dict:
 
 def upload(cluster: Cluster) -> dict:
     """Match a table of ten million rows at 1", and compare every pair with scipy's."""
-    sky, random = cluster.connect(), np.random.default_rng(1)
-    infrared = sky.search("infrared", columns=["id", "ra", "dec"]).to_arrow().sort_by("id")
+    random = np.random.default_rng(1)
+    infrared = (
+        cluster.connect().search("infrared", columns=["id", "ra", "dec"]).to_arrow().sort_by("id")
+    )
     near = infrared.take(random.integers(infrared.num_rows, size=UPLOAD_ROWS))
     moved = {name: random.normal(near[name].to_numpy(), 1 / 3600) for name in ("ra", "dec")}
     table = pa.table({"id": np.arange(UPLOAD_ROWS)} | moved)
-    gateway, version = Gateway(cluster), sky.search("infrared").version
+    gateway = Gateway(cluster)
+    sky = connect(cluster, [gateway], "uploader")
+    version = sky.search("infrared").version
     start_s = time.perf_counter()
     pairs = sky.match(table, "infrared", 1).to_arrow()
     took_s = time.perf_counter() - start_s
@@ -131,8 +143,9 @@ def upload(cluster: Cluster) -> dict:
 def main() -> None:
     """Load a patch of the bulge, and run each job through a new gateway."""
     jobs = {
-        "fast_reader": lambda: read_fast(cluster, arguments.repeats),
-        "fast_reader_one_core_gateway": lambda: read_fast(cluster, arguments.repeats, last_core),
+        "fast_reader": lambda: read_fast(cluster, arguments.repeats, 1, on_one_core=False),
+        "one_small_gateway": lambda: read_fast(cluster, arguments.repeats, 1, on_one_core=True),
+        "four_small_gateways": lambda: read_fast(cluster, arguments.repeats, 4, on_one_core=True),
         "one_slow_reader": lambda: read_slowly(cluster, 1),
         "twenty_slow_readers": lambda: read_slowly(cluster, SLOW_READERS),
         "upload": lambda: upload(cluster),
@@ -149,10 +162,10 @@ def main() -> None:
 
     machine.pin(arguments.cores)
     arguments.work.mkdir(parents=True, exist_ok=True)
-    results, last_core = {"machine": machine.describe()}, [max(os.sched_getaffinity(0))]
+    results = {"machine": machine.describe()}
     with (
         TemporaryDirectory(prefix="answers-", dir=arguments.work.resolve()) as folder,
-        Cluster(folder, "--gateways=1", "--tls", binary=arguments.skyweave.absolute()) as cluster,
+        Cluster(folder, "--gateways=4", "--tls", binary=arguments.skyweave.absolute()) as cluster,
     ):
         os.environ["SKYWEAVE_AUTHORITY"] = cluster.description["authority"]
         cone = ",".join(map(str, PATCH))

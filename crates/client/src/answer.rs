@@ -7,17 +7,20 @@ use std::time::Instant;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::future::ready;
-use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use skyweave_error::Result;
+use futures::stream::{
+    self, BoxStream, FuturesUnordered, SelectAll, StreamExt, TryStreamExt, select_all,
+};
+use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
 use skyweave_protocol::{Reply, Run, Want};
 use skyweave_query::Question;
 use skyweave_sky::Key;
 
-use crate::call::SharedProgress;
+use crate::call::{SharedProgress, time_left};
 use crate::contiguous::contiguous;
 use crate::gateways::GatewayPeer;
 use crate::input::locate;
+use crate::stripes::left_out;
 use crate::{Call, Doubt, Input, Sky};
 
 type Replies = BoxStream<'static, Result<Reply>>;
@@ -31,6 +34,9 @@ pub struct Answer {
     version: Version,
     schema: SchemaRef,
     missing: Vec<Range<Key>>,
+    cuts: Vec<Key>,
+    /// Shared by the stripes of one reading.
+    id: Option<u64>,
     /// Tells a gateway that a table is this very answer, saved already.
     key: String,
 }
@@ -61,6 +67,8 @@ impl Answer {
             version,
             schema: prepared.schema,
             missing: Vec::new(),
+            cuts: prepared.cuts,
+            id: None,
             key,
         })
     }
@@ -123,26 +131,70 @@ impl Answer {
         saved.map_err(|error| doubt.conclude_change(error))
     }
 
-    /// All the replies to one run, as one.
+    /// All the replies, as one. A stripe whose gateway fails begins again on another.
     fn whole(&self, want: Want, mut call: Call) -> Result<Reply> {
-        let (progress, deadline) = (call.progress.clone(), call.deadline);
-        let add = |mut whole: Reply, reply: Reply| async move {
+        let (session, deadline, time_left) = (&self.sky.0.session, call.deadline, call.time_left());
+        let add = |mut whole: Reply, reply: Reply| {
             whole.rows += reply.rows;
             whole.batches.extend(reply.batches);
             whole.missing.extend(reply.missing);
-            Ok(whole)
+            ready(Ok(whole))
         };
-        let whole = self.sky.ask(&mut call, |gateway| {
-            self.send(&gateway, self.to_run(want, deadline), &progress)
-                .try_fold(Reply::default(), add)
-        });
+        let read = |(stripe, progress): (Self, SharedProgress)| {
+            session.ask_within(time_left, move |gateway| {
+                let replies = stripe.send(&gateway, stripe.to_run(want, deadline), &progress);
+                replies.try_fold(Reply::default(), add)
+            })
+        };
+        let stripes: FuturesUnordered<_> =
+            self.stripes(want, &call.progress).into_iter().map(read).collect();
+        let whole = self.sky.0.runtime.wait(&mut call, stripes.try_fold(Reply::default(), add));
         locate(whole, &self.uploads)
+    }
+
+    /// The replies as they come, from whichever gateway is the first to send rows.
+    fn stream(self, deadline: Option<Instant>, progress: SharedProgress) -> Replies {
+        let begin = async move {
+            let first = self.sky.0.session.ask_within(time_left(deadline), |gateway| {
+                // Until a reply has rows, nothing has been handed over that forbids beginning again.
+                let replies = self.send(&gateway, self.to_run(Want::Rows, deadline), &progress);
+                let mut replies =
+                    replies.try_skip_while(|reply| ready(Ok(reply.batches.is_empty()))).boxed();
+                async move { Ok((replies.try_next().await?, gateway, replies)) }
+            });
+            let (first, gateway, replies) = first.await?;
+            let next = |(gateway, mut replies): (GatewayPeer, Replies)| async move {
+                let reply = gateway.watch(replies.try_next()).await?;
+                Ok(reply.map(|reply| (reply, (gateway, replies))))
+            };
+            let all = |first| {
+                stream::iter([Ok(first)]).chain(stream::try_unfold((gateway, replies), next))
+            };
+            Ok::<_, Error>(stream::iter(first.map(all)).flatten())
+        };
+        stream::once(begin).try_flatten().boxed()
+    }
+
+    /// Answers that add up to this one, for as many gateways to send, each with its own progress.
+    fn stripes(&self, want: Want, progress: &SharedProgress) -> Vec<(Self, SharedProgress)> {
+        if want != Want::Rows || self.cuts.is_empty() {
+            return vec![(self.clone(), progress.clone())];
+        }
+        let gateways = self.sky.0.session.gateways.all().len();
+        let id = Some(uuid::Uuid::new_v4().as_u64_pair().1);
+        let stripe = |missing| (Self { missing, id, ..self.clone() }, progress.stripe());
+        left_out(&self.cuts, gateways, &self.missing).into_iter().map(stripe).collect()
     }
 
     /// An attempt that begins now.
     fn to_run(&self, want: Want, deadline: Option<Instant>) -> Run {
-        let time_left = deadline.map(|at| at.saturating_duration_since(Instant::now()));
-        Run { missing: self.missing.clone(), time_left, ..Run::new(self.question.clone(), want) }
+        let time_left = time_left(deadline);
+        Run {
+            missing: self.missing.clone(),
+            id: self.id,
+            time_left,
+            ..Run::new(self.question.clone(), want)
+        }
     }
 
     fn send(&self, gateway: &GatewayPeer, run: Run, progress: &SharedProgress) -> Replies {
@@ -164,31 +216,24 @@ pub struct Rows {
 
 enum Flow {
     NotBegun,
-    From(GatewayPeer, Replies),
+    From(SelectAll<Replies>),
     Over,
 }
 
 impl Rows {
     fn next_reply(&mut self) -> Result<Option<Reply>> {
-        let (answer, progress) = (&self.answer, self.call.progress.clone());
-        let deadline = self.call.deadline;
-        let (reply, gateway, replies) = match std::mem::replace(&mut self.flow, Flow::Over) {
-            Flow::NotBegun => answer.sky.ask(&mut self.call, |gateway| {
-                // Until a reply has rows, nothing has been handed over that forbids beginning again.
-                let replies = answer.send(&gateway, answer.to_run(Want::Rows, deadline), &progress);
-                let mut replies =
-                    replies.try_skip_while(|reply| ready(Ok(reply.batches.is_empty()))).boxed();
-                async move { Ok((replies.try_next().await?, gateway, replies)) }
-            })?,
-            Flow::From(gateway, mut replies) => {
-                let reply =
-                    answer.sky.0.runtime.wait(&mut self.call, gateway.watch(replies.try_next()))?;
-                (reply, gateway, replies)
+        let mut replies = match std::mem::replace(&mut self.flow, Flow::Over) {
+            Flow::NotBegun => {
+                let deadline = self.call.deadline;
+                let stripes = self.answer.stripes(Want::Rows, &self.call.progress).into_iter();
+                select_all(stripes.map(|(stripe, progress)| stripe.stream(deadline, progress)))
             }
+            Flow::From(replies) => replies,
             Flow::Over => return Ok(None),
         };
+        let reply = self.answer.sky.0.runtime.wait(&mut self.call, replies.try_next())?;
         if reply.is_some() {
-            self.flow = Flow::From(gateway, replies);
+            self.flow = Flow::From(replies);
         }
         Ok(reply)
     }

@@ -24,28 +24,47 @@ pub struct Progress {
 
 /// A call's progress, which its streams add to wherever they are polled.
 #[derive(Clone, Default)]
-pub(crate) struct SharedProgress(Arc<Mutex<Progress>>);
+pub(crate) struct SharedProgress {
+    own: Arc<Mutex<Progress>>,
+    stripes: Arc<Mutex<Vec<SharedProgress>>>,
+}
 
 impl SharedProgress {
     /// Begins an attempt that is to send `inputs`.
     pub(crate) fn restart(&self, inputs: &[Input]) {
         let rows_to_send = inputs.iter().map(|input| input.table.rows()).sum();
-        *self.0.lock() = Progress { rows_to_send, ..Progress::default() };
+        *self.own.lock() = Progress { rows_to_send, ..Progress::default() };
     }
 
     pub(crate) fn sent(&self, rows: usize) {
-        self.0.lock().rows_sent += rows as u64;
+        self.own.lock().rows_sent += rows as u64;
     }
 
     /// Counts some of the rows of a back-up as part of the answer.
     pub(crate) fn copied(&self, rows: u64, all_rows: u64) {
-        let mut progress = self.0.lock();
+        let mut progress = self.own.lock();
         progress.rows_answered += rows;
         progress.share_answered = progress.rows_answered as f64 / all_rows as f64;
     }
 
+    /// The progress of one of several runs that make up the answer.
+    pub(crate) fn stripe(&self) -> Self {
+        let stripe = Self::default();
+        self.stripes.lock().push(stripe.clone());
+        stripe
+    }
+
+    fn so_far(&self) -> Progress {
+        let (mut whole, stripes) = (*self.own.lock(), self.stripes.lock());
+        for stripe in stripes.iter().map(Self::so_far) {
+            whole.rows_answered += stripe.rows_answered;
+            whole.share_answered += stripe.share_answered / stripes.len() as f64;
+        }
+        whole
+    }
+
     pub(crate) fn answered(&self, reply: &Reply) {
-        let mut progress = self.0.lock();
+        let mut progress = self.own.lock();
         progress.rows_answered += reply.rows;
         progress.share_answered = reply.progress;
     }
@@ -83,7 +102,7 @@ impl Call {
     }
 
     pub(crate) fn time_left(&self) -> Option<Duration> {
-        self.deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()))
+        time_left(self.deadline)
     }
 
     /// Why the call should stop, if it should.
@@ -96,7 +115,11 @@ impl Call {
             .as_mut()
             .filter(|_| self.last_watched.is_some_and(|at| at.elapsed() >= Self::WATCH_EVERY))?;
         self.last_watched = Some(Instant::now());
-        let progress = *self.progress.0.lock();
+        let progress = self.progress.so_far();
         watcher(progress).is_break().then_some("was interrupted")
     }
+}
+
+pub(crate) fn time_left(deadline: Option<Instant>) -> Option<Duration> {
+    deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()))
 }

@@ -35,6 +35,7 @@ mod runtime;
 mod save;
 mod session;
 mod sky;
+mod stripes;
 
 pub use answer::{Answer, Rows};
 pub use call::{Call, Progress};

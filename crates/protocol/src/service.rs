@@ -174,6 +174,8 @@ pub struct Prepared {
     pub schema: SchemaRef,
     /// The only columns of each upload that need be sent.
     pub upload_columns: Vec<Vec<String>>,
+    /// If the answer may be large, keys in order at which it can be cut into runs of like size.
+    pub cuts: Vec<Key>,
 }
 
 /// One run of a query.
@@ -183,8 +185,10 @@ pub struct Run {
     pub question: Question,
     /// What is wanted of it.
     pub want: Want,
-    /// Left rows in these cells, which a survey found to be unanswerable, are left out.
+    /// Left rows in these cells are left out: they are unanswerable, or another run has them.
     pub missing: Vec<Range<Key>>,
+    /// Runs with the same id are stripes of one answer, and are cancelled together.
+    pub id: Option<u64>,
     /// After this long, nobody is waiting for it any more, and the gateway ends it.
     pub time_left: Option<Duration>,
     /// If set, the rows are stored as a table instead of being sent.
@@ -208,8 +212,8 @@ pub struct Save {
 impl Run {
     /// A run over the whole sky.
     pub fn new(question: impl Into<Question>, want: Want) -> Self {
-        let (missing, time_left, save, user) = Default::default();
-        Self { question: question.into(), want, missing, time_left, save, user }
+        let (missing, id, time_left, save, user) = Default::default();
+        Self { question: question.into(), want, missing, id, time_left, save, user }
     }
 
     /// Refuses `missing` ranges that no survey would have found, and saving less than everything.

@@ -15,6 +15,7 @@ mod sharing;
 mod sorting;
 mod staging;
 mod statement;
+mod stripes;
 mod survey;
 
 use std::collections::BTreeSet;
@@ -201,6 +202,7 @@ impl Service for Gateway {
 
     async fn metrics(self: Arc<Self>, with_nodes: bool) -> Result<Vec<Metrics>> {
         let mut metrics = if with_nodes { self.node_metrics().await } else { Vec::new() };
+        self.desk.measure();
         metrics.push(Metrics { node: None, text: telemetry::render() });
         Ok(metrics)
     }

@@ -60,6 +60,11 @@ impl Gateway {
             version,
             schema: task.schema().clone(),
             upload_columns: uploads.iter().enumerate().map(columns).collect(),
+            cuts: if uploads.is_empty() {
+                self.cuts_for(&task.binding().query, &state, version)
+            } else {
+                Vec::new()
+            },
         })
     }
 

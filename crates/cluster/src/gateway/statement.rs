@@ -63,7 +63,12 @@ impl Gateway {
         };
         let look = |planned: &Planned| planned.schema().clone();
         let (version, schema) = self.look_at(statement, uploads, look).await?;
-        Ok(Prepared { version, schema, upload_columns: uploads.iter().map(names).collect() })
+        Ok(Prepared {
+            version,
+            schema,
+            upload_columns: uploads.iter().map(names).collect(),
+            cuts: Vec::new(),
+        })
     }
 
     /// Whether `statement` reads so few cells that it need not queue with the large ones.

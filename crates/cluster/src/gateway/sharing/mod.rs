@@ -167,8 +167,13 @@ impl Desk {
 
     /// Cancels a query, and says whether there was one of that `id`.
     pub(super) fn cancel(&self, id: &str, whose: Option<&User>) -> Result<bool> {
-        let ticket = self.tickets(whose).into_iter().find(|ticket| ticket.id == id);
-        ticket.map_or(Ok(false), |ticket| ticket.cancel())
+        let mut stripes = self.tickets(whose).into_iter().filter(|ticket| ticket.id == id);
+        stripes.try_fold(false, |was_any, ticket| Ok(ticket.cancel()? || was_any))
+    }
+
+    /// Brings the gauges up to date.
+    pub(super) fn measure(&self) {
+        metrics::gauge!("skyweave_queries_running").set(self.places.held() as f64);
     }
 
     fn tickets(&self, whose: Option<&User>) -> Vec<Arc<Ticket>> {

@@ -50,7 +50,7 @@ impl Ticket {
     pub(super) fn new(run: &Run, accounts: Accounts, limits: Limits) -> Arc<Self> {
         Arc::new(Self {
             user: run.user.clone(),
-            id: format!("{:012x}", fresh_id().as_u128() % (1 << 48)),
+            id: format!("{:012x}", run.id.unwrap_or(fresh_id().as_u64_pair().1) % (1 << 48)),
             question: run.summary(),
             time_allowed: run.time_left.unwrap_or(Duration::MAX),
             ..Self::blank(accounts, limits)
