@@ -1,5 +1,6 @@
 //! The lazy answer to a query, which can be read any number of times with the same result.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::Path;
 use std::time::Instant;
@@ -25,7 +26,7 @@ use crate::{Call, Doubt, Input, Sky};
 
 type Replies = BoxStream<'static, Result<Reply>>;
 
-/// A query at a pinned version. Its rows come in no particular order.
+/// A query at a pinned version. Its rows come in no particular order, unless its SQL gives one.
 #[derive(Clone)]
 pub struct Answer {
     sky: Sky,
@@ -107,7 +108,7 @@ impl Answer {
 
     /// The rows, computed only as fast as they are read. Once some have come, a failure is final.
     pub fn rows(&self, call: Call) -> Rows {
-        Rows { flow: Flow::NotBegun, batches: Vec::new(), call, answer: self.clone() }
+        Rows { flow: Flow::NotBegun, batches: VecDeque::new(), call, answer: self.clone() }
     }
 
     /// Writes the rows to a Parquet or CSV file, which appears only if it is whole, and counts them.
@@ -209,7 +210,7 @@ impl Answer {
 /// An answer's rows as they come. It is whole if, and only if, it ends without an error.
 pub struct Rows {
     flow: Flow,
-    batches: Vec<RecordBatch>,
+    batches: VecDeque<RecordBatch>,
     call: Call,
     answer: Answer,
 }
@@ -245,10 +246,15 @@ impl Iterator for Rows {
     fn next(&mut self) -> Option<Self::Item> {
         while self.batches.is_empty() {
             match locate(self.next_reply(), &self.answer.uploads).transpose()? {
-                Ok(reply) => self.batches = reply.batches,
+                Ok(reply) => self.batches = reply.batches.into(),
                 Err(error) => return Some(Err(error)),
             }
         }
-        self.batches.pop().map(Ok)
+        // One reply may last a slow reader for minutes, in which its progress should still be shown.
+        if let Err(error) = self.call.check() {
+            (self.flow, self.batches) = (Flow::Over, VecDeque::new());
+            return Some(Err(error));
+        }
+        self.batches.pop_front().map(Ok)
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use skyweave_error::{Error, Result};
 use skyweave_protocol::Reply;
 
 use crate::Input;
@@ -105,8 +106,14 @@ impl Call {
         time_left(self.deadline)
     }
 
-    /// Why the call should stop, if it should.
-    pub(crate) fn interruption(&mut self) -> Option<&'static str> {
+    /// Lets the watcher look, if it is time, and fails if the call should stop.
+    pub(crate) fn check(&mut self) -> Result<()> {
+        self.interruption().map_or(Ok(()), |reason| {
+            Err(Error::Unavailable(format!("the call {reason}; make it again, allowing it longer")))
+        })
+    }
+
+    fn interruption(&mut self) -> Option<&'static str> {
         if self.time_left() == Some(Duration::ZERO) {
             return Some("timed out");
         }

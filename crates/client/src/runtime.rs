@@ -45,11 +45,7 @@ impl Runtime {
         }
         let mut work = pin!(work);
         loop {
-            if let Some(reason) = call.interruption() {
-                return Err(Error::Unavailable(format!(
-                    "the call {reason}; make it again, allowing it longer"
-                )));
-            }
+            call.check()?;
             // The watcher runs outside the runtime, so that it may make calls of its own.
             let slice =
                 call.time_left().map_or(Call::WATCH_EVERY, |left| left.min(Call::WATCH_EVERY));
