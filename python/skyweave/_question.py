@@ -69,8 +69,28 @@ class Question(NamedTuple):
                 (side, _arguments.text("where", sql))
                 for side, sql in _by_side("where", where, sides)
             ],
-            None if at is None else _arguments.integer("at", at, 0, 2**64 - 1),
+            _version(at),
         )
+
+
+class Statement(NamedTuple):
+    """SQL, and what it calls each upload."""
+
+    text: str
+    uploads: list[str]
+    at: int | None
+
+    @classmethod
+    def checked(cls, text: object, tables: object, at: object) -> "Statement":
+        """From the arguments of `Sky.sql`."""
+        if not isinstance(tables, Mapping):
+            raise wrong("tables", tables, "give a dict from names to tables")
+        names = [_arguments.text("a key of tables", name) for name in tables]
+        return cls(_arguments.text("text", text), names, _version(at))
+
+
+def _version(at: object) -> int | None:
+    return None if at is None else _arguments.integer("at", at, 0, 2**64 - 1)
 
 
 def _by_side(name: str, value: object, sides: tuple[str, ...]) -> list[tuple[str | None, object]]:

@@ -1,4 +1,4 @@
-"""The lazy answer to a match or a search."""
+"""The lazy answer to a match, a search or a statement."""
 
 from __future__ import annotations
 
@@ -17,10 +17,10 @@ if TYPE_CHECKING:
 
 
 class Result:
-    """Exactly the answer at one version, in no particular order.
+    """Exactly the answer at one version, in no particular order unless its SQL gives one.
 
     Nothing is computed until it is read, and each reading computes it again. A method's `timeout`
-    is by default the one given to `match` or `search`, counted afresh.
+    is by default the one given to `match`, `search` or `sql`, counted afresh.
 
     >>> pairs = sky.match("optical", "infrared", radius=2.0)
     >>> pairs.count()

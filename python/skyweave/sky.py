@@ -10,7 +10,7 @@ from typing import Any, Literal
 from skyweave import _arguments, _native
 from skyweave._arguments import flag, integer, radius_arcsec, text, timeout_seconds, wrong
 from skyweave._call import Call
-from skyweave._question import Pairing, Question
+from skyweave._question import Pairing, Question, Statement
 from skyweave._tables import Names, is_catalog_name, sending
 from skyweave.errors import InvalidInput, OutcomeUnknown, Unavailable
 from skyweave.records import Catalog, Receipt, RunningQuery
@@ -31,7 +31,7 @@ def open(
         folder: Where the store is kept.
         rows_per_cell: A cell with more rows splits. It tunes speed, and changes no answer.
         margin: The margin of new catalogs, in arcseconds. It changes no answer either.
-        progress: Whether calls draw a bar on standard error. By default they do on a terminal,
+        progress: Whether calls draw a bar. By default they do on a terminal and in a notebook,
             once they have taken a second.
     """
     progress = None if progress is None else flag("progress", progress)
@@ -234,6 +234,55 @@ class Sky:
         question = Question.checked(text("catalog", catalog), None, region, columns, where, at)
         return self._ask(catalog, question, [], allow_partial, timeout, progress)
 
+    def sql(
+        self,
+        text: str,
+        *,
+        tables: Mapping[str, Any] | None = None,
+        at: int | None = None,
+        allow_partial: bool = False,
+        timeout: float | None = None,
+        progress: bool | None = None,
+    ) -> Result:
+        """The answer to one read-only statement, in which each catalog is a table.
+
+        Args:
+            text: The SQL. A cross-match is a join on `separation_arcsec`.
+            tables: More tables that it may name, which are not stored.
+            at, allow_partial: As for `match`.
+
+        >>> sky.sql("SELECT id FROM optical WHERE mag < 20 ORDER BY mag").to_arrow().to_pydict()
+        {'id': [3, 1]}
+        >>> targets = {"name": ["Vega", "ours"], "ra": [279.23, 10.0], "dec": [38.78, 20.0]}
+        >>> sky.sql(
+        ...     "SELECT t.name, o.mag FROM targets t JOIN optical o"
+        ...     " ON separation_arcsec(t.ra, t.dec, o.ra, o.dec) <= 1",
+        ...     tables={"targets": targets},
+        ... ).to_arrow().to_pylist()
+        [{'name': 'ours', 'mag': 18.5}]
+        """
+        tables = {} if tables is None else tables
+        statement = Statement.checked(text, tables, at)
+        uploads = [(f"tables[{name!r}]", table, Names()) for name, table in tables.items()]
+        return self._ask("sql", statement, uploads, allow_partial, timeout, progress)
+
+    def explain(
+        self,
+        text: str,
+        *,
+        tables: Mapping[str, Any] | None = None,
+        at: int | None = None,
+        timeout: float | None = None,
+    ) -> str:
+        """How `sql` would answer a statement, as lines to print. It is not run.
+
+        >>> print(sky.explain("SELECT count(*) FROM optical"))  # doctest: +ELLIPSIS
+        x
+        """
+        text = f"EXPLAIN {_arguments.text('text', text)}"
+        plan = self.sql(text, tables=tables, at=at, timeout=timeout).to_arrow()
+        return "\n".join(line.rstrip() for line in plan["plan"].to_pylist())
+
     def catalogs(self, *, timeout: float | None = None) -> list[Catalog]:
         """Every catalog, in order of name.
 
@@ -345,7 +394,7 @@ class Sky:
     def _ask(
         self,
         label: str,
-        question: Question,
+        question: Question | Statement,
         uploads: list[tuple[str, Any, Names]],
         allow_partial: object,
         timeout: object,

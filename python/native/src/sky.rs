@@ -8,7 +8,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use skyweave_client::{
     self as client, Batch, CatalogSummary, Condition, Find, Join, Keep, Part, Query, Radius,
-    Receipt, Running, Side, Source, TilingPolicy, Version,
+    Receipt, Running, Side, Source, Statement, TilingPolicy, Version,
 };
 
 use crate::answer::Answer;
@@ -126,19 +126,31 @@ impl Sky {
     fn query(
         &self,
         python: Python<'_>,
-        question: Question<'_>,
+        question: Asked<'_>,
         uploads: Vec<Bound<'_, Table>>,
         allow_partial: bool,
         waiter: Waiter,
     ) -> PyResult<Answer> {
-        let query = question.into_query()?;
+        let question: client::Question = match question {
+            Asked::Query(query) => query.into_query()?.into(),
+            Asked::Statement { text, uploads, at } => {
+                Statement { text, uploads, at: at.map(Version) }.into()
+            }
+        };
         let uploads = uploads.iter().map(|table| table.get().0.clone()).collect();
         let answer = waiter.wait(python, || {
-            let answer = self.0.query(query, uploads, waiter.call())?;
+            let answer = self.0.query(question, uploads, waiter.call())?;
             if allow_partial { answer.allow_partial(waiter.call()) } else { Ok(answer) }
         });
         answer.map(Answer)
     }
+}
+
+/// From a `skyweave._question.Statement`, or else its `Question`.
+#[derive(FromPyObject)]
+enum Asked<'py> {
+    Statement { text: String, uploads: Vec<String>, at: Option<u64> },
+    Query(Question<'py>),
 }
 
 /// From a `skyweave._question.Question`.
