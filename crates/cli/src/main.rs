@@ -5,6 +5,7 @@ mod commands;
 mod config;
 mod exit;
 mod input;
+mod pages;
 mod signals;
 mod terminal;
 mod watch;

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
@@ -33,12 +34,16 @@ impl Watch {
 
     /// A call that shows its tables being read, and then `doing`. Its bar goes when it does.
     pub(crate) fn call_with_bar(&self, doing: &'static str) -> Call {
-        let bar = Bar::new();
+        self.call_with(Arc::new(Bar::new()), doing)
+    }
+
+    /// Likewise, on a bar that the caller has a share in.
+    pub(crate) fn call_with(&self, bar: Arc<Bar>, doing: &'static str) -> Call {
         self.watched(move |progress| match progress.rows_to_send {
             Some(rows) if progress.rows_sent < rows => {
                 bar.show("reading", progress.rows_sent as f64 / rows as f64, progress.rows_sent);
             }
-            Some(rows) if progress.share_answered == 0.0 => bar.show("arranging", 1.0, rows),
+            Some(rows @ 1..) if progress.share_answered == 0.0 => bar.show("arranging", 1.0, rows),
             _ => bar.show(doing, progress.share_answered, progress.rows_answered),
         })
     }
@@ -77,6 +82,11 @@ impl Bar {
         self.0.set_prefix(doing);
         self.0.set_position((share * BAR_STEPS as f64) as u64);
         self.0.set_message(terminal::rows(rows));
+    }
+
+    /// Takes the bar away while `print` writes to the same terminal.
+    pub(crate) fn above<T>(&self, print: impl FnOnce() -> T) -> T {
+        self.0.suspend(print)
     }
 
     pub(crate) fn wipe(&self) {

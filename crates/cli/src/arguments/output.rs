@@ -2,18 +2,19 @@
 
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use skyweave_client::Answer;
 use skyweave_error::Result;
 use skyweave_formats::write_csv;
 
-use crate::watch::Watch;
-use crate::{signals, terminal};
+use crate::watch::{Bar, Watch};
+use crate::{pages, signals, terminal};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Output")]
 pub(crate) struct OutputOptions {
-    /// Write a .parquet, .csv or .tsv file, instead of CSV on standard output
+    /// Write a .parquet, .csv or .tsv file. Without this, a terminal gets a table and a pipe CSV
     #[arg(short, long, value_name = "FILE")]
     output: Option<PathBuf>,
     /// Print only the number of rows
@@ -59,10 +60,14 @@ impl OutputOptions {
             terminal::print(rows)?;
             return Ok(format!("counted {}", terminal::rows(rows)));
         }
-        // A bar would be drawn among the rows.
-        let call =
-            if io::stdout().is_terminal() { watch.call() } else { watch.call_with_bar(doing) };
-        let mut batches = answer.rows(call);
+        if io::stdout().is_terminal() {
+            let bar = Arc::new(Bar::new());
+            let batches = answer.rows(watch.call_with(bar.clone(), doing));
+            let rows =
+                pages::print(answer.schema(), batches, |page| bar.above(|| terminal::print(page)))?;
+            return Ok(format!("printed {}", terminal::rows(rows)));
+        }
+        let mut batches = answer.rows(watch.call_with_bar(doing));
         // Bad input fails before the first batch, and should not leave a header that looks whole.
         let first = batches.next().transpose()?;
         let batches = first.into_iter().map(Ok).chain(batches);

@@ -69,8 +69,7 @@ impl SideOptions {
         files.iter().for_each(InputFile::announce);
         let (sky, _folder) = match sky {
             Some(sky) => (sky, None),
-            None => TemporaryFolder::create(&scratch_parent(output), |folder| Sky::open(folder))
-                .map(|(sky, folder)| (sky, Some(folder)))?,
+            None => temporary_store(output).map(|(sky, folder)| (sky, Some(folder)))?,
         };
         Ok(Sides { sky, sources, files, _folder })
     }
@@ -96,12 +95,7 @@ impl SideOptions {
             }
             return Ok(Source::Catalog(name));
         }
-        if output.is_some_and(|output| is_within(output, path)) {
-            return Err(invalid!(
-                "the output would overwrite the input {}; choose another name",
-                path.display()
-            ));
-        }
+        check_output(output, path)?;
         let twin = files.first().filter(|left| is_same_file(&left.path, path));
         let table = twin.map_or_else(|| Table::open(path), |twin| Ok(twin.input.table.clone()))?;
         let input = Input { table, names: self.both.names(own) };
@@ -136,14 +130,23 @@ fn is_same_file(one: &Path, other: &Path) -> bool {
     matches!((one.canonicalize(), other.canonicalize()), (Ok(one), Ok(other)) if one == other)
 }
 
+pub(crate) fn check_output(output: Option<&Path>, input: &Path) -> Result<()> {
+    if output.is_some_and(|output| is_within(output, input)) {
+        let input = input.display();
+        return Err(invalid!("the output would overwrite the input {input}; choose another name"));
+    }
+    Ok(())
+}
+
 /// Whether `file` is `input`, or is already one of the files in that folder.
 fn is_within(file: &Path, input: &Path) -> bool {
     matches!((file.canonicalize(), input.canonicalize()), (Ok(file), Ok(input)) if file.starts_with(&input))
 }
 
 /// A large match spills to its store, and the system's temporary folder is often memory.
-fn scratch_parent(output: Option<&Path>) -> PathBuf {
+pub(crate) fn temporary_store(output: Option<&Path>) -> Result<(Sky, TemporaryFolder)> {
     let chosen = env::var_os("TMPDIR").filter(|folder| !folder.is_empty()).map(PathBuf::from);
     let beside = output.and_then(Path::parent).map(|folder| Path::new(".").join(folder));
-    chosen.or(beside).unwrap_or_else(env::temp_dir)
+    let parent = chosen.or(beside).unwrap_or_else(env::temp_dir);
+    TemporaryFolder::create(&parent, |folder| Sky::open(folder))
 }

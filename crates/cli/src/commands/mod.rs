@@ -12,6 +12,7 @@ mod queries;
 mod search;
 mod secrets;
 mod servers;
+mod sql;
 mod synth;
 mod verify;
 
@@ -24,6 +25,7 @@ pub(crate) enum Command {
     Match(cross_match::Match),
     Ingest(ingest::Ingest),
     Search(search::Search),
+    Sql(sql::Sql),
     Catalogs(catalogs::Catalogs),
     Queries(queries::Queries),
     Cancel(queries::Cancel),
@@ -57,6 +59,7 @@ impl Command {
             Self::Match(command) => command.run()?,
             Self::Ingest(command) => command.run()?,
             Self::Search(command) => command.run()?,
+            Self::Sql(command) => command.run()?,
             Self::Catalogs(command) => command.run()?,
             Self::Queries(command) => command.run()?,
             Self::Cancel(command) => command.run()?,

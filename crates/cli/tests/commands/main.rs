@@ -6,6 +6,7 @@ mod bench;
 mod failures;
 mod matching;
 mod signals;
+mod sql;
 mod storing;
 mod synth;
 mod verify;

@@ -1,0 +1,84 @@
+//! `skyweave sql`: the answer to one statement, about catalogs, files or both.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use skyweave_client::{Input, Statement, Table, Version};
+use skyweave_error::{Result, invalid};
+use skyweave_formats::Format;
+
+use crate::arguments::{OutputOptions, StoreOptions, check_output, temporary_store};
+
+const EXAMPLES: &str = "\
+Files alone need no store. Their temporary one is in TMPDIR, or else beside the output.
+
+Examples:
+  skyweave sql 'SELECT floor(mag) AS mag, count(*) FROM optical GROUP BY 1 ORDER BY 1' --store sky
+  skyweave sql 'SELECT * FROM t ORDER BY mag LIMIT 10' --table t=targets.csv
+  skyweave sql partners.sql --table t=targets.csv --store sky -o partners.parquet";
+
+/// Answer one read-only statement in SQL
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Sql {
+    /// The statement, a file that holds it, or - for standard input
+    #[arg(allow_hyphen_values = true)]
+    statement: String,
+    /// Let it call a Parquet or CSV file, or a folder of them, by this name. Nothing is stored
+    #[arg(long = "table", value_name = "NAME=FILE", value_parser = named_file)]
+    tables: Vec<(String, PathBuf)>,
+    /// Ask the store as it was at this version
+    #[arg(long, value_name = "VERSION")]
+    at: Option<u64>,
+    #[command(flatten)]
+    store: StoreOptions,
+    #[command(flatten)]
+    output: OutputOptions,
+}
+
+impl Sql {
+    pub(crate) fn run(self) -> Result<()> {
+        let (text, output) = (self.text()?, self.output.file());
+        let watch = self.store.watch();
+        output.map(Format::of).transpose()?;
+        let open = |(name, path): &(String, PathBuf)| {
+            check_output(output, path)?;
+            Ok((name.clone(), Input::from(Table::open(path)?)))
+        };
+        let (uploads, inputs) = self.tables.iter().map(open).collect::<Result<_>>()?;
+        let (folder, sky) = if self.store.is_given() || self.tables.is_empty() {
+            (None, self.store.open()?)
+        } else {
+            temporary_store(output).map(|(sky, folder)| (Some(folder), sky))?
+        };
+        let statement = Statement { text, uploads, at: self.at.map(Version) };
+        let answer = sky.query(statement, inputs, watch.call())?;
+        let version = answer.version();
+        let done = self.output.deliver(answer, "querying", &watch)?;
+        match folder {
+            Some(_) => watch.summarize(done),
+            None => watch.summarize(format_args!("{done} at version {version}")),
+        }
+        Ok(())
+    }
+
+    /// No statement is a single word, so such a word is a file's name even if the file is missing.
+    fn text(&self) -> Result<String> {
+        let given = self.statement.as_str();
+        let read = match given {
+            "-" => io::read_to_string(io::stdin()),
+            _ if given.contains(char::is_whitespace) && !Path::new(given).is_file() => {
+                Ok(given.to_owned())
+            }
+            _ => fs::read_to_string(given),
+        };
+        read.map_err(|cause| {
+            invalid!("cannot read {given} ({cause}); give a file of SQL, or a statement in quotes")
+        })
+    }
+}
+
+fn named_file(given: &str) -> Result<(String, PathBuf), &'static str> {
+    let parts = given.split_once('=').filter(|(name, path)| !name.is_empty() && !path.is_empty());
+    parts.map(|(name, path)| (name.into(), path.into())).ok_or("write it as targets=targets.csv")
+}
