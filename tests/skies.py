@@ -40,6 +40,16 @@ def all_sky(seed, rows, first_id=0):
     )
 
 
+def knot(rows=1_000_000):
+    """So many rows so close together that no test could wait for their pairs."""
+    ra, dec, mag = np.random.default_rng(0).uniform(1, 1.001, (3, rows))
+    return pa.table({"id": np.arange(rows), "ra": ra, "dec": dec, "mag": mag})
+
+
+ENDLESS_SUM = """SELECT sum(a.mag * b.mag) FROM knot a
+                 JOIN knot b ON separation_arcsec(a.ra, a.dec, b.ra, b.dec) <= 10"""
+
+
 def with_column(table, name, values):
     return table.set_column(table.schema.get_field_index(name), name, pa.array(values))
 
