@@ -52,15 +52,16 @@ class Cluster:
     def health(self):
         return json.loads(self.operate("health", "--json").stdout)
 
-    def token(self, user):
-        """A token with which `user` may read."""
+    def token(self, user, rights="read"):
+        """A token with which `user` may read, or has other `rights`."""
         line = [self.binary, "token", "--secrets", Path(self.folder, "secrets"), "--user", user]
-        return subprocess.check_output([*line, "--rights", "read"], text=True).strip()
+        return subprocess.check_output([*line, "--rights", rights], text=True).strip()
 
     def connect(self, user=None):
         """Connects as the operator, or as a `user` who may only read."""
         token = self.token(user) if user else self.description["token"]
-        return skyweave.connect(self.description["url"], token=token)
+        authority = self.description.get("authority")
+        return skyweave.connect(self.description["url"], token=token, authority=authority)
 
     def processes(self, **wanted):
         """The processes that have these fields, such as `role="node"`."""

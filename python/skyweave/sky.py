@@ -276,12 +276,12 @@ class Sky:
     ) -> str:
         """How `sql` would answer a statement, as lines to print. It is not run.
 
-        >>> print(sky.explain("SELECT count(*) FROM optical"))  # doctest: +ELLIPSIS
-        x
+        >>> "on the nodes" in sky.explain("SELECT avg(mag) FROM optical")
+        True
         """
         text = f"EXPLAIN {_arguments.text('text', text)}"
         plan = self.sql(text, tables=tables, at=at, timeout=timeout).to_arrow()
-        return "\n".join(line.rstrip() for line in plan["plan"].to_pylist())
+        return "\n".join(plan["plan"].to_pylist())
 
     def catalogs(self, *, timeout: float | None = None) -> list[Catalog]:
         """Every catalog, in order of name.

@@ -20,6 +20,9 @@ use tonic::{Code, Request, Response, Status, Streaming};
 
 use crate::parcel::{LARGEST_PARCEL_BYTES, open, or_error, pack};
 
+/// The one method of Flight's that exchanges use.
+pub(crate) const PATH: &str = "/arrow.flight.protocol.FlightService/DoExchange";
+
 /// Parcels on their way out. An error is sent as a parcel too.
 pub(crate) type Outbox = BoxStream<'static, Result<FlightData>>;
 

@@ -3,9 +3,11 @@
 //! Every call is one Arrow Flight exchange of parcels, except that units travel as a DataFusion
 //! plan to the node's `datafusion-distributed` worker. Nothing here retries or decides anything:
 //! a failure of the link is an error like any other, and the caller knows what to do about it.
+//! Flight's other methods, on a gateway's port only, are Flight SQL.
 
 mod door;
 mod exchange;
+mod flight_sql;
 mod gateway;
 mod link;
 mod node;

@@ -77,7 +77,11 @@ pub(crate) fn open<Note: DeserializeOwned>(parcel: FlightData) -> Result<Content
     Ok(Ok((note, batches)))
 }
 
-fn read_stream(mut stream: Buffer, batches: &mut Vec<RecordBatch>) -> Result<(), ArrowError> {
+/// Adds the batches of a stranger's Arrow stream. It may panic, so it must be contained.
+pub(crate) fn read_stream(
+    mut stream: Buffer,
+    batches: &mut Vec<RecordBatch>,
+) -> Result<(), ArrowError> {
     check_sizes(&stream)?;
     let mut decoder = StreamDecoder::new();
     while !stream.is_empty() {

@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod access;
+mod flight_sql;
 mod lifecycle;
 mod ports;
 mod priority;

@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
+use arrow_flight::flight_service_client::FlightServiceClient;
+use arrow_flight::{Action, Criteria, Empty, FlightDescriptor, Ticket};
 use skyweave_client::{Error, Query, Source};
 use skyweave_ledger::{Change, Contents, Origin, Version};
 use skyweave_protocol::Shipment;
@@ -19,6 +21,8 @@ use tokio::runtime::Runtime;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ClientConnection, StreamOwned};
+use tonic::transport::Endpoint;
+use tonic::{Code, Request};
 
 use crate::access::{get, trusting};
 use crate::{SMALL, Site, processes, text};
@@ -71,7 +75,9 @@ fn no_port_serves_a_caller_without_credentials() {
                     "ledger" => check_certificates(&site, address, &LEDGER),
                     _ => tokens.into_iter().for_each(|token| {
                         let verdicts = if address == text(process, "address") {
-                            served_calls(&site, address, is_encrypted, token)
+                            [served_calls, served_flight_sql]
+                                .map(|served| served(&site, address, is_encrypted, token))
+                                .concat()
                         } else {
                             assert!(text(process, "http").ends_with(address), "{address} is new");
                             let reply = get(
@@ -218,4 +224,45 @@ fn served_calls(site: &Site, address: &str, is_encrypted: bool, token: Option<&s
         ]
     });
     refusals.map(|refusal| !matches!(refusal, Some(Error::Denied(_)))).into()
+}
+
+/// Likewise for each of Flight's other methods, even those that go on to refuse everybody.
+fn served_flight_sql(
+    site: &Site,
+    address: &str,
+    is_encrypted: bool,
+    token: Option<&str>,
+) -> Vec<bool> {
+    let scheme = if is_encrypted { "https" } else { "http" };
+    let mut endpoint = Endpoint::from_shared(format!("{scheme}://{address}")).unwrap();
+    if is_encrypted {
+        let tls = client_tls(Some(&site.path("c/secrets/authority.pem"))).unwrap();
+        endpoint = endpoint.tls_config(tls).unwrap();
+    }
+    let bearer = |mut request: Request<()>| {
+        if let Some(token) = token {
+            request
+                .metadata_mut()
+                .insert("authorization", format!("Bearer {token}").parse().unwrap());
+        }
+        Ok(request)
+    };
+    let refusals = Runtime::new().unwrap().block_on(async {
+        let channel = endpoint.connect().await.unwrap();
+        let mut port = FlightServiceClient::with_interceptor(channel, bearer);
+        [
+            port.handshake(futures::stream::empty()).await.err(),
+            port.list_flights(Criteria::default()).await.err(),
+            port.get_flight_info(FlightDescriptor::default()).await.err(),
+            port.poll_flight_info(FlightDescriptor::default()).await.err(),
+            port.get_schema(FlightDescriptor::default()).await.err(),
+            port.do_get(Ticket::default()).await.err(),
+            port.do_put(futures::stream::empty()).await.err(),
+            port.do_action(Action::default()).await.err(),
+            port.list_actions(Empty {}).await.err(),
+        ]
+    });
+    refusals
+        .map(|refusal| refusal.is_none_or(|status| status.code() != Code::Unauthenticated))
+        .into()
 }

@@ -19,7 +19,7 @@ use tracing::Instrument;
 
 use super::{Request, receive_series, receive_shipment, send_series, send_shipment};
 use crate::exchange::{self, Handler, Inbox, Outbox, single};
-use crate::{door, link};
+use crate::{door, flight_sql, link};
 
 /// Serves `gateway` until the listener fails. Without `tls`, the listener must be on loopback.
 pub async fn serve_gateway(
@@ -29,9 +29,13 @@ pub async fn serve_gateway(
     tls: Option<ServerTlsConfig>,
 ) -> Result<()> {
     check_exposure(listener.local_addr().map_err(Error::internal)?, tls.is_some())?;
-    let port = exchange::service(Port { gateway, tokens });
+    let routes = flight_sql::routes(gateway.clone(), tokens.clone())
+        .into_axum_router()
+        .route_service(exchange::PATH, exchange::service(Port { gateway, tokens }));
     let serve = |incoming| {
-        Ok(link::server(tls.clone())?.add_service(port.clone()).serve_with_incoming(incoming))
+        Ok(link::server(tls.clone())?
+            .add_routes(routes.clone().into())
+            .serve_with_incoming(incoming))
     };
     door::serve(listener, serve).await
 }

@@ -1,0 +1,84 @@
+//! Who is calling, and for how long they will wait.
+
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD_NO_PAD as BASE64;
+use skyweave_error::Error;
+use skyweave_protocol::User;
+use skyweave_security::{Right, Tokens};
+use tokio::time::Instant;
+use tonic::{Code, Request, Status};
+
+use super::status::status;
+
+/// The sender of a request that was admitted.
+#[derive(Clone)]
+pub(super) struct Caller {
+    pub(super) user: User,
+    pub(super) token: String,
+    deadline: Option<Instant>,
+}
+
+impl Caller {
+    pub(super) fn of<T>(request: &Request<T>) -> Result<Self, Status> {
+        let caller = request.extensions().get().cloned();
+        caller.ok_or_else(|| status(Error::internal("a call was not admitted")))
+    }
+
+    pub(super) fn time_left(&self) -> Option<Duration> {
+        self.deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()))
+    }
+
+    /// To a gateway, a run whose time is up is unavailable. gRPC has a code of its own for that.
+    pub(super) fn status(&self, error: Error) -> Status {
+        let status = status(error);
+        if status.code() == Code::Unavailable && self.time_left() == Some(Duration::ZERO) {
+            return Status::deadline_exceeded(status.message());
+        }
+        status
+    }
+}
+
+/// Lets a request through with its [`Caller`], if its token has the right to read.
+pub(super) fn admit(tokens: &Tokens, mut request: Request<()>) -> Result<Request<()>, Status> {
+    let header = |name| request.metadata().get(name).and_then(|value| value.to_str().ok());
+    let token = header("authorization").and_then(token_in).unwrap_or_default();
+    let holder = tokens.check(Some(&token), Right::Read).map_err(|error| match error {
+        Error::Denied(why) if tokens.identify(Some(&token)).is_err() => {
+            Status::unauthenticated(why)
+        }
+        other => status(other),
+    })?;
+    let timeout = header("grpc-timeout").and_then(duration_in);
+    let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+    request.extensions_mut().insert(Caller { user: holder.user.as_str().into(), token, deadline });
+    Ok(request)
+}
+
+/// A bearer token, or the password of any user name. Some drivers pad their base64, and some don't.
+fn token_in(authorization: &str) -> Option<String> {
+    match authorization.split_once(' ')? {
+        ("Bearer", token) => Some(token.to_owned()),
+        ("Basic", pair) => {
+            let pair = String::from_utf8(BASE64.decode(pair.trim_end_matches('=')).ok()?).ok()?;
+            Some(pair.rsplit_once(':')?.1.to_owned())
+        }
+        _ => None,
+    }
+}
+
+/// gRPC writes a timeout as a count and one letter for its unit.
+fn duration_in(timeout: &str) -> Option<Duration> {
+    let (count, unit) = timeout.split_at_checked(timeout.len().checked_sub(1)?)?;
+    let unit = match unit {
+        "H" => Duration::from_hours(1),
+        "M" => Duration::from_mins(1),
+        "S" => Duration::from_secs(1),
+        "m" => Duration::from_millis(1),
+        "u" => Duration::from_micros(1),
+        "n" => Duration::from_nanos(1),
+        _ => return None,
+    };
+    unit.checked_mul(count.parse().ok()?)
+}

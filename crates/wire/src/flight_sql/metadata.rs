@@ -1,0 +1,67 @@
+//! What a driver asks about the server and its tables. Each of our catalogs is one of its tables.
+
+use arrow::array::RecordBatch;
+use arrow_flight::error::Result as FlightResult;
+use arrow_flight::sql::metadata::{SqlInfoData, SqlInfoDataBuilder};
+use arrow_flight::sql::{Command, SqlInfo, SqlSupportedTransaction};
+use skyweave_protocol::CatalogSummary;
+use tonic::Status;
+
+use super::status::{malformed, status, unsupported};
+
+/// SQL has two levels of names above a table. We have neither, which Flight SQL writes so.
+const DATABASE: &str = "";
+const SCHEMA: &str = "";
+
+const TABLE_TYPE: &str = "TABLE";
+
+pub(super) fn answer(command: Command, tables: &[CatalogSummary]) -> Result<RecordBatch, Status> {
+    let rows = match command {
+        Command::CommandGetCatalogs(asked) => {
+            let mut rows = asked.into_builder();
+            rows.append(DATABASE);
+            rows.build()
+        }
+        Command::CommandGetDbSchemas(asked) => {
+            let mut rows = asked.into_builder();
+            rows.append(DATABASE, SCHEMA);
+            rows.build()
+        }
+        Command::CommandGetTableTypes(asked) => {
+            let mut rows = asked.into_builder();
+            rows.append(TABLE_TYPE);
+            rows.build()
+        }
+        Command::CommandGetTables(asked) => {
+            let mut rows = asked.into_builder();
+            let add = |table: &CatalogSummary| {
+                rows.append(DATABASE, SCHEMA, &table.name, TABLE_TYPE, &table.layout.schema)
+            };
+            tables.iter().try_for_each(add).and_then(|()| rows.build())
+        }
+        Command::CommandGetSqlInfo(asked) => server().and_then(|all| all.record_batch(asked.info)),
+        _ => return Err(unsupported()),
+    };
+    rows.map_err(|cause| status(malformed(cause)))
+}
+
+fn server() -> FlightResult<SqlInfoData> {
+    let mut facts = SqlInfoDataBuilder::new();
+    facts.append(SqlInfo::FlightSqlServerName, "Skyweave");
+    facts.append(SqlInfo::FlightSqlServerVersion, env!("CARGO_PKG_VERSION"));
+    facts.append(SqlInfo::FlightSqlServerArrowVersion, arrow::ARROW_VERSION);
+    facts.append(SqlInfo::FlightSqlServerReadOnly, true);
+    facts.append(SqlInfo::FlightSqlServerSql, true);
+    facts.append(SqlInfo::FlightSqlServerTransaction, SqlSupportedTransaction::None as i32);
+    facts.append(SqlInfo::SqlIdentifierQuoteChar, "\"");
+    for lacking in [
+        SqlInfo::FlightSqlServerSubstrait,
+        SqlInfo::FlightSqlServerBulkIngestion,
+        SqlInfo::SqlDdlCatalog,
+        SqlInfo::SqlDdlSchema,
+        SqlInfo::SqlDdlTable,
+    ] {
+        facts.append(lacking, false);
+    }
+    facts.build()
+}

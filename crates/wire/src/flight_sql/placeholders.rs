@@ -1,0 +1,119 @@
+//! Where a statement's parameters go. SQL's own tokenizer finds the places, so a `?` inside a
+//! string, a name or a comment is not one.
+
+use std::ops::Range;
+
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
+use skyweave_error::{Result, invalid};
+
+/// A handle holds a statement twice, and must fit in a message. A token takes about 100 bytes.
+const LONGEST_BYTES: usize = 1 << 20;
+
+const MOST_PARAMETERS: usize = 10_000;
+
+/// A statement with holes in it.
+pub(super) struct Template<'a> {
+    text: &'a str,
+    /// The bytes of each placeholder, in order, and which parameter goes there.
+    holes: Vec<(Range<usize>, usize)>,
+}
+
+impl<'a> Template<'a> {
+    pub(super) fn new(text: &'a str) -> Result<Self> {
+        check_length(text)?;
+        let tokens = Tokenizer::new(&GenericDialect, text).tokenize_with_location();
+        let tokens = tokens.map_err(|cause| invalid!("cannot read the SQL ({cause}); mend it"))?;
+        let (mut places, mut holes, mut bare) = (places(text), Vec::new(), 0);
+        for token in tokens {
+            let Token::Placeholder(name) = &token.token else { continue };
+            bare += usize::from(name == "?");
+            let number = if name == "?" { Some(bare) } else { name[1..].parse().ok() };
+            let number = number.filter(|number| (1..=MOST_PARAMETERS).contains(number));
+            let place = places.find(|(location, _)| *location == token.span.start);
+            let Some((number, (_, start))) = number.zip(place) else {
+                return Err(invalid!(
+                    "{name} is not a parameter; write ?, or $1 to ${MOST_PARAMETERS}"
+                ));
+            };
+            holes.push((start..start + name.len(), number - 1));
+        }
+        if bare != 0 && bare != holes.len() {
+            return Err(invalid!("some parameters have numbers and some do not; use ? or $1"));
+        }
+        Ok(Self { text, holes })
+    }
+
+    pub(super) fn parameters(&self) -> usize {
+        self.holes.iter().map(|(_, parameter)| parameter + 1).max().unwrap_or(0)
+    }
+
+    /// Each literal goes between spaces, so that it cannot become one token with a neighbour.
+    pub(super) fn fill(&self, literals: &[String]) -> Result<String> {
+        let (wanted, given) = (self.parameters(), literals.len());
+        if wanted != given {
+            return Err(invalid!(
+                "the statement has {wanted} parameters, and {given} are bound; bind one value to each"
+            ));
+        }
+        let (mut filled, mut copied) = (String::new(), 0);
+        for (hole, parameter) in &self.holes {
+            filled.extend([&self.text[copied..hole.start], " ", &literals[*parameter], " "]);
+            check_length(&filled)?;
+            copied = hole.end;
+        }
+        Ok(filled + &self.text[copied..])
+    }
+}
+
+/// Where each character is, as the tokenizer counts and in bytes.
+fn places(text: &str) -> impl Iterator<Item = (Location, usize)> {
+    text.char_indices().scan(Location::new(1, 1), |next, (byte, character)| {
+        let here = *next;
+        *next = match character {
+            '\n' => Location::new(here.line + 1, 1),
+            _ => Location::new(here.line, here.column + 1),
+        };
+        Some((here, byte))
+    })
+}
+
+fn check_length(text: &str) -> Result<()> {
+    if text.len() > LONGEST_BYTES {
+        return Err(invalid!(
+            "the statement and its parameters are over {} MiB; send a long list as a table, \
+             with `sky.sql`",
+            LONGEST_BYTES >> 20
+        ));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fill(text: &str, literals: &[&str]) -> Result<String> {
+        Template::new(text)?.fill(&literals.iter().map(|&it| it.into()).collect::<Vec<_>>())
+    }
+
+    #[test]
+    fn only_what_the_tokenizer_takes_for_a_placeholder_is_filled() {
+        let around = |one, two| format!("'é?''$1' \"?\" -- ?\r\n/* ?\n*/ $$?$$ α -{one},\t{two}");
+        assert_eq!(fill(&around("?", "?"), &["-1", "'?'"]), Ok(around(" -1 ", " '?' ")));
+        assert_eq!(fill("$2 $1 $2", &["1", "2"]), Ok(" 2   1   2 ".into()));
+    }
+
+    #[test]
+    fn placeholders_that_cannot_be_matched_with_the_values_are_refused() {
+        for text in ["1", "? ?", "$2", "$0", "$name", "? $1", "$99999999999", "'?"] {
+            assert!(fill(text, &["1"]).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_value_cannot_be_repeated_into_gigabytes() {
+        let error = fill(&"$1 ".repeat(100_000), &[&"7".repeat(500_000)]).unwrap_err();
+        assert!(error.to_string().contains("over 1 MiB"), "{error}");
+    }
+}

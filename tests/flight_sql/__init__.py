@@ -1,0 +1,1 @@
+"""Flight SQL, through the stock ADBC driver."""

@@ -1,0 +1,106 @@
+"""An answer that is cut off is an error, and one that nobody wants is no longer computed."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+from adbc_driver_flightsql import StatementOptions
+
+from tests.flight_sql.conftest import PAIRS, bearing, connect
+from tests.local_cluster import Cluster
+from tests.skies import ENDLESS_SUM, crowds, knot
+
+PATIENCE_SECONDS = 60
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Cluster(tmp_path, "--nodes=6", "--rows-per-cell=500", "--repair-after=3600") as cluster:
+        yield cluster
+
+
+def digest(batches):
+    """How many pairs there are, and a sum over them that no order changes."""
+    rows = total = 0
+    for batch in batches:
+        left, right = (np.asarray(batch[side]) for side in ("left_id", "right_id"))
+        rows, total = rows + len(left), total + int(((left * 7919 + right) ** 2 % 65_521).sum())
+    return rows, total
+
+
+def test_nodes_killed_in_mid_answer_cost_no_row(cluster, sky, cursor):
+    sky.ingest("optical", crowds(1, 60_000))
+    sky.ingest("infrared", crowds(2, 60_000))
+    expected = digest(sky.match("optical", "infrared", 10).batches())
+    failovers = cluster.counter("skyweave_failovers_total")
+
+    def killing(batches):
+        yield next(batches)
+        cluster.send(cluster.processes(role="node")[:2])
+        yield from batches
+
+    cursor.execute(PAIRS.format("optical", "infrared", 10))
+    assert digest(killing(cursor.fetch_record_batch())) == expected
+    assert cluster.counter("skyweave_failovers_total") > failovers
+
+
+@pytest.mark.parametrize(
+    ("role", "words"), [("node", "the sky at keys"), ("gateway", "Unavailable")]
+)
+def test_an_answer_that_cannot_be_finished_is_an_error(cluster, sky, cursor, role, words):
+    sky.ingest("knot", knot())
+    cursor.execute(PAIRS.format("knot", "knot", 10))
+    batches = cursor.fetch_record_batch()
+    assert next(batches).num_rows
+    cluster.send(cluster.processes(role=role))
+    with pytest.raises(Exception, match=words):
+        digest(batches)
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline
+
+
+def is_busy(cluster):
+    before = cluster.counter("process_cpu_seconds_total")
+    time.sleep(1)
+    return cluster.counter("process_cpu_seconds_total") - before > 0.5
+
+
+def add_up_for_ever(cursor):
+    cursor.execute(ENDLESS_SUM)
+    return cursor.fetchall()
+
+
+def test_cancelling_stops_the_work(cluster, sky, cursor):
+    sky.ingest("knot", knot())
+    wait_until(lambda: not is_busy(cluster))
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(add_up_for_ever, cursor)
+        wait_until(lambda: is_busy(cluster))
+        cursor.adbc_cancel()
+        assert "cancel" in str(answer.exception(PATIENCE_SECONDS)).lower()
+    wait_until(lambda: not is_busy(cluster))
+
+
+def test_a_query_is_listed_under_its_user_and_an_operator_can_cancel_it(cluster, sky):
+    sky.ingest("knot", knot())
+    vera = connect(cluster, bearing(cluster.token("vera")))
+    with vera, vera.cursor() as cursor, ThreadPoolExecutor() as pool:
+        answer = pool.submit(add_up_for_ever, cursor)
+        wait_until(sky.queries)
+        (query,) = sky.queries()
+        sky.cancel(query.id)
+        assert query.user == "vera"
+        assert f"query {query.id} was cancelled" in str(answer.exception(PATIENCE_SECONDS))
+
+
+def test_a_timeout_stops_the_work(cluster, sky, cursor):
+    sky.ingest("knot", knot())
+    cursor.adbc_statement.set_options(**{StatementOptions.TIMEOUT_FETCH.value: "2"})
+    with pytest.raises(Exception, match="DeadlineExceeded"):
+        add_up_for_ever(cursor)
+    wait_until(lambda: not is_busy(cluster))
