@@ -9,6 +9,7 @@
 mod allocator;
 mod columns;
 mod files;
+mod flight_sql;
 mod http;
 pub mod parcels;
 mod requests;
@@ -29,7 +30,7 @@ pub struct Target {
 static PANICS: AtomicUsize = AtomicUsize::new(0);
 
 impl Target {
-    /// One of `parquet`, `csv`, `parcels`, `requests` and `http`.
+    /// One of `parquet`, `csv`, `parcels`, `requests`, `flight-sql` and `http`.
     pub fn named(name: &str) -> Self {
         static COUNTING: Once = Once::new();
         COUNTING.call_once(|| {
@@ -44,6 +45,7 @@ impl Target {
             "csv" => Self { seeds: files::csv_seeds, feed: files::read_csv },
             "parcels" => Self { seeds: parcels::seeds, feed: parcels::feed },
             "requests" => Self { seeds: requests::seeds, feed: requests::feed },
+            "flight-sql" => Self { seeds: flight_sql::seeds, feed: flight_sql::feed },
             "http" => Self { seeds: http::seeds, feed: http::feed },
             _ => panic!("there is no target '{name}'"),
         }

@@ -22,7 +22,7 @@ use crate::columns::column;
 use crate::site::{RUNTIME, ingest, rows, stars, visit};
 use crate::{requests, split};
 
-const MARK: &[u8] = b"<next>";
+pub(crate) const MARK: &[u8] = b"<next>";
 
 /// The first two bytes of a label are the protocol, and whether an error follows.
 const FAILURE: u8 = 1;

@@ -63,6 +63,11 @@ fn senseless_requests_do_a_gateway_no_harm() {
 }
 
 #[test]
+fn damaged_flight_sql_does_a_gateway_no_harm() {
+    withstands("flight-sql", 2000);
+}
+
+#[test]
 fn no_damaged_http_request_is_served_without_a_token() {
     withstands("http", 2000);
 }
