@@ -21,5 +21,6 @@ mod tap;
 mod upload;
 
 pub use context::{Cluster, Context, Memory};
+pub use guard::{check_length, tokens};
 pub use planned::Planned;
 pub use upload::Upload;

@@ -8,4 +8,5 @@ mod text;
 mod weight;
 
 pub(crate) use text::parse;
+pub use text::{check_length, tokens};
 pub(crate) use weight::check_plan;

@@ -72,15 +72,25 @@ fn keyword(token: Option<&TokenWithSpan>) -> Keyword {
     }
 }
 
-fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
+/// Refuses a statement that is too long to read.
+pub fn check_length(text: &str) -> Result<()> {
     if text.len() > MOST_BYTES {
         return Err(invalid!(
             "the statement is over {MOST_BYTES} bytes long; upload long lists as tables"
         ));
     }
+    Ok(())
+}
+
+/// Every token of `text` as a statement would have it, even those that no statement may have.
+pub fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
+    check_length(text)?;
     let tokens = Tokenizer::new(&Metered::default(), text).tokenize_with_location();
-    let mut tokens =
-        tokens.map_err(|cause| invalid!("cannot read the statement ({cause}); correct it"))?;
+    tokens.map_err(|cause| invalid!("cannot read the statement ({cause}); correct it"))
+}
+
+fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
+    let mut tokens = tokens(text)?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     let (mut words, mut depth, mut before) = (0, 0_usize, &Token::EOF);
     for TokenWithSpan { token, .. } in &tokens {

@@ -1,14 +1,11 @@
-//! Where a statement's parameters go. SQL's own tokenizer finds the places, so a `?` inside a
+//! Where a statement's parameters go. The planner's own tokenizer finds the places, so a `?` inside a
 //! string, a name or a comment is not one.
 
 use std::ops::Range;
 
-use datafusion::sql::sqlparser::dialect::GenericDialect;
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Location, Token};
 use skyweave_error::{Result, invalid};
-
-/// A handle holds a statement twice, and must fit in a message. A token takes about 100 bytes.
-const LONGEST_BYTES: usize = 1 << 20;
+use skyweave_sql::{check_length, tokens};
 
 const MOST_PARAMETERS: usize = 10_000;
 
@@ -21,11 +18,8 @@ pub(super) struct Template<'a> {
 
 impl<'a> Template<'a> {
     pub(super) fn new(text: &'a str) -> Result<Self> {
-        check_length(text)?;
-        let tokens = Tokenizer::new(&GenericDialect, text).tokenize_with_location();
-        let tokens = tokens.map_err(|cause| invalid!("cannot read the SQL ({cause}); mend it"))?;
         let (mut places, mut holes, mut bare) = (places(text), Vec::new(), 0);
-        for token in tokens {
+        for token in tokens(text)? {
             let Token::Placeholder(name) = &token.token else { continue };
             bare += usize::from(name == "?");
             let number = if name == "?" { Some(bare) } else { name[1..].parse().ok() };
@@ -78,17 +72,6 @@ fn places(text: &str) -> impl Iterator<Item = (Location, usize)> {
     })
 }
 
-fn check_length(text: &str) -> Result<()> {
-    if text.len() > LONGEST_BYTES {
-        return Err(invalid!(
-            "the statement and its parameters are over {} MiB; send a long list as a table, \
-             with `sky.sql`",
-            LONGEST_BYTES >> 20
-        ));
-    }
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -113,7 +96,7 @@ mod tests {
 
     #[test]
     fn a_value_cannot_be_repeated_into_gigabytes() {
-        let error = fill(&"$1 ".repeat(100_000), &[&"7".repeat(500_000)]).unwrap_err();
-        assert!(error.to_string().contains("over 1 MiB"), "{error}");
+        let error = fill(&"$1 ".repeat(80_000), &[&"7".repeat(200_000)]).unwrap_err();
+        assert!(error.to_string().contains("bytes long"), "{error}");
     }
 }
