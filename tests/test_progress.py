@@ -95,7 +95,7 @@ def test_python_draws_a_bar_on_a_terminal_and_wipes_it(store, label):
         terminal.read(until=rf"\r{label} \[[#-]+\] [\d,]+ rows, [1-9]\d* s")
         terminal.process.send_signal(signal.SIGINT)
         *_, last_bar, wiped, _ = re.split(r"\r+", terminal.read(until="stopped").rstrip())
-    assert wiped == " " * len(last_bar.rstrip())
+    assert wiped == " " * len(last_bar)
 
 
 def test_the_command_draws_a_bar_on_a_terminal_and_wipes_it(store, tmp_path):

@@ -23,8 +23,9 @@ class TerminalBar:
         # A line that wrapped could not be drawn over. Its end is what changes.
         if columns := _columns():
             line = line[1 - columns :]
+        # This is noted first, for Ctrl-C may come at any moment after the line is seen.
+        self._drawn_width = max(self._drawn_width, len(line))
         print(f"\r{line:<{self._drawn_width}}\r", end="", file=sys.stderr, flush=True)
-        self._drawn_width = len(line)
 
 
 class NotebookBar:
