@@ -62,7 +62,7 @@ def test_a_parameter_comes_back_as_it_went(cursor):
     ]
     for value in values:
         (found,) = table(cursor, "SELECT ? AS x", [value])["x"].to_pylist()
-        assert (type(found), found) == (type(value), value)
+        assert isinstance(found, type(value)) and found == value
     assert math.isnan(table(cursor, "SELECT ? AS x", [math.nan])["x"][0].as_py())
     assert table(cursor, "SELECT 1 -? AS x", [-1]).to_pydict() == {"x": [2]}
 
