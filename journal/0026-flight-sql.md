@@ -41,6 +41,11 @@ tonic keeps `grpc-timeout` only until a reply begins. The first version raced th
 which is never polled while the client does not read. The time left now goes in the run, and the gateway
 ends it as it does any other. A deadline that passes before the reply begins is still tonic's to report.
 
+## What it costs
+
+On six local nodes and a busy machine, three times each, 36 million pairs took 1.6 to 1.8 s through ADBC and
+1.1 to 2.1 s through `sky.sql`. A query for one row took 29 to 37 ms, against 16 to 32.
+
 ## Bars
 
 A notebook gets one output, updated in place and emptied at the end. Clearing the cell would take its other
