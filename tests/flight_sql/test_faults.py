@@ -4,6 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from adbc_driver_flightsql import StatementOptions
 
@@ -50,8 +51,9 @@ def test_nodes_killed_in_mid_answer_cost_no_row(cluster, sky, cursor):
 )
 def test_an_answer_that_cannot_be_finished_is_an_error(cluster, sky, cursor, role, words):
     sky.ingest("knot", knot())
-    cursor.execute(PAIRS.format("knot", "knot", 10))
-    batches = cursor.fetch_record_batch()
+    # The cursor would prepare the statement, and then fail to close it on a dead gateway.
+    cursor.adbc_statement.set_sql_query(PAIRS.format("knot", "knot", 10))
+    batches = pa.RecordBatchReader.from_stream(cursor.adbc_statement.execute_query()[0])
     assert next(batches).num_rows
     cluster.send(cluster.processes(role=role))
     with pytest.raises(Exception, match=words):
