@@ -113,7 +113,7 @@ pub struct Work {
     pub user: User,
     /// Which of that user's queries it is for.
     pub job: u64,
-    /// Where to store the piece, if the answer is being saved. A small one is sent all the same.
+    /// Where to store the piece, if the answer is being saved.
     pub destination: Option<Destination>,
 }
 
@@ -126,6 +126,8 @@ pub struct Destination {
     pub epoch: Epoch,
     /// The segment's name.
     pub segment: SegmentId,
+    /// A smaller piece is sent all the same.
+    pub least_bytes: usize,
 }
 
 /// Where some nodes are.

@@ -6,7 +6,6 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use skyweave_ledger::{NodeId, Placement};
@@ -14,9 +13,9 @@ use skyweave_sky::Cell;
 
 use crate::portion::{Portion, ROUNDS, total_cost};
 
-/// The least dwarfs the cost of a request. The most keeps a core for some tens of milliseconds,
-/// which is as long as another user then waits, and its answer fits in one piece.
-const COST_OF_A_REQUEST: RangeInclusive<u64> = 100_000..=1_500_000;
+/// A request of this many times the least cost keeps a core for some tens of milliseconds, which
+/// is as long as another user then waits, and its answer fits in one piece.
+const MOST_COST_PER_LEAST: u64 = 15;
 
 /// The portions that have not been handed out yet.
 pub struct Backlog {
@@ -55,11 +54,12 @@ impl Backlog {
     pub fn new(
         mut portions: Vec<Portion>,
         width: usize,
+        least_request_cost: u64,
         load: impl Fn(NodeId) -> Option<usize>,
     ) -> Self {
         let total = total_cost(&portions);
         let fair = total / (ROUNDS * width as u64);
-        let budget = fair.clamp(*COST_OF_A_REQUEST.start(), *COST_OF_A_REQUEST.end());
+        let budget = fair.clamp(least_request_cost, MOST_COST_PER_LEAST * least_request_cost);
         let mut loads = BTreeMap::new();
         let mut queues: BTreeMap<_, Queue> = BTreeMap::new();
         portions.sort_by_key(|portion| Reverse(portion.cost));
@@ -182,7 +182,7 @@ mod tests {
     }
 
     fn backlog(load: impl Fn(NodeId) -> Option<usize>) -> Backlog {
-        Backlog::new(uneven_sky(), 8 * NODES as usize, load)
+        Backlog::new(uneven_sky(), 8 * NODES as usize, 100_000, load)
     }
 
     fn busiest_over_mean(times: &[u64]) -> f64 {

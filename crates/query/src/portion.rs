@@ -22,8 +22,8 @@ const WORDS_OF_A_VARYING_VALUE: usize = 4;
 /// Each part of a cell checks its whole segments again, so that must stay a small share of its cost.
 const LEAST_COST_PER_CHECKING: u64 = 8;
 
-/// Less than this is done in a few milliseconds.
-const LEAST_COST_DIVIDED: u64 = 500_000;
+/// Less than this many of the least requests is done in a few milliseconds.
+const LEAST_REQUESTS_DIVIDED: u64 = 5;
 
 /// With fewer requests than this for each that is under way at once, the last would finish alone.
 pub(crate) const ROUNDS: u64 = 4;
@@ -82,9 +82,16 @@ impl Plan {
     }
 
     /// The left rows of `cells`, in portions none of which is much of the work for `width` at once.
-    pub fn portions(&self, cells: &[Cell], width: usize, members: &Members) -> Vec<Portion> {
+    pub fn portions(
+        &self,
+        cells: &[Cell],
+        width: usize,
+        least_request_cost: u64,
+        members: &Members,
+    ) -> Vec<Portion> {
         let mut pending: Vec<_> = cells.iter().map(|&cell| self.portion(cell, members)).collect();
-        let limit = LEAST_COST_DIVIDED.max(total_cost(&pending) / (ROUNDS * width as u64));
+        let limit = (LEAST_REQUESTS_DIVIDED * least_request_cost)
+            .max(total_cost(&pending) / (ROUNDS * width as u64));
         let region = self.task.binding().query.region.as_ref();
         let mut divided = Vec::new();
         while let Some(portion) = pending.pop() {

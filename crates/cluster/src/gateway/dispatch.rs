@@ -99,9 +99,10 @@ impl Gateway {
         width: usize,
     ) -> Result<Backlog> {
         let (gateway, planned, is_small) = (self.clone(), job.clone(), cells.len() <= FEW_CELLS);
+        let least_cost = self.settings.limits.least_request_cost;
         let plan = move || {
-            let portions = planned.plan.portions(&cells, width, &planned.members);
-            Ok(Backlog::new(portions, width, |node| gateway.load_of(&planned, node)))
+            let portions = planned.plan.portions(&cells, width, least_cost, &planned.members);
+            Ok(Backlog::new(portions, width, least_cost, |node| gateway.load_of(&planned, node)))
         };
         if is_small {
             plan()

@@ -39,8 +39,8 @@ pub(super) const SAVING_PATIENCE: Patience = Patience {
     ..Patience::BRIEF
 };
 
-/// Rows that come to the gateway are gathered into segments of about this size.
-const SEGMENT_BYTES: usize = 4 << 20;
+/// Rows that come to the gateway are gathered into segments this many times the least that is stored.
+const GATHERED_PER_LEAST_STORED: usize = 64;
 
 type Replies = BoxStream<'static, Result<Reply>>;
 
@@ -137,10 +137,12 @@ impl Gateway {
             rows += reply.rows;
             stream::iter(reply.batches).map(Ok)
         });
-        let groups = gather(batches.try_flatten().boxed()).map_ok(|(bytes, batches)| {
-            let (id, layout) = (saving.fresh_segment(), layout.clone());
-            (bytes, move || Ok(vec![segment_of(id, &layout, &batches)?]))
-        });
+        let segment_bytes = GATHERED_PER_LEAST_STORED * self.settings.limits.least_stored_bytes;
+        let groups =
+            gather(batches.try_flatten().boxed(), segment_bytes).map_ok(|(bytes, batches)| {
+                let (id, layout) = (saving.fresh_segment(), layout.clone());
+                (bytes, move || Ok(vec![segment_of(id, &layout, &batches)?]))
+            });
         let mut segments = self.stage_groups(staging, groups.boxed(), state, false).await?;
         segments.append(&mut saving.stored.lock());
         if segments.iter().map(|segment| u64::from(segment.home_rows)).sum::<u64>() != rows {
@@ -191,7 +193,8 @@ impl Gateway {
         let (members, epoch, units) = (&state.members, staging.lease.epoch, work.units.clone());
         let (disk, segment) = (members.get(node).disk, saving.fresh_segment());
         staging.involve(node, peer);
-        let destination = Some(Destination { disk, epoch, segment });
+        let least_bytes = self.settings.limits.least_stored_bytes;
+        let destination = Some(Destination { disk, epoch, segment, least_bytes });
         let mut piece = peer.far.answer(Work { destination, ..work }).await?;
         let Some(mut segment) = piece.stored.take() else { return Ok(piece) };
         segment.cell = saving.choose_point(&units, node, segment.bytes).unwrap_or(segment.cell);
@@ -233,10 +236,11 @@ fn saved_at(version: Version) -> Reply {
 /// The batches in groups that each make a segment, with their bytes.
 fn gather(
     batches: BoxStream<'_, Result<RecordBatch>>,
+    segment_bytes: usize,
 ) -> BoxStream<'_, Result<(usize, Vec<RecordBatch>)>> {
-    let groups = stream::try_unfold(batches.fuse(), |mut batches| async move {
+    let groups = stream::try_unfold(batches.fuse(), move |mut batches| async move {
         let (mut bytes, mut group) = (0, Vec::new());
-        while bytes < SEGMENT_BYTES
+        while bytes < segment_bytes
             && let Some(batch) = batches.try_next().await?
         {
             // A row takes some room even if all its columns are of the null type.

@@ -38,9 +38,6 @@ const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
 /// Each request that waits holds a thread, so none counts for less than this.
 const LEAST_WAITING_KIB: usize = 8 << 10;
 
-/// A smaller piece of a saved result costs less to send, and gather with others, than to store.
-const LEAST_STORED_BYTES: usize = 64 << 10;
-
 /// Past this many requests for a core, those of whoever has most are refused.
 const MOST_WAITING_WORK: usize = 4096;
 
@@ -145,7 +142,7 @@ impl StorageNode {
     /// The same piece with its rows on this disk, if they are enough to be worth a segment.
     async fn store_piece(&self, mut piece: Piece, work: &Work, to: Destination) -> Result<Piece> {
         let bytes = piece.batches.iter().map(batch_bytes).sum();
-        let Some(unit) = work.units.first().filter(|_| bytes >= LEAST_STORED_BYTES) else {
+        let Some(unit) = work.units.first().filter(|_| bytes >= to.least_bytes) else {
             return Ok(piece);
         };
         self.check_disk(to.disk)?;

@@ -39,6 +39,10 @@ pub struct Limits {
     pub idle: Duration,
     /// Rows are handed to a reader in replies of about this size at most.
     pub reply_bytes: usize,
+    /// Cells share a request until they are this much work, in rows swept, to dwarf its own cost.
+    pub least_request_cost: u64,
+    /// A smaller piece of a saved result costs less to send, and gather with others, than to store.
+    pub least_stored_bytes: usize,
 }
 
 /// These suit a machine of 4 GiB.
@@ -51,6 +55,8 @@ impl Default for Limits {
             upload_disk_bytes: 12 << 30,
             idle: Duration::from_secs(600),
             reply_bytes: 1 << 20,
+            least_request_cost: Self::EMBEDDED.least_request_cost,
+            least_stored_bytes: Self::EMBEDDED.least_stored_bytes,
         }
     }
 }
@@ -67,6 +73,8 @@ impl Limits {
         upload_disk_bytes: Self::PLENTY,
         idle: Duration::MAX,
         reply_bytes: Self::PLENTY,
+        least_request_cost: 100_000,
+        least_stored_bytes: 64 << 10,
     };
 }
 
