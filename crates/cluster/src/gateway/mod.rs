@@ -225,6 +225,11 @@ impl Service for Gateway {
     ) -> Result<BoxStream<'static, Result<Reply>>> {
         run.check()?;
         let ticket = self.desk.issue(&run);
+        if let Some(save) = &run.save
+            && let Some(done) = ticket.guard(self.saved_earlier(save)).await?
+        {
+            return Ok(done);
+        }
         let is_small = ticket.guard(self.is_small(&run.question)).await?;
         let place = ticket.guard(self.desk.admit(&ticket, is_small)).await?;
         let uploads = uploads.into_iter().map(|rows| ticket.receive(rows)).collect();

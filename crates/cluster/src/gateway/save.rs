@@ -90,6 +90,13 @@ impl Saving {
 }
 
 impl Gateway {
+    /// The replies to a `save` that has been done. They need nothing of its question, so a doubt
+    /// can be settled even after the version that was asked has expired.
+    pub(super) async fn saved_earlier(&self, save: &Save) -> Result<Option<Replies>> {
+        let done = already_saved(save, &self.latest().await?);
+        Ok(done.map(|done| stream::once(ready(Ok(done))).boxed()))
+    }
+
     /// Saves the rows that `answer` gives, whose columns are `schema`, unless that has been done.
     pub(super) async fn save(
         self: &Arc<Self>,
