@@ -204,7 +204,7 @@ impl Node for StorageNode {
         self.check_room(&work)?;
         metrics::counter!("skyweave_units_total").increment(work.units.len() as u64);
         self.visits.fetch_add(work.task.is_receipt().into(), Relaxed);
-        self.traffic.count(&work.units, (!work.task.is_receipt()).then_some(&work.user));
+        self.traffic.count(&work.task, &work.units, &work.user);
         // Nearly always everything is here, so what is lacking is only worked out after a failure.
         let piece = match self.answer_from(&work, Fetched::new()).await {
             Err(Error::Unavailable(unread)) => {

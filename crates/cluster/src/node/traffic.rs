@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_protocol::User;
-use skyweave_query::Unit;
+use skyweave_query::{Task, Unit};
 use skyweave_sky::Cell;
 
 /// Longer than any one query keeps a cell busy.
@@ -37,8 +37,13 @@ impl Rows {
 }
 
 impl Traffic {
-    /// Counts a bundle of units, in which those of each cell are together. A visit has no user.
-    pub(super) fn count(&self, units: &[Unit], user: Option<&User>) {
+    /// Counts a bundle of units, in which those of each cell are together.
+    pub(super) fn count(&self, task: &Task, units: &[Unit], user: &User) {
+        // A saved result's segment is never divided, so no split would spread the reading of it.
+        if task.binding().layouts.iter().any(|layout| layout.is_saved()) {
+            return;
+        }
+        let user = (!task.is_receipt()).then_some(user);
         units
             .chunk_by(|a, b| a.left.keys == b.left.keys)
             .for_each(|units| self.count_cell(units, user));
@@ -74,7 +79,30 @@ impl Traffic {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use arrow::datatypes::{DataType, Field, Schema};
+    use skyweave_ledger::Layout;
+    use skyweave_query::{Binding, Query, Slice, Source};
+    use skyweave_sky::EVERY_KEY;
+    use skyweave_store::SegmentId;
+
     use super::*;
+
+    #[test]
+    fn reading_a_saved_result_makes_no_cell_busy() {
+        let schema = Schema::new(vec![Field::new("pairs", DataType::Int64, true)]);
+        let query = Query::search(Source::Catalog("saved".into()));
+        let (left_since, is_count, pushdown, versions, shown, holders) = Default::default();
+        let layouts = vec![Arc::new(Layout::saved(schema.into()))];
+        let task = Task::new(Binding { query, layouts, left_since, is_count, pushdown }).unwrap();
+        let (segment, keys) = (SegmentId::LOWEST, EVERY_KEY);
+        let left = Slice { segment, versions, shown, keys, rows: 0..1000, holders };
+        let unit = Unit { left, right: Vec::new(), rivals: Vec::new(), is_for_unmatched: false };
+        let traffic = Traffic::default();
+        traffic.count(&task, &[unit], &User::default());
+        assert!(traffic.rows_so_far.lock().is_empty());
+    }
 
     #[test]
     fn no_one_user_can_make_a_cell_busy() {
