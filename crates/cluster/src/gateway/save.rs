@@ -10,10 +10,10 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use arrow::datatypes::Schema;
-use futures::FutureExt;
 use futures::channel::mpsc;
 use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use futures::{FutureExt, SinkExt};
 use parking_lot::Mutex;
 use skyweave_batch::{conform, saved_layout};
 use skyweave_error::{Error, Result};
@@ -125,9 +125,12 @@ impl Gateway {
             ticket,
         });
         let replies = answer(saving.clone())?;
-        let (news, progress) = mpsc::unbounded();
-        let replies = replies.inspect_ok(move |&Reply { rows, progress, .. }| {
-            let _ = news.unbounded_send(Ok(Reply { rows, progress, ..Reply::default() }));
+        // Each piece waits until the reader has had word of it. So no reader can stall the commit,
+        // which nothing ends, and keep its lease for ever.
+        let (news, progress) = mpsc::channel(0);
+        let replies = replies.and_then(move |reply @ Reply { rows, progress, .. }| {
+            let (mut news, word) = (news.clone(), Reply { rows, progress, ..Reply::default() });
+            async move { news.send(Ok(word)).await.map(|()| reply).map_err(Error::internal) }
         });
         let stored = self.clone().store_and_commit(saving, replies.boxed());
         Ok(stream::select(progress, stored.into_stream()).boxed())
@@ -245,6 +248,7 @@ fn gather(
     batches: BoxStream<'_, Result<RecordBatch>>,
     segment_bytes: usize,
 ) -> BoxStream<'_, Result<(usize, Vec<RecordBatch>)>> {
+    let batches = batches.try_filter(|batch| ready(batch.num_rows() > 0));
     let groups = stream::try_unfold(batches.fuse(), move |mut batches| async move {
         let (mut bytes, mut group) = (0, Vec::new());
         while bytes < segment_bytes
@@ -252,7 +256,7 @@ fn gather(
         {
             // A row takes some room even if all its columns are of the null type.
             bytes += batch_bytes(&batch).max(batch.num_rows());
-            group.extend((batch.num_rows() > 0).then_some(batch));
+            group.push(batch);
         }
         Ok((!group.is_empty()).then_some(((bytes, group), batches)))
     });
@@ -269,4 +273,20 @@ fn segment_of(
     let rows = concat_batches(&layout.schema, &batches).map_err(Error::internal)?;
     let point = Cell::point((fresh_id().as_u128() % u128::from(EVERY_KEY.end)) as u64);
     Ok((Segment::saved(id, point, &rows), rows))
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, StringArray};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn no_number_of_empty_batches_passes_for_the_end_of_an_answer() {
+        let names = Arc::new(StringArray::from(vec!["Vega"])) as ArrayRef;
+        let row = RecordBatch::try_from_iter([("name", names)]).unwrap();
+        let batches = stream::repeat(row.slice(0, 0)).take(100).chain(stream::iter([row.clone()]));
+        let groups = gather(batches.map(Ok).boxed(), 10).map_ok(|(_, group)| group);
+        assert_eq!(groups.try_concat().await, Ok(vec![row]));
+    }
 }
