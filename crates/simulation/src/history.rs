@@ -9,7 +9,8 @@ use skyweave_ledger::{Change, Commit, Entry, NodeId, Part, Position, State, Stat
 use skyweave_reference::Source;
 use skyweave_store::Epoch;
 
-use crate::checkers;
+use crate::asked::Asked;
+use crate::checkers::{self, saving::Saving};
 use crate::world::World;
 
 /// What one ingest sends. Two under the same key and part differ in their number of rows.
@@ -36,12 +37,20 @@ pub(crate) struct Sending {
     pub(crate) committed_at: Vec<Version>,
 }
 
-/// A batch, or as much of a bulk load as is in.
+/// An answer that is to be saved.
+pub(crate) struct Keepsake {
+    pub(crate) name: String,
+    pub(crate) key: String,
+    pub(crate) asked: Asked,
+}
+
+/// A batch, a saved result, or as much of a bulk load as is in.
 #[derive(Clone)]
 pub(crate) struct Batch {
     /// When it became visible or, until then, when its first part came.
     pub(crate) version: Version,
     pub(crate) parcels: Vec<Arc<Parcel>>,
+    pub(crate) saved: Option<Arc<Keepsake>>,
     pub(crate) is_retracted: bool,
 }
 
@@ -58,6 +67,9 @@ pub(crate) type Catalogs = imbl::OrdMap<String, imbl::OrdMap<String, Batch>>;
 pub(crate) struct History {
     pub(crate) state: State,
     pub(crate) sendings: BTreeMap<ParcelName, Sending>,
+    pub(crate) savings: Vec<Saving>,
+    /// The ids of the runs that a client has tried to cancel.
+    pub(crate) cancelled: Vec<String>,
     /// The latest version that a client has been told of.
     pub(crate) acknowledged: Version,
     pub(crate) last_work_ms: u64,
@@ -67,6 +79,7 @@ pub(crate) struct History {
     /// From version 1 on.
     versions: Vec<Catalogs>,
     loads: BTreeMap<(String, String), Batch>,
+    last_dropped: BTreeMap<String, Version>,
 }
 
 impl History {
@@ -85,6 +98,29 @@ impl History {
         shown.flat_map(Batch::rows).cloned().collect()
     }
 
+    /// The question whose answer `name` was at `version`, if it was a saved result.
+    pub(crate) fn saved(&self, name: &str, version: Version) -> Option<Asked> {
+        self.at(version).get(name)?.values().find_map(|of| Some(of.saved.as_ref()?.asked.clone()))
+    }
+
+    /// Whether `name` has been a saved result at any time from `version` on.
+    pub(crate) fn was_saved_since(&self, name: &str, version: Version) -> bool {
+        (version.0..=self.state.version().0).any(|at| self.saved(name, Version(at)).is_some())
+    }
+
+    pub(crate) fn was_dropped_since(&self, name: &str, version: Version) -> bool {
+        self.last_dropped.get(name).is_some_and(|&dropped| dropped > version)
+    }
+
+    pub(crate) fn is_loading(&self, name: &str) -> bool {
+        self.loads.keys().any(|(loaded, _)| loaded == name)
+    }
+
+    /// What `commit` saves, unless it is a batch's.
+    pub(crate) fn keepsake_of(&self, commit: &Commit) -> Option<Arc<Keepsake>> {
+        self.savings.iter().map(|of| &of.keepsake).find(|of| of.key == commit.key).cloned()
+    }
+
     pub(crate) fn sending_of(&mut self, commit: &Commit) -> &mut Sending {
         let name =
             (commit.key.clone(), commit.part.map(|part| part.index), commit.fingerprint.rows);
@@ -94,13 +130,20 @@ impl History {
     /// Adds the version that `entry` has made.
     fn add_version(&mut self, entry: &Entry) {
         let (version, mut catalogs) = (self.state.version(), self.latest());
+        let empty = Batch { version, parcels: Vec::new(), saved: None, is_retracted: false };
         match entry {
+            Entry::Commit(commit) if self.keepsake_of(commit).is_some() => {
+                let batch = Batch { saved: self.keepsake_of(commit), ..empty };
+                catalogs
+                    .entry(commit.catalog.clone())
+                    .or_default()
+                    .insert(commit.key.clone(), batch);
+            }
             Entry::Commit(commit) => {
                 let sending = self.sending_of(commit);
                 sending.committed_at.push(version);
                 let (parcel, name) =
                     (sending.parcel.clone(), (commit.catalog.clone(), commit.key.clone()));
-                let empty = Batch { version, parcels: Vec::new(), is_retracted: false };
                 let mut batch = self.loads.remove(&name).unwrap_or(empty);
                 batch.parcels.push(parcel);
                 if batch.parcels.len() < commit.part.map_or(1, |part| part.count as usize) {
@@ -116,6 +159,7 @@ impl History {
                 }
             }
             Entry::Change(Change::Drop(name), as_of) => {
+                self.last_dropped.insert(name.clone(), version);
                 let mut batches = catalogs.get(name).into_iter().flat_map(|of| of.values());
                 if batches.any(|batch| batch.version <= *as_of) {
                     catalogs.remove(name);

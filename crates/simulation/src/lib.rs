@@ -11,6 +11,7 @@
 
 #![expect(clippy::expect_used, reason = "a simulator that is itself at fault should stop")]
 
+mod asked;
 mod checkers;
 mod cluster;
 mod dice;
@@ -21,8 +22,10 @@ mod history;
 mod links;
 mod network;
 mod process;
+mod requests;
 mod setup;
 mod stars;
+mod statements;
 mod story;
 mod tally;
 mod trace;

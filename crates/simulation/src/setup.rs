@@ -87,15 +87,19 @@ impl Setup {
             margin: Radius::from_arcsec(dice.pick(&[2.0, 10.0])).expect("a margin is a radius"),
         };
         let is_cramped = scenario == Scenario::Storm && dice.one_in(8);
-        let cramped =
-            Limits { queries: 9, answer_memory_bytes: 1, reply_bytes: 500, ..Limits::default() };
+        let roomy = Limits {
+            least_request_cost: dice.pick(&[1, 100, 100_000]),
+            least_stored_bytes: dice.pick(&[1, 20, 300, 64 << 10]),
+            ..Limits::default()
+        };
+        let cramped = Limits { queries: 9, answer_memory_bytes: 1, reply_bytes: 500, ..roomy };
         let settings = Settings {
             name: String::new(),
             nodes: (0..founders).map(|number| Host::Node(number).to_string()).collect(),
             tiling,
             upkeep,
             most_batches: if is_cramped { 3 } else { 256 },
-            limits: if is_cramped { cramped } else { Limits::default() },
+            limits: if is_cramped { cramped } else { roomy },
             accepts_weaker_promise: true,
         };
         let (nodes, gateways) = (founders + dice.within(0..3), dice.within(2..4));

@@ -74,11 +74,14 @@ pub(crate) fn position(row: &Source) -> Position {
     Position::new(row.ra_deg, row.dec_deg).expect("a star is on the sky")
 }
 
-pub(crate) fn table(rows: &[Source]) -> Rows {
-    let id = |row: &Source| match row.id {
+pub(crate) fn id(row: &Source) -> i64 {
+    match row.id {
         Id::Integer(id) => id as i64,
         Id::Text(_) => unreachable!("every id is a number"),
-    };
+    }
+}
+
+pub(crate) fn table(rows: &[Source]) -> Rows {
     let degrees =
         |of: fn(&Source) -> f64| Arc::new(Float64Array::from_iter_values(rows.iter().map(of)));
     let batch = RecordBatch::try_from_iter([

@@ -62,6 +62,9 @@ impl Story {
         let (dice, calls_per_fault) = (&world.dice, world.dice.pick(&[3, 6, 12]));
         while self.cluster.now_ms() < end_ms && !world.trace.has_violation() {
             dice.pick(&self.clients).act(&mut self.cluster);
+            if dice.one_in(2) {
+                dice.pick(&self.clients).study(&mut self.cluster);
+            }
             if !faults.is_empty() && dice.one_in(calls_per_fault) {
                 // A call takes some tens of milliseconds, so this strikes in the midst of one.
                 self.pass(dice.within(0..50));

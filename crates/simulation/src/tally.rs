@@ -1,6 +1,6 @@
 //! Counting what the ledger's entries did, so that a run which did nothing cannot pass for a test.
 
-use skyweave_ledger::{Decision, Entry, Move, NodeId, Segment, State, Version};
+use skyweave_ledger::{Commit, Decision, Entry, Move, NodeId, Segment, State, Version};
 
 use crate::history::Step;
 use crate::world::World;
@@ -8,6 +8,15 @@ use crate::world::World;
 pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &Step) {
     let (trace, position, version) = (&world.trace, after.position, after.version());
     match entry {
+        Entry::Commit(commit) if world.history.lock().keepsake_of(commit).is_some() => {
+            let what = match (*is_void, version > before.version()) {
+                (true, _) if commit.epoch < before.calendar.fence => "commits of saves fenced",
+                (true, _) => "commits of saves otherwise void",
+                (false, true) => on_save(world, commit, after),
+                (false, false) => "commits of saves repeated",
+            };
+            trace.note(what, format_args!("{} at {position}, version {version}", commit.key));
+        }
         Entry::Commit(commit) => {
             let what = match (*is_void, version > before.version()) {
                 (true, _) if commit.epoch < before.calendar.fence => "commits fenced",
@@ -38,6 +47,18 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
     }
 }
 
+fn on_save(world: &World, commit: &Commit, state: &State) -> &'static str {
+    for segment in &commit.segments {
+        let is_stored = world.requests.lock().stored.contains(&segment.id);
+        let how =
+            if is_stored { "saved segments made on nodes" } else { "saved segments gathered" };
+        world.trace.count(how, 1);
+        let is_placeless = state.placement.nodes(segment.cell).is_none();
+        world.trace.count("saved segments in no placed cell", is_placeless.into());
+    }
+    "commits of saves"
+}
+
 fn on_decision(world: &World, decision: &Decision, before: &State, after: &State) {
     let count = |what| world.trace.count(what, 1);
     match decision {
@@ -45,6 +66,9 @@ fn on_decision(world: &World, decision: &Decision, before: &State, after: &State
             for moved in moves {
                 let Some(segment) = moved_in(before, moved) else { continue };
                 let holders = before.members.having(&segment.holders);
+                world
+                    .trace
+                    .count("copies of saved segments changed", segment.cell.is_point().into());
                 count(match moved.added.first() {
                     None => "copies let go",
                     Some(added) if holders.contains(&added.node) => "copies mended in place",

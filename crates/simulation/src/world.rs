@@ -13,6 +13,7 @@ use crate::disks::Disks;
 use crate::etcd::Etcd;
 use crate::history::History;
 use crate::network::Network;
+use crate::requests::Requests;
 use crate::setup::{Host, Setup};
 use crate::trace::Trace;
 
@@ -32,13 +33,14 @@ pub(crate) struct World {
     /// Until when each gateway may be out of touch with the ledger.
     pub(crate) troubled_until_ms: Mutex<Vec<u64>>,
     pub(crate) ambush: Mutex<Ambush>,
+    pub(crate) requests: Mutex<Requests>,
 }
 
-/// A fault that waits for a gateway to be in the middle of something, which chance seldom finds.
+/// A fault that waits for a process to be in the middle of something, which chance seldom finds.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Ambush {
     None,
-    /// For whoever next makes a call with this name.
+    /// For whoever next comes to the step with this name.
     Set(&'static str),
     Sprung(Host),
 }
@@ -51,6 +53,7 @@ impl World {
             disks: Mutex::new(Disks::new(setup.nodes, bug)),
             troubled_until_ms: Mutex::new(vec![0; setup.gateways]),
             ambush: Mutex::new(Ambush::None),
+            requests: Mutex::default(),
             network: Mutex::default(),
             etcd: Mutex::default(),
             history: Mutex::default(),
@@ -61,5 +64,13 @@ impl World {
             dice,
             trace,
         })
+    }
+
+    /// Says that `host` has come to `step`, where an ambush may be waiting.
+    pub(crate) fn spring(&self, step: &'static str, host: Host) {
+        let mut ambush = self.ambush.lock();
+        if *ambush == Ambush::Set(step) {
+            *ambush = Ambush::Sprung(host);
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Entry, Version};
-use skyweave_protocol::Receipt;
+use skyweave_protocol::{Ingest, Receipt};
 
 use super::Promise;
 use crate::history::{Parcel, Sending, Step};
@@ -20,7 +20,7 @@ pub(crate) fn on_send(world: &World, parcel: &Arc<Parcel>) {
 pub(crate) fn on_step(world: &World, Step { entry, before, after, .. }: &Step) {
     let Entry::Commit(commit) = entry else { return };
     let (mut history, key) = (world.history.lock(), &commit.key);
-    if after.version() == before.version() {
+    if after.version() == before.version() || history.keepsake_of(commit).is_some() {
         return;
     }
     if history.at(before.version()).get(&commit.catalog).is_some_and(|of| of.contains_key(key)) {
@@ -44,7 +44,14 @@ pub(crate) fn on_change(world: &World, change: &Change, asked_at: Version, versi
     }
 }
 
-pub(crate) fn on_result(world: &World, parcel: &Arc<Parcel>, result: &Result<Receipt>) {
+/// The `ingest` of `parcel`, which began when the latest version was `asked_at`, has ended.
+pub(crate) fn on_result(
+    world: &World,
+    parcel: &Arc<Parcel>,
+    ingest: &Ingest,
+    asked_at: Version,
+    result: &Result<Receipt>,
+) {
     let (mut history, key) = (world.history.lock(), &parcel.key);
     let batch_at = |version| history.at(version).get(&parcel.catalog)?.get(key).cloned();
     let is_ours = |of: &Arc<Parcel>| Arc::ptr_eq(of, parcel);
@@ -65,7 +72,13 @@ pub(crate) fn on_result(world: &World, parcel: &Arc<Parcel>, result: &Result<Rec
         Err(Error::Conflict(_)) => history.sendings.values().any(has_rival),
         Err(Error::Unavailable(_)) => !is_stored,
         Err(Error::NotFound(_) | Error::OutcomeUnknown(_)) => true,
-        Err(Error::InvalidInput(_) | Error::Denied(_) | Error::Cancelled(_)) => false,
+        Err(Error::InvalidInput(_)) => {
+            // A batch that is sent again is matched as of its own version.
+            let since = batch_at(asked_at).map_or(asked_at, |batch| batch.version);
+            history.was_saved_since(&parcel.catalog, asked_at)
+                || ingest.matches.iter().any(|(name, _)| history.was_saved_since(name, since))
+        }
+        Err(Error::Denied(_) | Error::Cancelled(_)) => false,
     };
     if !is_true {
         let told = result.as_ref().map(|receipt| (receipt.version, receipt.rows));

@@ -1,13 +1,16 @@
 //! Nothing is collected while the ledger, or a query whose gateway is in touch, could need it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use skyweave_error::Result;
+use skyweave_error::{Error, Result};
 use skyweave_ledger::State;
-use skyweave_protocol::Reply;
+use skyweave_protocol::{Reply, Run, Save};
+use skyweave_query::Question;
 use skyweave_store::{Epoch, SegmentId};
+use tokio::time::Instant;
 
-use super::Promise;
+use super::{Promise, endings};
 use crate::setup::{Scenario, node_called};
 use crate::world::World;
 
@@ -41,20 +44,41 @@ pub(crate) fn inspect(world: &World) {
 }
 
 /// A query that a gateway has planned.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Reader {
     gateway: usize,
     began_ms: u64,
+    /// The same, by the gateway's clock.
+    began: Instant,
     /// It planned on a state that is no later than this.
     epoch: Epoch,
+    time_left: Option<Duration>,
+    pub(crate) save: Option<Save>,
+    /// A statement is worked out ahead of its reader, and may be done before its last replies go.
+    runs_ahead: bool,
 }
 
 impl Reader {
-    pub(crate) fn new(world: &World, gateway: usize, began_ms: u64) -> Self {
-        Self { gateway, began_ms, epoch: world.history.lock().state.calendar.now }
+    pub(crate) fn new(
+        world: &World,
+        gateway: usize,
+        (began_ms, began): (u64, Instant),
+        run: Run,
+    ) -> Self {
+        let runs_ahead = matches!(run.question, Question::Statement(_)) && run.save.is_none();
+        let (epoch, Run { time_left, save, .. }) = (world.history.lock().state.calendar.now, run);
+        Self { gateway, began_ms, began, epoch, time_left, save, runs_ahead }
     }
 
-    pub(crate) fn on_reply(self, world: &World, reply: &Result<Reply>) {
+    pub(crate) fn on_reply(&self, world: &World, reply: &Result<Reply>) {
+        // A run needs nothing more once it has been ended, or has done all its work.
+        let deadline = self.time_left.filter(|&of| of <= self.began.elapsed());
+        match reply {
+            Ok(Reply { saved: Some(_), .. }) => return,
+            Ok(Reply { progress: 1.0.., .. }) if self.runs_ahead => return,
+            Err(error) if endings::was_asked_for(world, deadline, error) => return,
+            _ => {}
+        }
         let troubled_until_ms = world.troubled_until_ms.lock()[self.gateway];
         let is_in_touch = troubled_until_ms == 0 || troubled_until_ms + RECOVERY_MS < self.began_ms;
         if is_in_touch {
@@ -65,8 +89,17 @@ impl Reader {
                 world.trace.violate(Promise::Collection, "the fence passed a connected query");
             }
         }
-        if let (Scenario::Calm, Err(error)) = (world.setup.scenario, reply) {
+        if let (Scenario::Calm, Err(error)) = (world.setup.scenario, reply)
+            && !self.has_lost_its_name(world, error)
+        {
             world.trace.violate(Promise::Collection, format_args!("with no fault, {error}"));
         }
+    }
+
+    fn has_lost_its_name(&self, world: &World, error: &Error) -> bool {
+        self.save.as_ref().is_some_and(|Save { name, as_of, .. }| {
+            matches!(error, Error::Conflict(_))
+                || world.history.lock().was_dropped_since(name, *as_of)
+        })
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use skyweave_ledger::{Decision, Entry, Segment, State};
+use skyweave_ledger::{Decision, Entry, Nodes, Segment, State, Status};
 
 use super::Promise;
 use crate::history::Step;
@@ -23,6 +23,14 @@ pub(crate) fn copies(world: &World, state: &State, segment: &Segment) -> BTreeSe
 pub(crate) fn can_be_lost(world: &World, nodes: &BTreeSet<usize>) -> bool {
     let outside = |rack| nodes.iter().filter(move |&&of| world.setup.rack(Host::Node(of)) != rack);
     (0..world.setup.racks).any(|rack| outside(rack).count() <= 1)
+}
+
+/// The holders of a saved result's segment, if they are as good as a cell's own: three, and safe.
+pub(crate) fn placeless_home(state: &State, segment: &Segment) -> Option<Nodes> {
+    let (members, holders) = (&state.members, state.members.having(&segment.holders));
+    let are_serving = holders.iter().all(|&node| members.status(node) == Status::Serving);
+    (segment.cell.is_point() && holders.len() == 3 && are_serving && members.is_safe(&holders))
+        .then_some(holders)
 }
 
 fn check(world: &World, state: &State, segment: &Segment, excused: &BTreeSet<usize>) {

@@ -9,6 +9,7 @@ use skyweave_sky::Radius;
 use super::{Promise, completeness};
 use crate::history::Parcel;
 use crate::stars::claims;
+use crate::statements::Sums;
 use crate::world::World;
 
 pub(crate) fn on_report(world: &World, what: &str, report: &Report) {
@@ -18,6 +19,15 @@ pub(crate) fn on_report(world: &World, what: &str, report: &Report) {
         world.trace.violate(Promise::Exactness, format_args!("{what} is {report}"));
     }
     completeness::on_report(world, what, report);
+}
+
+pub(crate) fn on_sums(world: &World, what: &str, given: &[Sums], expected: &[Sums]) {
+    world.trace.count("sums checked", given.len());
+    if given != expected {
+        world
+            .trace
+            .violate(Promise::Exactness, format_args!("{what} is {given:?}, not {expected:?}"));
+    }
 }
 
 /// A receipt has a batch's pairs with all that its version shows, itself included.

@@ -5,6 +5,7 @@
 use skyweave_ledger::Version;
 
 use super::{Promise, rollback};
+use crate::asked::Asked;
 use crate::world::World;
 
 /// What was so when a read began.
@@ -34,9 +35,9 @@ impl Outset {
         on_acknowledgement(world, version);
     }
 
-    /// The read has been told that `catalog`, or the version that it asked `at`, is not there.
-    pub(crate) fn on_not_found(self, world: &World, catalogs: &[&str], at: Option<Version>) {
-        let history = world.history.lock();
+    /// The read has been told that a catalog, or the version that it asked for, is not there.
+    pub(crate) fn on_not_found(self, world: &World, asked: &Asked) {
+        let (history, catalogs, at) = (world.history.lock(), asked.catalogs(), asked.query.at);
         let (oldest, latest) = (history.state.calendar.horizon, history.state.version());
         let is_true_of = |version| {
             version < oldest || catalogs.iter().any(|&name| !history.at(version).contains_key(name))
@@ -44,6 +45,18 @@ impl Outset {
         let versions = at.map_or(self.acknowledged.0..=latest.0, |at| at.0..=at.0);
         if !versions.map(Version).any(is_true_of) {
             let how = format!("{catalogs:?} at {at:?} was said not to exist");
+            world.trace.violate(Promise::Freshness, how);
+        }
+    }
+
+    /// The read has been called invalid, which it is only if it looks for a saved result on the sky.
+    pub(crate) fn on_no_positions(self, world: &World, asked: &Asked) {
+        let (history, catalogs, at) = (world.history.lock(), asked.catalogs(), asked.query.at);
+        let is_true_of = |version| catalogs.iter().any(|of| history.saved(of, version).is_some());
+        let versions = at.map_or(self.acknowledged.0..=history.state.version().0, |at| at.0..=at.0);
+        world.trace.count("matches of saved results refused", 1);
+        if !(asked.needs_positions() && versions.map(Version).any(is_true_of)) {
+            let how = format!("{:?} was said to be invalid", asked.query);
             world.trace.violate(Promise::Freshness, how);
         }
     }

@@ -41,7 +41,9 @@ fn misplaced(state: &State) -> Option<String> {
     segments.find_map(|segment| {
         let (own, holders) =
             (state.placement.nodes(segment.cell), members.having(&segment.holders));
-        let is_home = own.is_some_and(|own| {
+        // A saved result's point may be in no placed cell. Any three racks will do for it then.
+        let anywhere = durability::placeless_home(state, segment);
+        let is_home = own.or(anywhere.as_ref()).is_some_and(|own| {
             own.len() == segment.holders.len() && own.iter().all(|node| holders.contains(node))
         });
         (!is_home || state.tiling.is_split(segment.cell))

@@ -6,11 +6,13 @@ pub(crate) mod collection;
 pub(crate) mod completeness;
 pub(crate) mod composure;
 pub(crate) mod durability;
+pub(crate) mod endings;
 pub(crate) mod exactness;
 pub(crate) mod freshness;
 pub(crate) mod healing;
 pub(crate) mod patience;
 pub(crate) mod rollback;
+pub(crate) mod saving;
 
 use crate::history::Step;
 use crate::world::World;
@@ -28,6 +30,8 @@ pub enum Promise {
     Completeness,
     /// A batch is applied whole and once, or not at all, and its sender is not misled as to which.
     Atomicity,
+    /// A result is saved whole and once, or not at all, and its caller is not misled as to which.
+    Saving,
     /// Nothing is collected that the ledger or a connected query needs.
     Collection,
     /// Once the faults stop, the cluster heals, tidies up and comes to rest.
@@ -45,6 +49,7 @@ pub enum Promise {
 pub(crate) fn on_step(world: &World, step: &Step) {
     crate::tally::on_step(world, step);
     atomicity::on_step(world, step);
+    saving::on_step(world, step);
     durability::on_step(world, step);
     patience::on_step(world, step);
 }

@@ -2,7 +2,7 @@
 
 use skyweave_ledger::{Decision, Entry};
 
-use super::Promise;
+use super::{Promise, durability};
 use crate::history::Step;
 use crate::setup::Scenario;
 use crate::tally::moved_in;
@@ -28,7 +28,11 @@ pub(crate) fn on_step(world: &World, Step { entry, before, .. }: &Step) {
                     .get(&node)
                     .is_none_or(|recalled| recalled < planned)
         };
-        if own.is_some_and(|own| own.iter().all(|&of| holders.contains(&of) && is_serving(of))) {
+        let anywhere = durability::placeless_home(before, segment);
+        if own
+            .or(anywhere.as_ref())
+            .is_some_and(|own| own.iter().all(|&of| holders.contains(&of) && is_serving(of)))
+        {
             world.trace.violate(Promise::Patience, format_args!("{segment:?} was copied"));
         }
     }

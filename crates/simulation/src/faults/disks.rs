@@ -44,12 +44,16 @@ impl Cluster {
         let (world, first) = (self.world.clone(), self.any_node());
         let step = if world.dice.one_in(3) { world.setup.racks } else { world.setup.nodes };
         for node in (0..world.setup.nodes).filter(|node| node % step == first % step) {
-            let backup =
-                world.disks.lock().bays[node].backup.clone().filter(|_| world.dice.one_in(2));
-            if self.harm(if backup.is_some() { "old disks" } else { "empty disks" }, node) {
-                let disk = backup.map_or_else(|| world.disks.lock().blank(), |old| old.fork());
-                self.swap(node, disk, span_ms / 4);
-            }
+            self.lose_disk(node, span_ms / 4);
+        }
+    }
+
+    pub(super) fn lose_disk(&mut self, node: usize, down_ms: u64) {
+        let world = self.world.clone();
+        let backup = world.disks.lock().bays[node].backup.clone().filter(|_| world.dice.one_in(2));
+        if self.harm(if backup.is_some() { "old disks" } else { "empty disks" }, node) {
+            let disk = backup.map_or_else(|| world.disks.lock().blank(), |old| old.fork());
+            self.swap(node, disk, down_ms);
         }
     }
 

@@ -12,7 +12,7 @@ use crate::world::Ambush;
 pub(crate) type Fault = fn(&mut Cluster, u64);
 
 /// A run has only some of these, so that one kind is not always hidden by another.
-pub(crate) const FAULTS: [Fault; 21] = [
+pub(crate) const FAULTS: [Fault; 23] = [
     Cluster::crash_one,
     Cluster::crash_one,
     Cluster::crash_rack,
@@ -21,6 +21,8 @@ pub(crate) const FAULTS: [Fault; 21] = [
     Cluster::pause_one,
     Cluster::set_ambush,
     Cluster::set_ambush,
+    Cluster::waylay_save,
+    Cluster::waylay_save,
     Cluster::jump_clock,
     Cluster::partition,
     Cluster::partition,
@@ -43,11 +45,19 @@ impl Cluster {
         self.after(span_ms, move |cluster| cluster.start(host));
     }
 
-    /// Stops a gateway that has just sent a call, mostly for long enough to make a zombie of it.
+    /// Stops a process in the midst of something, mostly for long enough to make a zombie of it.
     pub(crate) fn ambush(&mut self, host: Host) {
         let (dice, lease_ms) = (&self.world.dice, self.world.setup.lease_ms());
         let (kind, span_ms) = (dice.within(0..4), dice.within(lease_ms / 2..4 * lease_ms));
         self.world.trace.note("ambushes", format_args!("{host}, kind {kind}, for {span_ms} ms"));
+        if let Host::Node(node) = host {
+            // Its piece's only copy goes out of reach, or is lost, before it can be fetched.
+            return match kind {
+                0 => self.take_down(host, true, span_ms / 4),
+                1 => self.pause(host, span_ms),
+                _ => self.lose_disk(node, dice.of_any_scale(1..span_ms)),
+            };
+        }
         if dice.one_in(2) {
             // Otherwise the client has nearly always had its batch committed by another gateway.
             let gateways = (0..self.world.setup.gateways).map(Host::Gateway).collect();
@@ -150,6 +160,12 @@ impl Cluster {
             .dice
             .pick(&["stage", "stage", "stage", "copy", "recut", "holds", "stock", "sweep"]);
         *self.world.ambush.lock() = Ambush::Set(call);
+    }
+
+    fn waylay_save(&mut self, _: u64) {
+        let steps =
+            ["store", "only copy", "only copy", "piece copied", "last pieces", "last pieces"];
+        *self.world.ambush.lock() = Ambush::Set(self.world.dice.pick(&steps));
     }
 
     fn jump_clock(&mut self, _: u64) {

@@ -15,6 +15,7 @@ use skyweave_protocol::{
 };
 use skyweave_query::Question;
 use skyweave_store::SegmentId;
+use tokio::time::Instant;
 
 use crate::checkers::collection::Reader;
 use crate::setup::Host;
@@ -74,22 +75,29 @@ impl Link {
     fn pull(
         self: Arc<Self>,
         origin: Arc<Gateway>,
+        broken: fn(String) -> Error,
         reader: Option<Reader>,
         replies: Replies,
     ) -> Replies {
         let next = move |mut replies: Replies| {
             let (link, world, origin) = (self.clone(), self.world.clone(), origin.clone());
+            let (reader, host) = (reader.clone(), Host::Gateway(self.number));
             let serve = move |gateway| async move {
                 if !Arc::ptr_eq(&gateway, &origin) {
-                    return Err(Error::Unavailable("the gateway has restarted".into()));
+                    return Err(broken("the gateway has restarted".into()));
                 }
                 let reply = replies.next().await;
                 if let Some((reader, reply)) = reader.zip(reply.as_ref()) {
                     reader.on_reply(&world, reply);
+                    if let (Some(_), Ok(Reply { progress: 1.0.., saved: None, .. })) =
+                        (reader.save, reply)
+                    {
+                        world.spring("last pieces", host);
+                    }
                 }
                 Ok(reply.transpose()?.map(|reply| (reply, replies)))
             };
-            async move { link.call(serve).await }
+            async move { link.call_or(broken, serve).await }
         };
         stream::try_unfold(replies, next).boxed()
     }
@@ -173,14 +181,15 @@ impl Service for Link {
             uploaded.push(self.upload(rows).await?);
         }
         let (world, number) = (self.world.clone(), self.number);
+        let broken = if run.save.is_some() { Error::OutcomeUnknown } else { Error::Unavailable };
         let begin = move |gateway: Arc<Gateway>| async move {
             // A survey is worked out at once, and needs nothing while its one reply waits.
-            let began_ms = (run.want != Want::Survey).then(|| world.trace.now_ms());
-            let replies = gateway.clone().run(run, uploaded).await?;
-            Ok((gateway, began_ms.map(|at_ms| Reader::new(&world, number, at_ms)), replies))
+            let began = (run.want != Want::Survey).then(|| (world.trace.now_ms(), Instant::now()));
+            let replies = gateway.clone().run(run.clone(), uploaded).await?;
+            Ok((gateway, began.map(|at| Reader::new(&world, number, at, run)), replies))
         };
-        let (origin, reader, replies) = self.call(begin).await?;
-        Ok(self.pull(origin, reader, replies))
+        let (origin, reader, replies) = self.call_or(broken, begin).await?;
+        Ok(self.pull(origin, broken, reader, replies))
     }
 
     async fn running(self: Arc<Self>, whose: Option<User>) -> Result<Vec<Running>> {

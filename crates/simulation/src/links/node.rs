@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use skyweave_batch::Recipe;
 use skyweave_cluster::StorageNode;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Position, Segment};
+use skyweave_ledger::{Position, Segment, Versions};
 use skyweave_protocol::{
     Connect, Errand, Greeting, Hello, Made, Node, Ping, Stage, Stock, Sweep, Wanted, Work,
 };
@@ -18,7 +18,7 @@ use tokio::time::sleep;
 
 use crate::disks::has_lost_power;
 use crate::setup::{Host, node_called};
-use crate::world::{Ambush, World};
+use crate::world::World;
 use crate::{Bug, checkers};
 
 pub(crate) fn to_nodes(world: &Arc<World>, from: Host) -> Connect {
@@ -66,9 +66,7 @@ impl Link {
             };
             world.send(*from, to, || drop(tokio::spawn(again)));
         }
-        if *world.ambush.lock() == Ambush::Set(name) {
-            *world.ambush.lock() = Ambush::Sprung(*from);
-        }
+        world.spring(name, *from);
         let reply = world.call(*from, to, attempt(request)).await;
         reply.unwrap_or_else(|| Err(Error::Unavailable(format!("the link to {to} broke"))))
     }
@@ -105,7 +103,15 @@ impl Node for Link {
         if self.world.bug == Some(Bug::DropsUnit) && self.world.dice.one_in(50) {
             work.units.pop();
         }
-        self.call("answer", work, |node, work| async move { node.answer(work).await }).await
+        let request = self.world.requests.lock().note(&self.world, &work);
+        let name = if work.destination.is_some() { "store" } else { "answer" };
+        let piece =
+            self.call(name, work, |node, work| async move { node.answer(work).await }).await?;
+        self.world.requests.lock().on_piece(request, &piece);
+        if piece.stored.is_some() {
+            self.world.spring("only copy", Host::Node(self.number));
+        }
+        Ok(piece)
     }
 
     async fn read(&self, wanted: Wanted) -> Result<Vec<ArrayRef>> {
@@ -126,7 +132,12 @@ impl Node for Link {
     }
 
     async fn copy(&self, errand: Errand<Segment>) -> Result<Vec<bool>> {
-        self.call("copy", errand, |node, errand| async move { node.copy(errand).await }).await
+        let is_of_a_piece = errand.items.iter().any(|of| of.versions == Versions::default());
+        let copied = self.call("copy", errand, |node, of| async move { node.copy(of).await }).await;
+        if is_of_a_piece {
+            self.world.spring("piece copied", self.from);
+        }
+        copied
     }
 
     async fn recut(&self, errand: Errand<Recipe>) -> Result<Vec<Option<Vec<Made>>>> {

@@ -7,6 +7,7 @@ use skyweave_error::Result;
 use skyweave_ledger::{Change, Version};
 use skyweave_protocol::Health;
 
+use super::saves::SAVED;
 use super::{Client, within};
 use crate::checkers::candour::Enquiry;
 use crate::checkers::{atomicity, freshness};
@@ -21,7 +22,7 @@ impl Client {
                 Change::Retract { catalog: parcel.catalog.clone(), key: parcel.key.clone() }
             }
             (2, _) => Change::Expire(Version(latest.0.saturating_sub(dice.within(0..5)))),
-            _ => Change::Drop(dice.pick(&["stars", "scratch"]).into()),
+            _ => Change::Drop(dice.pick(&["stars", "scratch", dice.pick(&SAVED)]).into()),
         };
         self.change(change).await;
     }

@@ -52,12 +52,13 @@ impl Client {
         join_all((0..sent).map(|index| self.send(part(index)))).await;
     }
 
-    fn key(&self) -> String {
+    pub(super) fn key(&self) -> String {
         format!("key{:x}", self.world.dice.id() as u64 >> 16)
     }
 
     fn parcel(&self, catalog: String, key: String, part: Option<Part>) -> Arc<Parcel> {
-        let count = self.world.dice.of_any_scale(2..64) as usize;
+        let sizes = if self.world.dice.one_in(20) { 128..512 } else { 2..64 };
+        let count = self.world.dice.of_any_scale(sizes) as usize;
         Arc::new(Parcel { catalog, key, part, rows: self.stars.visit(&self.world.dice, count) })
     }
 
@@ -76,19 +77,21 @@ impl Client {
 
         world.trace.note("ingests", format_args!("{:?} to {}", parcel.name(), parcel.catalog));
         atomicity::on_send(world, &parcel);
+        let asked_at = world.history.lock().state.version();
         let count = Some(rows.len() as u64);
         let sending = self.session.send(&ingest, &doubt, || table(rows), count, Some(patience));
         let sent = within(patience, sending).await;
-        let result = self.session.conclude(ingest, true, doubt, sent).await;
+        let result = self.session.conclude(ingest.clone(), true, doubt, sent).await;
         let what = match &result {
             Ok(_) => "ingests acknowledged",
             Err(Error::Unavailable(_)) => "ingests unavailable",
             Err(Error::OutcomeUnknown(_)) => "ingests in doubt",
             Err(Error::Conflict(_)) => "ingests in conflict",
+            Err(Error::InvalidInput(_)) => "ingests that met a saved result",
             Err(_) => "ingests otherwise refused",
         };
         world.trace.note(what, format_args!("{key}, {:?}", result.as_ref().map(|of| of.version)));
-        atomicity::on_result(world, &parcel, &result);
+        atomicity::on_result(world, &parcel, &ingest, asked_at, &result);
         if let Ok(receipt) = &result {
             freshness::on_acknowledgement(world, receipt.version);
             exactness::on_receipt(world, &parcel, &matches, receipt);

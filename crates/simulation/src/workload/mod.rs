@@ -3,6 +3,7 @@
 mod changes;
 mod ingests;
 mod queries;
+mod saves;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use tokio::time::timeout;
 
 use crate::checkers::Promise;
 use crate::cluster::Cluster;
-use crate::history::Parcel;
+use crate::history::{Keepsake, Parcel};
 use crate::links;
 use crate::setup::Host;
 use crate::stars::Stars;
@@ -32,12 +33,21 @@ pub(crate) struct Client {
     stars: Arc<Stars>,
     /// What it has sent and is not sending now.
     sent: Mutex<Vec<Arc<Parcel>>>,
+    /// The same, of what it has tried to save.
+    saved: Mutex<Vec<Arc<Keepsake>>>,
 }
 
 impl Client {
     pub(crate) fn new(world: &Arc<World>, host: Host, stars: Arc<Stars>) -> Arc<Self> {
         let (world, session) = (world.clone(), links::to_gateways(world, host));
-        Arc::new(Self { world, host, session, stars, sent: Mutex::default() })
+        Arc::new(Self {
+            world,
+            host,
+            session,
+            stars,
+            sent: Mutex::default(),
+            saved: Mutex::default(),
+        })
     }
 
     /// Begins some call, and does not wait for it.
@@ -49,10 +59,26 @@ impl Client {
                 38..46 => client.send_again().await,
                 46..49 => client.send_rival().await,
                 49..53 => client.load_in_parts().await,
-                53..82 => client.ask_anything().await,
+                53..82 => client.ask_anyhow(&client.any_query()).await,
                 82..90 => drop(client.ask_health().await),
                 90..97 => client.change_catalogs().await,
                 _ => client.change_nodes().await,
+            }
+        });
+    }
+
+    /// The same, for what an astronomer does: SQL, saving, and cancelling.
+    pub(crate) fn study(self: &Arc<Self>, cluster: &mut Cluster) {
+        self.begin(cluster, |client| async move {
+            match client.world.dice.within(0..100) {
+                0..20 => client.ask_anyhow(&client.any_statement()).await,
+                20..35 => client.save_anything().await,
+                35..43 => client.save_rivals().await,
+                43..61 => client.save_and_drop().await,
+                61..67 => client.usurp().await,
+                67..80 => client.save_again().await,
+                80..93 => client.read_saved().await,
+                _ => client.cancel_any().await,
             }
         });
     }

@@ -1,0 +1,62 @@
+//! Counting the shapes of the requests that nodes are sent, and those that had to be sent again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+
+use skyweave_protocol::Work;
+use skyweave_query::{Piece, Source, Task, Unit};
+use skyweave_store::SegmentId;
+
+use crate::world::World;
+
+#[derive(Default)]
+pub(crate) struct Requests {
+    sent: u64,
+    unanswered: BTreeMap<u64, Request>,
+    /// The segments that nodes have made of their own pieces.
+    pub(crate) stored: BTreeSet<SegmentId>,
+}
+
+struct Request {
+    task: Weak<Task>,
+    units: Vec<Unit>,
+    /// What to count if its units go elsewhere.
+    failovers: Vec<&'static str>,
+}
+
+impl Requests {
+    /// Counts a request, and gives it a number.
+    pub(crate) fn note(&mut self, world: &World, work: &Work) -> u64 {
+        let (task, units) = (Arc::downgrade(&work.task), work.units.clone());
+        self.unanswered.retain(|_, earlier| {
+            let is_repeated = earlier.task.ptr_eq(&task)
+                && units.first().is_some_and(|of| earlier.units.contains(of));
+            earlier.failovers.iter().for_each(|what| world.trace.count(what, is_repeated.into()));
+            !is_repeated && earlier.task.strong_count() > 0
+        });
+        // An upload makes a query's tiling finer than the ledger's. Otherwise only division does.
+        let is_stored = |source: &Source| matches!(source, Source::Catalog(_));
+        let tiling = world.history.lock().state.tiling.clone();
+        let is_divided = work.task.binding().query.sources().all(is_stored)
+            && units.iter().any(|of| of.cell().order() > tiling.home(of.left.keys.start).order());
+        let has_several = units.iter().any(|unit| unit.left.keys != units[0].left.keys);
+        let shapes = [
+            (has_several, "requests of several cells", "failovers of several cells"),
+            (is_divided, "requests of divided cells", "failovers of divided cells"),
+            (work.destination.is_some(), "requests to store", "failovers of storing"),
+        ];
+        shapes.iter().for_each(|&(is_so, what, _)| world.trace.count(what, is_so.into()));
+        let failovers = shapes.iter().filter(|shape| shape.0).map(|shape| shape.2).collect();
+        self.sent += 1;
+        self.unanswered.insert(self.sent, Request { task, units, failovers });
+        self.sent
+    }
+
+    pub(crate) fn on_piece(&mut self, request: u64, piece: &Piece) {
+        match &piece.stored {
+            // It has yet to be copied, and will be asked for again if it cannot be.
+            Some(segment) => drop(self.stored.insert(segment.id)),
+            None => drop(self.unanswered.remove(&request)),
+        }
+    }
+}
