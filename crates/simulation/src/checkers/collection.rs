@@ -73,7 +73,10 @@ impl Reader {
     pub(crate) fn on_reply(&self, world: &World, reply: &Result<Reply>) {
         // A run needs nothing more once it has been ended, or has done all its work.
         let deadline = self.time_left.filter(|&of| of <= self.began.elapsed());
+        // Only a leap of the gateway's clock makes a reader seem to have been away for so long.
+        let may_be_idle = self.began.elapsed() >= world.setup.settings.limits.idle;
         match reply {
+            Err(Error::Unavailable(why)) if may_be_idle && why.contains("keep reading") => return,
             Ok(Reply { saved: Some(_), .. }) => return,
             Ok(Reply { progress: 1.0.., .. }) if self.runs_ahead => return,
             Err(error) if endings::was_asked_for(world, deadline, error) => return,
@@ -86,7 +89,10 @@ impl Reader {
             let is_slow = 1000 * (calendar.now.0 - self.epoch.0) > world.setup.lease_ms();
             world.trace.count("replies that outlasted a lease", is_slow.into());
             if calendar.fence > self.epoch {
-                world.trace.violate(Promise::Collection, "the fence passed a connected query");
+                let reply = reply.as_ref().map(|reply| (reply.rows, reply.progress));
+                let how =
+                    format!("the fence passed a query of {} ms, before {reply:?}", self.began_ms);
+                world.trace.violate(Promise::Collection, how);
             }
         }
         if let (Scenario::Calm, Err(error)) = (world.setup.scenario, reply)
