@@ -96,7 +96,10 @@ impl Plan {
         let mut divided = Vec::new();
         while let Some(portion) = pending.pop() {
             let Portion { cell, cost, checking, .. } = portion;
+            // Each left segment is a unit of its own already. A pile has many, and the children
+            // of its cell would only be asked about all of them in vain.
             if cost <= limit.max(LEAST_COST_PER_CHECKING * checking)
+                || cost / self.left_segments(cell).count().max(1) as u64 <= limit
                 || cell.is_point()
                 || self.task.layout(Side::Left).is_saved()
             {
