@@ -40,9 +40,9 @@ impl Layout {
         Self { schema, id: none, ra: none, dec: none, margin: Radius::ZERO }
     }
 
-    /// Whether this is the layout of a saved result.
+    /// Whether this is the layout of a saved result. A catalog's roles are three different columns.
     pub fn is_saved(&self) -> bool {
-        self.id == self.schema.fields().len()
+        self.ra == self.dec
     }
 
     /// Succeeds unless this is a saved result, which is called `name`.
