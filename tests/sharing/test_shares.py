@@ -48,8 +48,9 @@ def test_one_token_serves_far_more_threads_than_there_are_places(cramped):
 def test_twenty_stalled_readers_hold_under_a_gibibyte_and_starve_nobody(tmp_path):
     with crowded(tmp_path, "--gateways=1") as cluster:
         readers = [stalled(cluster.connect(f"user-{number % 5}")) for number in range(20)]
+        # A crowd is divided only as it is read, so it takes some pieces to fill a window.
         for reader in readers:
-            assert all(next(reader).num_rows for _ in range(20))
+            assert all(next(reader).num_rows for _ in range(200))
         eventually(lambda: are_nodes_idle(cluster))
         for user in ["user-0", "newcomer"]:
             assert_same(cluster.connect(user).match("stars", "stars", 3).to_arrow(), PAIRS)
