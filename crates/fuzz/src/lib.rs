@@ -14,6 +14,7 @@ mod http;
 pub mod parcels;
 mod requests;
 pub mod site;
+mod statements;
 
 use std::panic;
 use std::sync::Once;
@@ -30,7 +31,7 @@ pub struct Target {
 static PANICS: AtomicUsize = AtomicUsize::new(0);
 
 impl Target {
-    /// One of `parquet`, `csv`, `parcels`, `requests`, `flight-sql` and `http`.
+    /// One of `parquet`, `csv`, `parcels`, `requests`, `statements`, `flight-sql` and `http`.
     pub fn named(name: &str) -> Self {
         static COUNTING: Once = Once::new();
         COUNTING.call_once(|| {
@@ -45,6 +46,7 @@ impl Target {
             "csv" => Self { seeds: files::csv_seeds, feed: files::read_csv },
             "parcels" => Self { seeds: parcels::seeds, feed: parcels::feed },
             "requests" => Self { seeds: requests::seeds, feed: requests::feed },
+            "statements" => Self { seeds: requests::seeds, feed: statements::feed },
             "flight-sql" => Self { seeds: flight_sql::seeds, feed: flight_sql::feed },
             "http" => Self { seeds: http::seeds, feed: http::feed },
             _ => panic!("there is no target '{name}'"),

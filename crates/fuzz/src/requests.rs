@@ -90,7 +90,7 @@ fn few<T>(
 }
 
 /// Batches under a heading that need not be theirs.
-fn table(bytes: &mut Unstructured<'_>) -> Result<Rows> {
+pub(crate) fn table(bytes: &mut Unstructured<'_>) -> Result<Rows> {
     let first = batch(bytes)?;
     let mut batches = vec![first.clone(); bytes.int_in_range(0..=2)?];
     if bytes.ratio(1, 6)? {

@@ -21,7 +21,7 @@ pub fn explain(failure: DataFusionError) -> Error {
     }
     if let DataFusionError::ResourcesExhausted(_) = root {
         return invalid!(
-            "the statement needs more memory than it may have, to sort, group or join; add a LIMIT, a region or a filter, or choose fewer columns"
+            "the statement needs more memory than it may have, to sort, group or join; add a LIMIT, a region or a filter, choose fewer columns, or run fewer statements at once"
         );
     }
     let cause = root.strip_backtrace();

@@ -105,7 +105,7 @@ impl Stage {
         // Tokio would have the operators yield now and then, to a scheduler that is not running.
         let run = tokio::task::unconstrained(self.try_run(rows, most_bytes));
         contain(|| Ok::<_, Error>(block_on(run)))
-            .map_err(|_| invalid!("the statement broke the SQL engine; write it another way"))?
+            .map_err(|_| invalid!("the statement broke the SQL engine; write it another way, and please report this"))?
             .map_err(explain)
     }
 

@@ -8,6 +8,7 @@ mod lifecycle;
 mod ports;
 mod priority;
 mod servers;
+mod statements;
 
 use std::path::PathBuf;
 use std::process::Command;

@@ -63,6 +63,11 @@ fn senseless_requests_do_a_gateway_no_harm() {
 }
 
 #[test]
+fn senseless_statements_do_a_gateway_no_harm() {
+    withstands("statements", 1500);
+}
+
+#[test]
 fn damaged_flight_sql_does_a_gateway_no_harm() {
     withstands("flight-sql", 2000);
 }

@@ -1,0 +1,89 @@
+//! SQL whose stages cross the wire, and SQL that its client gives up on.
+
+use std::ops::ControlFlow;
+use std::time::Duration;
+use std::{fs, thread};
+
+use arrow::util::display::array_value_to_string;
+use rustix::process::Signal;
+use skyweave_client::{Call, Error, Result, Sky, Statement};
+
+use crate::{SMALL, Site, eventually, processes, signal, text};
+
+const PAIRS: &str =
+    "optical a JOIN infrared b ON separation_arcsec(a.ra, a.dec, b.ra, b.dec) <= 600";
+
+fn connect(site: &Site) -> Sky {
+    Sky::connect(text(&site.cluster, "url"), site.cluster["token"].as_str(), None).unwrap()
+}
+
+fn first_column(sky: &Sky, sql: &str, call: Call) -> Result<Vec<String>> {
+    let batches = sky.query(Statement::new(sql), Vec::new(), Call::default())?.collect(call)?;
+    let values = batches.iter().flat_map(|batch| {
+        (0..batch.num_rows()).map(|row| array_value_to_string(batch.column(0), row).unwrap())
+    });
+    Ok(values.collect())
+}
+
+#[test]
+fn an_aggregate_is_whole_when_a_node_dies_and_an_error_when_all_do() {
+    let site = Site::with_cluster(SMALL);
+    let pairs = site.succeed("match optical infrared --radius 600").out.lines().count() - 1;
+    let sky = connect(&site);
+    // A count alone, a stage whose columns cannot be null, and a stage with no columns.
+    let counts = [
+        format!("SELECT count(*) FROM {PAIRS}"),
+        format!("SELECT sum(n) FROM (SELECT count(*) AS n FROM {PAIRS} GROUP BY floor(b.dec))"),
+        format!("SELECT count(*) FROM (SELECT 1 FROM {PAIRS} LIMIT 1000000000)"),
+    ];
+    let count = |sql: &String| first_column(&sky, sql, Call::default());
+    let nodes =
+        processes(&site.cluster).iter().filter(|process| text(process, "name").starts_with("node"));
+    for (dead, node) in nodes.enumerate() {
+        for sql in counts.iter().filter(|_| dead < 2) {
+            assert_eq!(count(sql), Ok(vec![pairs.to_string()]), "{sql}");
+        }
+        signal(node, Signal::KILL);
+    }
+    assert!(counts.iter().all(|sql| matches!(count(sql), Err(Error::Unavailable(_)))));
+}
+
+#[test]
+fn a_join_that_would_never_end_shows_progress_and_stops_with_its_client() {
+    let site = Site::with_cluster(SMALL);
+    let sky = connect(&site);
+    let gateways = processes(&site.cluster)
+        .iter()
+        .filter(|process| text(process, "name").starts_with("gateway"));
+    let busy_ticks = || -> u64 {
+        let of_gateway = |gateway: &serde_json::Value| {
+            let stat = fs::read_to_string(format!("/proc/{}/stat", gateway["pid"])).unwrap();
+            stat.split(' ').nth(13).unwrap().parse::<u64>().unwrap()
+        };
+        gateways.clone().map(of_gateway).sum()
+    };
+    // The conditions pass every row, and only make the planner think that there are few.
+    let all = "(SELECT ra FROM optical WHERE ra * 0 = 0 AND dec * 0 = 0)";
+    let costly = (0..8)
+        .map(|term| format!("sin(a.ra * b.ra * c.ra + {term})"))
+        .collect::<Vec<_>>()
+        .join(" + ");
+    for sql in [
+        format!("SELECT sum(a.ra + b.ra + c.ra) FROM {all} a, {all} b, {all} c"),
+        format!("SELECT a.ra FROM {all} a, {all} b, {all} c WHERE {costly} > 9"),
+    ] {
+        let leave = Call::default().watched_by(|progress| {
+            if progress.share_answered > 0.0 {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
+        });
+        assert!(first_column(&sky, &sql, leave).unwrap_err().to_string().contains("interrupted"));
+        eventually(|| {
+            let before = busy_ticks();
+            thread::sleep(Duration::from_secs(1));
+            busy_ticks() - before < 5
+        });
+    }
+}
