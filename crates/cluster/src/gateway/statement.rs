@@ -61,14 +61,20 @@ impl Gateway {
         let names = |heading: &Heading| {
             heading.schema.fields().iter().map(|field| field.name().clone()).collect()
         };
-        let look = |planned: &Planned| planned.schema().clone();
-        let (version, schema) = self.look_at(statement, uploads, look).await?;
-        Ok(Prepared {
-            version,
-            schema,
-            upload_columns: uploads.iter().map(names).collect(),
-            cuts: Vec::new(),
-        })
+        let look = |planned: &Planned| {
+            // A stripe is a partial answer, which lacks the other stripes.
+            let may_be_striped = planned.check_may_be_partial().is_ok();
+            (
+                planned.schema().clone(),
+                planned.only_task().ok().flatten().filter(|_| may_be_striped),
+            )
+        };
+        let ((state, version), (schema, striped)) = self.look_at(statement, uploads, look).await?;
+        let cuts = striped
+            .filter(|_| uploads.is_empty())
+            .map(|task| self.cuts_for(&task.binding().query, &state, version));
+        let upload_columns = uploads.iter().map(names).collect();
+        Ok(Prepared { version, schema, upload_columns, cuts: cuts.unwrap_or_default() })
     }
 
     /// Whether `statement` reads so few cells that it need not queue with the large ones.
@@ -89,13 +95,13 @@ impl Gateway {
         statement: Statement,
         uploads: &[Heading],
         look: impl FnOnce(&Planned) -> T + Send + 'static,
-    ) -> Result<(Version, T)> {
+    ) -> Result<((State, Version), T)> {
         let uploads = empty_uploads(&statement, uploads.iter())?;
         let leaves = self.leaves(&statement, Want::Rows, Vec::new(), Ticket::unlimited()).await?;
-        let version = leaves.pinned.1;
+        let pinned = leaves.pinned.clone();
         let context = leaves.context(uploads, CancellationToken::new());
         let plan = async move {
-            Ok((version, look(&Planned::new(&statement.text, context, Want::Rows).await?)))
+            Ok((pinned, look(&Planned::new(&statement.text, context, Want::Rows).await?)))
         };
         self.workers.aside(plan).await
     }
