@@ -30,6 +30,8 @@ fn stored_within(given: &DataType, levels: usize) -> Option<DataType> {
         Some(Field::new(field.name(), stored_type(field.data_type())?, field.is_nullable()))
     };
     let stored = match given {
+        // Arrow can take minutes to copy a few kilobytes of runs that lie inside views of lists.
+        T::RunEndEncoded(..) if levels < DEEPEST => return None,
         T::Union(..) | T::FixedSizeBinary(0) | T::FixedSizeList(_, 0) => return None,
         T::Utf8 | T::LargeUtf8 | T::Utf8View => T::Utf8,
         T::Binary | T::LargeBinary | T::BinaryView => T::Binary,

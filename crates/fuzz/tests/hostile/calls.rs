@@ -107,6 +107,13 @@ fn a_type_is_refused_before_it_is_too_deep_to_read_back() {
 }
 
 #[test]
+fn runs_are_taken_only_as_a_whole_column() {
+    let runs = RunArray::try_new(&Int32Array::from(vec![1]), &Int64Array::from(vec![7])).unwrap();
+    assert_invalid(send(rows(stars_with(list(1, Arc::new(runs.clone()))))), "cannot be stored");
+    assert_eq!(send(rows(stars_with(Arc::new(runs)))), Ok(1));
+}
+
+#[test]
 fn a_type_whose_every_null_takes_gigabytes_is_refused() {
     let wide = DataType::new_fixed_size_list(DataType::FixedSizeBinary(1 << 20), 1 << 20, true);
     for wide in [wide.clone(), DataType::new_list(wide, true)] {
@@ -141,15 +148,10 @@ fn a_few_bytes_that_unpack_to_terabytes_are_refused() {
         ))
     };
     let long = Arc::new(StringArray::from(vec!["x".repeat(1 << 20)]));
+    let nulls: ArrayRef = Arc::new(NullArray::new(1 << 40));
     let unused = DictionaryArray::new(
         Int32Array::from(vec![0]),
-        Arc::new(ListViewArray::new(
-            item(&run(1)),
-            vec![0].into(),
-            vec![1].into(),
-            run(1 << 40),
-            None,
-        )),
+        Arc::new(ListViewArray::new(item(&nulls), vec![0].into(), vec![1].into(), nulls, None)),
     );
     for batch in [
         RecordBatch::try_from_iter(["id", "ra", "dec"].map(|name| (name, run(1 << 40)))).unwrap(),
