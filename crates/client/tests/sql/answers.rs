@@ -187,3 +187,14 @@ fn a_saved_result_is_a_table_like_any_other() {
         }
     }
 }
+
+#[test]
+fn a_test_on_pairs_holds_in_a_crowd_that_takes_many_pieces() {
+    let store = Store::empty(TilingPolicy::default());
+    store.ingest("t", row_of(2000, ""));
+    let near = "distance(a.ra, a.dec, b.ra, b.dec) < 1 AND b.id < a.id";
+    let alone = format!("SELECT id FROM t a WHERE NOT EXISTS (SELECT 1 FROM t b WHERE {near})");
+    assert_eq!(store.lines(&alone).unwrap(), ["0"]);
+    let pairs = format!("SELECT count(*), count(b.id) FROM t a LEFT JOIN t b ON {near}");
+    assert_eq!(store.lines(&pairs).unwrap(), ["1999001|1999000"]);
+}
