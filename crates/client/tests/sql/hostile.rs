@@ -115,6 +115,7 @@ fn what_is_just_within_the_limits_is_answered() {
         (select(nest("(SELECT max(@ + id) FROM c)", "1", 7)), 500),
         (nest("(SELECT x + x AS x FROM @)", "(SELECT mag AS x FROM a)", 10), 500),
         (nest("(SELECT id FROM c WHERE id IN @)", "(SELECT 1)", 15), 1),
+        (steps("SELECT 1 AS x FROM @", 25), 500),
         (steps("SELECT coalesce(x, 0) + 1 AS x FROM @", 7), 500),
         (format!("SELECT id FROM a WHERE id IN ({})", list(10_000, ", ", |n| format!("-{n}"))), 1),
         (format!("VALUES {}", list(5000, ", ", |n| format!("({n}, -1.5, 'x')"))), 5000),

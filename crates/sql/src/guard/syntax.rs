@@ -88,6 +88,8 @@ impl Visitor for Walk {
         if let Some(name) = self.names.remove(&std::ptr::from_ref(query)) {
             let most = self.relations_by_name.entry(name).or_default();
             *most = relations.max(*most);
+            // Its relations count where it is used, and here it is only one.
+            self.relations -= relations.saturating_sub(1);
         }
         Continue(())
     }
