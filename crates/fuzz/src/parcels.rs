@@ -16,6 +16,7 @@ use skyweave_protocol::{Ingest, Run, Service, Want};
 use skyweave_query::{Condition, Query, Source};
 use skyweave_sky::{Angle, Position, Radius, Region};
 use skyweave_wire::RemoteGateway;
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 
 use crate::columns::column;
@@ -73,7 +74,13 @@ pub fn record<Call: Future>(call: impl FnOnce(Arc<RemoteGateway>) -> Call) -> Ve
 }
 
 async fn first_request(listener: TcpListener) -> Vec<u8> {
-    let mut link = h2::server::handshake(listener.accept().await.unwrap().0).await.unwrap();
+    let (mut socket, mut first) = (listener.accept().await.unwrap().0, [0]);
+    // A connection of high priority has a mark before the `PRI` that begins HTTP/2.
+    socket.peek(&mut first).await.unwrap();
+    if first != *b"P" {
+        socket.read_u8().await.unwrap();
+    }
+    let mut link = h2::server::handshake(socket).await.unwrap();
     let (mut request, _reply) = link.accept().await.unwrap().unwrap();
     let mut frames = Vec::new();
     loop {
