@@ -36,6 +36,17 @@ def test_each_gateway_sends_a_share_and_no_pair_comes_twice(cluster):
     assert runs() - start == (1 + 3 + 3) * one_run
 
 
+def test_a_statement_is_striped_only_if_its_stripes_add_up(cluster):
+    def rows_and_runs(sql):
+        start = cluster.counter("skyweave_query_seconds_count", gateways=True)
+        rows = cluster.connect().sql(sql).to_arrow().num_rows
+        return rows, cluster.counter("skyweave_query_seconds_count", gateways=True) - start
+
+    rows, one_run = rows_and_runs("SELECT count(*) FROM spread")
+    assert rows == 1
+    assert rows_and_runs("SELECT ra + 1 FROM spread") == (3000, 3 * one_run)
+
+
 def test_stripes_are_listed_and_cancelled_as_one(cluster):
     sky, wide = cluster.connect(), all_sky(2, 3000).append_column("blob", [[bytes(50_000)] * 3000])
     sky.ingest("wide", wide)
