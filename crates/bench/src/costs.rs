@@ -21,6 +21,12 @@ pub struct Costs {
     pub stand_ins: f64,
     /// The calls that moved to another peer.
     pub failovers: f64,
+    /// The processor time that went on computing for queries.
+    #[serde(default)]
+    pub query_cpu_seconds: f64,
+    /// The calls that were refused for an overload, most of which their clients made again.
+    #[serde(default)]
+    pub overloads: f64,
     /// The processor time of the ledger's members that lasted, if they ran on this machine.
     pub ledger_cpu_seconds: Option<f64>,
 }
@@ -44,6 +50,8 @@ impl Costs {
             rows_fetched: growth("skyweave_rows_fetched_total"),
             stand_ins: growth("skyweave_stand_ins_total"),
             failovers: growth("skyweave_failovers_total"),
+            query_cpu_seconds: growth("skyweave_query_cpu_seconds_total"),
+            overloads: growth("skyweave_overloads_total"),
             ledger_cpu_seconds: None,
         }
     }

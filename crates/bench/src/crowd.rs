@@ -39,7 +39,7 @@ pub struct Haul {
     pub answers: u64,
     /// How many pairs those had.
     pub pairs: u64,
-    /// How many calls failed, nearly always by being refused.
+    /// How many calls failed, nearly always by being refused for as long as the client kept trying.
     pub failures: u64,
     /// For each question, every size that its answer had. There should be one.
     pub sizes: BTreeMap<usize, BTreeSet<u64>>,
@@ -47,7 +47,7 @@ pub struct Haul {
 
 impl fmt::Display for Haul {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "{} answers, {} pairs, {} refused", self.answers, self.pairs, self.failures)
+        write!(out, "{} answers, {} pairs, {} given up", self.answers, self.pairs, self.failures)
     }
 }
 
@@ -71,7 +71,7 @@ impl Bench {
         Ok(self.keep_asking(&[Heavy { query, upload: None, fate: Fate::Saved }], 1, wait))
     }
 
-    /// Keeps `at_once` heavy queries going for as long as `wait` takes, and never backs off.
+    /// Keeps `at_once` heavy queries going for as long as `wait` takes. One that fails is followed at once.
     pub fn keep_flooding(&self, at_once: usize, wait: impl FnOnce()) -> Result<Haul> {
         let patch = self.survey.patch;
         let (ra_deg, dec_deg) = patch.map_or(BAADES_WINDOW_DEG, |patch| patch.centre_deg());

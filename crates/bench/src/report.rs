@@ -103,7 +103,8 @@ impl Report {
             out,
             "per million detections: {:.2} CPU s and {:.1} MB of network in {} of {} nodes and \
              gateways; ledger {}; senders {senders:.2} CPU s\n\
-             rows fetched between nodes {}, stand-ins {}, failovers {}",
+             rows fetched between nodes {}, stand-ins {}, failovers {}, overloads {}; \
+             {:.1} CPU s computing for queries",
             costs.cpu_seconds / millions,
             costs.network_bytes / 1e6 / millions,
             costs.processes_counted,
@@ -112,6 +113,8 @@ impl Report {
             costs.rows_fetched,
             costs.stand_ins,
             costs.failovers,
+            costs.overloads,
+            costs.query_cpu_seconds,
         )
     }
 }
