@@ -96,6 +96,18 @@ impl Workers {
         result.await.map_err(Error::internal)?
     }
 
+    /// Runs a node's long housekeeping. Beside a server's low threads, a background thread would
+    /// starve the queries, so there it is a low thread too.
+    pub(crate) async fn as_chore<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        if Priority::is_divided() {
+            return self.threads.run(Priority::Low, work).await;
+        }
+        self.in_background(work).await
+    }
+
     /// Runs async work that may compute for long between its waits, away from the threads of visits.
     pub(crate) async fn aside<T: Send + 'static>(
         &self,

@@ -64,7 +64,7 @@ impl StorageNode {
                 }
                 Ok((outcomes, segments))
             };
-            let (outcomes, segments) = self.workers.in_background(follow).await?;
+            let (outcomes, segments) = self.workers.as_chore(follow).await?;
             self.write(errand.epoch, segments).await.map(|()| outcomes)
         };
         self.in_turn(REST_PER_RECUT, recut).await
@@ -81,14 +81,14 @@ impl StorageNode {
             drop(alone);
             Ok(())
         };
-        self.workers.in_background(sweep).await
+        self.workers.as_chore(sweep).await
     }
 
     pub(super) async fn keep_scrubbing(&self) {
         loop {
             let store = self.store.clone();
             let step = move || Ok((store.scrub(), store.usage().unchecked_bytes > 0));
-            let (bytes, is_urgent) = self.workers.in_background(step).await.unwrap_or_default();
+            let (bytes, is_urgent) = self.workers.as_chore(step).await.unwrap_or_default();
             metrics::counter!("skyweave_bytes_scrubbed_total").increment(bytes);
             let rate =
                 if is_urgent { URGENT_SCRUB_BYTES_PER_SECOND } else { SCRUB_BYTES_PER_SECOND };
