@@ -12,6 +12,10 @@ use std::sync::OnceLock;
 use skyweave_error::{Error, Result};
 use tokio::runtime::{Builder, Handle, Runtime};
 
+/// Such a thread gets a seventieth of a core that visits keep busy, so it is slow but never stuck.
+#[cfg(target_os = "linux")]
+const LOW_NICENESS: i32 = 19;
+
 static RUNTIMES: OnceLock<(Handle, Runtime)> = OnceLock::new();
 
 thread_local! {
@@ -66,19 +70,8 @@ impl Priority {
     /// Makes the calling thread a low one, for good.
     pub fn lower() {
         CURRENT.set(Self::Low);
-        give_way();
+        // Only on Linux is a priority the thread's own, and not the whole process's.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::process::nice(LOW_NICENESS);
     }
 }
-
-/// Any other thread that wakes takes the core from an idle one at once. From one that is only nice,
-/// it must wait for the end of a slice, at every step of a visit.
-#[cfg(target_os = "linux")]
-#[expect(unsafe_code, reason = "no safe wrapper sets a thread's scheduling policy")]
-fn give_way() {
-    // SAFETY: the call only reads the parameters, for which zeroes are valid.
-    let _ = unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
-}
-
-/// Only on Linux is a priority the thread's own, and not the whole process's.
-#[cfg(not(target_os = "linux"))]
-fn give_way() {}

@@ -43,7 +43,7 @@ pub(crate) async fn connect(address: String, priority: Priority) -> io::Result<T
 /// Runs a `server` for each priority, on its threads and with its connections, until one fails.
 pub(crate) async fn serve<Served>(
     listener: TcpListener,
-    server: impl Fn(Incoming) -> Result<Served>,
+    server: impl Fn(Priority, Incoming) -> Result<Served>,
 ) -> Result<()>
 where
     Served: Future<Output = Result<(), tonic::transport::Error>> + Send + 'static,
@@ -51,7 +51,7 @@ where
     let mut servers = JoinSet::new();
     let mut start = |priority: Priority| {
         let (sender, sockets) = unbounded();
-        servers.spawn_on(server(incoming(sockets))?, &priority.runtime());
+        servers.spawn_on(server(priority, incoming(sockets))?, &priority.runtime());
         Ok::<_, Error>(sender)
     };
     let (high, low) = (start(Priority::High)?, start(Priority::Low)?);

@@ -8,9 +8,6 @@ use serde_json::Value;
 
 use crate::{SMALL, Site, processes, text};
 
-/// The policy of a thread that gives way, as `/proc` numbers it.
-const SCHED_IDLE: &str = "5";
-
 /// The bytes that the high threads of a role's processes have written, and then the low ones.
 fn bytes_written(site: &Site, role: &str) -> [u64; 2] {
     let mut bytes = [0, 0];
@@ -18,9 +15,9 @@ fn bytes_written(site: &Site, role: &str) -> [u64; 2] {
         for task in fs::read_dir(format!("/proc/{}/task", process["pid"])).unwrap().flatten() {
             let read = |name| fs::read_to_string(task.path().join(name));
             let (Ok(stat), Ok(io)) = (read("stat"), read("io")) else { continue };
-            let is_low = stat.split(' ').nth(40) == Some(SCHED_IDLE);
+            let niceness = stat.split(' ').nth(18);
             let written = io.lines().find_map(|line| line.strip_prefix("wchar: "));
-            bytes[usize::from(is_low)] += written.unwrap().parse::<u64>().unwrap();
+            bytes[usize::from(niceness == Some("19"))] += written.unwrap().parse::<u64>().unwrap();
         }
     }
     bytes

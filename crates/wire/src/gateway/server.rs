@@ -14,6 +14,7 @@ use skyweave_security::{Right, Tokens, check_exposure};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 use tonic::Streaming;
+use tonic::service::Routes;
 use tonic::transport::ServerTlsConfig;
 use tracing::Instrument;
 
@@ -29,13 +30,15 @@ pub async fn serve_gateway(
     tls: Option<ServerTlsConfig>,
 ) -> Result<()> {
     check_exposure(listener.local_addr().map_err(Error::internal)?, tls.is_some())?;
-    let routes = flight_sql::routes(gateway.clone(), tokens.clone())
-        .into_axum_router()
-        .route_service(exchange::PATH, exchange::service(Port { gateway, tokens }));
-    let serve = |incoming| {
-        Ok(link::server(tls.clone())?
-            .add_routes(routes.clone().into())
-            .serve_with_incoming(incoming))
+    let serve = |priority, incoming| {
+        let flight_sql = match priority {
+            Priority::High => Routes::default(),
+            Priority::Low => flight_sql::routes(gateway.clone(), tokens.clone()),
+        };
+        let port = Port { gateway: gateway.clone(), tokens: tokens.clone(), priority };
+        let routes =
+            flight_sql.into_axum_router().route_service(exchange::PATH, exchange::service(port));
+        Ok(link::server(tls.clone())?.add_routes(routes.into()).serve_with_incoming(incoming))
     };
     door::serve(listener, serve).await
 }
@@ -43,6 +46,7 @@ pub async fn serve_gateway(
 struct Port {
     gateway: Arc<dyn Service>,
     tokens: Tokens,
+    priority: Priority,
 }
 
 #[async_trait]
@@ -62,9 +66,7 @@ impl Handler for Port {
         for &right in rights_for(&request) {
             self.tokens.check(Some(&token), right)?;
         }
-        if Priority::is_divided()
-            && (Priority::current(), request.priority()) == (Priority::High, Priority::Low)
-        {
+        if (self.priority, request.priority()) == (Priority::High, Priority::Low) {
             return Err(Error::Denied("this connection is for visits; use another".into()));
         }
         let served = self

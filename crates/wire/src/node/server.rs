@@ -29,7 +29,7 @@ pub async fn serve_node(
         Some(Role::Gateway) => Ok(request),
         _ => Err(Status::unauthenticated(GATEWAYS_ONLY)),
     };
-    door::serve(listener, |incoming| {
+    door::serve(listener, |_, incoming| {
         Ok(link::server(Some(secrets.server_tls()))?
             .add_service(InterceptedService::new(
                 worker::new(node.clone()).into_worker_server(),
