@@ -184,7 +184,7 @@ impl Gateway {
                 );
                 Ok(saved_at(version))
             }
-            // A statement that draws at random may have given another attempt other rows.
+            // A statement with a limit inside it may have given another attempt other rows.
             Err(error @ Error::Conflict(_)) => {
                 already_saved(save, &self.roster.ledger.known()).ok_or(error)
             }
