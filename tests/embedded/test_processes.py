@@ -50,6 +50,7 @@ def test_a_forked_child_is_told_to_open_the_store_again_and_can(tmp_path):
 
         sky = skyweave.open(arguments[0])
         sky.ingest("stars", crowds(1))
+        sky.sql("select 1").count()
         if os.fork() == 0:
             try:
                 sky.catalogs()
@@ -57,6 +58,7 @@ def test_a_forked_child_is_told_to_open_the_store_again_and_can(tmp_path):
                 print("open it again" in str(error))
             sky = skyweave.open(arguments[0])
             sky.ingest("stars", crowds(2).to_reader())
+            sky.sql("select * from stars", timeout=60).count()
             sys.exit()
         print(os.wait()[1], sky.search("stars").count())
     """

@@ -1,10 +1,11 @@
 //! The cores and the working memory of a process, and the queues for them.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_protocol::Priority;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -26,13 +27,8 @@ const BACKGROUND_NICENESS: i32 = 5;
 /// Planning SQL recurses as deep as a statement is nested.
 const ASIDE_STACK_BYTES: usize = 32 << 20;
 
-static ASIDE: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
-    let mut builder = Builder::new_multi_thread();
-    if Priority::is_divided() {
-        builder.on_thread_start(Priority::lower);
-    }
-    builder.thread_name("aside").thread_stack_size(ASIDE_STACK_BYTES).enable_time().build()
-});
+/// The threads of [`Workers::aside`], and their process. A forked child has none of its parent's.
+static ASIDE: Mutex<Option<(u32, &Runtime)>> = Mutex::new(None);
 
 /// Visits have a lane of their own, and never queue behind queries and bulk loads. In a server, the
 /// threads of those give way to them too.
@@ -116,8 +112,7 @@ impl Workers {
         if self.threads == Threads::Inline {
             return work.await;
         }
-        let runtime = ASIDE.as_ref().map_err(Error::internal)?;
-        AbortOnDropHandle::new(runtime.spawn(work)).await.map_err(Error::internal)?
+        AbortOnDropHandle::new(aside_runtime()?.spawn(work)).await.map_err(Error::internal)?
     }
 
     pub(crate) fn cores(&self) -> usize {
@@ -144,6 +139,20 @@ impl Threads {
             Self::Inline => work(),
         }
     }
+}
+
+fn aside_runtime() -> Result<&'static Runtime> {
+    let (mut aside, process) = (ASIDE.lock(), std::process::id());
+    if let Some((_, runtime)) = aside.filter(|(owner, _)| *owner == process) {
+        return Ok(runtime);
+    }
+    let mut builder = Builder::new_multi_thread();
+    if Priority::is_divided() {
+        builder.on_thread_start(Priority::lower);
+    }
+    builder.thread_name("aside").thread_stack_size(ASIDE_STACK_BYTES).enable_time();
+    let runtime = Box::leak(Box::new(builder.build().map_err(Error::internal)?));
+    Ok(aside.insert((process, runtime)).1)
 }
 
 /// Starts `work` now, whether or not the result is being polled. Dropping the result stops it.
