@@ -12,6 +12,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+/// Enough for a piece in each of a user's places, but not for each stream of every statement there.
+const CREDIT_IN_STOCKS: usize = 2;
+
 /// What somebody holds of a stock, which is also counted in every account above it.
 #[derive(Debug)]
 pub(crate) struct Account {
@@ -84,6 +87,13 @@ impl Account {
     pub(super) fn overdraw(self: &Arc<Self>, amount: usize) -> Portion {
         self.add(amount);
         Portion { account: self.clone(), amount }
+    }
+
+    /// The same, unless the account above has had all its credit.
+    pub(super) fn try_overdraw(self: &Arc<Self>, amount: usize) -> Option<Portion> {
+        let _taking = self.stock.taking.lock();
+        let above = self.parent.as_deref().map_or(0, Self::held);
+        (above < CREDIT_IN_STOCKS * self.stock.size).then(|| self.overdraw(amount))
     }
 
     /// Waits its turn, and then tries `take` whenever some of the stock is freed.

@@ -38,11 +38,11 @@ impl Window {
         Self { account, piece_bytes, likely_bytes: piece_bytes.into() }
     }
 
-    /// Waits for room to send `request_bytes` and get another piece. An empty window always has it,
-    /// so that no job waits for another's reader.
+    /// Waits for room to send `request_bytes` and get another piece. An empty window has it even
+    /// if the stock is gone, so that no job waits for another user's reader.
     pub(crate) async fn room(&self, request_bytes: usize) -> Room {
         let take = || match (self.account.held(), request_bytes + self.likely_bytes.load(Relaxed)) {
-            (0, bytes) => Some(self.account.overdraw(bytes)),
+            (0, bytes) => self.account.try_overdraw(bytes),
             (_, bytes) => self.account.try_take(bytes),
         };
         Room(self.account.wait_for(take).await)
@@ -72,11 +72,20 @@ mod tests {
     #[test]
     fn stalled_readers_leave_every_other_job_one_piece_at_a_time() {
         let stock = Account::of_stock(1000);
-        let windows: Vec<_> = (0..20).map(|_| Window::new(stock.open(), 100)).collect();
+        let windows: Vec<_> = (0..15).map(|_| Window::new(stock.open(), 100)).collect();
         let stalled: Vec<_> = windows.iter().map(fill).collect();
-        assert_eq!((stalled[0].len(), stalled[19].len()), (5, 1));
+        assert_eq!((stalled[0].len(), stalled[14].len()), (5, 1));
         let late = Window::new(stock.open(), 100);
         assert_eq!([(); 2].map(|()| fill(&late).len()), [1, 1]);
+    }
+
+    #[test]
+    fn a_statement_of_many_streams_cannot_overdraw_for_each() {
+        let stock = Account::of_stock(1000);
+        let (greedy, other) = (stock.open(), stock.open());
+        let stalled: Vec<_> = (0..64).map(|_| fill(&Window::new(greedy.open(), 100))).collect();
+        assert_eq!(stalled.iter().flatten().count(), 20);
+        assert_eq!(fill(&Window::new(other.open(), 100)).len(), 1);
     }
 
     #[test]
