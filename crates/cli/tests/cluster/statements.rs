@@ -48,42 +48,43 @@ fn an_aggregate_is_whole_when_a_node_dies_and_an_error_when_all_do() {
     assert!(counts.iter().all(|sql| matches!(count(sql), Err(Error::Unavailable(_)))));
 }
 
+/// The conditions pass every row, and only make the planner think that there are few.
+const ALL_AS_FEW: &str = "WITH t AS (SELECT ra FROM optical WHERE ra * 0 = 0 AND dec * 0 = 0)";
+
 #[test]
-fn a_join_that_would_never_end_shows_progress_and_stops_with_its_client() {
+fn a_join_that_makes_rows_for_ever_stops_with_its_client() {
+    stops_with_its_client(&format!(
+        "{ALL_AS_FEW} SELECT sum(a.ra + b.ra + c.ra) FROM t a, t b, t c"
+    ));
+}
+
+#[test]
+fn a_join_that_never_makes_a_row_stops_with_its_client() {
+    let costly = Vec::from_iter((0..40).map(|term| format!("sin(a.ra * b.ra * c.ra + {term})")));
+    let never = format!("{} > 99", costly.join(" + "));
+    stops_with_its_client(&format!("{ALL_AS_FEW} SELECT a.ra FROM t a, t b, t c WHERE {never}"));
+}
+
+/// Leaves once `sql` has shown progress and kept the gateways busy, and sees them fall idle.
+fn stops_with_its_client(sql: &str) {
     let site = Site::with_cluster(SMALL);
-    let sky = connect(&site);
-    let gateways = processes(&site.cluster)
-        .iter()
-        .filter(|process| text(process, "name").starts_with("gateway"));
-    let busy_ticks = || -> u64 {
-        let of_gateway = |gateway: &serde_json::Value| {
-            let stat = fs::read_to_string(format!("/proc/{}/stat", gateway["pid"])).unwrap();
-            stat.split(' ').nth(13).unwrap().parse::<u64>().unwrap()
-        };
-        gateways.clone().map(of_gateway).sum()
+    let all = processes(&site.cluster).iter();
+    let gateways = all.filter(|process| text(process, "name").starts_with("gateway"));
+    let stats: Vec<_> = gateways.map(|gateway| format!("/proc/{}/stat", gateway["pid"])).collect();
+    let busy_ticks = move || -> u64 {
+        let stats = stats.iter().map(|path| fs::read_to_string(path).unwrap());
+        stats.map(|stat| stat.split(' ').nth(13).unwrap().parse::<u64>().unwrap()).sum()
     };
-    // The conditions pass every row, and only make the planner think that there are few.
-    let all = "(SELECT ra FROM optical WHERE ra * 0 = 0 AND dec * 0 = 0)";
-    let costly = (0..8)
-        .map(|term| format!("sin(a.ra * b.ra * c.ra + {term})"))
-        .collect::<Vec<_>>()
-        .join(" + ");
-    for sql in [
-        format!("SELECT sum(a.ra + b.ra + c.ra) FROM {all} a, {all} b, {all} c"),
-        format!("SELECT a.ra FROM {all} a, {all} b, {all} c WHERE {costly} > 9"),
-    ] {
-        let leave = Call::default().watched_by(|progress| {
-            if progress.share_answered > 0.0 {
-                ControlFlow::Break(())
-            } else {
-                ControlFlow::Continue(())
-            }
-        });
-        assert!(first_column(&sky, &sql, leave).unwrap_err().to_string().contains("interrupted"));
-        eventually(|| {
-            let before = busy_ticks();
-            thread::sleep(Duration::from_secs(1));
-            busy_ticks() - before < 5
-        });
-    }
+    let (enough, watched) = (busy_ticks() + 100, busy_ticks.clone());
+    let leave = Call::default().watched_by(move |progress| {
+        let is_under_way = progress.share_answered > 0.0 && watched() > enough;
+        if is_under_way { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    let left = first_column(&connect(&site), sql, leave.within(Some(Duration::from_secs(120))));
+    assert!(left.unwrap_err().to_string().contains("interrupted"));
+    eventually(|| {
+        let before = busy_ticks();
+        thread::sleep(Duration::from_millis(200));
+        busy_ticks() == before
+    });
 }
