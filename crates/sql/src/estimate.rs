@@ -22,7 +22,8 @@ const BYTES_OF_TEXT: usize = 24;
 
 /// About how many rows `plan` has.
 pub(crate) fn rows(plan: &LogicalPlan) -> f64 {
-    let inputs: Vec<_> = plan.inputs().into_iter().map(rows).collect();
+    // A product of guesses below one would make a cross join look smaller than either side.
+    let inputs: Vec<_> = plan.inputs().into_iter().map(|input| rows(input).max(1.0)).collect();
     let all: f64 = inputs.iter().sum();
     match plan {
         LogicalPlan::TableScan(table) => match Scan::of(table) {

@@ -81,7 +81,8 @@ fn stops_with_its_client(sql: &str) {
         if is_under_way { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
     let left = first_column(&connect(&site), sql, leave.within(Some(Duration::from_secs(120))));
-    assert!(left.unwrap_err().to_string().contains("interrupted"));
+    let error = left.unwrap_err().to_string();
+    assert!(error.contains("interrupted"), "{error}");
     eventually(|| {
         let before = busy_ticks();
         thread::sleep(Duration::from_millis(200));
