@@ -4,6 +4,7 @@ use std::time::Duration;
 use std::{env, thread};
 
 use skyweave_bench::unix_time;
+use skyweave_client::{Call, Sky};
 use skyweave_error::Result;
 use skyweave_launcher::local_cluster::{LocalCluster, Shape};
 
@@ -65,6 +66,14 @@ impl LocalOptions {
 impl Local {
     pub(super) fn users(&self) -> Result<Users> {
         Users::new(self.cluster.url(), self.cluster.authority(), &self.cluster.secrets())
+    }
+
+    /// Has the cluster collect all its garbage, such as dropped joins, and waits for that. A quiet
+    /// night that paid for it would flatter the crowded ones.
+    pub(super) fn settle(&self, sky: &Sky) -> Result<()> {
+        sky.expire(sky.health(Call::default())?.version, Call::default())?;
+        thread::sleep(2 * Duration::from_secs(self.cluster.shape().collect_after_seconds));
+        Ok(())
     }
 
     /// Kills a rack when that is due, counting from now, if it is asked for.

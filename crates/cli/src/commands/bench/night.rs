@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use skyweave_bench::{Bench, Comparison, Record, Report, Workload, unix_time};
-use skyweave_client::{Call, Part};
+use skyweave_client::Part;
 use skyweave_error::{Error, Result, invalid};
 
 use super::crowd::Crowder;
@@ -94,6 +94,9 @@ impl Night {
         let Some(rounds) = self.rounds else { return self.report(play(false)?) };
         let mut comparison = Comparison::default();
         for is_quiet in (0..rounds).flat_map(|_| [true, false]) {
+            if let Some(local) = local.as_ref().filter(|_| is_quiet) {
+                local.settle(&bench.sky)?;
+            }
             let report = Report::new(vec![play(is_quiet)?])?;
             terminal::print(&report)?;
             if is_quiet { &mut comparison.quiet } else { &mut comparison.crowded }.push(report);
@@ -150,10 +153,6 @@ impl Night {
         terminal::note(format_args!("night {night} is over; checking every answer"));
         let mut record = bench.check(&played.crowded_by(join?, flood?));
         record.costs.ledger_cpu_seconds = ledger_cpu_seconds;
-        if local.is_some() && record.join.is_some() {
-            // The joins have been dropped, but fill the disk for as long as their versions are kept.
-            bench.sky.expire(bench.sky.health(Call::default())?.version, Call::default())?;
-        }
         Ok(record)
     }
 
