@@ -72,7 +72,7 @@ let the flood slow everyone's large queries (p50 from 14 to 20 s), so it is now 
 young jobs.
 
 A node that keeps finishing requests is no longer raced for a minute. Failovers fell to 0 in all the
-nights but one, which had 253.
+nights but two, which had 32 and 253.
 
 ## Where it stands
 
