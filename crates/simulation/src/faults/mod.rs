@@ -54,7 +54,11 @@ impl Cluster {
             // Its piece's only copy goes out of reach, or is lost, before it can be fetched.
             return match kind {
                 0 => self.take_down(host, true, span_ms / 4),
-                1 => self.pause(host, span_ms),
+                1 if dice.one_in(3) => self.pause(host, span_ms),
+                1 => {
+                    let nodes = (0..self.world.setup.nodes).map(Host::Node).collect();
+                    self.cut(nodes, [host].into(), span_ms)
+                }
                 _ => self.lose_disk(node, dice.of_any_scale(1..span_ms)),
             };
         }
