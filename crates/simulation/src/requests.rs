@@ -7,11 +7,15 @@ use skyweave_protocol::Work;
 use skyweave_query::{Piece, Source, Task, Unit};
 use skyweave_store::SegmentId;
 
+use crate::checkers::collection::Planned;
+use crate::setup::Host;
 use crate::world::World;
 
 #[derive(Default)]
 pub(crate) struct Requests {
     sent: u64,
+    /// The tasks that are under way, as of their first requests.
+    tasks: Vec<(Weak<Task>, Planned)>,
     unanswered: BTreeMap<u64, Request>,
     /// The segments that nodes have made of their own pieces.
     pub(crate) stored: BTreeSet<SegmentId>,
@@ -25,9 +29,15 @@ struct Request {
 }
 
 impl Requests {
-    /// Counts a request, and gives it a number.
-    pub(crate) fn note(&mut self, world: &World, work: &Work) -> u64 {
+    /// Counts a request, has it checked, and gives it a number.
+    pub(crate) fn note(&mut self, world: &World, from: Host, work: &Work) -> u64 {
         let (task, units) = (Arc::downgrade(&work.task), work.units.clone());
+        self.tasks.retain(|(task, _)| task.strong_count() > 0);
+        if let Some((_, planned)) = self.tasks.iter().find(|(of, _)| of.ptr_eq(&task)) {
+            planned.on_progress(world, "requests that outlasted a lease");
+        } else if let Host::Gateway(gateway) = from {
+            self.tasks.push((task.clone(), Planned::new(world, gateway, world.trace.now_ms())));
+        }
         self.unanswered.retain(|_, earlier| {
             let is_repeated = earlier.task.ptr_eq(&task)
                 && units.first().is_some_and(|of| earlier.units.contains(of));

@@ -21,6 +21,7 @@ const REACHED: &[(&str, u64)] = &[
     ("queries answered in part", 14),
     ("queries refused", 55),
     ("replies that outlasted a lease", 35),
+    ("requests that outlasted a lease", 10),
     ("segments fetched", 120),
     ("merges", 145),
     ("divisions", 130),

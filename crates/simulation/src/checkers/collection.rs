@@ -43,58 +43,67 @@ pub(crate) fn inspect(world: &World) {
     }
 }
 
-/// A query that a gateway has planned.
-#[derive(Clone)]
-pub(crate) struct Reader {
+/// Work that a gateway has planned, for whose sake the fence must wait.
+#[derive(Clone, Copy)]
+pub(crate) struct Planned {
     gateway: usize,
     began_ms: u64,
-    /// The same, by the gateway's clock.
-    began: Instant,
     /// It planned on a state that is no later than this.
     epoch: Epoch,
-    time_left: Option<Duration>,
-    pub(crate) save: Option<Save>,
-    /// A statement is worked out ahead of its reader, and may be done before its last replies go.
-    runs_ahead: bool,
 }
 
-impl Reader {
-    pub(crate) fn new(
-        world: &World,
-        gateway: usize,
-        (began_ms, began): (u64, Instant),
-        run: Run,
-    ) -> Self {
-        let runs_ahead = matches!(run.question, Question::Statement(_)) && run.save.is_none();
-        let (epoch, Run { time_left, save, .. }) = (world.history.lock().state.calendar.now, run);
-        Self { gateway, began_ms, began, epoch, time_left, save, runs_ahead }
+impl Planned {
+    pub(crate) fn new(world: &World, gateway: usize, began_ms: u64) -> Self {
+        Self { gateway, began_ms, epoch: world.history.lock().state.calendar.now }
     }
 
-    pub(crate) fn on_reply(&self, world: &World, reply: &Result<Reply>) {
-        // A run needs nothing more once it has been ended, or has done all its work.
-        let deadline = self.time_left.filter(|&of| of <= self.began.elapsed());
-        // Only a leap of the gateway's clock makes a reader seem to have been away for so long.
-        let may_be_idle = self.began.elapsed() >= world.setup.settings.limits.idle;
-        match reply {
-            Err(Error::Unavailable(why)) if may_be_idle && why.contains("keep reading") => return,
-            Ok(Reply { saved: Some(_), .. }) => return,
-            Ok(Reply { progress: 1.0.., .. }) if self.runs_ahead => return,
-            Err(error) if endings::was_asked_for(world, deadline, error) => return,
-            _ => {}
-        }
+    /// It is still going on. If that is after a lease would have lapsed, it counts as `slow`.
+    pub(crate) fn on_progress(self, world: &World, slow: &'static str) {
         let troubled_until_ms = world.troubled_until_ms.lock()[self.gateway];
         let is_in_touch = troubled_until_ms == 0 || troubled_until_ms + RECOVERY_MS < self.began_ms;
         if is_in_touch {
             let calendar = world.history.lock().state.calendar.clone();
             let is_slow = 1000 * (calendar.now.0 - self.epoch.0) > world.setup.lease_ms();
-            world.trace.count("replies that outlasted a lease", is_slow.into());
+            world.trace.count(slow, is_slow.into());
             if calendar.fence > self.epoch {
-                let reply = reply.as_ref().map(|reply| (reply.rows, reply.progress));
-                let how =
-                    format!("the fence passed a query of {} ms, before {reply:?}", self.began_ms);
+                let how = format!("the fence passed {slow}, of work from {} ms", self.began_ms);
                 world.trace.violate(Promise::Collection, how);
             }
         }
+    }
+}
+
+/// A run whose replies are being read.
+#[derive(Clone)]
+pub(crate) struct Reader {
+    /// None for a statement, which is worked out ahead of its reader and may have ended before its
+    /// last replies go. It is held to the fence at each of its requests instead, as all work is.
+    planned: Option<Planned>,
+    /// By the gateway's clock.
+    began: Instant,
+    time_left: Option<Duration>,
+    pub(crate) save: Option<Save>,
+}
+
+impl Reader {
+    pub(crate) fn new(planned: Planned, began: Instant, run: Run) -> Self {
+        let Run { question, time_left, save, .. } = run;
+        let runs_ahead = matches!(question, Question::Statement(_)) && save.is_none();
+        Self { planned: (!runs_ahead).then_some(planned), began, time_left, save }
+    }
+
+    pub(crate) fn on_reply(&self, world: &World, reply: &Result<Reply>) {
+        // A run needs nothing more once it has been ended or saved.
+        let deadline = self.time_left.filter(|&of| of <= self.began.elapsed());
+        // Only a leap of the gateway's clock makes a reader seem to have been away for so long.
+        let may_be_idle = self.began.elapsed() >= world.setup.settings.limits.idle;
+        match reply {
+            Ok(Reply { saved: Some(_), .. }) => return,
+            Err(Error::Unavailable(why)) if may_be_idle && why.contains("keep reading") => return,
+            Err(error) if endings::was_asked_for(world, deadline, error) => return,
+            _ => {}
+        }
+        self.planned.iter().for_each(|of| of.on_progress(world, "replies that outlasted a lease"));
         if let (Scenario::Calm, Err(error)) = (world.setup.scenario, reply)
             && !self.has_lost_its_name(world, error)
         {

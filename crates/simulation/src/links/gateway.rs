@@ -17,7 +17,7 @@ use skyweave_query::Question;
 use skyweave_store::SegmentId;
 use tokio::time::Instant;
 
-use crate::checkers::collection::Reader;
+use crate::checkers::collection::{Planned, Reader};
 use crate::setup::Host;
 use crate::world::World;
 use crate::{Bug, checkers};
@@ -186,7 +186,8 @@ impl Service for Link {
             // A survey is worked out at once, and needs nothing while its one reply waits.
             let began = (run.want != Want::Survey).then(|| (world.trace.now_ms(), Instant::now()));
             let replies = gateway.clone().run(run.clone(), uploaded).await?;
-            Ok((gateway, began.map(|at| Reader::new(&world, number, at, run)), replies))
+            let reader = |(at_ms, at)| Reader::new(Planned::new(&world, number, at_ms), at, run);
+            Ok((gateway, began.map(reader), replies))
         };
         let (origin, reader, replies) = self.call_or(broken, begin).await?;
         Ok(self.pull(origin, broken, reader, replies))

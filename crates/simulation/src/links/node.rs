@@ -103,7 +103,7 @@ impl Node for Link {
         if self.world.bug == Some(Bug::DropsUnit) && self.world.dice.one_in(50) {
             work.units.pop();
         }
-        let request = self.world.requests.lock().note(&self.world, &work);
+        let request = self.world.requests.lock().note(&self.world, self.from, &work);
         let name = if work.destination.is_some() { "store" } else { "answer" };
         let piece =
             self.call(name, work, |node, work| async move { node.answer(work).await }).await?;
