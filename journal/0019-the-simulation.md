@@ -100,3 +100,60 @@ agreed, and all 10,000 then passed. The table above was not made again.
 
 No run reached a steward's decision that was fenced within its own term. Not simulated at all: the wire,
 real threads, back-ups, answers too large for one piece, and ledger members that return with old disks.
+
+## Saves, SQL, deadlines and cancelling
+
+These calls come on top of the others, and not in their place. Sharing the same slots halved the runs
+that had a partial answer. Four more ambushes wait in a save: at a request to store, while a piece has
+one copy, after a copy, and at the last pieces. The model keeps a saved result as its question, so every
+reading of it goes to the reference, and its rows are counted as its entry lands.
+
+The simulation's rows are too few to be stored on a node or to divide a cell. So the least stored piece
+and the least request became limits of a gateway, which a seed draws, and one batch in 20 is a crowd.
+
+| shown by | what was wrong | the fix |
+|---|---|---|
+| 22 of 300 seeds, such as 13 | Saving an answer again said `NotFound` once its version had expired, though the table was there. A doubt could then never be settled | The key is looked up before the question |
+| a test, after reading | The last word of progress went out after the run had been shielded. A caller who stopped reading there kept its lease for ever | Each piece waits until the reader has had word of it |
+| the same | Reading a saved result counted as traffic, and so would split its cell, to no use | It does not count |
+| the same | Enough empty batches in a row passed for the end of the rows. No query is known to give so many | They are left out first |
+
+Some checks had to say more than they did.
+
+- A saved segment whose point is in no placed cell has no nodes of its own. It must end on exactly three
+  serving nodes that are safe, and a short outage must not move it from there.
+- `InvalidInput` is true of an ingest or a match only if one of its names was a saved result then.
+- A run may end as `Cancelled` only if its id was cancelled, and time out only if it had a deadline.
+- The fence may pass a run that has been ended or saved. In seed 194, a leap of the clock ended one as idle.
+- A statement is worked out ahead of its reader, so it may have finished or failed long before its last
+  reply (seeds 581 and 100670). All work is now held to the fence at each request to a node, and only
+  statements are not held to it at each reply. With holds taken out, the new check alone failed 18 of 200.
+
+Bugs were then planted one at a time, for 200 seeds each.
+
+| planted | runs that failed | checker |
+|---|---|---|
+| a segment is left out, and the rows are not added up | 113 | completeness |
+| a stored piece is of an epoch that never comes | 104 | healing |
+| a key that has been saved is not recognised | 84 | saving |
+| the steward leaves saved segments alone | 77 | healing |
+| the ledger does not check the name | 76 | saving, collection |
+| a failover of several cells drops a unit | 60 | completeness, exactness |
+| the client has no doubts | 43 | saving |
+| the key is looked up after the question, as it was | 36 | saving |
+| a divided cell drops a child | 22 | completeness, exactness |
+| a save from before a drop is not refused | 20 | saving |
+| the same, in the ledger alone | 10 | saving |
+| a stored piece is of the first epoch | 13 | durability, collection |
+| a node stores a piece on another disk | 3 | durability |
+| a copy that failed is counted | 2 | durability |
+| the commit is not shielded | 1 | saving |
+| a survey marks part of a saved result as missing | 1 | completeness |
+| a piece is counted before its race is won, and the rows are not added up | **0** | |
+
+The last probably changes nothing, for a race drops its losers before they get that far.
+
+Seeds 200000 to 202999 all pass. Of 61,486 saves, 19,907 were acknowledged, 20,553 left in doubt, 10,426
+in conflict, 6,431 unavailable, 282 cancelled, and 3,874 of a version that had expired. Nodes made 51,782
+of the saved segments and gateways 8,701. There were 5,932 failovers of several cells and 503 of divided
+ones, and 22,893 answers to statements were checked. Reading in stripes is not simulated.
