@@ -15,6 +15,7 @@ use skyweave_query::carry;
 use tokio_util::sync::CancellationToken;
 
 use crate::cells::{Planning, onto_cells};
+use crate::null_keys::with_null_keys;
 use crate::{Context, estimate};
 
 /// A hash table takes this much for each row, besides the row.
@@ -39,13 +40,14 @@ pub(crate) fn place_joins(plan: LogicalPlan, context: &Arc<Context>) -> Result<L
 }
 
 /// The same join with its smaller side on the left, which DataFusion holds while the right streams past.
-fn on_gateway(mut join: Join, hindrance: Option<&str>, context: &Context) -> Result<LogicalPlan> {
+fn on_gateway(join: Join, hindrance: Option<&str>, context: &Context) -> Result<LogicalPlan> {
+    let mut join = with_null_keys(join)?;
     let size = |input| {
         let rows = estimate::rows(input);
         (rows, estimate::bytes(input) + rows * HASH_BYTES_PER_ROW)
     };
     let (left, right) = (size(&join.left), size(&join.right));
-    let swaps = right.1 < left.1 && !join.null_aware;
+    let swaps = right.1 < left.1;
     let ((held_rows, held_bytes), (passing_rows, _)) =
         if swaps { (right, left) } else { (left, right) };
 
@@ -66,7 +68,6 @@ fn on_gateway(mut join: Join, hindrance: Option<&str>, context: &Context) -> Res
     if let Some(problem) = problem {
         let remedy = match hindrance {
             Some(reason) => format!("it cannot be planned onto cells because {reason}"),
-            None if join.null_aware => "write NOT IN as NOT EXISTS".to_owned(),
             None => {
                 "narrow one side with a region or a filter, or join them on distance".to_owned()
             }

@@ -4,8 +4,8 @@
 //! that the nodes answer. On the way from text to rows:
 //!
 //! 1. `guard` refuses what is not safe to plan, and `tables` gives names their meaning.
-//! 2. DataFusion optimises. Then `cells::matching` makes each join on a distance into a match, and
-//!    `joins` refuses those of the rest that would not fit in memory.
+//! 2. `subqueries` become joins, and DataFusion optimises. Then `cells::matching` makes each join on
+//!    a distance into a match, and `joins` refuses those of the rest that would not fit in memory.
 //! 3. `cells::absorb` moves what it can of the operators above each leaf to the nodes.
 //! 4. [`Planned`] runs what is left, and asks a [`Cluster`] for the leaves' rows.
 
@@ -14,8 +14,10 @@ mod context;
 mod estimate;
 mod guard;
 mod joins;
+mod null_keys;
 mod planned;
 mod session;
+mod subqueries;
 mod tables;
 mod tap;
 mod upload;

@@ -24,7 +24,7 @@ use crate::cells::{CellsExec, physical_plan};
 use crate::joins::place_joins;
 use crate::session::session;
 use crate::tables::Tables;
-use crate::{Context, estimate, guard};
+use crate::{Context, estimate, guard, subqueries};
 
 /// A list of ten thousand ids is no help to whoever reads a plan.
 const LONGEST_LINE_BYTES: usize = 1000;
@@ -168,8 +168,9 @@ fn analyse(
     let (statement, is_explain) = guard::parse(text, &tables.all()).map_err(carry)?;
     let plan = SqlToRel::new(&tables).sql_statement_to_plan(statement)?;
     guard::check_plan(&plan)?;
+    guard::check_joins(&plan)?;
     let plan = session.analyzer().execute_and_check(plan, tables.options, |_, _| {})?;
-    Ok((plainly(plan)?, is_explain))
+    Ok((plainly(subqueries::as_joins(plan)?)?, is_explain))
 }
 
 /// The same rows as any library can take them: text is `Utf8`, and `a.id, b.id` are `a_id, b_id`.

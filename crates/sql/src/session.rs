@@ -11,6 +11,20 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
 
 use crate::Memory;
+use crate::null_keys::PlainKeys;
+
+/// DataFusion's rules for joins and subqueries that we do without.
+const UNTRUSTED_JOIN_RULES: [&str; 7] = [
+    // `subqueries` does their work.
+    "rewrite_set_comparison",
+    "decorrelate_predicate_subquery",
+    "scalar_subquery_to_join",
+    "decorrelate_lateral_join",
+    // These take one column for another. The logical plan has had both done already.
+    "FilterPushdown",
+    "FilterPushdown(Post)",
+    "ProjectionPushdown",
+];
 
 pub(crate) fn session(memory: &Memory) -> Result<SessionState> {
     // The nodes are the parallelism. What is left for the gateway takes one core.
@@ -34,6 +48,11 @@ pub(crate) fn session(memory: &Memory) -> Result<SessionState> {
     let (mut logical, mut physical) = (Optimizer::new().rules, PhysicalOptimizer::new().rules);
     logical.retain(|rule| rule.name() != "common_sub_expression_eliminate");
     physical.retain(|rule| rule.name() != "CombinePartialFinalAggregate");
+    logical.retain(|rule| !UNTRUSTED_JOIN_RULES.contains(&rule.name()));
+    physical.retain(|rule| !UNTRUSTED_JOIN_RULES.contains(&rule.name()));
+    for rule in logical.iter_mut().filter(|rule| rule.name() == "extract_equijoin_predicate") {
+        *rule = Arc::new(PlainKeys);
+    }
 
     // DataFusion's spill files have no checksums, so a bad disk could change an answer.
     let runtime =

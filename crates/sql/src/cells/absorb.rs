@@ -135,7 +135,6 @@ fn drops_unmatched_probes(join: &HashJoinExec) -> bool {
         join.join_type(),
         J::Inner | J::Left | J::LeftSemi | J::LeftAnti | J::LeftMark | J::RightSemi
     ) && join.null_equality() == NullEquality::NullEqualsNothing
-        && !join.null_aware
         && join.left().output_partitioning().partition_count() == 1
 }
 

@@ -53,9 +53,7 @@ pub(crate) fn onto_cells(join: &Join, context: &Arc<Context>) -> Result<Planning
         return Ok(Planning::Hindered("its radius is over one degree; use a smaller one"));
     };
     let Some((find, keep, kept)) = kind_of_match(join) else {
-        return Ok(Planning::Hindered(
-            "it is a FULL JOIN or a NOT IN; write it with LEFT JOIN or NOT EXISTS",
-        ));
+        return Ok(Planning::Hindered("it is a FULL JOIN; write it with LEFT JOIN and NOT EXISTS"));
     };
     if nearness.is_exact {
         terms.remove(place);
@@ -150,7 +148,6 @@ fn kind_of_match(join: &Join) -> Option<(Find, Keep, Option<usize>)> {
     use JoinType as J;
     let any = Find::Nearest(NonZeroU16::MIN);
     let (find, keep) = match join.join_type {
-        _ if join.null_aware => return None,
         J::Full => return None,
         J::Inner => return Some((Find::All, Keep::Matched, None)),
         J::Left | J::Right => (Find::All, Keep::Left),

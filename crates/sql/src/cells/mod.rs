@@ -12,5 +12,5 @@ mod scan;
 pub(crate) use absorb::physical_plan;
 pub(crate) use leaf::CellsExec;
 pub(crate) use matching::{Planning, onto_cells};
-pub(crate) use operand::Origin;
+pub(crate) use operand::{Origin, substitute};
 pub(crate) use scan::Scan;

@@ -66,7 +66,7 @@ impl Operand {
 }
 
 /// `expression` with each column of `schema` replaced by its definition.
-pub(super) fn substitute(
+pub(crate) fn substitute(
     expression: &Expr,
     schema: &DFSchema,
     definitions: &[Expr],

@@ -1,0 +1,78 @@
+-- Statements over the catalogs a and b and the upload c, with a blank line before each.
+
+-- A projection over a filter over a join keeps its columns apart.
+SELECT b.ra, b.dec, b.n, a.band, b.mag - a.mag FROM a RIGHT JOIN b ON a.id = b.id
+WHERE coalesce(a.dec, a.ra) < 0.3
+
+SELECT a.id, a.mag, CASE WHEN a.mag <= c.mag THEN nullif(c.band, 'r') END, a.n
+FROM a FULL JOIN c ON a.n = c.n WHERE NOT (a.id < 5 OR (c.n IS DISTINCT FROM 3))
+
+-- A condition stays with its own side's column.
+SELECT c.mag FROM a RIGHT JOIN c ON a.id = c.id WHERE c.id < 50 AND a.mag IS NULL
+
+SELECT c.dec, c.n FROM b FULL JOIN c ON b.n = c.id WHERE c.dec < 0.3 AND (c.ra < 0 OR b.n IS NULL)
+
+-- Each key has its own view of nulls.
+SELECT a.id FROM a JOIN c ON (a.band IS NOT DISTINCT FROM c.band) JOIN b ON a.id = b.id
+
+SELECT c.band FROM c JOIN a ON c.n = a.n JOIN b ON (a.band IS NOT DISTINCT FROM b.band)
+
+SELECT a.id, b.id FROM a JOIN b ON (a.band IS NOT DISTINCT FROM b.band) WHERE a.n = b.n
+
+SELECT a.id, b.id FROM a LEFT JOIN b ON (a.band IS NOT DISTINCT FROM b.band) WHERE a.n = b.n
+
+-- IN has three values, wherever it stands.
+SELECT id FROM a WHERE n NOT IN (SELECT n FROM b WHERE b.band = a.band)
+
+SELECT id FROM a WHERE n NOT IN (SELECT n FROM b WHERE distance(a.ra, a.dec, b.ra, b.dec) < 0.015)
+
+SELECT id FROM a WHERE band NOT IN (SELECT band FROM b WHERE n < 3 OR band IS NULL) OR n = 4
+
+SELECT id FROM a WHERE NOT (n IN (SELECT n FROM c WHERE n > 5) AND mag > 20)
+
+SELECT id FROM a WHERE n NOT IN (SELECT n FROM c WHERE n > 5)
+
+SELECT id FROM a WHERE n NOT IN (SELECT n FROM c WHERE n > 99)
+
+SELECT id FROM a WHERE 99 NOT IN (SELECT n FROM b)
+
+SELECT id FROM a WHERE nullif(id, 7) NOT IN (SELECT id FROM c)
+
+SELECT id, n IN (SELECT n FROM c), n NOT IN (SELECT DISTINCT n FROM b WHERE b.mag < a.mag - 6) FROM a
+
+SELECT id FROM a WHERE (n IN (SELECT n FROM b WHERE b.band = a.band)) IS NULL
+
+SELECT n IN (SELECT n FROM c) AS known, count(*) FROM a GROUP BY 1
+
+SELECT n FROM a GROUP BY n HAVING count(*) IN (SELECT n FROM c)
+
+SELECT id FROM a WHERE n IN (SELECT n FROM b WHERE id NOT IN (SELECT id FROM c) AND b.band = a.band)
+
+-- So have ANY and ALL, also over the outer query's own table.
+SELECT id FROM a WHERE mag > ANY (SELECT mag FROM a WHERE n = 3)
+
+SELECT id FROM a WHERE mag >= ALL (SELECT mag FROM b WHERE b.n = a.n)
+
+SELECT id, n <> ALL (SELECT n FROM c), mag < ANY (SELECT mag FROM b WHERE b.n = a.n) FROM a
+
+-- EXISTS may be selected.
+SELECT id, EXISTS (SELECT 1 FROM b WHERE distance(a.ra, a.dec, b.ra, b.dec) < 0.005) FROM a
+
+SELECT id, NOT EXISTS (SELECT * FROM b WHERE b.n = a.n LIMIT 1), EXISTS (SELECT 1 FROM c WHERE n > 99) FROM a
+
+SELECT count(*) FILTER (WHERE EXISTS (SELECT 1 FROM b WHERE a.n > 5)) FROM a
+
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM b JOIN c ON b.n = c.n WHERE b.id = a.id OR c.id = a.id)
+
+-- An aggregate of no rows still has a value.
+SELECT id, (SELECT count(*) FROM b WHERE b.id = a.n), (SELECT max(mag) - a.mag FROM b WHERE b.n = a.n) FROM a
+
+SELECT id, (SELECT count(*) FROM b WHERE b.n = a.n HAVING count(*) < 2) FROM a
+
+SELECT id, (SELECT coalesce(sum(id), -1) FROM b WHERE b.n + 1 = a.id AND a.mag > 18) FROM a
+
+SELECT id, (SELECT count(*) FROM b WHERE a.n > 5) FROM a
+
+SELECT id FROM a WHERE mag < (SELECT avg(mag) FROM b WHERE b.band = a.band)
+
+SELECT band, n FROM a INTERSECT SELECT band, n FROM b EXCEPT SELECT band, n FROM c
