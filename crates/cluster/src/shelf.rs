@@ -8,6 +8,9 @@ use arrow::array::{ArrayRef, RecordBatch};
 use skyweave_error::{Error, Result};
 use skyweave_query::{Piece, Segments, Task, Unit};
 use skyweave_store::{Reading, Scratch, SegmentId, Store};
+use tokio_util::sync::CancellationToken;
+
+use crate::lane::Lane;
 
 /// Segments from other nodes, each with the numbers of the columns that were fetched, in order.
 pub(crate) type Fetched = HashMap<SegmentId, (Vec<usize>, Arc<Kept>)>;
@@ -32,6 +35,7 @@ pub(crate) struct Shelf {
     /// The columns that have been read from the store so far.
     in_use: RefCell<HashMap<(SegmentId, usize), ArrayRef>>,
     readings: RefCell<Vec<Reading>>,
+    abandoned: CancellationToken,
 }
 
 impl Shelf {
@@ -40,11 +44,23 @@ impl Shelf {
         carried: HashMap<SegmentId, RecordBatch>,
         fetched: Fetched,
     ) -> Self {
-        Self { store, carried, fetched, in_use: RefCell::default(), readings: RefCell::default() }
+        let (in_use, readings, abandoned) = Default::default();
+        Self { store, carried, fetched, in_use, readings, abandoned }
+    }
+
+    /// The piece for `units`, made in a turn of `lane`. Dropping this stops it at its next slice.
+    pub(crate) async fn answer(
+        self,
+        lane: Lane,
+        task: Arc<Task>,
+        units: Vec<Unit>,
+    ) -> Result<Piece> {
+        let _when_dropped = self.abandoned.clone().drop_guard();
+        lane.compute(move || self.confirmed(&task, &units)).await
     }
 
     /// The piece for `units`, if all that it was made from is still sound when it is done.
-    pub(crate) fn answer(self, task: &Task, units: &[Unit]) -> Result<Piece> {
+    fn confirmed(self, task: &Task, units: &[Unit]) -> Result<Piece> {
         let piece = task.answer(units, &self);
         self.readings.take().iter().try_for_each(Reading::confirm)?;
         self.fetched.values().try_for_each(|(_, kept)| kept.scratch.confirm())?;
@@ -84,5 +100,12 @@ impl Segments for Shelf {
             None
         };
         found.ok_or_else(|| Error::internal(format!("segment {segment} came without a column")))
+    }
+
+    fn check_wanted(&self) -> Result<()> {
+        if self.abandoned.is_cancelled() {
+            return Err(Error::internal("nobody is waiting for the piece"));
+        }
+        Ok(())
     }
 }

@@ -13,7 +13,8 @@ use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr as Sql, ExprWithAlias
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Layout;
 
-use crate::{Condition, Output, Side, Test, explain, grammar};
+use crate::pace::Cost;
+use crate::{Condition, Output, Segments, Side, Test, explain, grammar};
 
 /// Column names such as `Gmag` keep their case.
 static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
@@ -148,13 +149,38 @@ impl Filter {
         columns: Vec<ArrayRef>,
         shown: Option<&BooleanArray>,
         selected: &mut [bool],
+        segments: &dyn Segments,
     ) -> Result<()> {
-        let options = RecordBatchOptions::new().with_row_count(Some(selected.len()));
-        let rows = RecordBatch::try_new_with_options(self.schema.clone(), columns, &options);
-        let rows = rows.map_err(Error::internal)?;
+        let rows = self.batch(columns, selected.len())?;
+        let step = Cost::of_row(&self.test, &rows).rows_per_slice()?;
+        for (start, selected) in (0..).step_by(step).zip(selected.chunks_mut(step)) {
+            segments.check_wanted()?;
+            let shown = shown.map(|shown| shown.slice(start, selected.len()));
+            self.narrow_slice(&rows.slice(start, selected.len()), shown.as_ref(), selected)?;
+        }
+        Ok(())
+    }
+
+    /// About how many nanoseconds [`Filter::narrow`] could take over so many rows.
+    pub(crate) fn steps(&self, columns: Vec<ArrayRef>, rows: usize) -> Result<usize> {
+        Ok(Cost::of_row(&self.test, &self.batch(columns, rows)?).times(rows).steps)
+    }
+
+    fn batch(&self, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        RecordBatch::try_new_with_options(self.schema.clone(), columns, &options)
+            .map_err(Error::internal)
+    }
+
+    fn narrow_slice(
+        &self,
+        rows: &RecordBatch,
+        shown: Option<&BooleanArray>,
+        selected: &mut [bool],
+    ) -> Result<()> {
         let passed = match shown {
-            Some(shown) => self.test.evaluate_selection(&rows, shown),
-            None => self.test.evaluate(&rows),
+            Some(shown) => self.test.evaluate_selection(rows, shown),
+            None => self.test.evaluate(rows),
         };
         let passed = passed.and_then(|passed| passed.into_array(selected.len()));
         let passed = passed.map_err(|cause| match &self.sql {

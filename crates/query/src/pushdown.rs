@@ -2,14 +2,19 @@
 //!
 //! Gateways make these, in DataFusion's own encoding. A client cannot send one.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::{Arc, LazyLock};
+use std::task::Poll;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::concat_batches;
 use arrow::datatypes::{Schema, SchemaRef};
-use datafusion::common::Result as SqlResult;
 use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DataFusionError, Result as SqlResult};
 use datafusion::datasource::memory::MemorySourceConfig;
+use datafusion::execution::memory_pool::GreedyMemoryPool;
+use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionStateDefaults, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::ExecutionPlan;
@@ -26,11 +31,17 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, contain, invalid};
 use skyweave_store::batch_bytes;
 
-use crate::{Output, Side, SkyFunction, explain};
+use crate::{Output, Segments, Side, SkyFunction, carry, execute_paced, explain};
 
 /// A stage works on this much at a time, so that what it computes on the way stays small.
 const SLICE_BYTES: usize = 256 << 10;
 const SLICE_ROWS: usize = 8192;
+
+/// What a stage's groups and best rows may hold. Past this, it is given half as many rows.
+const WORKING_BYTES: usize = 192 << 20;
+
+/// So it is past this many slices' worth of computing, which is a second or two.
+const MOST_PAUSES: usize = 128;
 
 static CONTEXT: LazyLock<Arc<TaskContext>> = LazyLock::new(|| {
     let scalars = SessionStateDefaults::default_scalar_functions();
@@ -100,13 +111,31 @@ impl Stage {
         Ok(physical_plan_from_bytes(&self.0, &CONTEXT).map_err(explain)?.schema())
     }
 
-    /// What the stage makes of `rows`, on this thread, unless that is more than `most_bytes`.
-    pub(crate) fn run(&self, rows: &RecordBatch, most_bytes: usize) -> Result<Option<RecordBatch>> {
+    /// What the stage makes of `rows`, on this thread, unless that is more than `most_bytes`, or
+    /// takes too much memory or time on the way.
+    pub(crate) fn run(
+        &self,
+        rows: &RecordBatch,
+        most_bytes: usize,
+        segments: &dyn Segments,
+    ) -> Result<Option<RecordBatch>> {
         // Tokio would have the operators yield now and then, to a scheduler that is not running.
-        let run = tokio::task::unconstrained(self.try_run(rows, most_bytes));
-        contain(|| Ok::<_, Error>(block_on(run)))
-            .map_err(|_| invalid!("the statement broke the SQL engine; write it another way, and please report this"))?
-            .map_err(explain)
+        let mut run = pin!(tokio::task::unconstrained(self.try_run(rows, most_bytes)));
+        let mut pauses = 0;
+        let watch = poll_fn(|context| {
+            segments.check_wanted().map_err(carry)?;
+            pauses += 1;
+            if pauses > MOST_PAUSES { Poll::Ready(Ok(None)) } else { run.as_mut().poll(context) }
+        });
+        let outcome = contain(|| Ok::<_, Error>(block_on(watch))).map_err(|_| {
+            invalid!(
+                "the statement broke the SQL engine; write it another way, and please report this"
+            )
+        })?;
+        outcome.or_else(|failure| match failure.find_root() {
+            DataFusionError::ResourcesExhausted(_) => Ok(None),
+            _ => Err(explain(failure)),
+        })
     }
 
     async fn try_run(
@@ -128,7 +157,14 @@ impl Stage {
         // Operators keep state, such as the worst of the best rows so far, so each run has its own.
         let plan = physical_plan_from_bytes(&self.0, &CONTEXT)?.transform_up(feed)?.data;
         let (mut batches, mut bytes) = (Vec::new(), 0);
-        let mut made = plan.execute(0, CONTEXT.clone())?;
+        let runtime = RuntimeEnv {
+            memory_pool: Arc::new(GreedyMemoryPool::new(WORKING_BYTES)),
+            ..RuntimeEnv::clone(&CONTEXT.runtime_env())
+        };
+        let context = TaskContext::default()
+            .with_session_config(CONTEXT.session_config().clone())
+            .with_runtime(Arc::new(runtime));
+        let mut made = execute_paced(plan.clone(), &Arc::new(context))?;
         while let Some(batch) = made.try_next().await? {
             bytes += batch_bytes(&batch);
             if bytes > most_bytes {

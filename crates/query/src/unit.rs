@@ -90,4 +90,7 @@ pub struct Piece {
 pub trait Segments {
     /// The chosen columns of a whole segment, or an error. Never other rows, and never fewer.
     fn read(&self, segment: SegmentId, columns: &[usize]) -> Result<Vec<ArrayRef>>;
+
+    /// An error once nobody waits for what is being made of them. Long work asks now and then.
+    fn check_wanted(&self) -> Result<()>;
 }

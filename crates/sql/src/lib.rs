@@ -7,7 +7,7 @@
 //! 2. `subqueries` become joins, and DataFusion optimises. Then `cells::matching` makes each join on
 //!    a distance into a match, and `joins` refuses those of the rest that would not fit in memory.
 //! 3. `cells::absorb` moves what it can of the operators above each leaf to the nodes.
-//! 4. [`Planned`] runs what is left, and asks a [`Cluster`] for the leaves' rows.
+//! 4. [`Planned`] runs what is left, in slices, and asks a [`Cluster`] for the leaves' rows.
 
 mod cells;
 mod context;

@@ -11,14 +11,14 @@ use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::execution::SessionState;
 use datafusion::functions_aggregate::count::count_all;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, cast};
-use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
+use datafusion::physical_plan::{ExecutionPlan, displayable};
 use datafusion::sql::planner::SqlToRel;
 use futures::FutureExt;
 use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::{Reply, Want};
-use skyweave_query::{Task, carry, explain, relabel};
+use skyweave_query::{Task, carry, execute_paced, explain, relabel};
 
 use crate::cells::{CellsExec, physical_plan};
 use crate::joins::place_joins;
@@ -128,7 +128,7 @@ impl Planned {
     /// The plan's rows and, in between, word of its leaves' progress.
     fn run(&self) -> BoxStream<'static, Result<Reply>> {
         let (plan, context) = (self.plan.clone(), self.session.task_ctx());
-        let batches = stream::once(async { execute_stream(plan, context) }).try_flatten();
+        let batches = stream::once(async move { execute_paced(plan, &context) }).try_flatten();
         let batches = batches.try_filter(|batch| ready(batch.num_rows() > 0)).boxed();
         let start = (batches, self.context.progress.subscribe());
         let replies = stream::try_unfold(start, |(mut batches, mut leaves)| async move {

@@ -122,11 +122,8 @@ impl ExecutionPlan for TapExec {
         let input = self.input.execute(partition, context.clone())?;
         let Some(keys) = self.keys.clone() else {
             let held = MemoryConsumer::new("window").register(context.memory_pool());
-            // Even rows with no columns get a result each.
             let batches = input.and_then(move |batch| {
-                std::future::ready(
-                    held.try_grow(batch_bytes(&batch) + 8 * batch.num_rows()).map(|()| batch),
-                )
+                std::future::ready(held.try_grow(batch_bytes(&batch)).map(|()| batch))
             });
             return Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)));
         };

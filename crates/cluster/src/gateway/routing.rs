@@ -34,13 +34,8 @@ impl Gateway {
         let chosen = share.as_ref().and_then(|share| share.node);
         let (task, holders) = (job.plan.task.clone(), self.rank(job, &units, chosen)?);
         let Some((first, first_peer)) = holders.first() else {
-            let answer = move || Shelf::new(None, carried, Fetched::new()).answer(&task, &units);
-            return self
-                .workers
-                .lane(false)
-                .on_behalf_of(&job.ticket.asker())
-                .compute(answer)
-                .await;
+            let lane = self.workers.lane(false).on_behalf_of(&job.ticket.asker());
+            return Shelf::new(None, carried, Fetched::new()).answer(lane, task, units).await;
         };
         let sky = units.first().map_or(0..0, |unit| unit.left.keys.clone());
         let address = |(node, _): &(NodeId, _)| (*node, job.members.get(*node).address.clone());

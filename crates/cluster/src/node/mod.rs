@@ -117,8 +117,7 @@ impl StorageNode {
 
     async fn answer_from(&self, work: &Work, fetched: Fetched) -> Result<Piece> {
         let shelf = Shelf::new(Some(self.store.clone()), work.carried.clone(), fetched);
-        let (task, units) = (work.task.clone(), work.units.clone());
-        self.lane_for(work).compute(move || shelf.answer(&task, &units)).await
+        shelf.answer(self.lane_for(work), work.task.clone(), work.units.clone()).await
     }
 
     fn lane_for(&self, work: &Work) -> Lane {

@@ -21,6 +21,9 @@ use run::Run;
 /// A piece is cut off near this size, and the rest of its unit is answered separately.
 pub const PIECE_BYTES: usize = 16 << 20;
 
+/// It is also cut off near this many steps of filters, a second or so, to give others their turn.
+const PIECE_STEPS: usize = 1 << 30;
+
 /// The join itself holds this much for each pair.
 const BYTES_PER_PAIR: usize = 16;
 
@@ -28,13 +31,22 @@ impl Task {
     /// Answers as much of `units` as fits in one piece, which shares no memory with the segments.
     pub fn answer(&self, units: &[Unit], segments: &dyn Segments) -> Result<Piece> {
         let mut whole = Piece::default();
-        let mut bytes = 0;
+        let (mut bytes, mut steps) = (0, 0);
         for unit in units {
-            if bytes >= PIECE_BYTES || !whole.rest.is_empty() {
+            if bytes >= PIECE_BYTES || steps >= PIECE_STEPS || !whole.rest.is_empty() {
                 whole.rest.push(unit.clone());
                 continue;
             }
-            let piece = self.answer_one(unit, segments)?;
+            segments.check_wanted()?;
+            let left = Run::unfiltered(self, Side::Left, &unit.left, segments)?;
+            let filter_steps = left.filter_steps()?;
+            if filter_steps > PIECE_STEPS && left.rows.len() > 1 {
+                let halves = halves(&unit.left, left.rows);
+                whole.rest.extend(halves.map(|left| Unit { left, ..unit.clone() }));
+                continue;
+            }
+            steps += filter_steps;
+            let piece = self.answer_one(unit, left, segments)?;
             bytes += piece.batches.iter().map(batch_bytes).sum::<usize>();
             whole.rows += piece.rows;
             whole.batches.extend(piece.batches);
@@ -46,7 +58,7 @@ impl Task {
         }
         let stage = self.binding().pushdown.as_ref().and_then(|pushdown| pushdown.stage.as_ref());
         let Some((stage, rows)) = stage.zip(whole.batches.first()) else { return Ok(whole) };
-        let Some(staged) = stage.run(rows, bytes.max(2 * PIECE_BYTES))? else {
+        let Some(staged) = stage.run(rows, bytes.max(2 * PIECE_BYTES), segments)? else {
             return Ok(Piece { rest: divide(units)?, ..Piece::default() });
         };
         whole.rows = staged.num_rows() as u64;
@@ -54,8 +66,8 @@ impl Task {
         Ok(whole)
     }
 
-    fn answer_one(&self, unit: &Unit, segments: &dyn Segments) -> Result<Piece> {
-        let mut left = Run::load(self, Side::Left, &unit.left, segments)?;
+    fn answer_one(&self, unit: &Unit, mut left: Run<'_>, segments: &dyn Segments) -> Result<Piece> {
+        left.selected = left.passing(Side::Left)?;
         if let Some(region) = &self.binding().query.region {
             left = left.within(region);
         }
@@ -131,7 +143,7 @@ struct Job<'a> {
     radius: Angle,
 }
 
-/// Smaller shares of `units`, whose rows a stage made too wide for one piece.
+/// Smaller shares of `units`, of which a stage made too much for one piece.
 fn divide(units: &[Unit]) -> Result<Vec<Unit>> {
     match units {
         [unit] if unit.left.rows.len() > 1 => {

@@ -31,7 +31,7 @@ impl Job<'_> {
         };
         let columns = self.task.pair_inputs().iter().map(column).collect::<Result<_>>()?;
         let mut passed = vec![true; pairs.probing.len()];
-        test.narrow(columns, None, &mut passed)?;
+        test.narrow(columns, None, &mut passed, self.segments)?;
         retain(&mut pairs.probing, &passed);
         retain(&mut pairs.searched, &passed);
         retain(&mut pairs.separation_arcsec, &passed);

@@ -11,6 +11,7 @@ use skyweave_sky::{Key, Points, Region, rows_in};
 use skyweave_store::array_bytes;
 
 use super::rank::Ranks;
+use crate::filter::Filter;
 use crate::task::Output;
 use crate::{Segments, Side, Slice, Task};
 
@@ -71,12 +72,21 @@ impl<'a> Run<'a> {
         }
         let shown = passing.clone().map(BooleanArray::from);
         for filter in self.task.filters(side) {
-            let columns =
-                filter.columns.iter().map(|&column| self.column(column)).collect::<Result<_>>()?;
             let passing = passing.get_or_insert_with(|| vec![true; self.rows.len()]);
-            filter.narrow(columns, shown.as_ref(), passing)?;
+            filter.narrow(self.inputs(filter)?, shown.as_ref(), passing, self.segments)?;
         }
         Ok(passing)
+    }
+
+    /// About how many nanoseconds the filters of its own side could take.
+    pub(super) fn filter_steps(&self) -> Result<usize> {
+        self.task.filters(self.side).try_fold(0, |steps: usize, filter| {
+            Ok(steps.saturating_add(filter.steps(self.inputs(filter)?, self.rows.len())?))
+        })
+    }
+
+    fn inputs(&self, filter: &Filter) -> Result<Vec<ArrayRef>> {
+        filter.columns.iter().map(|&column| self.column(column)).collect()
     }
 
     /// Only the rows in `region`.

@@ -15,12 +15,14 @@ use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, Sched
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
-    DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, displayable, execute_stream,
+    DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, displayable,
 };
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_protocol::Reply;
-use skyweave_query::{Binding, Find, Keep, Output, Side, Stage, Task, carry, explain, relabel};
+use skyweave_query::{
+    Binding, Find, Keep, Output, Side, Stage, Task, carry, execute_paced, explain, relabel,
+};
 
 use super::Scan;
 use super::operand::Origin;
@@ -93,8 +95,7 @@ impl CellsExec {
             let mut uploads = Vec::new();
             for (feed, plan) in leaf.scan.feeds().zip(&leaf.fed) {
                 uploads.push(
-                    feed.clone()
-                        .rows(execute_stream(plan.clone(), context.clone()).map_err(explain)?),
+                    feed.clone().rows(execute_paced(plan.clone(), &context).map_err(explain)?),
                 );
             }
             let (statement, number) = (leaf.scan.context.clone(), leaf.number);

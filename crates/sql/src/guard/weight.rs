@@ -3,13 +3,15 @@
 //! It puts a column's definition wherever the column is used, so `SELECT x + x AS x` doubles an
 //! expression with each subquery, though the text grows by one line.
 
+use std::cell::LazyCell;
 use std::collections::HashMap;
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{
     TreeNode, TreeNodeRecursion, TreeNodeRecursion::Continue, TreeNodeVisitor,
 };
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, TryCast};
 use skyweave_error::invalid;
 use skyweave_query::carry;
 
@@ -24,6 +26,21 @@ const SHORT_LIST: usize = 3;
 /// Refuses a plan that writes, or that could grow too large.
 pub(crate) fn check_plan(plan: &LogicalPlan) -> Result<()> {
     plan.visit_with_subqueries(&mut Weights::default()).map(drop)
+}
+
+/// A list as text can be any size, and a type that is written out can be any depth.
+fn check_casts(plan: &LogicalPlan) -> Result<TreeNodeRecursion> {
+    let schema = LazyCell::new(|| merge_schema(&plan.inputs()));
+    let check = |part: &Expr| match part {
+        Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field })
+            if field.data_type().is_nested()
+                || expr.get_type(&*schema).is_ok_and(|given| given.is_nested()) =>
+        {
+            Err(carry(invalid!("a list or a struct cannot be cast, or cast to; select it whole")))
+        }
+        _ => Ok(Continue),
+    };
+    plan.apply_expressions(|expression| expression.apply(check))
 }
 
 /// The terms in each computed column so far. Of two with one name, the larger counts.
@@ -64,9 +81,10 @@ impl TreeNodeVisitor<'_> for Weights {
                     "a statement cannot use unnest; select the list whole"
                 )));
             }
-            P::Values(_) | P::TableScan(_) => return Ok(Continue),
+            P::Values(_) | P::TableScan(_) => return check_casts(plan),
             _ => {}
         }
+        check_casts(plan)?;
         let terms: Vec<_> = plan.expressions().iter().map(|of| self.terms(of)).collect();
         if terms.iter().fold(0_usize, |sum, &terms| sum.saturating_add(terms)) > MOST_TERMS {
             return Err(carry(invalid!(

@@ -1,0 +1,93 @@
+//! Running DataFusion's operators so that none allocates or computes much at once.
+//!
+//! An operator works on a whole batch, tells the pool only of what it keeps, and stops only between
+//! batches. What it spends is the batch's rows times the cost of a row, and a stranger chooses the
+//! cost. So before each operator stands a `gate`, which works that `cost` out from the expressions
+//! and from the `widths` of the values at hand, and lets through as many rows as suit it.
+
+mod cost;
+mod gate;
+mod join;
+mod source;
+mod widths;
+mod window;
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use datafusion::physical_plan::{ExecutionPlan, execute_stream};
+
+pub(crate) use cost::Cost;
+use cost::weigh;
+use gate::{Appetite, gate};
+use widths::Widths;
+
+type Plan = Arc<dyn ExecutionPlan>;
+
+/// The rows of `plan`. The stream is pending now and then, even if its inputs never are.
+pub fn execute_paced(plan: Plan, context: &Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+    let paced = plan.transform_up(|operator| pace(operator, context).map(Transformed::yes))?;
+    execute_stream(paced.data, context.clone())
+}
+
+fn pace(mut operator: Plan, context: &Arc<TaskContext>) -> Result<Plan> {
+    if join::is_join(&operator) {
+        return Ok(join::pace(operator, context));
+    }
+    let mut expressions = Vec::new();
+    operator.apply_expressions(&mut |expression| {
+        expressions.push(expression.clone());
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let [input] = operator.children()[..] else { return Ok(operator) };
+    let windows = (operator.downcast_ref::<WindowAggExec>().map(WindowAggExec::window_expr))
+        .or(operator.downcast_ref::<BoundedWindowAggExec>().map(|of| of.window_expr()));
+    let aggregate = operator.downcast_ref::<AggregateExec>();
+    // The expressions of a second half are those of the first, over columns that it never sees.
+    let merges = aggregate.is_some_and(|of| {
+        matches!(of.mode(), AggregateMode::Final | AggregateMode::FinalPartitioned)
+    });
+
+    let input = if let Some(windows) = windows.map(<[_]>::to_vec) {
+        let cost = move |widths: &Widths, rows| {
+            windows.iter().map(|of| window::cost(of, widths, rows)).sum()
+        };
+        gate(input, Appetite::All, cost, context)
+    } else if operator.is::<SortExec>() && operator.fetch().is_none() {
+        let cost =
+            move |widths: &Widths, _| expressions.iter().map(|key| weigh(key, widths).1).sum();
+        gate(input, Appetite::All, cost, context)
+    } else if merges {
+        gate(
+            input,
+            Appetite::Slice,
+            |widths: &Widths, _| Cost::of_bytes(widths.row_bytes()),
+            context,
+        )
+    } else if expressions.is_empty() {
+        return Ok(operator);
+    } else {
+        let cost = move |widths: &Widths, _| {
+            // Even a bare column is copied in the end, as often as it is named.
+            let costs = expressions.iter().map(|of| weigh(of, widths));
+            costs.map(|(width, cost)| Cost { bytes: cost.bytes.max(width), ..cost }).sum()
+        };
+        gate(input, Appetite::Slice, cost, context)
+    };
+    // A filter would gather the slices into large batches again.
+    if let Some(filter) = operator.downcast_ref::<FilterExec>() {
+        operator = Arc::new(filter.with_batch_size(1)?);
+    }
+    over(operator, vec![input])
+}
+
+fn over(operator: Plan, inputs: Vec<Plan>) -> Result<Plan> {
+    operator.replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep))
+}

@@ -1,0 +1,58 @@
+//! What a window function costs for each row. It may hold all of them, and reserves nothing itself.
+
+use std::sync::Arc;
+
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits};
+use datafusion::physical_expr::window::{PlainAggregateWindowExpr, SlidingAggregateWindowExpr};
+use datafusion::physical_plan::WindowExpr;
+
+use super::cost::{Cost, weigh};
+use super::widths::{Widths, null_bytes};
+
+/// These look through the whole frame again for each row, as do the sums of distinct values.
+const RESCANNING: [&str; 2] = ["median", "percentile_cont"];
+const STEPS_PER_VALUE_RESCANNED: usize = 8;
+
+/// The cost of one of `rows` rows, besides holding it.
+pub(super) fn cost(window: &Arc<dyn WindowExpr>, widths: &Widths, rows: usize) -> Cost {
+    let of = window.as_any();
+    let (plain, sliding) = (
+        of.downcast_ref::<PlainAggregateWindowExpr>(),
+        of.downcast_ref::<SlidingAggregateWindowExpr>(),
+    );
+    let aggregate =
+        plain.map(|of| of.get_aggregate_expr()).or(sliding.map(|of| of.get_aggregate_expr()));
+    let rescans = aggregate.is_some_and(|call| {
+        let name = call.fun().name();
+        RESCANNING.contains(&name) || call.is_distinct() && name != "count"
+    });
+    let rescanned = if rescans { rows_rescanned(window.get_window_frame()).min(rows) } else { 0 };
+
+    let all = window.all_expressions();
+    let widest = all.args.iter().map(|argument| weigh(argument, widths).0).max().unwrap_or(0);
+    let bytes = match window.field() {
+        Ok(result) if result.data_type().is_primitive() => null_bytes(result.data_type()),
+        _ => widest,
+    };
+    let inputs = all.args.iter().chain(&all.partition_by_exprs).chain(&all.order_by_exprs);
+    let inputs: Cost = inputs.map(|input| weigh(input, widths).1).sum();
+    inputs + Cost { bytes, steps: STEPS_PER_VALUE_RESCANNED * rescanned }
+}
+
+fn rows_rescanned(frame: &WindowFrame) -> usize {
+    use WindowFrameBound::{CurrentRow, Following, Preceding};
+    let reach = |bound: &WindowFrameBound| match (frame.units, bound) {
+        (WindowFrameUnits::Rows, CurrentRow) => 0,
+        (WindowFrameUnits::Rows, Preceding(rows) | Following(rows)) => match rows {
+            ScalarValue::UInt64(Some(rows)) => *rows as usize,
+            _ => usize::MAX,
+        },
+        _ => usize::MAX,
+    };
+    // A frame of the whole partition is worked out once.
+    if frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded() {
+        return 1;
+    }
+    reach(&frame.start_bound).saturating_add(reach(&frame.end_bound))
+}

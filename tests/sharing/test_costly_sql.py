@@ -1,0 +1,132 @@
+"""Short statements that would take gigabytes, or hours that nothing could stop."""
+
+import resource
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import skyweave
+from tests.local_cluster import Cluster
+from tests.sharing.crowd import are_nodes_idle, peak_mib
+from tests.skies import crowds, knot
+
+MOST_MIB = 1024
+WORDS = "'" + "x" * 250 + "'"
+
+
+def each(count, form):
+    return ", ".join(form.format(n=n) for n in range(count))
+
+
+def ids(rows):
+    return f"(SELECT id FROM knot ORDER BY mag LIMIT {rows}) k"
+
+
+ANSWERED = {
+    "constants on a node": (f"SELECT {each(900, WORDS + ' c{n}')} FROM knot WHERE id < 9000", 9000),
+    "constants on the gateway": (f"SELECT {each(900, WORDS + ' c{n}')} FROM {ids(9000)}", 9000),
+    "a cross join": (f"SELECT s, k.id FROM fat, {ids(800)}", 2400),
+    "a hash join": (f"SELECT s FROM fat JOIN {ids(2400)} ON fat.id = k.id % 3", 2400),
+    "a filter after a join": (
+        f"SELECT s FROM fat RIGHT JOIN {ids(2400)} ON fat.id = k.id % 3 "
+        "WHERE coalesce(fat.id, k.id) >= 0",
+        2400,
+    ),
+    "a subquery's value": (f"SELECT (SELECT max(s) FROM fat), id FROM {ids(2400)}", 2400),
+    "functions of text": (f"SELECT {each(40, 'substr(s, {n}) c{n}')} FROM texts", 3000),
+    "a filter on a node": (
+        f"SELECT id FROM knot WHERE greatest({each(30, f'substr({WORDS}, id % 2 + {{n}})')}) > ''",
+        300_000,
+    ),
+    "groups on a node": (
+        f"SELECT {each(100, 'count(DISTINCT id + {n})')} FROM knot WHERE id < 50000",
+        1,
+    ),
+}
+
+REFUSED = {
+    "one wide row": (f"SELECT {each(400, 'upper(s) c{n}')} FROM fat", "single row"),
+    "groups": (f"SELECT {each(300, 'count(DISTINCT mag + {n})')} FROM knot", "more memory"),
+    "a window's results": (
+        "SELECT max(s) OVER () FROM (SELECT s FROM fat UNION ALL SELECT 'a' FROM knot)",
+        "more memory",
+    ),
+    "a sort's keys": (
+        f"SELECT id FROM {ids(800)} ORDER BY upper(substr((SELECT max(s) FROM fat), id % 2))",
+        "more memory",
+    ),
+    "a wide frame": (
+        "SELECT median(mag) OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) "
+        "FROM knot",
+        "too long",
+    ),
+    "a long pattern": ("SELECT count(*) FROM fat a, texts b WHERE a.s ILIKE b.s", "too long"),
+    "a deep type": (f"SELECT CAST(NULL AS {'ARRAY<' * 500} INT {' >' * 500})", "cannot be cast"),
+}
+
+
+def with_text(rows, length):
+    texts = pa.array([f"{row}{'y' * length}" for row in range(rows)])
+    return crowds(3, rows).append_column("s", texts)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("costly"), "--gateways=1") as cluster:
+        with cluster.connect() as sky:
+            sky.ingest("knot", knot(300_000))
+            sky.ingest("texts", with_text(3000, 20_000))
+            sky.ingest("fat", with_text(3, 1_000_000))
+        yield cluster
+
+
+@pytest.fixture
+def sky(cluster):
+    """A reader's connection. No server may come near the memory of a small machine."""
+    servers = cluster.processes(role="node") + cluster.processes(role="gateway")
+    for server in servers:
+        resource.prlimit(server["pid"], resource.RLIMIT_DATA, (6 << 30, 6 << 30))
+        # The peak starts again from what is resident now.
+        Path(f"/proc/{server['pid']}/clear_refs").write_text("5")
+    before_mib = np.array([peak_mib(server) for server in servers])
+    with cluster.connect("eve") as sky:
+        yield sky
+    assert max([peak_mib(server) for server in servers] - before_mib) < MOST_MIB
+
+
+@pytest.mark.parametrize("name", ANSWERED)
+def test_wide_rows_are_made_a_few_at_a_time(sky, name):
+    statement, rows = ANSWERED[name]
+    assert sum(len(batch) for batch in sky.sql(statement, timeout=300).batches()) == rows
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_what_cannot_be_done_in_slices_is_refused(sky, name):
+    statement, reason = REFUSED[name]
+    with pytest.raises(skyweave.InvalidInput, match=reason):
+        sum(len(batch) for batch in sky.sql(statement, timeout=120).batches())
+
+
+def test_a_running_median_of_a_narrow_frame_is_answered(sky):
+    frame = "ORDER BY id ROWS BETWEEN 50 PRECEDING AND 50 FOLLOWING"
+    statement = (
+        f"SELECT median(id) OVER ({frame}) m, median(id) OVER (PARTITION BY id % 2) FROM knot"
+    )
+    assert sorted(sky.sql(statement).to_arrow()["m"].to_pylist())[1000] == 1000
+
+
+def test_a_filter_too_slow_for_one_piece_loses_no_row(sky):
+    statement = f"SELECT id FROM knot WHERE id IN (mag, {each(1000, '{n}99')})"
+    assert sorted(sky.sql(statement).to_arrow()["id"].to_pylist()) == list(range(99, 100_000, 100))
+
+
+def test_nodes_stop_in_the_middle_of_a_piece(cluster, sky):
+    # Each piece would test a million pairs against each of these, for minutes.
+    statement = f"""SELECT count(*) FROM knot a JOIN knot b
+        ON separation_arcsec(a.ra, a.dec, b.ra, b.dec) <= 10
+        AND upper(CAST(a.id AS TEXT)) IN ({each(300, "upper(CAST(b.mag + {n} AS TEXT))")})"""
+    with pytest.raises(skyweave.Unavailable):
+        sky.sql(statement, timeout=3).to_arrow()
+    assert any(are_nodes_idle(cluster) for _ in range(10))
