@@ -70,12 +70,12 @@ mod tests {
     }
 
     #[test]
-    fn stalled_readers_leave_every_other_job_one_piece_at_a_time() {
+    fn stalled_readers_leave_every_other_user_one_piece_at_a_time() {
         let stock = Account::of_stock(1000);
-        let windows: Vec<_> = (0..15).map(|_| Window::new(stock.open(), 100)).collect();
+        let windows: Vec<_> = (0..20).map(|_| Window::new(stock.open().open(), 100)).collect();
         let stalled: Vec<_> = windows.iter().map(fill).collect();
-        assert_eq!((stalled[0].len(), stalled[14].len()), (5, 1));
-        let late = Window::new(stock.open(), 100);
+        assert_eq!((stalled[0].len(), stalled[19].len()), (4, 1));
+        let late = Window::new(stock.open().open(), 100);
         assert_eq!([(); 2].map(|()| fill(&late).len()), [1, 1]);
     }
 
