@@ -83,6 +83,8 @@ REFUSALS = {
         "just around it"
     ),
     "SELECT a.id FROM a LEFT JOIN b ON a.n IN (SELECT n FROM c)": "move it to the WHERE",
+    """SELECT m FROM (SELECT n AS m FROM a UNION ALL SELECT mag FROM b) t
+       WHERE EXISTS (SELECT 1 FROM b WHERE b.id = t.m)""": "CAST them",
     nested(12): "nested too deeply",
 }
 

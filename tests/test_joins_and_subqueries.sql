@@ -76,3 +76,19 @@ SELECT id, (SELECT count(*) FROM b WHERE a.n > 5) FROM a
 SELECT id FROM a WHERE mag < (SELECT avg(mag) FROM b WHERE b.band = a.band)
 
 SELECT band, n FROM a INTERSECT SELECT band, n FROM b EXCEPT SELECT band, n FROM c
+
+-- The keys of a group are not unique after a join.
+SELECT k FROM (
+  SELECT g.band AS k, c.n, sum(DISTINCT g.total) FROM (SELECT band, count(*) AS total FROM a GROUP BY 1) g
+  CROSS JOIN c GROUP BY 1, 2)
+
+SELECT g.n, count(*) FROM a LEFT JOIN (SELECT n, count(*) AS total FROM b GROUP BY n) g ON a.n = g.total
+GROUP BY g.n
+
+WITH g AS (SELECT n, count(*) AS total FROM b GROUP BY n)
+SELECT count(*) FROM a LEFT JOIN g ON a.n = g.total GROUP BY g.n, g.total
+
+SELECT a.id, g.n, g.total FROM a LEFT JOIN (SELECT n, count(*) AS total FROM b GROUP BY n) g ON a.n = g.total
+ORDER BY g.n NULLS FIRST, g.total NULLS LAST, a.id LIMIT 8
+
+SELECT DISTINCT g.n FROM c CROSS JOIN (SELECT n, max(id) FROM b GROUP BY n) g GROUP BY g.n, c.band

@@ -20,6 +20,7 @@ mod session;
 mod subqueries;
 mod tables;
 mod tap;
+mod uniqueness;
 mod upload;
 
 pub use context::{Cluster, Context, Memory};

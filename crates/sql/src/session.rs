@@ -12,9 +12,12 @@ use datafusion::prelude::SessionConfig;
 
 use crate::Memory;
 use crate::null_keys::PlainKeys;
+use crate::uniqueness::ForgetUniqueness;
 
 /// DataFusion's rules for joins and subqueries that we do without.
-const UNTRUSTED_JOIN_RULES: [&str; 7] = [
+const UNTRUSTED_JOIN_RULES: [&str; 8] = [
+    // It relies on what `uniqueness` makes DataFusion forget.
+    "eliminate_join",
     // `subqueries` does their work.
     "rewrite_set_comparison",
     "decorrelate_predicate_subquery",
@@ -53,6 +56,7 @@ pub(crate) fn session(memory: &Memory) -> Result<SessionState> {
     for rule in logical.iter_mut().filter(|rule| rule.name() == "extract_equijoin_predicate") {
         *rule = Arc::new(PlainKeys);
     }
+    ForgetUniqueness::insert_into(&mut logical);
 
     // DataFusion's spill files have no checksums, so a bad disk could change an answer.
     let runtime =

@@ -9,12 +9,13 @@ use datafusion::common::{Result, TableReference};
 use datafusion::config::ConfigOptions;
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionStateDefaults as Defaults;
-use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner};
+use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner};
 use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
 use skyweave_query::{SkyFunction, carry};
 
 use crate::Context;
 use crate::cells::Scan;
+use crate::uniqueness::ForgetUniqueness;
 use crate::upload::UploadTable;
 
 /// None of these makes a value much larger than it is given, or depends on chance or the clock.
@@ -32,6 +33,7 @@ struct Functions {
     aggregates: Vec<Arc<AggregateUDF>>,
     windows: Vec<Arc<WindowUDF>>,
     planners: Vec<Arc<dyn ExprPlanner>>,
+    relations: [Arc<dyn RelationPlanner>; 1],
 }
 
 static FUNCTIONS: LazyLock<Functions> = LazyLock::new(|| {
@@ -42,7 +44,7 @@ static FUNCTIONS: LazyLock<Functions> = LazyLock::new(|| {
     aggregates.retain(|function| AGGREGATES.split(' ').any(|name| name == function.name()));
     let (windows, planners) =
         (Defaults::default_window_functions(), Defaults::default_expr_planners());
-    Functions { scalars, aggregates, windows, planners }
+    Functions { scalars, aggregates, windows, planners, relations: [Arc::new(ForgetUniqueness)] }
 });
 
 pub(crate) struct Tables<'a> {
@@ -109,6 +111,10 @@ impl ContextProvider for Tables<'_> {
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
         &FUNCTIONS.planners
+    }
+
+    fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
+        &FUNCTIONS.relations
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {

@@ -25,6 +25,7 @@ use skyweave_query::Stage;
 
 use super::CellsExec;
 use crate::tap::{Keys, TapExec};
+use crate::uniqueness::ForgetUniqueness;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -34,7 +35,10 @@ const MOST_BEST_ROWS: usize = 100_000;
 /// The operators for an optimised plan, with all that can be done on the nodes in its leaves.
 pub(crate) async fn physical_plan(plan: &LogicalPlan, session: &dyn Session) -> Result<Plan> {
     // A match offers every column of both sides, until it is told which are used.
-    let pruning = Optimizer::with_rules(vec![Arc::new(OptimizeProjections::new())]);
+    let pruning = Optimizer::with_rules(vec![
+        Arc::new(ForgetUniqueness),
+        Arc::new(OptimizeProjections::new()),
+    ]);
     let plan = pruning.optimize(plan.clone(), &OptimizerContext::new(), |_, _| {})?;
     let plan = DefaultPhysicalPlanner::default().create_physical_plan(&plan, session).await?;
     let improve = |operator: Plan| {

@@ -1,5 +1,6 @@
 //! A subquery taken apart into rows that are the same for every outer row, and what it does with them.
 
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
@@ -101,18 +102,29 @@ impl Flat {
                 let renamed = rows.schema().qualified_field(schema.index_of_column(&own)?);
                 Ok(Transformed::yes(Expr::Column(Column::from(renamed))))
             }
-            Expr::OuterReferenceColumn(_, column) if outer.has_column(&column) => {
+            Expr::OuterReferenceColumn(field, column) => {
+                check_outer(&column, field.data_type(), outer)?;
                 Ok(Transformed::yes(Expr::Column(column)))
             }
-            Expr::OuterReferenceColumn(_, column) => Err(carry(invalid!(
-                "a subquery can use only the rows of the query just around it, and {column} is not in them; write a join"
-            ))),
             other => Ok(Transformed::no(other)),
         };
         let renamed = |all: Vec<Expr>| {
             all.into_iter().map(|of| of.transform_up(rename).data()).collect::<Result<_>>()
         };
         Ok(Self { columns: renamed(columns)?, terms: renamed(terms)?, rows })
+    }
+}
+
+/// Succeeds if `outer` has the column, with the type for which the subquery's casts were chosen.
+fn check_outer(column: &Column, assumed: &DataType, outer: &DFSchema) -> Result<()> {
+    match outer.maybe_index_of_column(column).map(|place| outer.field(place).data_type()) {
+        Some(found) if found == assumed => Ok(()),
+        Some(found) => Err(carry(invalid!(
+            "a subquery uses {column}, which a UNION or a CASE makes of several types; CAST them all to one, such as {found}"
+        ))),
+        None => Err(carry(invalid!(
+            "a subquery can use only the rows of the query just around it, and {column} is not in them; write a join"
+        ))),
     }
 }
 
