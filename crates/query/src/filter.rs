@@ -4,9 +4,11 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use datafusion::common::tree_node::TreeNode;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, DataFusionError};
 use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::prelude::{Expr, SessionConfig};
 use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr as Sql, ExprWithAlias};
@@ -14,7 +16,7 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Layout;
 
 use crate::pace::Cost;
-use crate::{Condition, Output, Segments, Side, Test, explain, grammar};
+use crate::{Condition, Output, Segments, Side, Test, exactly, explain, grammar};
 
 /// Column names such as `Gmag` keep their case.
 static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
@@ -132,7 +134,7 @@ impl Filter {
         let used = logical.column_refs();
         names.retain(|(_, field)| used.iter().any(|column| column.name() == field.name()));
         let schema = schema_of(&names)?;
-        let test = SESSION.create_physical_expr(logical, &schema).map_err(unusable)?;
+        let test = executable(logical, &schema).map_err(unusable)?;
         if test.data_type(schema.inner()).map_err(unusable)? != DataType::Boolean {
             return Err(invalid!(
                 "the condition '{sql}' is not true or false; write a comparison, like 'mag < 20'"
@@ -192,6 +194,13 @@ impl Filter {
         }
         Ok(())
     }
+}
+
+fn executable(test: Expr, schema: &DFSchema) -> Result<Arc<dyn PhysicalExpr>, DataFusionError> {
+    let context = SimplifyContext::builder().with_schema(Arc::new(schema.clone())).build();
+    let typed = ExprSimplifier::new(context).coerce(test, schema)?;
+    let exact = typed.transform_up(|part| exactly(part, schema).map(Transformed::yes))?;
+    SESSION.create_physical_expr(exact.data, schema)
 }
 
 fn unusable(sql: &str, cause: &DataFusionError) -> Error {

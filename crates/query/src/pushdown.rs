@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, contain, invalid};
 use skyweave_store::batch_bytes;
 
-use crate::{Output, Segments, Side, SkyFunction, carry, execute_paced, explain};
+use crate::{NumberFunction, Output, Segments, Side, SkyFunction, carry, execute_paced, explain};
 
 /// A stage works on this much at a time, so that what it computes on the way stays small.
 const SLICE_BYTES: usize = 256 << 10;
@@ -45,7 +45,7 @@ const MOST_PAUSES: usize = 128;
 
 static CONTEXT: LazyLock<Arc<TaskContext>> = LazyLock::new(|| {
     let scalars = SessionStateDefaults::default_scalar_functions();
-    let scalars = scalars.into_iter().chain(SkyFunction::all());
+    let scalars = scalars.into_iter().chain(SkyFunction::all()).chain(NumberFunction::all());
     let aggregates = SessionStateDefaults::default_aggregate_functions().into_iter();
     Arc::new(TaskContext::new(
         None,

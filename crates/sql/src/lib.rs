@@ -12,6 +12,7 @@
 mod cells;
 mod context;
 mod estimate;
+mod exact;
 mod guard;
 mod joins;
 mod null_keys;

@@ -24,7 +24,7 @@ use crate::cells::{CellsExec, physical_plan};
 use crate::joins::place_joins;
 use crate::session::session;
 use crate::tables::Tables;
-use crate::{Context, estimate, guard, subqueries};
+use crate::{Context, estimate, exact, guard, subqueries};
 
 /// A list of ten thousand ids is no help to whoever reads a plan.
 const LONGEST_LINE_BYTES: usize = 1000;
@@ -60,6 +60,7 @@ impl Planned {
                 LogicalPlanBuilder::from(plan).aggregate(None::<Expr>, [count_all()])?.build()?;
         }
         let plan = session.optimizer().optimize(plan, &session, |_, _| {})?;
+        let plan = exact::finish(plan, &session)?;
         let mut plan = physical_plan(&place_joins(plan, &context)?, &session).await?;
         if is_explain {
             schema = Arc::new(Schema::new(vec![Field::new("plan", DataType::Utf8, true)]));

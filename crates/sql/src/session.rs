@@ -50,6 +50,7 @@ pub(crate) fn session(memory: &Memory) -> Result<SessionState> {
     // half of an aggregate that goes to the nodes with the half that stays.
     let (mut logical, mut physical) = (Optimizer::new().rules, PhysicalOptimizer::new().rules);
     logical.retain(|rule| rule.name() != "common_sub_expression_eliminate");
+    crate::exact::replace_rules(&mut logical);
     physical.retain(|rule| rule.name() != "CombinePartialFinalAggregate");
     logical.retain(|rule| !UNTRUSTED_JOIN_RULES.contains(&rule.name()));
     physical.retain(|rule| !UNTRUSTED_JOIN_RULES.contains(&rule.name()));

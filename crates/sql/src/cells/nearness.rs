@@ -2,7 +2,7 @@
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
-use skyweave_query::SkyFunction;
+use skyweave_query::{SkyFunction, as_written};
 use skyweave_sky::Angle;
 
 /// A condition that holds only if two positions are within `radius`.
@@ -33,7 +33,7 @@ impl<'a> Nearness<'a> {
         if !matches!(op, Operator::Lt | Operator::LtEq | Operator::Eq) {
             return None;
         }
-        let (arguments, measure) = measure(measured)?;
+        let (arguments, measure) = measure(as_written(measured))?;
         let passes = |bits| {
             let value = measure(Angle::from_arcsec(f64::from_bits(bits)));
             value < limit || (value == limit && op != Operator::Lt)

@@ -3,7 +3,7 @@
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use skyweave_ledger::Layout;
-use skyweave_query::SkyFunction;
+use skyweave_query::{SkyFunction, as_written};
 use skyweave_sky::{Cell, Position, Region};
 
 use super::nearness::{Nearness, number, sky_call};
@@ -70,8 +70,9 @@ fn bounding_box(conditions: &[Expr], layout: &Layout) -> Option<Region> {
             (Some(limit), _) => (right, op.swap(), limit),
             _ => continue,
         };
-        let Some(axis) =
-            [layout.ra, layout.dec].iter().position(|&role| is_column(column, role, layout))
+        let Some(axis) = [layout.ra, layout.dec]
+            .iter()
+            .position(|&role| is_column(as_written(column), role, layout))
         else {
             continue;
         };

@@ -1,0 +1,261 @@
+//! Arithmetic that does not wrap round, and floats that compare as they do in PostgreSQL.
+//!
+//! Arrow orders floats by their bits: a NaN whose sign is set, as that of 0/0 is, comes before every
+//! number, and -0.0 before 0.0. So a float that is to be compared is first made canonical.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{Array, ArrayRef, ArrowNativeTypeOp, AsArray};
+use arrow::compute::kernels::numeric::{add, mul, sub};
+use arrow::compute::{CastOptions, cast, cast_with_options};
+use arrow::datatypes::{
+    ArrowPrimitiveType, DataType, FieldRef, Float16Type, Float32Type, Float64Type, Int64Type,
+};
+use arrow::error::ArrowError;
+use datafusion::common::{DFSchema, Result, ScalarValue, internal_err};
+use datafusion::logical_expr::{
+    BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ReturnFieldArgs, ScalarFunctionArgs,
+    ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
+};
+use datafusion::physical_expr_common::datum::apply;
+use skyweave_error::invalid;
+
+use crate::carry;
+
+/// A function that is put into plans, and that no statement can name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum NumberFunction {
+    /// The same float, but with one NaN, which is above every number, and one zero.
+    Canonical,
+    /// An integer for a canonical float, such that the two are in the same order.
+    Ordinal,
+    /// The double that has this ordinal.
+    FromOrdinal,
+    /// `+` of integers.
+    Add,
+    /// `-` of integers.
+    Subtract,
+    /// `*` of integers.
+    Multiply,
+    /// The first argument, if it fits the integer type of the second.
+    Narrow,
+}
+
+static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 7]> = LazyLock::new(|| {
+    use NumberFunction as F;
+    let named = [
+        (F::Canonical, "canonical"),
+        (F::Ordinal, "ordinal"),
+        (F::FromOrdinal, "from_ordinal"),
+        (F::Add, "add"),
+        (F::Subtract, "subtract"),
+        (F::Multiply, "multiply"),
+        (F::Narrow, "narrow"),
+    ];
+    named.map(|(function, name)| {
+        let signature = Signature::variadic_any(Volatility::Immutable);
+        Arc::new(ScalarUDF::new_from_impl(Callable { function, name, signature }))
+    })
+});
+
+impl NumberFunction {
+    pub(crate) fn all() -> impl Iterator<Item = Arc<ScalarUDF>> {
+        FUNCTIONS.iter().cloned()
+    }
+
+    /// This function of `arguments`.
+    pub fn call(self, arguments: impl Into<Vec<Expr>>) -> Expr {
+        let function = FUNCTIONS[self as usize].clone();
+        Expr::ScalarFunction(datafusion::logical_expr::expr::ScalarFunction::new_udf(
+            function,
+            arguments.into(),
+        ))
+    }
+}
+
+/// `value`, made canonical if it is a float that may not be.
+pub fn comparable(value: Expr, schema: &DFSchema) -> Result<Expr> {
+    let is_canonical = match &value {
+        Expr::Literal(ScalarValue::Float64(number), _) => number.is_none_or(is_canonical),
+        Expr::Literal(ScalarValue::Float32(number), _) => number.is_none_or(is_canonical),
+        _ => !std::ptr::eq(as_written(&value), &value),
+    };
+    if is_canonical || !is_float(&value.get_type(schema)?) {
+        return Ok(value);
+    }
+    Ok(NumberFunction::Canonical.call([value]))
+}
+
+/// What was given to [`comparable`].
+pub fn as_written(value: &Expr) -> &Expr {
+    match value {
+        Expr::ScalarFunction(call) if call.name() == "canonical" => &call.args[0],
+        _ => value,
+    }
+}
+
+/// `operation` with its floats comparable, if it compares any, or checked, if it might overflow.
+///
+/// Its types must have been settled. Its operands' own operations are left as they are.
+pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
+    use Operator as O;
+    let compared: Vec<&mut Expr> = match &mut operation {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
+            O::Plus | O::Minus | O::Multiply => {
+                let function = match op {
+                    O::Plus => NumberFunction::Add,
+                    O::Minus => NumberFunction::Subtract,
+                    _ => NumberFunction::Multiply,
+                };
+                if right.get_type(schema)?.is_integer() && left.get_type(schema)?.is_integer() {
+                    return Ok(function.call([left, right].map(|of| std::mem::take(&mut **of))));
+                }
+                Vec::new()
+            }
+            _ if is_comparison(*op) => vec![left, right],
+            _ => Vec::new(),
+        },
+        Expr::Negative(value) => match value.get_type(schema)? {
+            whole if whole.is_integer() => {
+                let zero = lit(ScalarValue::new_zero(&whole)?);
+                return Ok(NumberFunction::Subtract.call([zero, std::mem::take(value)]));
+            }
+            _ => Vec::new(),
+        },
+        Expr::Between(range) => vec![&mut range.expr, &mut range.low, &mut range.high],
+        Expr::InList(among) => among.list.iter_mut().chain([&mut *among.expr]).collect(),
+        Expr::Case(case) => match &mut case.expr {
+            Some(value) => {
+                let choices = case.when_then_expr.iter_mut().map(|(when, _)| &mut **when);
+                choices.chain([&mut **value]).collect()
+            }
+            None => Vec::new(),
+        },
+        Expr::ScalarFunction(call) if matches!(call.name(), "nullif" | "greatest" | "least") => {
+            call.args.iter_mut().collect()
+        }
+        _ => Vec::new(),
+    };
+    for value in compared {
+        *value = comparable(std::mem::take(value), schema)?;
+    }
+    Ok(operation)
+}
+
+fn is_comparison(op: Operator) -> bool {
+    use Operator as O;
+    matches!(op, O::Eq | O::NotEq | O::Lt | O::LtEq | O::Gt | O::GtEq)
+        || matches!(op, O::IsDistinctFrom | O::IsNotDistinctFrom)
+}
+
+fn is_float(of: &DataType) -> bool {
+    of.is_floating() || matches!(of, DataType::Dictionary(_, values) if values.is_floating())
+}
+
+/// No NaN is taken to be, which spares looking at its bits.
+fn is_canonical<Float: ArrowNativeTypeOp>(number: Float) -> bool {
+    number.partial_cmp(&number).is_some() & !number.is_eq(Float::ZERO.neg_wrapping())
+}
+
+fn canonical(values: &ArrayRef) -> ArrayRef {
+    fn of<Type: ArrowPrimitiveType>(values: &ArrayRef, nan: Type::Native) -> ArrayRef {
+        let numbers = values.as_primitive::<Type>();
+        // With no early exit, the loop is vectorised.
+        if numbers.values().iter().fold(true, |all, &number| all & is_canonical(number)) {
+            return values.clone();
+        }
+        Arc::new(numbers.unary::<_, Type>(|number| match number.partial_cmp(&number) {
+            Some(_) => number.add_wrapping(Type::Native::ZERO),
+            None => nan,
+        }))
+    }
+    match values.data_type() {
+        DataType::Float64 => of::<Float64Type>(values, f64::NAN.abs()),
+        DataType::Float32 => of::<Float32Type>(values, f32::NAN.abs()),
+        DataType::Float16 => {
+            of::<Float16Type>(values, <Float16Type as ArrowPrimitiveType>::Native::NAN)
+        }
+        DataType::Dictionary(..) => {
+            let dictionary = values.as_any_dictionary();
+            dictionary.with_values(canonical(dictionary.values()))
+        }
+        _ => values.clone(),
+    }
+}
+
+/// Reverses the order of the negative numbers, and so is its own inverse.
+fn flip(bits: i64) -> i64 {
+    if bits < 0 { bits ^ i64::MAX } else { bits }
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Callable {
+    function: NumberFunction,
+    name: &'static str,
+    signature: Signature,
+}
+
+impl ScalarUDFImpl for Callable {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn is_strict(&self) -> bool {
+        self.function != NumberFunction::Narrow
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        internal_err!("{} has a field, and not just a type", self.name)
+    }
+
+    fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        // Planning a subquery may put a null of no type in an argument's place.
+        let given = call.arg_fields;
+        let typed = given.iter().rfind(|field| !field.data_type().is_null()).unwrap_or(&given[0]);
+        let data_type = match self.function {
+            NumberFunction::Ordinal => DataType::Int64,
+            NumberFunction::FromOrdinal => DataType::Float64,
+            _ => typed.data_type().clone(),
+        };
+        let is_nullable = given.iter().any(|field| field.is_nullable());
+        Ok(Arc::new(arrow::datatypes::Field::new(self.name, data_type, is_nullable)))
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let (arguments, wanted) = (&call.args, call.return_type());
+        if arguments.iter().any(|argument| argument.data_type().is_null()) {
+            return ScalarValue::try_from(wanted).map(ColumnarValue::Scalar);
+        }
+        let each = |map: &dyn Fn(&ArrayRef) -> Result<ArrayRef, ArrowError>| {
+            Ok(ColumnarValue::Array(map(&arguments[0].to_array(call.number_rows)?)?))
+        };
+        let result: Result<_> = match self.function {
+            NumberFunction::Canonical => each(&|floats| Ok(canonical(floats))),
+            NumberFunction::Ordinal => each(&|floats| {
+                let doubles = canonical(&cast(floats, &DataType::Float64)?);
+                let ordinal = |double: f64| flip(double.to_bits().cast_signed());
+                Ok(Arc::new(doubles.as_primitive::<Float64Type>().unary::<_, Int64Type>(ordinal)))
+            }),
+            NumberFunction::FromOrdinal => each(&|ordinals| {
+                let double = |ordinal| f64::from_bits(flip(ordinal).cast_unsigned());
+                Ok(Arc::new(ordinals.as_primitive::<Int64Type>().unary::<_, Float64Type>(double)))
+            }),
+            NumberFunction::Add => apply(&arguments[0], &arguments[1], add),
+            NumberFunction::Subtract => apply(&arguments[0], &arguments[1], sub),
+            NumberFunction::Multiply => apply(&arguments[0], &arguments[1], mul),
+            NumberFunction::Narrow => each(&|wide| {
+                cast_with_options(wide, wanted, &CastOptions { safe: false, ..Default::default() })
+            }),
+        };
+        result.map_err(|cause| {
+            carry(invalid!(
+                "an integer overflowed ({}); compute with DOUBLE or DECIMAL(38, 0) instead",
+                cause.strip_backtrace()
+            ))
+        })
+    }
+}

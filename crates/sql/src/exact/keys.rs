@@ -1,0 +1,157 @@
+//! Sorts, joins, groups and windows that take all NaNs for one, and sums that do not wrap round.
+
+use std::mem::take;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::{Column, DFSchema, JoinConstraint, Result, ScalarValue};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::{
+    Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, Window, WindowFunctionDefinition,
+    cast, ident, lit,
+};
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+use skyweave_query::{NumberFunction, comparable};
+
+use super::sliding::without_subtracting;
+
+#[derive(Debug)]
+pub(super) struct ExactKeys;
+
+impl OptimizerRule for ExactKeys {
+    fn name(&self) -> &str {
+        "exact_keys"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::BottomUp)
+    }
+
+    fn rewrite(
+        &self,
+        mut plan: LogicalPlan,
+        config: &dyn OptimizerConfig,
+    ) -> Result<Transformed<LogicalPlan>> {
+        match &mut plan {
+            LogicalPlan::Sort(sort) => {
+                compare(sort.expr.iter_mut().map(|key| &mut key.expr), sort.input.schema())?;
+            }
+            LogicalPlan::Join(join) => {
+                compare(join.on.iter_mut().map(|(key, _)| key), join.left.schema())?;
+                compare(join.on.iter_mut().map(|(_, key)| key), join.right.schema())?;
+                join.join_constraint = JoinConstraint::On;
+            }
+            LogicalPlan::Aggregate(groups) => plan = aggregate(groups)?,
+            LogicalPlan::Window(windows) => plan = window(windows, config)?,
+            _ => return Ok(Transformed::no(plan)),
+        }
+        Ok(Transformed::yes(plan))
+    }
+}
+
+fn compare<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
+    values.into_iter().try_for_each(|value| {
+        *value = comparable(take(value), schema)?;
+        Ok(())
+    })
+}
+
+/// Changes `value`, but not the name of its column.
+fn edit(value: &mut Expr, change: impl FnOnce(&mut Expr) -> Result<()>) -> Result<()> {
+    let name = NamePreserver::new_for_projection().save(value);
+    let mut bare = take(value).unalias_nested().data;
+    change(&mut bare)?;
+    *value = name.restore(bare);
+    Ok(())
+}
+
+fn aggregate(groups: &Aggregate) -> Result<LogicalPlan> {
+    let Aggregate { input, mut group_expr, mut aggr_expr, schema, .. } = groups.clone();
+    for key in &mut group_expr {
+        edit(key, |key| compare([key], input.schema()))?;
+    }
+    for call in &mut aggr_expr {
+        edit(call, |call| {
+            let Expr::AggregateFunction(call) = call else { return Ok(()) };
+            let (name, given) = (call.func.name(), &mut call.params);
+            compare(given.order_by.iter_mut().map(|key| &mut key.expr), input.schema())?;
+            prepare(name, &mut given.args, given.distinct, input.schema())
+        })?;
+    }
+    restore(LogicalPlan::Aggregate(Aggregate::try_new(input, group_expr, aggr_expr)?), &schema)
+}
+
+fn window(windows: &Window, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
+    let Window { mut input, mut window_expr, schema } = windows.clone();
+    // Keys are computed beforehand, for DataFusion cannot always tell that it has sorted by one.
+    let mut keys: Vec<(Expr, String)> = Vec::new();
+    for call in &mut window_expr {
+        edit(call, |call| {
+            let Expr::WindowFunction(call) = call else { return Ok(()) };
+            let given = &mut call.params;
+            let order = given.order_by.iter_mut().map(|key| &mut key.expr);
+            for key in given.partition_by.iter_mut().chain(order) {
+                compare([&mut *key], input.schema())?;
+                if !matches!(key, Expr::Column(_) | Expr::Literal(..)) {
+                    let place = keys.iter().position(|(known, _)| known == key);
+                    let place = place.unwrap_or_else(|| {
+                        keys.push((take(key), config.alias_generator().next("__window_key")));
+                        keys.len() - 1
+                    });
+                    *key = ident(&keys[place].1);
+                }
+            }
+            if let WindowFunctionDefinition::AggregateUDF(function) = &mut call.fun {
+                prepare(function.name(), &mut given.args, given.distinct, input.schema())?;
+                if !given.distinct && given.args[0].get_type(input.schema())?.is_floating() {
+                    *function = without_subtracting(function);
+                }
+            }
+            Ok(())
+        })?;
+    }
+    if !keys.is_empty() {
+        let columns = input.schema().columns().into_iter().map(Expr::Column);
+        let columns = columns.chain(keys.into_iter().map(|(key, name)| key.alias(name)));
+        input = Arc::new(LogicalPlan::Projection(Projection::try_new(columns.collect(), input)?));
+    }
+    restore(LogicalPlan::Window(Window::try_new(window_expr, input)?), &schema)
+}
+
+/// Gives an aggregate its values in a form that it is right for.
+fn prepare(name: &str, arguments: &mut [Expr], is_distinct: bool, of: &DFSchema) -> Result<()> {
+    let Some(value) = arguments.first_mut() else { return Ok(()) };
+    let given = value.get_type(of)?;
+    match name {
+        // In groups, these would forget all that came before a NaN, and never give an infinity.
+        "min" | "max" if given.is_floating() => {
+            *value = NumberFunction::Ordinal.call([take(value)]);
+        }
+        "sum" if given.is_integer() => *value = cast(take(value), DataType::Decimal128(38, 0)),
+        "median" | "percentile_cont" => compare([value], of)?,
+        _ if is_distinct => compare(arguments, of)?,
+        _ => {}
+    }
+    Ok(())
+}
+
+/// The columns of `schema`, from a plan whose aggregates were prepared.
+fn restore(plan: LogicalPlan, schema: &DFSchema) -> Result<LogicalPlan> {
+    if plan.schema().has_equivalent_names_and_types(schema).is_ok() {
+        return Ok(plan);
+    }
+    let restored = schema.iter().map(|(table, field)| {
+        let column = Expr::Column(Column::from((table, field)));
+        let value = match field.data_type() {
+            wanted if *wanted == column.get_type(plan.schema())? => return Ok(column),
+            float if float.is_floating() => {
+                cast(NumberFunction::FromOrdinal.call([column]), float.clone())
+            }
+            whole => NumberFunction::Narrow.call([column, lit(ScalarValue::new_zero(whole)?)]),
+        };
+        Ok(value.alias_qualified(table.cloned(), field.name()))
+    });
+    let restored = restored.collect::<Result<_>>()?;
+    Projection::try_new(restored, Arc::new(plan)).map(LogicalPlan::Projection)
+}

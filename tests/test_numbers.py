@@ -1,0 +1,148 @@
+"""NaNs of either sign, zeros of either sign and huge integers mean what they mean to DuckDB."""
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import skyweave
+from tests.skies import all_sky
+
+ROWS = 1200
+_RANDOM = np.random.default_rng(1)
+_ODD = [np.nan, -np.nan, 0.0, -0.0, np.inf, -np.inf, 1.5, -2.0, 19.0, 21.0]
+
+
+def _with_nulls(values):
+    return pa.array(values, mask=_RANDOM.random(ROWS) < 0.1)
+
+
+TABLE = pa.table(
+    {name: all_sky(1, ROWS)[name] for name in ("id", "ra", "dec")}
+    | {
+        "x": _with_nulls(_RANDOM.choice(_ODD, ROWS)),
+        "y": _with_nulls(_RANDOM.choice(_ODD, ROWS).astype("float32")),
+        "mag": _with_nulls(_RANDOM.integers(-40, 40, ROWS) / 4),
+        "n": _with_nulls(_RANDOM.integers(-3, 9, ROWS).astype("int32")),
+        "big": 2**62 + np.arange(ROWS),
+    }
+)
+
+CONDITIONS = [
+    "x < 20",
+    "y >= 20",
+    "-x > 0",
+    "x = y",
+    "x = 0",
+    "x between -3 and 20",
+    "x in (0, 1, 2, 3, 19)",
+    "y not in (0, 1, 2, 3, 19)",
+]
+_SLIDING = "OVER (ORDER BY id ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING)"
+STATEMENTS = [
+    *(f"SELECT id FROM t WHERE {condition}" for condition in CONDITIONS),
+    "SELECT id, nullif(x, 0), nullif(x, y), greatest(x, y), least(x, 3) FROM t",
+    "SELECT id, CASE x WHEN 0 THEN 1 WHEN y THEN 2 END, x IS DISTINCT FROM y FROM t",
+    "SELECT v < 0 FROM (SELECT -CAST('NaN' AS DOUBLE) AS v)",
+    "SELECT id FROM t ORDER BY x NULLS LAST, id LIMIT 500",
+    "SELECT x, count(*) FROM t GROUP BY x",
+    "SELECT DISTINCT x, y FROM t",
+    "SELECT x FROM t UNION SELECT -x FROM t",
+    "SELECT count(DISTINCT x), count(DISTINCT y), min(x), max(y) FROM t",
+    "SELECT id % 400, min(x), max(x), min(y), max(y) FROM t GROUP BY 1",
+    "SELECT median(x), first_value(id ORDER BY x NULLS LAST, id) FROM t WHERE x > -9 OR isnan(x)",
+    "SELECT count(*) FROM t a JOIN t b ON a.x = b.x",
+    "SELECT count(*) FROM t a JOIN t b USING (y)",
+    "SELECT id FROM t WHERE x IN (SELECT -y FROM t WHERE id < 99)",
+    "SELECT id, (SELECT max(b.y) FROM t b WHERE b.x = a.x) FROM t a",
+    "SELECT id, (SELECT sum(b.n) + 1 FROM t b WHERE b.id = a.n + 1) FROM t a",
+    "SELECT a.id FROM t a JOIN t b ON distance(a.ra, a.dec, b.ra, b.dec) < 1e-6 AND a.x < b.y",
+    "SELECT id, rank() OVER (ORDER BY x NULLS LAST), count(*) OVER (PARTITION BY y) FROM t",
+    f"SELECT id, min(x) {_SLIDING}, max(y) {_SLIDING} FROM t",
+    f"SELECT id, sum(x) {_SLIDING}, avg(y) {_SLIDING}, sum(n) {_SLIDING} FROM t",
+    f"SELECT id, var_pop(mag) {_SLIDING}, covar_pop(mag, n) {_SLIDING} FROM t",
+    "SELECT n, sum(id), sum(DISTINCT n), sum(big * (1 - id % 2 * 2) / 999) FROM t GROUP BY n",
+    "SELECT sum(CAST(big AS DECIMAL(38, 0))) FROM t",
+    # A window's keys may be any expressions.
+    "SELECT id, count(*) OVER (ORDER BY id, abs(dec) < 3) FROM t",
+    "SELECT id, count(*) OVER (PARTITION BY CASE WHEN ra < 99 THEN n > 2 END ORDER BY id) FROM t",
+    # An aggregate of no rows still has a row.
+    "SELECT * FROM (SELECT count(*) AS c, 1 AS k FROM t) WHERE k = 2",
+    """SELECT * FROM (SELECT 'a' AS k, count(*) FROM t UNION ALL SELECT 'b', count(*) FROM t)
+       WHERE k = 'a'""",
+    "SELECT count(*) FROM t HAVING (SELECT max(n) FROM t) > 99",
+    # Algebra must not forget nulls, NaNs or what a cast drops.
+    "SELECT id, n IN (1, 2) AND n IN (3, 4), n NOT IN (1, 2) OR n NOT IN (3, 4) FROM t",
+    "SELECT id FROM t WHERE NOT ((n = 1 OR n = 2) AND (n = 3 OR n = 4))",
+    "SELECT id FROM t WHERE id IN (1, 2, 3, 4) AND id NOT IN (1, NULL, 7, 8)",
+    "SELECT id FROM t WHERE n IN (id % 5, 1) AND n IN (2, 3)",
+    "SELECT id, power(mag, 0), power(2e0, log(2e0, abs(mag) + 1)) > 0 FROM t",
+    "SELECT id FROM t WHERE CAST(CAST(mag AS DECIMAL(9, 2)) AS DECIMAL(9, 1)) = 0.3::DECIMAL(9, 1)",
+    "SELECT id FROM (SELECT id, n, 1::INT AS k FROM t) WHERE k = n AND n = 1::INT",
+    "SELECT id FROM t WHERE (TRY_CAST(id AS TINYINT) > CAST(5 AS TINYINT))",
+    "SELECT id, -(n & 3), -(n | 3), n & -n, n | -n FROM t",
+    "SELECT sum(DISTINCT mag + 1), sum(mag + 2) FILTER (WHERE n > 2), sum(mag + 3) FROM t",
+]
+
+
+@pytest.fixture(scope="module")
+def catalog(stored):
+    return stored(TABLE)
+
+
+def rows_of(table):
+    def cell(value):
+        return str(round(value, 9) + 0.0 if isinstance(value, float) else value)
+
+    columns = [column.to_pylist() for column in table.columns]
+    return sorted(tuple(map(cell, row)) for row in zip(*columns, strict=True))
+
+
+def expected(text):
+    database = duckdb.connect()
+    database.register("given", TABLE)
+    database.execute("""CREATE TABLE t AS FROM given; SET integer_division = true;
+        CREATE MACRO distance(a, b, c, d) AS abs(a - c) + abs(b - d)""")
+    return database.sql(text.replace("first_value", "first")).to_arrow_table()
+
+
+@pytest.mark.parametrize("text", STATEMENTS)
+def test_a_statement_gives_what_another_engine_does(sky, catalog, text):
+    answer = sky.sql(f"WITH t AS (SELECT * FROM {catalog}) {text}").to_arrow()
+    assert rows_of(answer) == rows_of(expected(text))
+
+
+@pytest.mark.parametrize("condition", CONDITIONS)
+def test_a_search_keeps_the_rows_that_another_engine_does(sky, catalog, condition):
+    found = sky.search(catalog, where=condition).to_arrow().select(["id"])
+    assert rows_of(found) == rows_of(expected(f"SELECT id FROM t WHERE {condition}"))
+
+
+def test_a_column_comes_back_bit_for_bit_though_it_is_tested_and_sorted_by(sky, catalog):
+    answer = sky.sql(f"SELECT id, x FROM {catalog} WHERE x >= 0 ORDER BY x").to_arrow()
+    given = TABLE["x"].to_numpy()[np.searchsorted(TABLE["id"], answer["id"])]
+    assert np.signbit(given).any()
+    assert answer["x"].to_numpy().tobytes() == given.tobytes()
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "big * 2",
+        "big + big",
+        "-big - big",
+        "n * n * CAST(2000000000 AS INT)",
+        "-(id - id - 9223372036854775807 - 1)",
+        "9223372036854775807 + 1",
+        "sum(big)",
+        "sum(big) OVER (ORDER BY id)",
+    ],
+)
+def test_an_integer_that_overflows_is_an_error(sky, catalog, value):
+    with pytest.raises(skyweave.InvalidInput, match=r"overflow.*DECIMAL"):
+        sky.sql(f"SELECT {value} FROM {catalog}").to_arrow()
+
+
+def test_an_integer_that_overflows_in_a_search_is_an_error(sky, catalog):
+    with pytest.raises(skyweave.InvalidInput, match="overflow"):
+        sky.search(catalog, where="big * 2 < 0").count()
