@@ -39,6 +39,9 @@ CONDITIONS = [
     "y not in (0, 1, 2, 3, 19)",
 ]
 _SLIDING = "OVER (ORDER BY id ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING)"
+_CROSSED = "(SELECT n AS k, count(*) AS c FROM t GROUP BY n), (SELECT n AS j FROM t WHERE id < 30)"
+_REGROUPED = f"(SELECT k, j, sum(c) AS s FROM {_CROSSED} GROUP BY k, j)"
+_SORTED = "(SELECT id, mag FROM t ORDER BY mag NULLS LAST, id LIMIT 1190)"
 STATEMENTS = [
     *(f"SELECT id FROM t WHERE {condition}" for condition in CONDITIONS),
     "SELECT id, nullif(x, 0), nullif(x, y), greatest(x, y), least(x, 3) FROM t",
@@ -82,6 +85,43 @@ STATEMENTS = [
     "SELECT id FROM t WHERE (TRY_CAST(id AS TINYINT) > CAST(5 AS TINYINT))",
     "SELECT id, -(n & 3), -(n | 3), n & -n, n | -n FROM t",
     "SELECT sum(DISTINCT mag + 1), sum(mag + 2) FILTER (WHERE n > 2), sum(mag + 3) FROM t",
+    # A cast or a bracket makes another value, which must not go by the same name.
+    "SELECT min(CAST(n AS DOUBLE)), min(n) FROM t",
+    "SELECT sum((n + 1) * 2), sum(n + 1 * 2) FROM t",
+    "SELECT CAST(n AS DOUBLE) AS a, n AS b, count(*) FROM t GROUP BY 1, 2",
+    "SELECT id FROM t ORDER BY CAST(n AS BOOLEAN) NULLS LAST, n NULLS LAST, id LIMIT 200",
+    "SELECT n + 1 * -1 FROM t GROUP BY n ORDER BY (n + 1) * -1 NULLS LAST LIMIT 3",
+    "SELECT CAST(max(n) AS TEXT) FROM t GROUP BY n ORDER BY max(n) NULLS LAST LIMIT 2",
+    "SELECT n + 1, (n + 1) * 2, count(*) FROM t GROUP BY (n + 1)",
+    # The key of a group is no longer unique once it has been joined.
+    f"SELECT k FROM (SELECT k, j, sum(DISTINCT c) FROM {_CROSSED} GROUP BY k, j)",
+    f"SELECT k, count(*) FROM {_REGROUPED} GROUP BY k",
+    f"SELECT count(*) FROM {_REGROUPED} GROUP BY k, j",
+    f"SELECT DISTINCT k FROM {_REGROUPED}",
+    f"SELECT k, j FROM {_REGROUPED} ORDER BY k NULLS LAST, j DESC NULLS LAST LIMIT 3",
+    f"SELECT k, count(*) OVER (ORDER BY k NULLS LAST) FROM {_REGROUPED}",
+    f"(WITH r AS {_REGROUPED} SELECT k, count(*) OVER (ORDER BY k NULLS LAST) FROM r)",
+    # Rows in the order of a value need not be in the order of what is computed from it.
+    *(
+        f"SELECT id FROM {_SORTED} ORDER BY {key}, id LIMIT 150"
+        for key in [
+            "-mag DESC NULLS LAST",
+            "-mag NULLS FIRST",
+            "CAST(mag AS TEXT) NULLS LAST",
+            "mag > 0 NULLS LAST",
+            "(mag > 0 OR mag < -5) NULLS LAST",
+            "sqrt(abs(mag)) NULLS LAST",
+            "CAST(floor(mag) AS INT) NULLS LAST",
+        ]
+    ),
+    "SELECT id FROM (SELECT id FROM t ORDER BY id LIMIT 3 OFFSET 30) ORDER BY id",
+    "SELECT id FROM (SELECT id FROM t ORDER BY id DESC OFFSET 30) ORDER BY id DESC LIMIT 2",
+    "SELECT count(*) OVER (ORDER BY id) FROM (SELECT id FROM t LIMIT 3 OFFSET 30)",
+    "SELECT id FROM t WHERE n < (SELECT max(n) FROM t) ORDER BY id DESC OFFSET 900",
+    """SELECT c, id FROM t LEFT JOIN (SELECT count(*) AS c FROM t WHERE id < 3) ON n = c
+       ORDER BY c NULLS LAST, id LIMIT 20""",
+    """SELECT c, count(*) FROM t LEFT JOIN (SELECT count(*) AS c FROM t WHERE id < 3) ON n = c
+       GROUP BY c""",
 ]
 
 

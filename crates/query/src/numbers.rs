@@ -9,10 +9,11 @@ use arrow::array::{Array, ArrayRef, ArrowNativeTypeOp, AsArray};
 use arrow::compute::kernels::numeric::{add, mul, sub};
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, FieldRef, Float16Type, Float32Type, Float64Type, Int64Type,
+    ArrowPrimitiveType, DataType, Field, FieldRef, Float16Type, Float32Type, Float64Type, Int64Type,
 };
 use arrow::error::ArrowError;
 use datafusion::common::{DFSchema, Result, ScalarValue, internal_err};
+use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ReturnFieldArgs, ScalarFunctionArgs,
     ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
@@ -66,10 +67,7 @@ impl NumberFunction {
     /// This function of `arguments`.
     pub fn call(self, arguments: impl Into<Vec<Expr>>) -> Expr {
         let function = FUNCTIONS[self as usize].clone();
-        Expr::ScalarFunction(datafusion::logical_expr::expr::ScalarFunction::new_udf(
-            function,
-            arguments.into(),
-        ))
+        Expr::ScalarFunction(ScalarFunction::new_udf(function, arguments.into()))
     }
 }
 
@@ -213,23 +211,19 @@ impl ScalarUDFImpl for Callable {
     }
 
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
-        // Planning a subquery may put a null of no type in an argument's place.
         let given = call.arg_fields;
-        let typed = given.iter().rfind(|field| !field.data_type().is_null()).unwrap_or(&given[0]);
         let data_type = match self.function {
             NumberFunction::Ordinal => DataType::Int64,
             NumberFunction::FromOrdinal => DataType::Float64,
-            _ => typed.data_type().clone(),
+            NumberFunction::Narrow => given[1].data_type().clone(),
+            _ => given[0].data_type().clone(),
         };
         let is_nullable = given.iter().any(|field| field.is_nullable());
-        Ok(Arc::new(arrow::datatypes::Field::new(self.name, data_type, is_nullable)))
+        Ok(Arc::new(Field::new(self.name, data_type, is_nullable)))
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let (arguments, wanted) = (&call.args, call.return_type());
-        if arguments.iter().any(|argument| argument.data_type().is_null()) {
-            return ScalarValue::try_from(wanted).map(ColumnarValue::Scalar);
-        }
         let each = |map: &dyn Fn(&ArrayRef) -> Result<ArrayRef, ArrowError>| {
             Ok(ColumnarValue::Array(map(&arguments[0].to_array(call.number_rows)?)?))
         };

@@ -166,7 +166,8 @@ fn analyse(
     session: &SessionState,
 ) -> SqlResult<(LogicalPlan, bool)> {
     let tables = Tables { context, options: session.config_options() };
-    let (statement, is_explain) = guard::parse(text, &tables.all()).map_err(carry)?;
+    let (mut statement, is_explain) = guard::parse(text, &tables.all()).map_err(carry)?;
+    exact::name_apart(&mut statement);
     let plan = SqlToRel::new(&tables).sql_statement_to_plan(statement)?;
     guard::check_plan(&plan)?;
     guard::check_joins(&plan)?;

@@ -10,9 +10,9 @@ use datafusion::optimizer::Optimizer;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::prelude::SessionConfig;
 
-use crate::Memory;
 use crate::null_keys::PlainKeys;
 use crate::uniqueness::ForgetUniqueness;
+use crate::{Memory, exact};
 
 /// DataFusion's rules for joins and subqueries that we do without.
 const UNTRUSTED_JOIN_RULES: [&str; 8] = [
@@ -50,13 +50,14 @@ pub(crate) fn session(memory: &Memory) -> Result<SessionState> {
     // half of an aggregate that goes to the nodes with the half that stays.
     let (mut logical, mut physical) = (Optimizer::new().rules, PhysicalOptimizer::new().rules);
     logical.retain(|rule| rule.name() != "common_sub_expression_eliminate");
-    crate::exact::replace_rules(&mut logical);
     physical.retain(|rule| rule.name() != "CombinePartialFinalAggregate");
     logical.retain(|rule| !UNTRUSTED_JOIN_RULES.contains(&rule.name()));
     physical.retain(|rule| !UNTRUSTED_JOIN_RULES.contains(&rule.name()));
     for rule in logical.iter_mut().filter(|rule| rule.name() == "extract_equijoin_predicate") {
         *rule = Arc::new(PlainKeys);
     }
+    exact::replace_rules(&mut logical);
+    physical.insert(0, Arc::new(exact::PutScreens));
     ForgetUniqueness::insert_into(&mut logical);
 
     // DataFusion's spill files have no checksums, so a bad disk could change an answer.

@@ -15,6 +15,7 @@ use skyweave_query::{SkyFunction, carry};
 
 use crate::Context;
 use crate::cells::Scan;
+use crate::exact::Named;
 use crate::uniqueness::ForgetUniqueness;
 use crate::upload::UploadTable;
 
@@ -40,7 +41,7 @@ static FUNCTIONS: LazyLock<Functions> = LazyLock::new(|| {
     let (mut scalars, mut aggregates) =
         (Defaults::default_scalar_functions(), Defaults::default_aggregate_functions());
     scalars.retain(|function| SCALARS.split(' ').any(|name| name == function.name()));
-    scalars.extend(SkyFunction::all());
+    scalars.extend(SkyFunction::all().chain([Named::function()]));
     aggregates.retain(|function| AGGREGATES.split(' ').any(|name| name == function.name()));
     let (windows, planners) =
         (Defaults::default_window_functions(), Defaults::default_expr_planners());

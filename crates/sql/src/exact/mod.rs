@@ -1,7 +1,9 @@
-//! Rules that keep values right where DataFusion's own would not: with nulls, NaNs and huge integers.
+//! Rules that keep values and their order right where DataFusion's own would not.
 
 mod filters;
 mod keys;
+mod names;
+mod screen;
 mod simplify;
 mod sliding;
 
@@ -14,6 +16,8 @@ use datafusion::optimizer::{Optimizer, OptimizerRule};
 
 use filters::PushFilters;
 use keys::ExactKeys;
+pub(crate) use names::{Named, name_apart};
+pub(crate) use screen::PutScreens;
 use simplify::Simplify;
 
 /// Puts ours in the places of those that they replace.

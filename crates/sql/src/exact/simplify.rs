@@ -14,6 +14,8 @@ use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use skyweave_query::exactly;
 
+use super::names::NAMED;
+
 #[derive(Debug)]
 pub(super) struct Simplify;
 
@@ -59,6 +61,7 @@ fn simplify(operation: Expr, context: &SimplifyContext) -> Result<Expr> {
         }
         Expr::Not(condition) => negate(*condition),
         Expr::BinaryExpr(BinaryExpr { left, op, right }) => binary(*left, op, *right),
+        Expr::ScalarFunction(mut call) if call.name() == NAMED => call.args.swap_remove(0),
         // These two exist only as a `CASE`.
         Expr::ScalarFunction(call) if matches!(call.name(), "coalesce" | "nvl") => {
             match call.func.simplify(call.args, context)? {
@@ -68,11 +71,7 @@ fn simplify(operation: Expr, context: &SimplifyContext) -> Result<Expr> {
         }
         other => other,
     };
-    // A correlation is recognised only between bare columns. It is seen again once it is a join.
-    let is_correlation = matches!(&operation, Expr::BinaryExpr(of) if of.op == Operator::Eq)
-        && operation.contains_outer();
-    let operation = if is_correlation { operation } else { exactly(operation, context.schema())? };
-    operation
+    exactly(operation, context.schema())?
         .map_children(|operand| fold(operand, context).map(Transformed::yes))
         .and_then(|operation| fold(operation.data, context))
 }

@@ -1,0 +1,119 @@
+//! Hiding what DataFusion thinks it knows of some operators' rows from the operators above them.
+//!
+//! It takes a constant to be one still where an outer join has put nulls. It moves a sort under a
+//! limit, and forgets the offset. And a sort that it thinks needless, it leaves out.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{JoinType, Result};
+use datafusion::config::ConfigOptions;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::{EquivalenceProperties, Partitioning, PhysicalExpr};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::limit::GlobalLimitExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+
+type Plan = Arc<dyn ExecutionPlan>;
+
+#[derive(Debug)]
+pub(crate) struct PutScreens;
+
+impl PhysicalOptimizerRule for PutScreens {
+    fn name(&self) -> &str {
+        "put_screens"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+
+    fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
+        screen(plan, false)
+    }
+}
+
+/// `is_read` unless the rows go straight into the answer, or are only counted off.
+fn screen(operator: Plan, is_read: bool) -> Result<Plan> {
+    let reads = |input: &Plan| {
+        let is_top = operator.is::<ProjectionExec>() && !is_read;
+        !(is_top || operator.is::<GlobalLimitExec>() && input.is::<SortExec>())
+    };
+    let below = |input: Plan| screen(input.clone(), reads(&input)).map(Transformed::yes);
+    let operator = operator.clone().map_children(below).data()?;
+    Ok(if is_read && misleads(&operator) { Arc::new(ScreenExec::new(operator)) } else { operator })
+}
+
+fn misleads(operator: &Plan) -> bool {
+    let join = (operator.downcast_ref().map(HashJoinExec::join_type))
+        .or_else(|| operator.downcast_ref().map(NestedLoopJoinExec::join_type));
+    matches!(join, Some(JoinType::Left | JoinType::Right | JoinType::Full))
+        || operator.fetch().is_some()
+        || operator.is::<GlobalLimitExec>()
+        || operator.is::<WindowAggExec>()
+        || operator.is::<BoundedWindowAggExec>()
+}
+
+/// The rows of its input, with no promise of their order or their values.
+#[derive(Debug)]
+struct ScreenExec {
+    input: Plan,
+    properties: Arc<PlanProperties>,
+}
+
+impl ScreenExec {
+    fn new(input: Plan) -> Self {
+        let known = input.properties();
+        let properties = PlanProperties::new(
+            EquivalenceProperties::new(input.schema()),
+            Partitioning::UnknownPartitioning(known.partitioning.partition_count()),
+            known.emission_type,
+            known.boundedness,
+        );
+        Self { input, properties: Arc::new(properties) }
+    }
+}
+
+impl ExecutionPlan for ScreenExec {
+    fn name(&self) -> &str {
+        "ScreenExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Plan> {
+        vec![&self.input]
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn with_new_children(self: Arc<Self>, mut inputs: Vec<Plan>) -> Result<Plan> {
+        Ok(Arc::new(Self::new(inputs.swap_remove(0))))
+    }
+
+    fn execute(
+        &self,
+        partition: usize,
+        context: Arc<TaskContext>,
+    ) -> Result<SendableRecordBatchStream> {
+        self.input.execute(partition, context)
+    }
+}
+
+impl DisplayAs for ScreenExec {
+    fn fmt_as(&self, _: DisplayFormatType, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "ScreenExec: assume no order")
+    }
+}
