@@ -82,13 +82,13 @@ SELECT k FROM (
   SELECT g.band AS k, c.n, sum(DISTINCT g.total) FROM (SELECT band, count(*) AS total FROM a GROUP BY 1) g
   CROSS JOIN c GROUP BY 1, 2)
 
-SELECT g.n, count(*) FROM a LEFT JOIN (SELECT n, count(*) AS total FROM b GROUP BY n) g ON a.n = g.total
-GROUP BY g.n
-
-WITH g AS (SELECT n, count(*) AS total FROM b GROUP BY n)
-SELECT count(*) FROM a LEFT JOIN g ON a.n = g.total GROUP BY g.n, g.total
-
-SELECT a.id, g.n, g.total FROM a LEFT JOIN (SELECT n, count(*) AS total FROM b GROUP BY n) g ON a.n = g.total
-ORDER BY g.n NULLS FIRST, g.total NULLS LAST, a.id LIMIT 8
-
 SELECT DISTINCT g.n FROM c CROSS JOIN (SELECT n, max(id) FROM b GROUP BY n) g GROUP BY g.n, c.band
+
+SELECT n, count(*) OVER (ORDER BY n) FROM (
+  SELECT g.n, c.band FROM c CROSS JOIN (SELECT n FROM b GROUP BY n) g GROUP BY g.n, c.band)
+
+WITH t AS (SELECT g.n, c.band FROM c CROSS JOIN (SELECT n FROM b GROUP BY n) g GROUP BY g.n, c.band)
+SELECT n, count(*) FROM t GROUP BY n
+
+-- An equality of three tables is kept.
+SELECT a.id, b.id, c.id FROM a CROSS JOIN b JOIN c ON a.n + b.n = c.n AND a.band = c.band

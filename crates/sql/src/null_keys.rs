@@ -1,7 +1,7 @@
 //! Making `IS NOT DISTINCT FROM` the key of a join only when the optimiser is done.
 //!
 //! A join has one flag for whether nulls are equal in all of its keys. The optimiser adds keys to
-//! joins, and moves them between joins, without a look at it.
+//! a join without a look at it.
 
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Result, internal_err};

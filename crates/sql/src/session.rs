@@ -15,7 +15,9 @@ use crate::uniqueness::ForgetUniqueness;
 use crate::{Memory, exact};
 
 /// DataFusion's rules for joins and subqueries that we do without.
-const UNTRUSTED_JOIN_RULES: [&str; 8] = [
+const UNTRUSTED_JOIN_RULES: [&str; 9] = [
+    // It reorders the tables, and loses an equality that fits no join of the new order.
+    "eliminate_cross_join",
     // It relies on what `uniqueness` makes DataFusion forget.
     "eliminate_join",
     // `subqueries` does their work.

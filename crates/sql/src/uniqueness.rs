@@ -1,8 +1,8 @@
 //! Making DataFusion forget which columns it takes to be unique.
 //!
-//! It notes the keys of each `GROUP BY`, and still believes in them after a join has repeated the
-//! rows or padded them with nulls. Then it adds keys to groups, drops keys from groups and orders,
-//! leaves out a `DISTINCT`, or gives the peers of a window different values.
+//! It notes the keys of each `GROUP BY`. If a join repeats those rows and they are grouped again by
+//! more keys, it takes the first keys to be unique still. On that belief it adds keys to groups,
+//! drops keys from groups and orders, leaves out a `DISTINCT`, or tells a window's peers apart.
 
 use std::sync::Arc;
 
