@@ -35,22 +35,38 @@ ANSWERED = {
         2400,
     ),
     "a subquery's value": (f"SELECT (SELECT max(s) FROM fat), id FROM {ids(2400)}", 2400),
-    "functions of text": (f"SELECT {each(40, 'substr(s, {n}) c{n}')} FROM texts", 3000),
+    "functions of text": (
+        f"SELECT {each(20, 'substr(s, {n}) c{n}')} "
+        "FROM (SELECT s FROM texts ORDER BY mag LIMIT 3000)",
+        3000,
+    ),
     "a filter on a node": (
         f"SELECT id FROM knot WHERE greatest({each(30, f'substr({WORDS}, id % 2 + {{n}})')}) > ''",
         300_000,
     ),
-    "groups on a node": (
-        f"SELECT {each(100, 'count(DISTINCT id + {n})')} FROM knot WHERE id < 50000",
-        1,
+    "a test on pairs": (
+        "SELECT 1 FROM fat a JOIN knot b ON distance(a.ra * 0 + 1, a.dec * 0 + 1, b.ra, b.dec) < 1 "
+        "AND b.id < 1000 AND substr(a.s, b.id + 1) > ''",
+        3000,
+    ),
+    "a long value on the side that passes": (
+        f"SELECT s FROM {ids(3)} JOIN fat ON fat.id = k.id % 3",
+        3,
     ),
 }
 
 REFUSED = {
-    "one wide row": (f"SELECT {each(400, 'upper(s) c{n}')} FROM fat", "single row"),
+    "one wide row": (
+        f"SELECT {each(600, 'upper(s) c{n}')} FROM (SELECT max(s) s FROM fat)",
+        "single row",
+    ),
     "groups": (f"SELECT {each(300, 'count(DISTINCT mag + {n})')} FROM knot", "more memory"),
     "a window's results": (
         "SELECT max(s) OVER () FROM (SELECT s FROM fat UNION ALL SELECT 'a' FROM knot)",
+        "more memory",
+    ),
+    "a window's partitions": (
+        f"SELECT {each(40, 'sum(mag + {n}) OVER (PARTITION BY id) c{n}')} FROM knot",
         "more memory",
     ),
     "a sort's keys": (
@@ -63,6 +79,7 @@ REFUSED = {
         "too long",
     ),
     "a long pattern": ("SELECT count(*) FROM fat a, texts b WHERE a.s ILIKE b.s", "too long"),
+    "a window that skips nulls": ("SELECT lead(mag) IGNORE NULLS OVER () FROM knot", "cannot have"),
     "a deep type": (f"SELECT CAST(NULL AS {'ARRAY<' * 500} INT {' >' * 500})", "cannot be cast"),
 }
 
@@ -123,10 +140,26 @@ def test_a_filter_too_slow_for_one_piece_loses_no_row(sky):
 
 
 def test_nodes_stop_in_the_middle_of_a_piece(cluster, sky):
-    # Each piece would test a million pairs against each of these, for minutes.
+    # Each piece would test half a million pairs against each item of the list.
     statement = f"""SELECT count(*) FROM knot a JOIN knot b
         ON separation_arcsec(a.ra, a.dec, b.ra, b.dec) <= 10
-        AND upper(CAST(a.id AS TEXT)) IN ({each(300, "upper(CAST(b.mag + {n} AS TEXT))")})"""
+        AND a.mag IN (b.mag, {each(35_000, "{n}")})"""
     with pytest.raises(skyweave.Unavailable):
         sky.sql(statement, timeout=3).to_arrow()
     assert any(are_nodes_idle(cluster) for _ in range(10))
+
+
+@pytest.mark.parametrize("find", ["all", "nearest"])
+def test_a_match_repeats_a_long_value_a_few_times_at_once(sky, find):
+    # One long value among short ones, and it is the only partner of each of 2,500 rows.
+    left = pa.table({"id": np.arange(2500), "ra": np.full(2500, 1.0), "dec": np.zeros(2500)})
+    right = pa.table(
+        {
+            "id": np.arange(2000),
+            "ra": 1 + np.arange(2000) / 3600,
+            "dec": np.zeros(2000),
+            "s": ["y" * 1_000_000] + [""] * 1999,
+        }
+    )
+    pairs = sky.match(left, right, 0.5, find=find, columns=["s"])
+    assert sum(len(batch) for batch in pairs.batches()) == 2500

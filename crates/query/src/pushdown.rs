@@ -18,6 +18,7 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionStateDefaults, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::prelude::SessionConfig;
 use datafusion_proto::bytes::{physical_plan_from_bytes, physical_plan_to_bytes};
 use datafusion_proto::physical_plan::DefaultPhysicalExtensionCodec;
@@ -31,6 +32,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, contain, invalid};
 use skyweave_store::batch_bytes;
 
+use crate::pace::copy;
 use crate::{NumberFunction, Output, Segments, Side, SkyFunction, carry, execute_paced, explain};
 
 /// A stage works on this much at a time, so that what it computes on the way stays small.
@@ -38,7 +40,7 @@ const SLICE_BYTES: usize = 256 << 10;
 const SLICE_ROWS: usize = 8192;
 
 /// What a stage's groups and best rows may hold. Past this, it is given half as many rows.
-const WORKING_BYTES: usize = 192 << 20;
+const WORKING_BYTES: usize = 128 << 20;
 
 /// So it is past this many slices' worth of computing, which is a second or two.
 const MOST_PAUSES: usize = 128;
@@ -144,18 +146,22 @@ impl Stage {
         most_bytes: usize,
     ) -> SqlResult<Option<RecordBatch>> {
         let step = (SLICE_BYTES * rows.num_rows() / batch_bytes(rows).max(1)).clamp(1, SLICE_ROWS);
+        // Operators keep state, such as the worst of the best rows so far, so each run has its own.
+        let plan = physical_plan_from_bytes(&self.0, &CONTEXT)?;
+        let keeps_slices = plan.exists(|operator| Ok(operator.is::<SortExec>()))?;
         let feed = |operator: Arc<dyn ExecutionPlan>| {
             if !operator.children().is_empty() {
                 return Ok(Transformed::no(operator));
             }
             let rows = relabel(rows, &operator.schema())?;
             let slice = |start| rows.slice(start, step.min(rows.num_rows() - start));
-            let slices = (0..rows.num_rows()).step_by(step).map(slice).collect();
+            let slices = (0..rows.num_rows()).step_by(step).map(slice);
+            let slices = slices.map(|slice| if keeps_slices { copy(&slice) } else { Ok(slice) });
+            let slices = slices.collect::<SqlResult<_>>()?;
             let source = MemorySourceConfig::try_new_exec(&[slices], rows.schema(), None)?;
             Ok(Transformed::yes(source as _))
         };
-        // Operators keep state, such as the worst of the best rows so far, so each run has its own.
-        let plan = physical_plan_from_bytes(&self.0, &CONTEXT)?.transform_up(feed)?.data;
+        let plan = plan.transform_up(feed)?.data;
         let (mut batches, mut bytes) = (Vec::new(), 0);
         let runtime = RuntimeEnv {
             memory_pool: Arc::new(GreedyMemoryPool::new(WORKING_BYTES)),

@@ -167,6 +167,15 @@ impl Task {
         test.map_or(&[], |test| &test.inputs)
     }
 
+    /// The columns of a side that are copied for each pair, to be tested or sent.
+    pub(crate) fn columns_built(&self, side: Side) -> impl Iterator<Item = usize> {
+        let sent = if self.binding.is_count { &[][..] } else { &self.outputs };
+        sent.iter().chain(self.pair_inputs()).filter_map(move |output| match *output {
+            Output::Column(of, column) if of == side => Some(column),
+            _ => None,
+        })
+    }
+
     pub(crate) fn is_self_match(&self) -> bool {
         self.has_one_source() && self.binding.pushdown.is_none()
     }

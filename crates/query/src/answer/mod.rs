@@ -21,6 +21,9 @@ use run::Run;
 /// A piece is cut off near this size, and the rest of its unit is answered separately.
 pub const PIECE_BYTES: usize = 16 << 20;
 
+/// That is judged by the mean row. However long the longest, no more than this is built at once.
+const MOST_BUILT_BYTES: usize = 3 * PIECE_BYTES;
+
 /// It is also cut off near this many steps of filters, a second or so, to give others their turn.
 const PIECE_STEPS: usize = 1 << 30;
 

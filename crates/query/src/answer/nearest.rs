@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, Float64Array, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::{interleave, take};
-use skyweave_error::{Error, Result};
+use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::Points;
 use skyweave_sky::join::{Nearest, Neighbour, RunRow};
 
 use super::rank::{Identity, Ranks};
 use super::run::Run;
-use super::{BYTES_PER_PAIR, Job, PIECE_BYTES, halves};
+use super::{BYTES_PER_PAIR, Job, MOST_BUILT_BYTES, PIECE_BYTES, halves};
+use crate::pace::null_bytes;
 use crate::{Keep, Piece, Side, Slice, Unit};
 
 /// A left row, and its partner if it has one.
@@ -29,12 +30,20 @@ impl<'a> Job<'a> {
     pub(super) fn nearest(mut self, k: usize, keep: Keep) -> Result<Piece> {
         let right = self.searched(Side::Right, &self.unit.right)?;
         let k = k.min(right.runs.iter().map(|run| run.rows.len()).sum()).max(1);
-        let mut right_bytes = 0;
+        // Even with no rows on the right, there are its nulls.
+        let schema = &self.task.layout(Side::Right).schema;
+        let nulls =
+            self.task.columns_built(Side::Right).map(|of| null_bytes(schema.field(of).data_type()));
+        let (mut right_bytes, mut right_widest) = (0, nulls.sum());
         for run in &right.runs {
             right_bytes = run.output_bytes_per_row()?.max(right_bytes);
+            right_widest = run.widest_output_bytes()?.max(right_widest);
         }
         let pair_bytes = BYTES_PER_PAIR + self.left.output_bytes_per_row()? + right_bytes;
-        let fitting = (PIECE_BYTES / (k * pair_bytes)).clamp(1, self.left.rows.len());
+        let left_widest = self.left.widest_output_bytes()?;
+        let fitting = (PIECE_BYTES / (k * pair_bytes))
+            .min(MOST_BUILT_BYTES / (k * (BYTES_PER_PAIR + left_widest + right_widest)))
+            .clamp(1, self.left.rows.len());
         let rest = halves(self.left.slice, self.left.rows.start + fitting..self.left.rows.end);
         let mut piece = Piece {
             rest: rest.map(|left| Unit { left, ..self.unit.clone() }).collect(),
@@ -65,6 +74,11 @@ impl<'a> Job<'a> {
         rows.retain(|(_, partner)| {
             keep == Keep::Left || partner.is_some() == (keep == Keep::Matched)
         });
+        if rows.len() > 1 && rows.len() * self.left.widest_output_bytes()? > MOST_BUILT_BYTES {
+            return Err(invalid!(
+                "a long value would be repeated for too many neighbours; ask for fewer, or leave its column out"
+            ));
+        }
         self.task.add_rows(&mut piece, rows.len(), || self.gather(&rows, &right))?;
         Ok(piece)
     }

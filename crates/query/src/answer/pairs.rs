@@ -8,7 +8,7 @@ use skyweave_error::{Error, Result};
 use skyweave_sky::join::{Pairs, pairs_within};
 
 use super::run::Run;
-use super::{BYTES_PER_PAIR, Job, PIECE_BYTES, halves};
+use super::{BYTES_PER_PAIR, Job, MOST_BUILT_BYTES, PIECE_BYTES, halves};
 use crate::{Piece, Side, Slice, Unit};
 
 impl Job<'_> {
@@ -16,6 +16,7 @@ impl Job<'_> {
     pub(super) fn pairs(&self) -> Result<Piece> {
         let left = &self.left;
         let (left_rows, left_bytes) = (left.selected_rows(), left.output_bytes_per_row()?);
+        let left_widest = left.widest_output_bytes()?;
         let unit = |left: Slice, right: Vec<Slice>| Unit {
             left,
             right,
@@ -34,7 +35,21 @@ impl Job<'_> {
             let mut pairs = self.join(&right, prober, room_bytes.div_ceil(pair_bytes))?;
             self.test(&mut pairs, &right, prober)?;
             let found = pairs.separation_arcsec.len();
-            room_bytes = room_bytes.saturating_sub(found * pair_bytes);
+            let right_widest = if found > 0 { right.widest_output_bytes()? } else { 0 };
+            let most_bytes = found * (left_widest + right_widest);
+            if found > 1 && most_bytes > MOST_BUILT_BYTES && !self.task.binding().is_count {
+                // Halving the side with the long values soon sets them apart from the others.
+                if right.rows.len() == 1 || left.rows.len() > 1 && left_widest >= right_widest {
+                    let halves = halves(left.slice, left.rows.clone());
+                    piece.rest.extend(halves.map(|half| unit(half, vec![slice.clone()])));
+                } else {
+                    let halves = halves(slice, right.rows);
+                    piece.rest.extend(halves.map(|half| unit(left.slice.clone(), vec![half])));
+                }
+                break;
+            }
+            let bytes = (found * pair_bytes).max(most_bytes / (MOST_BUILT_BYTES / PIECE_BYTES));
+            room_bytes = room_bytes.saturating_sub(bytes);
 
             let probing = if prober == Side::Left { left } else { &right };
             for half in

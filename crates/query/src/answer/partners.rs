@@ -18,20 +18,27 @@ impl Job<'_> {
         let Some(test) = self.task.pair_test.as_ref().filter(|_| !pairs.probing.is_empty()) else {
             return Ok(());
         };
-        let column = |input: &Output| match *input {
-            Output::Column(side, column) => {
-                let run = if side == Side::Left { &self.left } else { right };
-                let rows = if side == prober { &pairs.probing } else { &pairs.searched };
-                take(&run.column(column)?, &UInt32Array::from(rows.clone()), None)
-                    .map_err(Error::internal)
-            }
-            Output::Separation => {
-                Ok(Arc::new(Float64Array::from(pairs.separation_arcsec.clone())) as ArrayRef)
-            }
-        };
-        let columns = self.task.pair_inputs().iter().map(column).collect::<Result<_>>()?;
-        let mut passed = vec![true; pairs.probing.len()];
-        test.narrow(columns, None, &mut passed, self.segments)?;
+        let pair_bytes =
+            BYTES_PER_PAIR + self.left.widest_output_bytes()? + right.widest_output_bytes()?;
+        let (mut passed, step) =
+            (vec![true; pairs.probing.len()], PIECE_BYTES.div_ceil(pair_bytes));
+        for (start, passed) in (0..).step_by(step).zip(passed.chunks_mut(step)) {
+            let these = start..start + passed.len();
+            let column = |input: &Output| match *input {
+                Output::Column(side, column) => {
+                    let run = if side == Side::Left { &self.left } else { right };
+                    let rows = if side == prober { &pairs.probing } else { &pairs.searched };
+                    let rows = UInt32Array::from(rows[these.clone()].to_vec());
+                    take(&run.column(column)?, &rows, None).map_err(Error::internal)
+                }
+                Output::Separation => {
+                    let separations = pairs.separation_arcsec[these.clone()].to_vec();
+                    Ok(Arc::new(Float64Array::from(separations)) as ArrayRef)
+                }
+            };
+            let columns = self.task.pair_inputs().iter().map(column).collect::<Result<_>>()?;
+            test.narrow(columns, None, passed, self.segments)?;
+        }
         retain(&mut pairs.probing, &passed);
         retain(&mut pairs.searched, &passed);
         retain(&mut pairs.separation_arcsec, &passed);

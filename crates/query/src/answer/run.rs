@@ -12,7 +12,7 @@ use skyweave_store::array_bytes;
 
 use super::rank::Ranks;
 use crate::filter::Filter;
-use crate::task::Output;
+use crate::pace::widest_bytes;
 use crate::{Segments, Side, Slice, Task};
 
 pub(super) struct Run<'a> {
@@ -146,17 +146,17 @@ impl<'a> Run<'a> {
 
     /// The mean size of what one of these rows adds to a row of the answer.
     pub(super) fn output_bytes_per_row(&self) -> Result<usize> {
-        let mut bytes = 0;
-        let built = if self.task.binding().is_count { &[][..] } else { &self.task.outputs };
-        for output in built.iter().chain(self.task.pair_inputs()) {
-            match *output {
-                Output::Column(side, column) if side == self.side => {
-                    bytes += array_bytes(&self.whole_column(column)?);
-                }
-                _ => {}
-            }
-        }
-        Ok(bytes / self.keys.len().max(1))
+        let bytes = self.outputs().map(|column| Ok(array_bytes(&self.whole_column(column)?)));
+        Ok(bytes.sum::<Result<usize>>()? / self.keys.len().max(1))
+    }
+
+    /// The most that any of them adds. One long value may be repeated for each of many partners.
+    pub(super) fn widest_output_bytes(&self) -> Result<usize> {
+        self.outputs().map(|column| Ok(widest_bytes(&self.column(column)?))).sum()
+    }
+
+    fn outputs(&self) -> impl Iterator<Item = usize> {
+        self.task.columns_built(self.side)
     }
 }
 

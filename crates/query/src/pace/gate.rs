@@ -123,7 +123,7 @@ impl Gate {
 }
 
 /// Operators count all of a batch's memory against each slice of it that they hold.
-fn copy(rows: &RecordBatch) -> Result<RecordBatch> {
+pub(crate) fn copy(rows: &RecordBatch) -> Result<RecordBatch> {
     let columns = rows.columns().iter().map(detach).collect::<Result<_, _>>().map_err(carry)?;
     let options = RecordBatchOptions::new().with_row_count(Some(rows.num_rows()));
     Ok(RecordBatch::try_new_with_options(rows.schema(), columns, &options)?)

@@ -1,27 +1,38 @@
 //! A join repeats rows, so it is told how many to make at once only when its held side is known.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
+use datafusion::common::hash_utils::{RandomState, create_hashes};
 use datafusion::common::{DataFusionError, JoinSide, JoinType, Result};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr_common::utils::evaluate_expressions_to_arrays;
 use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter};
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use futures::{FutureExt, TryFutureExt};
 use skyweave_store::batch_bytes;
 
-use super::cost::{Cost, weigh};
+use super::cost::{Cost, SLICE_STEPS, weigh};
 use super::gate::{Appetite, gate};
-use super::source::source;
+use super::source::{begun, source};
 use super::widths::Widths;
 use super::{Plan, over};
 use crate::carry;
 
-/// The other side's texts and lists are not known yet. Much longer ones are paid for from the pool.
+/// Room for later texts and lists to be longer than the first. More is paid for from the pool.
 const GUESSED_BYTES: usize = 2 << 10;
+
+/// Pairs that are tried and dropped give no chance to stop, so the other side comes in smaller slices
+/// if a row may have many. The worst case is rare, and is allowed this many slices' worth of steps.
+const PATIENCE: usize = 32;
+const STEPS_PER_TRY: usize = 8;
+
+/// Keys are counted by their hashes, in up to this many counters.
+const MOST_COUNTERS: usize = 1 << 16;
 
 pub(super) fn is_join(operator: &Plan) -> bool {
     operator.is::<HashJoinExec>()
@@ -59,9 +70,9 @@ async fn prepare(join: Plan, context: Arc<TaskContext>) -> Result<Ready> {
     let filter = hash.and_then(HashJoinExec::filter).or(nested.and_then(|of| of.filter())).cloned();
 
     // A hash join makes all of its unmatched left rows at once, with nulls on the right.
-    let nulls = Widths::of_nulls(&right.schema());
     let pads = hash.is_some_and(|hash| matches!(hash.join_type(), JoinType::Left | JoinType::Full));
-    let padding = Cost::of_bytes(if pads { nulls.row_bytes() } else { 0 });
+    let padding =
+        Cost::of_bytes(if pads { Widths::of_nulls(&right.schema()).row_bytes() } else { 0 });
     let whole = move |widths: &Widths, _| computed(&left_keys, widths) + padding;
     let mut reading =
         gate(&left, Appetite::All, whole.clone(), &context).execute(0, context.clone())?;
@@ -75,12 +86,14 @@ async fn prepare(join: Plan, context: Arc<TaskContext>) -> Result<Ready> {
     }
     // The join reserves the rows themselves again.
     held.try_resize(whole(&widths, rows).times(rows).bytes)?;
-    let batches = Mutex::new(batches);
-    let replay = source(left.properties().clone(), move |_| {
-        let batches = batches.lock().map(|mut batches| std::mem::take(&mut *batches));
-        let batches = batches.map_err(|cause| DataFusionError::Internal(cause.to_string()))?;
-        Ok(stream::iter(batches).map(Ok).boxed())
-    });
+    let partners = match (hash, nested) {
+        (Some(hash), _) => most_with_one_key(hash, &batches, rows)?,
+        (_, Some(_)) => rows,
+        // A cross join gives out each pair that it tries.
+        _ => 1,
+    };
+    let left = begun(&left, stream::iter(batches).map(Ok).boxed());
+    let (right, expected) = sample(right, &context).await?;
 
     let pair = move |right: &Widths, _| {
         let made = Cost::of_bytes(widths.row_bytes() + right.row_bytes());
@@ -89,14 +102,45 @@ async fn prepare(join: Plan, context: Arc<TaskContext>) -> Result<Ready> {
     };
     let varies = |of: &DataType| of.is_string() || of.is_binary() || of.is_nested();
     let guessed = right.schema().fields().iter().any(|field| varies(field.data_type()));
-    let guess = pair(&nulls, 0) + Cost::of_bytes(if guessed { GUESSED_BYTES } else { 0 });
+    let guess = pair(&expected, 0) + Cost::of_bytes(if guessed { GUESSED_BYTES } else { 0 });
     let config = context.session_config().clone();
     let batch_rows = guess.rows_per_slice().map_err(carry)?.min(config.batch_size());
-    let right = gate(&right, Appetite::Batch(batch_rows), pair, &context);
+    let row = move |right: &Widths, rows| {
+        let pair = pair(right, rows);
+        let tries = (pair.steps + STEPS_PER_TRY).saturating_mul(partners) / PATIENCE;
+        Cost { steps: tries.min(SLICE_STEPS).max(pair.steps), ..pair }
+    };
+    let right = gate(&right, Appetite::Batch(batch_rows), row, &context);
     let context = TaskContext::default()
         .with_session_config(config.with_batch_size(batch_rows))
         .with_runtime(context.runtime_env());
-    Ok(Ready { join: over(join, vec![replay, right])?, context: Arc::new(context), held })
+    Ok(Ready { join: over(join, vec![left, right])?, context: Arc::new(context), held })
+}
+
+/// The same rows, and the widths of the first of them.
+async fn sample(input: Plan, context: &Arc<TaskContext>) -> Result<(Plan, Widths)> {
+    let mut widths = Widths::of_nulls(&input.schema());
+    if input.properties().partitioning.partition_count() > 1 {
+        return Ok((input, widths));
+    }
+    let mut batches = input.execute(0, context.clone())?.fuse();
+    let first = batches.try_next().await?;
+    first.iter().for_each(|first| widths.widen(first));
+    Ok((begun(&input, stream::iter(first).map(Ok).chain(batches).boxed()), widths))
+}
+
+/// No key is shared by more of the left rows than this.
+fn most_with_one_key(join: &HashJoinExec, batches: &[RecordBatch], rows: usize) -> Result<usize> {
+    let mut counts = vec![0; rows.next_power_of_two().min(MOST_COUNTERS)];
+    let mask = counts.len() - 1;
+    for batch in batches {
+        let keys = evaluate_expressions_to_arrays(join.on().iter().map(|(left, _)| left), batch)?;
+        let mut hashes = vec![0; batch.num_rows()];
+        for &hash in create_hashes(&keys, &RandomState::default(), &mut hashes)?.iter() {
+            counts[hash as usize & mask] += 1;
+        }
+    }
+    Ok(counts.into_iter().max().unwrap_or(0))
 }
 
 fn computed(keys: &[Arc<dyn PhysicalExpr>], widths: &Widths) -> Cost {

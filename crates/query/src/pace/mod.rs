@@ -26,8 +26,10 @@ use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 
 pub(crate) use cost::Cost;
 use cost::weigh;
+pub(crate) use gate::copy;
 use gate::{Appetite, gate};
 use widths::Widths;
+pub(crate) use widths::{null_bytes, widest_bytes};
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -55,7 +57,7 @@ fn pace(mut operator: Plan, context: &Arc<TaskContext>) -> Result<Plan> {
         matches!(of.mode(), AggregateMode::Final | AggregateMode::FinalPartitioned)
     });
 
-    let input = if let Some(windows) = windows.map(<[_]>::to_vec) {
+    let mut input = if let Some(windows) = windows.map(<[_]>::to_vec) {
         let cost = move |widths: &Widths, rows| {
             windows.iter().map(|of| window::cost(of, widths, rows)).sum()
         };
@@ -81,6 +83,9 @@ fn pace(mut operator: Plan, context: &Arc<TaskContext>) -> Result<Plan> {
         };
         gate(input, Appetite::Slice, cost, context)
     };
+    if let Some(windows) = operator.downcast_ref::<WindowAggExec>() {
+        input = window::reserve_partitions(input, windows, context);
+    }
     // A filter would gather the slices into large batches again.
     if let Some(filter) = operator.downcast_ref::<FilterExec>() {
         operator = Arc::new(filter.with_batch_size(1)?);

@@ -1,7 +1,7 @@
 //! An operator whose rows come from a closure, so that any stream can stand in for an input.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use arrow::array::RecordBatch;
 use datafusion::common::Result;
@@ -11,8 +11,10 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::stream::BoxStream;
+use skyweave_error::Error;
 
 use super::Plan;
+use crate::carry;
 
 pub(super) type Batches = BoxStream<'static, Result<RecordBatch>>;
 
@@ -27,6 +29,15 @@ pub(super) fn source(
     partition: impl Fn(usize) -> Result<Batches> + Send + Sync + 'static,
 ) -> Plan {
     Arc::new(SourceExec { properties, partition: Box::new(partition) })
+}
+
+/// An operator with the properties of `input`, which has one partition and has been begun already.
+pub(super) fn begun(input: &Plan, batches: Batches) -> Plan {
+    let batches = Mutex::new(Some(batches));
+    source(input.properties().clone(), move |_| {
+        let batches = batches.lock().ok().and_then(|mut batches| batches.take());
+        batches.ok_or_else(|| carry(Error::internal("an operator's input was read twice")))
+    })
 }
 
 impl ExecutionPlan for SourceExec {

@@ -4,7 +4,7 @@ use arrow::array::{Array, AsArray, OffsetSizeTrait, RecordBatch, new_empty_array
 use arrow::datatypes::{DataType, Schema};
 use skyweave_store::array_bytes;
 
-/// Every value counts for at least this, and one that counts for no more is of no interest.
+/// What a number takes, and the offset of a text or a list.
 pub(super) const WORD_BYTES: usize = 8;
 
 /// For each column, its widest value so far.
@@ -32,7 +32,7 @@ impl Widths {
     }
 }
 
-pub(super) fn null_bytes(of: &DataType) -> usize {
+pub(crate) fn null_bytes(of: &DataType) -> usize {
     of.primitive_width().unwrap_or_else(|| widest_bytes(&new_empty_array(of))).max(WORD_BYTES)
 }
 

@@ -2,17 +2,29 @@
 
 use std::sync::Arc;
 
-use datafusion::common::ScalarValue;
+use arrow::array::RecordBatch;
+use arrow::compute::partition;
+use datafusion::common::{Result, ScalarValue};
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::logical_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits};
 use datafusion::physical_expr::window::{PlainAggregateWindowExpr, SlidingAggregateWindowExpr};
+use datafusion::physical_expr_common::utils::evaluate_expressions_to_arrays;
 use datafusion::physical_plan::WindowExpr;
+use datafusion::physical_plan::windows::WindowAggExec;
+use futures::StreamExt;
 
+use super::Plan;
 use super::cost::{Cost, weigh};
+use super::source::source;
 use super::widths::{Widths, null_bytes};
 
 /// These look through the whole frame again for each row, as do the sums of distinct values.
 const RESCANNING: [&str; 2] = ["median", "percentile_cont"];
 const STEPS_PER_VALUE_RESCANNED: usize = 8;
+
+/// What an array takes besides its values.
+const ARRAY_BYTES: usize = 200;
 
 /// The cost of one of `rows` rows, besides holding it.
 pub(super) fn cost(window: &Arc<dyn WindowExpr>, widths: &Widths, rows: usize) -> Cost {
@@ -38,6 +50,27 @@ pub(super) fn cost(window: &Arc<dyn WindowExpr>, widths: &Widths, rows: usize) -
     let inputs = all.args.iter().chain(&all.partition_by_exprs).chain(&all.order_by_exprs);
     let inputs: Cost = inputs.map(|input| weigh(input, widths).1).sum();
     inputs + Cost { bytes, steps: STEPS_PER_VALUE_RESCANNED * rescanned }
+}
+
+/// The rows of `input`, with memory reserved for the array that each window makes of each partition.
+pub(super) fn reserve_partitions(
+    input: Plan,
+    windows: &WindowAggExec,
+    context: &Arc<TaskContext>,
+) -> Plan {
+    let (windows, context) = (windows.window_expr().to_vec(), context.clone());
+    source(input.properties().clone(), move |number| {
+        let held = MemoryConsumer::new("partitions").register(context.memory_pool());
+        let windows = windows.clone();
+        let reserve = move |batch: Result<RecordBatch>| {
+            let batch = batch?;
+            let keys = evaluate_expressions_to_arrays(windows[0].partition_by(), &batch)?;
+            let partitions = if keys.is_empty() { 0 } else { partition(&keys)?.len() };
+            held.try_grow(partitions * windows.len() * ARRAY_BYTES)?;
+            Ok(batch)
+        };
+        Ok(input.execute(number, context.clone())?.map(reserve).boxed())
+    })
 }
 
 fn rows_rescanned(frame: &WindowFrame) -> usize {

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Query, Select, SetExpr, Statement, TableFactor, Value, Visit, Visitor,
+    Expr, NullTreatment, Query, Select, SetExpr, Statement, TableFactor, Value, Visit, Visitor,
 };
 use skyweave_error::{Error, Result, invalid};
 
@@ -125,6 +125,16 @@ impl Visitor for Walk {
                 }
                 _ => within,
             },
+            // The cost of neither can be seen in the plan, and a window cannot be stopped half-way.
+            Expr::Function(call)
+                if call.over.is_some()
+                    && (call.filter.is_some()
+                        || call.null_treatment == Some(NullTreatment::IgnoreNulls)) =>
+            {
+                return Break(invalid!(
+                    "a window cannot have FILTER or IGNORE NULLS; use CASE in its argument, or leave those rows out first"
+                ));
+            }
             Expr::UnaryOp { expr, .. } if matches!(**expr, Expr::Value(_)) => within,
             _ => match kind(expression) {
                 Some(kind) => kind,
