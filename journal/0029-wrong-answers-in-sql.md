@@ -43,7 +43,8 @@ fix. The fault is in the second `GROUP BY`.
 
 The lost term and the truncated column were not among the first findings. A throwaway generator of joins and
 subqueries led to them, on tables of five to nine rows with the same names and many nulls. The lost term
-showed once in about 37,000 of its statements, so there may well be more of that rarity.
+showed once in about 37,000 of its statements, so there may well be more of that rarity. After the last of these
+changes, 23,500 more of them and 5,000 of the first kind had no wrong answer.
 
 The cases are in `tests/test_joins_and_subqueries.sql`, and DuckDB gives their rows. Of the first 47 tests, 37
 failed before the change. What leaving the rules out costs in speed was not measured.
