@@ -1,4 +1,4 @@
-"""NaNs of either sign, zeros of either sign and huge integers mean what they mean to DuckDB."""
+"""Values, groups, windows and orders are what DuckDB makes them, even with NaNs and huge ids."""
 
 import duckdb
 import numpy as np
@@ -24,6 +24,7 @@ TABLE = pa.table(
         "y": _with_nulls(_RANDOM.choice(_ODD, ROWS).astype("float32")),
         "mag": _with_nulls(_RANDOM.integers(-40, 40, ROWS) / 4),
         "n": _with_nulls(_RANDOM.integers(-3, 9, ROWS).astype("int32")),
+        "unsigned": 2**63 + np.arange(ROWS, dtype="uint64"),
         "big": 2**62 + np.arange(ROWS),
     }
 )
@@ -64,7 +65,9 @@ STATEMENTS = [
     f"SELECT id, min(x) {_SLIDING}, max(y) {_SLIDING} FROM t",
     f"SELECT id, sum(x) {_SLIDING}, avg(y) {_SLIDING}, sum(n) {_SLIDING} FROM t",
     f"SELECT id, var_pop(mag) {_SLIDING}, covar_pop(mag, n) {_SLIDING} FROM t",
+    f"SELECT id, bit_xor(n) {_SLIDING}, bool_and(n > 0) {_SLIDING} FROM t",
     "SELECT n, sum(id), sum(DISTINCT n), sum(big * (1 - id % 2 * 2) / 999) FROM t GROUP BY n",
+    "SELECT id, sum(unsigned) FROM t GROUP BY id",
     "SELECT sum(CAST(big AS DECIMAL(38, 0))) FROM t",
     # A window's keys may be any expressions.
     "SELECT id, count(*) OVER (ORDER BY id, abs(dec) < 3) FROM t",
@@ -93,6 +96,7 @@ STATEMENTS = [
     "SELECT n + 1 * -1 FROM t GROUP BY n ORDER BY (n + 1) * -1 NULLS LAST LIMIT 3",
     "SELECT CAST(max(n) AS TEXT) FROM t GROUP BY n ORDER BY max(n) NULLS LAST LIMIT 2",
     "SELECT n + 1, (n + 1) * 2, count(*) FROM t GROUP BY (n + 1)",
+    "SELECT count(*) FROM t a JOIN t b ON a.y = b.y AND a.x = b.y",
     # The key of a group is no longer unique once it has been joined.
     f"SELECT k FROM (SELECT k, j, sum(DISTINCT c) FROM {_CROSSED} GROUP BY k, j)",
     f"SELECT k, count(*) FROM {_REGROUPED} GROUP BY k",
@@ -114,6 +118,8 @@ STATEMENTS = [
             "CAST(floor(mag) AS INT) NULLS LAST",
         ]
     ),
+    """SELECT 2.5e0 AS a, 1.5e0 AS b, false AS c FROM t
+       UNION ALL SELECT mag AS d, mag AS e, false FROM t ORDER BY a DESC, b DESC, c""",
     "SELECT id FROM (SELECT id FROM t ORDER BY id LIMIT 3 OFFSET 30) ORDER BY id",
     "SELECT id FROM (SELECT id FROM t ORDER BY id DESC OFFSET 30) ORDER BY id DESC LIMIT 2",
     "SELECT count(*) OVER (ORDER BY id) FROM (SELECT id FROM t LIMIT 3 OFFSET 30)",
@@ -175,6 +181,7 @@ def test_a_column_comes_back_bit_for_bit_though_it_is_tested_and_sorted_by(sky, 
         "-(id - id - 9223372036854775807 - 1)",
         "9223372036854775807 + 1",
         "sum(big)",
+        "sum(unsigned)",
         "sum(big) OVER (ORDER BY id)",
     ],
 )

@@ -5,11 +5,12 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, ArrowNativeTypeOp, AsArray};
+use arrow::array::{Array, ArrayRef, ArrowNativeTypeOp, AsArray, Decimal128Array};
 use arrow::compute::kernels::numeric::{add, mul, sub};
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Field, FieldRef, Float16Type, Float32Type, Float64Type, Int64Type,
+    ArrowPrimitiveType, DataType, Field, FieldRef, Float16Type, Float32Type, Float64Type,
+    Int64Type, UInt64Type,
 };
 use arrow::error::ArrowError;
 use datafusion::common::{DFSchema, Result, ScalarValue, internal_err};
@@ -38,11 +39,13 @@ pub enum NumberFunction {
     Subtract,
     /// `*` of integers.
     Multiply,
+    /// A 64-bit integer as a decimal, of which any number can be added up. A cast is slower.
+    Widen,
     /// The first argument, if it fits the integer type of the second.
     Narrow,
 }
 
-static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 7]> = LazyLock::new(|| {
+static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 8]> = LazyLock::new(|| {
     use NumberFunction as F;
     let named = [
         (F::Canonical, "canonical"),
@@ -51,6 +54,7 @@ static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 7]> = LazyLock::new(|| {
         (F::Add, "add"),
         (F::Subtract, "subtract"),
         (F::Multiply, "multiply"),
+        (F::Widen, "widen"),
         (F::Narrow, "narrow"),
     ];
     named.map(|(function, name)| {
@@ -105,7 +109,7 @@ pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
                     O::Minus => NumberFunction::Subtract,
                     _ => NumberFunction::Multiply,
                 };
-                if right.get_type(schema)?.is_integer() && left.get_type(schema)?.is_integer() {
+                if is_integer(right, schema)? && is_integer(left, schema)? {
                     return Ok(function.call([left, right].map(|of| std::mem::take(&mut **of))));
                 }
                 Vec::new()
@@ -144,6 +148,13 @@ fn is_comparison(op: Operator) -> bool {
     use Operator as O;
     matches!(op, O::Eq | O::NotEq | O::Lt | O::LtEq | O::Gt | O::GtEq)
         || matches!(op, O::IsDistinctFrom | O::IsNotDistinctFrom)
+}
+
+/// Asking a long sum for its type takes time in the square of its length.
+fn is_integer(value: &Expr, schema: &DFSchema) -> Result<bool> {
+    let is_checked = |name| matches!(name, "add" | "subtract" | "multiply");
+    Ok(matches!(value, Expr::ScalarFunction(call) if is_checked(call.name()))
+        || value.get_type(schema)?.is_integer())
 }
 
 fn is_float(of: &DataType) -> bool {
@@ -202,6 +213,15 @@ impl ScalarUDFImpl for Callable {
         &self.signature
     }
 
+    /// With any casts written out, or two keys of a join might have one name.
+    fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
+        Ok(format!(
+            "{}({})",
+            self.name,
+            Vec::from_iter(arguments.iter().map(Expr::to_string)).join(", ")
+        ))
+    }
+
     fn is_strict(&self) -> bool {
         self.function != NumberFunction::Narrow
     }
@@ -215,6 +235,7 @@ impl ScalarUDFImpl for Callable {
         let data_type = match self.function {
             NumberFunction::Ordinal => DataType::Int64,
             NumberFunction::FromOrdinal => DataType::Float64,
+            NumberFunction::Widen => DataType::Decimal128(38, 0),
             NumberFunction::Narrow => given[1].data_type().clone(),
             _ => given[0].data_type().clone(),
         };
@@ -241,6 +262,13 @@ impl ScalarUDFImpl for Callable {
             NumberFunction::Add => apply(&arguments[0], &arguments[1], add),
             NumberFunction::Subtract => apply(&arguments[0], &arguments[1], sub),
             NumberFunction::Multiply => apply(&arguments[0], &arguments[1], mul),
+            NumberFunction::Widen => each(&|whole| {
+                let wide: Decimal128Array = match whole.as_primitive_opt::<UInt64Type>() {
+                    Some(unsigned) => unsigned.unary(i128::from),
+                    None => whole.as_primitive::<Int64Type>().unary(i128::from),
+                };
+                Ok(Arc::new(wide.with_data_type(wanted.clone())))
+            }),
             NumberFunction::Narrow => each(&|wide| {
                 cast_with_options(wide, wanted, &CastOptions { safe: false, ..Default::default() })
             }),

@@ -6,6 +6,7 @@
 //! 1. `guard` refuses what is not safe to plan, and `tables` gives names their meaning.
 //! 2. `subqueries` become joins, and DataFusion optimises. Then `cells::matching` makes each join on
 //!    a distance into a match, and `joins` refuses those of the rest that would not fit in memory.
+//!    `exact` stands in for those of DataFusion's rules that would change a value or an order.
 //! 3. `cells::absorb` moves what it can of the operators above each leaf to the nodes.
 //! 4. [`Planned`] runs what is left, in slices, and asks a [`Cluster`] for the leaves' rows.
 

@@ -3,7 +3,6 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, DFSchema, JoinConstraint, Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -104,7 +103,10 @@ fn window(windows: &Window, config: &dyn OptimizerConfig) -> Result<LogicalPlan>
             }
             if let WindowFunctionDefinition::AggregateUDF(function) = &mut call.fun {
                 prepare(function.name(), &mut given.args, given.distinct, input.schema())?;
-                if !given.distinct && given.args[0].get_type(input.schema())?.is_floating() {
+                // Decimals, as integers are by now, can be subtracted exactly.
+                let is_exact =
+                    |of: &Expr| of.get_type(input.schema()).is_ok_and(|of| of.is_decimal());
+                if !given.distinct && !given.args.iter().any(is_exact) {
                     *function = without_subtracting(function);
                 }
             }
@@ -128,7 +130,7 @@ fn prepare(name: &str, arguments: &mut [Expr], is_distinct: bool, of: &DFSchema)
         "min" | "max" if given.is_floating() => {
             *value = NumberFunction::Ordinal.call([take(value)]);
         }
-        "sum" if given.is_integer() => *value = cast(take(value), DataType::Decimal128(38, 0)),
+        "sum" if given.is_integer() => *value = NumberFunction::Widen.call([take(value)]),
         "median" | "percentile_cont" => compare([value], of)?,
         _ if is_distinct => compare(arguments, of)?,
         _ => {}

@@ -1,7 +1,7 @@
 //! Hiding what DataFusion thinks it knows of some operators' rows from the operators above them.
 //!
-//! It takes a constant to be one still where an outer join has put nulls. It moves a sort under a
-//! limit, and forgets the offset. And a sort that it thinks needless, it leaves out.
+//! It takes a constant to be one still where an outer join has put nulls, and loses track of one in
+//! a union. It moves a sort under a limit, and forgets the offset.
 
 use std::fmt;
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 
@@ -55,6 +56,7 @@ fn misleads(operator: &Plan) -> bool {
     matches!(join, Some(JoinType::Left | JoinType::Right | JoinType::Full))
         || operator.fetch().is_some()
         || operator.is::<GlobalLimitExec>()
+        || operator.is::<UnionExec>()
         || operator.is::<WindowAggExec>()
         || operator.is::<BoundedWindowAggExec>()
 }

@@ -1,4 +1,4 @@
-//! Sums, means and variances of floats over a sliding window.
+//! Sums, means and their like over a sliding window.
 //!
 //! DataFusion subtracts each row that leaves. But a NaN or an infinity cannot be subtracted, and a
 //! huge value takes the others' digits with it, so one bad row would spoil all that follow.
@@ -12,11 +12,12 @@ use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature};
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 
-const SUBTRACTING: &str = "avg corr covar_pop covar_samp regr_intercept regr_r2 regr_slope stddev stddev_pop sum var var_pop";
+const TOTALS: &str = "avg bit_and bit_or bit_xor bool_and bool_or corr covar_pop covar_samp \
+    regr_intercept regr_r2 regr_slope stddev stddev_pop sum var var_pop";
 
 /// The same function, but one that only ever adds.
 pub(super) fn without_subtracting(function: &Arc<AggregateUDF>) -> Arc<AggregateUDF> {
-    if function.inner().is::<Adding>() || !SUBTRACTING.split(' ').any(|of| of == function.name()) {
+    if function.inner().is::<Adding>() || !TOTALS.split(' ').any(|of| of == function.name()) {
         return function.clone();
     }
     Arc::new(AggregateUDF::new_from_impl(Adding(function.clone())))
