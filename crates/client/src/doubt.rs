@@ -83,10 +83,9 @@ impl Doubt {
 
     /// The error that is the truth about a change which has failed with this one.
     pub fn conclude_change(&self, error: Error) -> Error {
-        if self.is_clear() {
-            return error;
-        }
-        Error::OutcomeUnknown(format!("it may have been done ({error}); ask again"))
+        self.conclude_with(error, |cause| {
+            Error::OutcomeUnknown(format!("it may have been done ({cause}); ask again"))
+        })
     }
 
     /// Stops every attempt that can still be stopped, and gives the error that is then the truth.

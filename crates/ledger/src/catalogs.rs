@@ -111,9 +111,15 @@ impl Catalogs {
     /// Succeeds if `name` can be given to a result that `is_saved`, or else can take a batch.
     pub fn check_name(&self, name: &str, is_saved: bool) -> Result<()> {
         let catalog = self.get(name);
-        if is_saved && (catalog.is_some() || self.loads().any(|(loaded, _)| loaded == name)) {
+        // Only a drop frees the name, and that voids every attempt from before. So this is final.
+        if is_saved && catalog.is_some() {
             return Err(Error::Conflict(format!(
                 "the name '{name}' is taken; choose another, or drop what has it"
+            )));
+        }
+        if is_saved && self.loads().any(|(loaded, _)| loaded == name) {
+            return Err(Error::Unavailable(format!(
+                "a catalog '{name}' is being loaded in parts; choose another name"
             )));
         }
         if catalog.is_some_and(|catalog| catalog.layout.is_saved()) {
