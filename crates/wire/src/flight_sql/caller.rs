@@ -12,6 +12,9 @@ use tonic::{Code, Request, Status};
 
 use super::status::status;
 
+/// The gRPC server times the call as well, from a little earlier, and would call it cancelled.
+const HEAD_START: Duration = Duration::from_millis(20);
+
 /// The sender of a request that was admitted.
 #[derive(Clone)]
 pub(super) struct Caller {
@@ -51,7 +54,7 @@ pub(super) fn admit(tokens: &Tokens, mut request: Request<()>) -> Result<Request
         other => status(other),
     })?;
     let timeout = header("grpc-timeout").and_then(duration_in);
-    let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+    let deadline = timeout.and_then(|of| Instant::now().checked_add(of.saturating_sub(HEAD_START)));
     request.extensions_mut().insert(Caller { user: holder.user.as_str().into(), token, deadline });
     Ok(request)
 }
