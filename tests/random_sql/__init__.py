@@ -1,0 +1,1 @@
+"""Random statements, whose answers are checked against brute force in DuckDB."""
