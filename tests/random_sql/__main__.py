@@ -36,13 +36,20 @@ def main():
         world = World(sky, options.world)
         if options.faults:
             faults = stack.enter_context(Faults(cluster, options.world, excess_every=8))
-        deadline, seeds = time.monotonic() + options.seconds, range(*map(int, options.seeds.split("..")))
+        deadline, seeds = (
+            time.monotonic() + options.seconds,
+            range(*map(int, options.seeds.split(".."))),
+        )
         seeds = itertools.takewhile(lambda _: time.monotonic() < deadline, seeds)
-        tally, failures = campaign.run(sky, world, seeds, options.threads, faults, 2, options.shrink)
+        tally, failures = campaign.run(
+            sky, world, seeds, options.threads, faults, 2, options.shrink
+        )
     for name, count in sorted(tally.items()):
         print(f"{count:8} {name}")
     if faults:
-        print(f"{len(faults.kills)} kills and {len(faults.pauses)} pauses in {faults.outages} outages,")
+        print(
+            f"{len(faults.kills)} kills and {len(faults.pauses)} pauses in {faults.outages} outages,"
+        )
         print(f"of which {len(faults.excesses)} were beyond the promise")
     print(f"{len(failures)} failures")
     return bool(failures)

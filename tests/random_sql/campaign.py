@@ -16,7 +16,9 @@ def run(sky, world, seeds, threads=3, faults=None, patience_s=60, shrink_s=0):
         statement = checker.statement(seed)
         allow_partial = seed % 5 > 0 and faults is not None and faults.is_excessive
         verdict = checker.check(statement, seed, allow_partial)
-        is_excused = faults and verdict.calls and faults.excuses(verdict.calls[0][0], verdict.calls[-1][1])
+        is_excused = (
+            faults and verdict.calls and faults.excuses(verdict.calls[0][0], verdict.calls[-1][1])
+        )
         is_failure = verdict.kind in ("wrong", "failed") or (
             verdict.kind in ("unavailable", "partial") and not is_excused
         )
@@ -30,7 +32,9 @@ def run(sky, world, seeds, threads=3, faults=None, patience_s=60, shrink_s=0):
                 tally["right, and not empty"] += verdict.rows > 0
             for name in ("kills", "pauses") if faults else ():
                 moments = list(getattr(faults, name))
-                if any(began < moment < ended for began, ended in verdict.calls for moment in moments):
+                if any(
+                    began < moment < ended for began, ended in verdict.calls for moment in moments
+                ):
                     tally[f"under {name}: {verdict.kind}"] += 1
         if is_failure:
             if shrink_s and is_new and verdict.kind in ("wrong", "failed"):

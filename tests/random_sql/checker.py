@@ -1,5 +1,6 @@
 """Asks the engine and the oracle the same thing, and says whether they agree."""
 
+import itertools
 import math
 import random
 import re
@@ -8,14 +9,18 @@ import uuid
 from collections import Counter
 from dataclasses import dataclass, field
 
+import numpy as np
+
 import skyweave
 from tests.random_sql.draws import Draws, shrink
 from tests.random_sql.oracle import NoAnswer, Oracle, deepest_cell, in_ranges, rows_of
-from tests.random_sql.statements import generate
+from tests.random_sql.statements import MOVES, generate
 
 TIMEOUT_S = 120
 # The refusals that docs/sql.md announces.
-DOCUMENTED = re.compile(r"partial answer|working.memory|pairs.*equality|equality.*pairs|at most \d+ ")
+DOCUMENTED = re.compile(
+    r"partial answer|working.memory|pairs.*equality|equality.*pairs|at most \d+ "
+)
 
 
 @dataclass
@@ -134,7 +139,9 @@ class Checker:
         if dice % 17 == 0 and not allow_partial:
             verdict.checks.add("save")
             timed(result.save, name := f"saved_{uuid.uuid4().hex}")
-            saved = timed(lambda: self.sky.sql(f"SELECT * FROM {name}", timeout=TIMEOUT_S).to_arrow())
+            saved = timed(
+                lambda: self.sky.sql(f"SELECT * FROM {name}", timeout=TIMEOUT_S).to_arrow()
+            )
             compare(rows_of(saved), expected, any_rows=statement.any_rows)
             self.sky.drop(name, timeout=TIMEOUT_S)
 
@@ -142,18 +149,24 @@ class Checker:
         """The answer is the one without the first table's rows in the missing cells."""
         if statement.is_ordered or statement.any_rows is not None or "AggregateExec" in plan:
             raise Wrong(f"a partial answer to more than a search or a match:\n{plan}")
-        name = re.search(r"CellsExec: \w+ (\w+)", plan)[1]
-        tables = statement.snapshot.tables
-        rows = tables[name]
-        rest = rows.filter(~in_ranges(deepest_cell(rows["ra"], rows["dec"]), result.missing))
-        # In a join of a table with itself, the plan does not say which side is first.
-        for place in re.finditer(rf'"?{name}"?(?= t\d)', statement.text, re.IGNORECASE):
-            text = f"{statement.text[: place.start()]}reachable{statement.text[place.end() :]}"
-            try:
-                return compare(found, self.oracle.rows(text, tables | {"reachable": rest}))
-            except Wrong as error:
-                last = error
-        raise Wrong(f"a partial answer: {last}\n{plan}")
+        first, tables = re.search(r"CellsExec: \w+ (\S+?),? ", plan)[1], statement.snapshot.tables
+        # The plan does not say which side of a self-join is first, nor whose rows are fed, nor
+        # whether they were moved. One reading must fit exactly.
+        is_fed = first not in tables
+        names = [name for name in tables if name != "bands"] if is_fed else [first]
+        moves, reason = [(0, 1), *MOVES] if is_fed else [(0, 1)], "no table is first"
+        for name, (shift, scale) in itertools.product(names, moves):
+            rows = tables[name]
+            ra, dec = np.asarray(rows["ra"]) + shift, np.asarray(rows["dec"]) * scale
+            cells = deepest_cell(np.nan_to_num(ra), np.nan_to_num(dec))
+            rest = rows.filter(np.isnan(ra + dec) | ~in_ranges(cells, result.missing))
+            for place in re.finditer(rf'"?{name}"?(?= t\d)', statement.text, re.IGNORECASE):
+                text = f"{statement.text[: place.start()]}reachable{statement.text[place.end() :]}"
+                try:
+                    return compare(found, self.oracle.rows(text, tables | {"reachable": rest}))
+                except Wrong as error:
+                    reason = error
+        raise Wrong(f"a partial answer: {reason}\n{plan}")
 
     def simplest(self, seed, verdict, patience_s):
         """A shorter statement that goes wrong in the same way."""

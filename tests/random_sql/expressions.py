@@ -141,7 +141,9 @@ class Expressions:
 
     def across(self, left, right, comparisons=COMPARISONS):
         """A comparison of one side with the other."""
-        shared = [kind for kind in ("int", "real", "text", "wild") if left.of(kind) and right.of(kind)]
+        shared = [
+            kind for kind in ("int", "real", "text", "wild") if left.of(kind) and right.of(kind)
+        ]
         kind = self.draws.pick(*shared or ["int"])
         operator = self.draws.pick(*comparisons)
         return f"({self.value(left, kind)} {operator} {self.value(right, kind)})"
@@ -160,7 +162,9 @@ class Expressions:
             low, high = double(bound - draws.pick(size, 0)), double(bound + draws.pick(size, 0))
             operator = draws.pick(*COMPARISONS)
             between = f"({column} BETWEEN {low} AND {high})"
-            return draws.pick(f"({column} {operator} {low})", f"({high} {operator} {column})", between)
+            return draws.pick(
+                f"({column} {operator} {low})", f"({high} {operator} {column})", between
+            )
         if shape == "cone":
             return f"in_cone({draws.pick(f'{at}, {centre}', f'{centre}, {at}')}, {double(size)})"
         if shape == "distance":

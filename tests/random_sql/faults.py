@@ -38,7 +38,9 @@ class Faults:
                 continue
             rack = self.random.choice(nodes)["rack"]
             others = [node for node in nodes if node["rack"] != rack]
-            victims = [node for node in nodes if node["rack"] == rack] + [self.random.choice(others)]
+            victims = [node for node in nodes if node["rack"] == rack] + [
+                self.random.choice(others)
+            ]
             if self.random.random() < 0.25:
                 victims += self.cluster.processes(role="gateway", rack=rack)
             self._break(victims, self.random.uniform(0.3, 2), paused_share=0.2)

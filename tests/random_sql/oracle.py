@@ -1,6 +1,7 @@
 """The right answers: DuckDB tries every row and every pair, with sky functions of our own."""
 
 import functools
+import re
 import threading
 
 import duckdb
@@ -23,6 +24,7 @@ CREATE MACRO in_cone(a, b, c, d, radius) AS distance(a, b, c, d) <= radius;
 CREATE MACRO in_box(a, b, west, east, south, north) AS CASE
     WHEN known(a) + known(b) IS NULL THEN NULL
     WHEN b NOT BETWEEN south AND north THEN false
+    WHEN abs(b) = 90 THEN true
     WHEN west <= east THEN wrapped(a) BETWEEN west AND east
     ELSE wrapped(a) >= west OR wrapped(a) <= east END;
 CREATE MACRO healpix(depth, a, b) AS deepest_cell(known(a), known(b)) >> (58 - 2 * depth);
@@ -44,7 +46,9 @@ def deepest_cell(ra, dec):
     x, y = down % side, side - 1 - up % side
 
     quarter, reach = turn.astype(int), side * np.cos(dec) * np.sqrt(3 / (1 + abs(z)))
-    east, west = (np.minimum(part * reach, side - 1).astype(int) for part in (turn % 1, 1 - turn % 1))
+    east, west = (
+        np.minimum(part * reach, side - 1).astype(int) for part in (turn % 1, 1 - turn % 1)
+    )
     caps = [z > 2 / 3, z < -2 / 3]
     face = np.select(caps, [quarter, quarter + 8], face)
     x, y = np.select(caps, [side - 1 - west, east], x), np.select(caps, [side - 1 - east, west], y)
@@ -112,7 +116,7 @@ class Oracle:
         timer = threading.Timer(self.patience_s, self.database.interrupt)
         timer.start()
         try:
-            rows = self.database.sql(text).to_arrow_table()
+            rows = self.database.sql(re.sub(r"(first|last)_value", r"\1", text)).to_arrow_table()
         except duckdb.Error as error:
             raise NoAnswer(str(error).partition("\n")[0]) from error
         finally:

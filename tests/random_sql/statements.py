@@ -7,6 +7,8 @@ from tests.random_sql.expressions import Expressions, Scope, double
 from tests.random_sql.world import COLUMNS, Snapshot
 
 EXACT = ("int", "real", "text", "bool", "wild", "key", "angle", "divisor", "code")
+# What is added to an RA, and what a declination is multiplied by.
+MOVES = [(7.1e-4, 0.999993), (-1.3e-2, 0.999993)]
 
 
 @dataclass
@@ -30,6 +32,8 @@ def generate(draws, world):
         text, writer.common = writer.select(0, is_placed=True)
         prefix = f"WITH shared AS ({text}) "
     text, scope = writer.select(depth, is_outermost=True)
+    if scope.columns[0][0] != "*" and draws.chance(0.12):
+        text, scope = writer.best(text, scope)
     is_ordered = all(kind in EXACT for _, kind in scope.columns) and draws.chance(0.25)
     any_rows = None
     if is_ordered:
@@ -60,6 +64,8 @@ class _Writer(Expressions):
             if all(kind in EXACT for _, kind in scope.columns) and draws.chance(0.25):
                 self.features.add("inner limit")
                 text += self.order(scope) + self.limit()
+            elif draws.chance(0.1):
+                text, scope = self.best(text, scope)
             text = f"({text})"
         else:
             names = ["stars", "Deep", "visits"] * 3 + ["targets", "targets", "kept", "bands"]
@@ -79,7 +85,8 @@ class _Writer(Expressions):
         if not self.draws.chance(0.08):
             return f"{ra}, {dec}"
         self.features.add("moved positions")
-        return f"{ra} + {self.draws.pick('7.1e-4', '-1.3e-2')}, {dec} * 0.999993e0"
+        shift, scale = self.draws.pick(*MOVES)
+        return f"{ra} + {double(shift)}, {dec} * {double(scale)}"
 
     def link(self, left, right):
         """The terms that join two scopes."""
@@ -129,6 +136,9 @@ class _Writer(Expressions):
             terms.append(self.condition(scope, 2))
         if not is_wide and draws.chance(0.1 if joins else 0.35):
             terms.append(self.nested(scope, depth))
+            if draws.chance(0.1):
+                self.features.add("subquery under OR")
+                terms[-1] = f"({terms[-1]} OR {self.condition(scope, 0)})"
         return text, terms, scope
 
     def nested(self, outer, depth):
@@ -139,15 +149,24 @@ class _Writer(Expressions):
         if form == "exists":
             link = " AND ".join(self.link(outer, inner))
             return f"{negation}EXISTS (SELECT 1 FROM {table} WHERE {link})"
-        kind = draws.pick(*[k for k in ("int", "real", "text") if outer.of(k) and inner.of(k)] or [0])
+        kind = draws.pick(
+            *[k for k in ("int", "real", "text") if outer.of(k) and inner.of(k)] or [0]
+        )
         if not kind:
             return f"{negation}EXISTS (SELECT 1 FROM {table})"
         value, theirs = draws.pick(*outer.of(kind)), self.value(inner, kind)
         if form == "scalar":
             best = f"{draws.pick('min', 'max')}({theirs})"
             rest = f"FROM {table} WHERE {self.condition(inner)}"
+            if draws.chance(0.3):
+                self.features.add("correlated scalar subquery")
+                rest += f" AND {value} = {draws.pick(*inner.of(kind))}"
+                best = draws.pick(best, "count(*)" if kind == "int" else best)
             return f"{value} {draws.pick('>', '<', '=')} (SELECT {best} {rest})"
-        terms = self.link(outer, inner) if draws.chance(0.3) else [self.condition(inner)]
+        terms = [self.condition(inner)]
+        if draws.chance(0.3):
+            self.features.add(f"correlated {negation.lower()}in")
+            terms = self.link(outer, inner)
         return f"{value} {negation}IN (SELECT {theirs} FROM {table} WHERE {' AND '.join(terms)})"
 
     def select(self, depth, is_outermost=False, is_placed=False):
@@ -175,7 +194,9 @@ class _Writer(Expressions):
             outputs += draws.several(lambda: self.aggregate(scope), 4)
             if draws.chance(0.25):
                 self.features.add("having")
-                suffix += f" HAVING count({self.output(scope, 0)[0]}) {draws.pick('> 1', '< 3', '= 0')}"
+                suffix += (
+                    f" HAVING count({self.output(scope, 0)[0]}) {draws.pick('> 1', '< 3', '= 0')}"
+                )
         else:
             outputs += draws.several(lambda: self.output(scope), 4)
         if form == "window":
@@ -191,7 +212,9 @@ class _Writer(Expressions):
 
     def named(self, outputs, is_placed):
         names = [self.name("c") for _ in outputs]
-        listed = ", ".join(f"{text} AS {name}" for (text, _), name in zip(outputs, names, strict=True))
+        listed = ", ".join(
+            f"{text} AS {name}" for (text, _), name in zip(outputs, names, strict=True)
+        )
         columns = [(name, kind) for (_, kind), name in zip(outputs, names, strict=True)]
         return listed, Scope(columns, [tuple(names[:2])] * is_placed)
 
@@ -211,13 +234,27 @@ class _Writer(Expressions):
         self.features.add(operator.lower())
         return f"{sides[0][0]} {operator} {sides[1][0]}", sides[0][1]
 
+    def best(self, text, scope):
+        """A limit that may cut through ties, of which only what all choices share is kept."""
+        self.features.add("limit through ties")
+        name, kind = self.draws.pick(*reversed(scope.columns))
+        if self.draws.chance(0.25):
+            counted = f"count(*) AS {name} FROM ({text}{self.limit()}) {self.name('t')}"
+            return f"SELECT {counted}", Scope([(name, "int")])
+        text += f" ORDER BY {self.direction(name)}{self.limit()}"
+        return f"SELECT {name} FROM ({text}) {self.name('t')}", Scope([(name, kind)])
+
     def key(self, scope):
         text, kind = self.output(scope, 1)
         return (text, kind) if any(column in text for column, _ in scope.columns) else None
 
     def aggregate(self, scope):
         draws, (value, kind) = self.draws, self.output(scope, 1)
-        forms = [("count(*)", "int"), (f"count({value})", "int"), (f"count(DISTINCT {value})", "int")]
+        forms = [
+            ("count(*)", "int"),
+            (f"count({value})", "int"),
+            (f"count(DISTINCT {value})", "int"),
+        ]
         if kind == "bool":
             forms += [(f"bool_and({value})", kind), (f"bool_or({value})", kind)]
         else:
@@ -229,6 +266,9 @@ class _Writer(Expressions):
             forms += [(f"median({value})", kind)] * 2
             forms += [(f"{name}({value})", "fuzzy") for name in ("var_samp", "var_pop", "stddev")]
             forms += [(f"covar_pop({value}, {self.value(scope, kind, 0)})", "fuzzy")]
+        order = f"({value} ORDER BY {self.direction(value)})"
+        if value in scope.of(kind):
+            forms += [(draws.pick("first_value", "last_value") + order, kind)]
         if scope.positions:
             forms += [(f"{draws.pick('min', 'avg', 'max')}({self.separation(scope)})", "fuzzy")]
         text, kind = draws.pick(*forms)
