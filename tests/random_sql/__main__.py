@@ -47,10 +47,8 @@ def main():
     for name, count in sorted(tally.items()):
         print(f"{count:8} {name}")
     if faults:
-        print(
-            f"{len(faults.kills)} kills and {len(faults.pauses)} pauses in {faults.outages} outages,"
-        )
-        print(f"of which {len(faults.excesses)} were beyond the promise")
+        print(f"{len(faults.kills)} kills and {len(faults.pauses)} pauses")
+        print(f"{faults.outages} outages, of which {len(faults.excesses)} were beyond the promise")
     print(f"{len(failures)} failures")
     return bool(failures)
 

@@ -13,8 +13,8 @@ def run(sky, world, seeds, threads=3, faults=None, patience_s=60, shrink_s=0):
     tally, failures, seen, lock = Counter(), [], set(), threading.Lock()
 
     def check(checker, seed):
-        statement = checker.statement(seed)
-        allow_partial = seed % 5 > 0 and faults is not None and faults.is_excessive
+        allow_partial = seed % 3 > 0 and faults is not None and faults.is_excessive
+        statement = checker.statement(seed, is_plain=allow_partial and seed % 3 == 1)
         verdict = checker.check(statement, seed, allow_partial)
         is_excused = (
             faults and verdict.calls and faults.excuses(verdict.calls[0][0], verdict.calls[-1][1])
@@ -37,7 +37,7 @@ def run(sky, world, seeds, threads=3, faults=None, patience_s=60, shrink_s=0):
                 ):
                     tally[f"under {name}: {verdict.kind}"] += 1
         if is_failure:
-            if shrink_s and is_new and verdict.kind in ("wrong", "failed"):
+            if shrink_s and is_new and not allow_partial and verdict.kind in ("wrong", "failed"):
                 simpler = checker.simplest(seed, verdict, shrink_s)
                 if (again := checker.check(simpler, seed)).kind == verdict.kind:
                     statement, verdict = simpler, again

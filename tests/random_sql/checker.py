@@ -14,7 +14,7 @@ import numpy as np
 import skyweave
 from tests.random_sql.draws import Draws, shrink
 from tests.random_sql.oracle import NoAnswer, Oracle, deepest_cell, in_ranges, rows_of
-from tests.random_sql.statements import MOVES, generate
+from tests.random_sql.statements import MOVES, generate, generate_plain
 
 TIMEOUT_S = 120
 # The refusals that docs/sql.md announces.
@@ -84,8 +84,8 @@ class Checker:
     def __init__(self, sky, world, patience_s=60):
         self.sky, self.world, self.oracle = sky, world, Oracle(patience_s)
 
-    def statement(self, seed):
-        return generate(Draws(seed), self.world)
+    def statement(self, seed, is_plain=False):
+        return (generate_plain if is_plain else generate)(Draws(seed), self.world)
 
     def check(self, statement, seed, allow_partial=False):
         verdict = Verdict()

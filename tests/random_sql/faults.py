@@ -9,7 +9,7 @@ from tests.local_cluster import eventually
 
 
 class Faults:
-    """Breaks things for the length of a `with` block. Every `excess_every`th outage is too large."""
+    """Breaks things during a `with` block. Every `excess_every`th outage is too large."""
 
     def __init__(self, cluster, seed, excess_every):
         self.cluster, self.random, self.excess_every = cluster, random.Random(seed), excess_every

@@ -44,6 +44,15 @@ def generate(draws, world):
     return Statement(prefix + text, snapshot, writer.features, is_ordered, any_rows)
 
 
+def generate_plain(draws, world):
+    """One that is likely to be allowed a partial answer."""
+    others = {"group", "distinct", "window", "set", "order", "limit", "3 tables", "equality join"}
+    while True:
+        statement = generate(draws, world)
+        if not statement.features & others:
+            return statement
+
+
 class _Writer(Expressions):
     def __init__(self, *arguments):
         super().__init__(*arguments)
@@ -129,8 +138,14 @@ class _Writer(Expressions):
             self.features |= {f"{how.lower()} join", f"{joins + 1} tables"}
             if how == "CROSS":
                 text, terms = f"{text} CROSS JOIN {other}", terms + link
+            elif is_outermost and joins == 1 and "(" not in text + other and self.is_using():
+                text = f"{text} {how} JOIN {other} USING (n, band)"
+                scope = Scope([("n", "int"), ("band", "text")]) + scope
             else:
                 text = f"{text} {how} JOIN {other} ON {' AND '.join(link)}"
+            if how in ("LEFT", "RIGHT", "FULL") and draws.chance(0.25):
+                lacking, _ = draws.pick(*draws.pick(added, scope).columns)
+                terms.append(f"({lacking} IS NULL OR {self.condition(scope + added, 0)})")
             scope += added
         while draws.chance(0.35):
             terms.append(self.condition(scope, 2))
@@ -140,6 +155,11 @@ class _Writer(Expressions):
                 self.features.add("subquery under OR")
                 terms[-1] = f"({terms[-1]} OR {self.condition(scope, 0)})"
         return text, terms, scope
+
+    def is_using(self):
+        is_using = not self.common and self.draws.chance(0.07)
+        self.features |= {"using"} if is_using else set()
+        return is_using
 
     def nested(self, outer, depth):
         """A condition with a subquery in it."""
@@ -204,7 +224,7 @@ class _Writer(Expressions):
         if form == "plain" and scope.positions and draws.chance(0.25):
             outputs.append((self.separation(scope), "fuzzy"))
         listed, result = self.named(outputs, bool(positions))
-        if form == "plain" and is_outermost and draws.chance(0.1):
+        if form == "plain" and is_outermost and "USING" not in source and draws.chance(0.1):
             listed, result = "*", Scope([("*", "fuzzy")])
         where = f" WHERE {' AND '.join(terms)}" if terms else ""
         distinct = "DISTINCT " * (form == "distinct")
