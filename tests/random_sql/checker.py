@@ -124,7 +124,16 @@ class Checker:
             if not allow_partial:
                 raise Wrong("a partial answer that was not allowed")
             return self._check_partial(statement, self.sky.explain(text, **asked), result, found)
-        compare(found, expected, statement.is_ordered, statement.any_rows)
+        try:
+            compare(found, expected, statement.is_ordered, statement.any_rows)
+        except Wrong as error:
+            # DuckDB's optimizer has been seen to lose a LIMIT. Its slow, literal plan decides.
+            try:
+                expected = self.oracle.literal_rows(statement.text, snapshot.tables)
+            except NoAnswer:
+                raise error from None
+            compare(found, expected, statement.is_ordered, statement.any_rows)
+            verdict.checks.add("a mistake by DuckDB's optimizer")
         if at not in (None, result.version):
             raise Wrong(f"version {result.version} for {at}")
         if table.schema != result.schema:

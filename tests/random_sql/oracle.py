@@ -107,6 +107,13 @@ class Oracle:
 
         self.database.create_function(name, call, arguments, result, type="arrow")
 
+    def literal_rows(self, text, tables):
+        self.database.execute("PRAGMA disable_optimizer")
+        try:
+            return self.rows(text, tables)
+        finally:
+            self.database.execute("PRAGMA enable_optimizer")
+
     def rows(self, text, tables):
         for name, table in tables.items():
             if name.lower() in text.lower() and table is not self.loaded.get(name):
