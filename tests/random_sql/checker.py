@@ -17,10 +17,12 @@ from tests.random_sql.oracle import NoAnswer, Oracle, deepest_cell, in_ranges, r
 from tests.random_sql.statements import MOVES, generate, generate_plain
 
 TIMEOUT_S = 120
-# The refusals that docs/sql.md announces.
-DOCUMENTED = re.compile(
-    r"partial answer|working.memory|pairs.*equality|equality.*pairs|at most \d+ "
-)
+# The refusals that docs/sql.md announces, and the feature that earns each.
+DOCUMENTED = {
+    "a partial answer to this statement": "allow_partial",
+    "there is no INTERSECT ALL or EXCEPT ALL": "counted set operation",
+    "an outer join cannot be NATURAL or have USING": "outer join with USING",
+}
 
 
 @dataclass
@@ -89,6 +91,7 @@ class Checker:
 
     def check(self, statement, seed, allow_partial=False):
         verdict = Verdict()
+        features = statement.features | ({"allow_partial"} if allow_partial else set())
         try:
             self._check(statement, random.Random(seed).getrandbits(30), allow_partial, verdict)
         except NoAnswer as error:
@@ -99,7 +102,9 @@ class Checker:
             verdict.kind, verdict.detail = "failed", f"{type(error).__name__}: {error}"
             if isinstance(error, skyweave.Unavailable | skyweave.OutcomeUnknown):
                 verdict.kind = "unavailable"
-            elif isinstance(error, skyweave.InvalidInput) and DOCUMENTED.search(str(error)):
+            elif isinstance(error, skyweave.InvalidInput) and any(
+                words in str(error) and feature in features for words, feature in DOCUMENTED.items()
+            ):
                 verdict.kind = "refused"
         return verdict
 

@@ -1,9 +1,10 @@
 """Random statements, composed recursively. Each has just one right answer."""
 
 import itertools
+import re
 from dataclasses import dataclass
 
-from tests.random_sql.expressions import Expressions, Scope, double
+from tests.random_sql.expressions import COMPARISONS, Expressions, Scope, double
 from tests.random_sql.world import COLUMNS, Snapshot
 
 EXACT = ("int", "real", "text", "bool", "wild", "key", "angle", "divisor", "code")
@@ -138,7 +139,13 @@ class _Writer(Expressions):
             self.features |= {f"{how.lower()} join", f"{joins + 1} tables"}
             if how == "CROSS":
                 text, terms = f"{text} CROSS JOIN {other}", terms + link
-            elif is_outermost and joins == 1 and "(" not in text + other and self.is_using():
+            elif (
+                is_outermost
+                and joins == 1
+                and not re.search(r"\(|shared", text + other)
+                and draws.chance(0.04)
+            ):
+                self.features.add("USING" if how == "INNER" else "outer join with USING")
                 text = f"{text} {how} JOIN {other} USING (n, band)"
                 scope = Scope([("n", "int"), ("band", "text")]) + scope
             else:
@@ -155,11 +162,6 @@ class _Writer(Expressions):
                 self.features.add("subquery under OR")
                 terms[-1] = f"({terms[-1]} OR {self.condition(scope, 0)})"
         return text, terms, scope
-
-    def is_using(self):
-        is_using = not self.common and self.draws.chance(0.07)
-        self.features |= {"using"} if is_using else set()
-        return is_using
 
     def nested(self, outer, depth):
         """A condition with a subquery in it."""
@@ -184,6 +186,11 @@ class _Writer(Expressions):
                 best = draws.pick(best, "count(*)" if kind == "int" else best)
             return f"{value} {draws.pick('>', '<', '=')} (SELECT {best} {rest})"
         terms = [self.condition(inner)]
+        if draws.chance(0.2):
+            self.features.add("ANY or ALL")
+            test = f"{draws.pick(*COMPARISONS)} {draws.pick('ANY', 'ALL')}"
+            terms = self.link(outer, inner) if draws.chance(0.4) else terms
+            return f"{value} {test} (SELECT {theirs} FROM {table} WHERE {' AND '.join(terms)})"
         if draws.chance(0.3):
             self.features.add(f"correlated {negation.lower()}in")
             terms = self.link(outer, inner)
@@ -221,6 +228,9 @@ class _Writer(Expressions):
             outputs += draws.several(lambda: self.output(scope), 4)
         if form == "window":
             outputs += draws.several(lambda: self.window(scope), 2)
+        if form == "plain" and draws.chance(0.07):
+            self.features.add("subquery in the select list")
+            outputs.append((f"({self.nested(scope, 0)})", "bool"))
         if form == "plain" and scope.positions and draws.chance(0.25):
             outputs.append((self.separation(scope), "fuzzy"))
         listed, result = self.named(outputs, bool(positions))
@@ -249,8 +259,10 @@ class _Writer(Expressions):
             listed, result = self.named(outputs, is_placed)
             where = f" WHERE {' AND '.join(terms)}" if terms else ""
             sides.append((f"SELECT {listed} FROM {source}{where}", result))
-        operators = ["UNION ALL", "UNION ALL", "UNION", "INTERSECT", "EXCEPT"]
-        operator = draws.pick(*operators, "INTERSECT ALL", "EXCEPT ALL")
+        operator = draws.pick("UNION ALL", "UNION ALL", "UNION", "INTERSECT", "EXCEPT")
+        if "UNION" not in operator and draws.chance(0.05):
+            self.features.add("counted set operation")
+            operator += " ALL"
         self.features.add(operator.lower())
         return f"{sides[0][0]} {operator} {sides[1][0]}", sides[0][1]
 
