@@ -22,6 +22,7 @@ DOCUMENTED = {
     "a partial answer to this statement": "allow_partial",
     "there is no INTERSECT ALL or EXCEPT ALL": "counted set operation",
     "an outer join cannot be NATURAL or have USING": "outer join with USING",
+    "which a UNION or a CASE makes of several types": "nested",
 }
 
 

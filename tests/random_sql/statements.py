@@ -168,6 +168,7 @@ class _Writer(Expressions):
         draws, (table, inner) = self.draws, self.table(depth)
         form, negation = draws.pick("exists", "exists", "in", "scalar"), draws.pick("", "NOT ")
         self.features.add(f"{negation.lower()}{form}" if form != "scalar" else "scalar subquery")
+        self.features.add("nested")
         if form == "exists":
             link = " AND ".join(self.link(outer, inner))
             return f"{negation}EXISTS (SELECT 1 FROM {table} WHERE {link})"
