@@ -13,6 +13,7 @@ from tests.audit import checker, report
 from tests.audit.chores import BACK_UPS, EXPIRIES
 from tests.audit.console import Console
 from tests.audit.faults import FAULTS
+from tests.audit.floods import FLOODS
 from tests.audit.full_disks import FULL_DISKS
 from tests.audit.partitions import PARTITIONS
 from tests.audit.run import run_local, run_on_small_disks, run_partitioned
@@ -65,6 +66,7 @@ def main():
         ("local", "every fault of processes and disks, in a seeded order", run_local, FAULTS),
         ("expiry", "versions that expire while machines fail", run_local, EXPIRIES),
         ("backup", "back-ups that are taken while machines fail", run_local, BACK_UPS),
+        ("flood", "a user who floods the cluster while machines fail", run_local, FLOODS),
         ("full", "disks that fill up; needs root", run_on_small_disks, FULL_DISKS),
         ("partitions", "every partition; needs root", run_partitioned, PARTITIONS),
     ]:

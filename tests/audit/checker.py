@@ -23,35 +23,36 @@ live       While such a fault is in full force, new batches commit and queries a
 heals      With nobody's help, health returns after every fault, a lost steward is succeeded,
            a joined node is given rows, and a drained one leaves.
 explicit   A call fails only with an error that the interface gives for it.
+
+The promises about SQL, saving and sharing are in `analyst_checker`.
 """
 
-import bisect
-import itertools
 import math
-from typing import NamedTuple
 
 import numpy as np
 
-from tests.audit import reference
-from tests.audit.history import History, grouped, has_whole_receipt
+from tests.audit import analyst_checker, reference
+from tests.audit.history import History, grouped, has_whole_receipt, may_commit, newest_version_by
 from tests.audit.record import (
     NO_ANSWER,
     PATIENT_SECONDS,
+    Cancel,
+    Discard,
     Drop,
     Expire,
     Ingest,
+    Listing,
     Lookup,
+    Prepare,
     Query,
+    Reread,
     Retract,
+    Save,
+    Select,
+    Violation,
 )
 
 EXPIRY_SECONDS = 2
-
-
-class Violation(NamedTuple):
-    promise: str
-    detail: str
-    call: object = None
 
 
 def check(record):
@@ -107,8 +108,7 @@ def durable(_, history):
 
 def fresh(record, history):
     receipts = list(filter(has_whole_receipt, record.calls))
-    removals = [call for call in record.only(Retract | Drop) if call.error is None]
-    newest_by = _newest_by(receipts + removals)
+    newest_by = history.newest_change_by
     receipts = grouped(receipts, lambda call: call.catalog)
     for query in record.only(Query):
         question = query.question
@@ -131,6 +131,8 @@ def ordered(record, history):
     ]
     versions = [batch.version for batch in history.batches.values()]
     versions += [version for version, _ in removals]
+    versions += [call.version for call in history.saves.values()]
+    versions += [call.version for call in record.only(Discard) if call.error is None]
     if len(set(versions)) < len(versions):
         yield Violation("ordered", "two changes share a version")
     parts = [
@@ -138,9 +140,9 @@ def ordered(record, history):
         for key, batch in history.batches.items()
         for taken in batch.parts.values()
     ]
-    newest_by = _newest_by(call for call in record.calls if call.version is not None)
+    newest_by = newest_version_by(call for call in record.calls if call.version is not None)
     for version, calls in parts + removals:
-        first = min(filter(_may_commit, calls), key=lambda call: call.began)
+        first = min(filter(may_commit, calls), key=lambda call: call.began)
         if newest_by(first.began) >= version:
             yield Violation("ordered", f"version {version} had already passed", first)
 
@@ -172,7 +174,7 @@ def settled(_, history):
             sendings = _sendings(history, key, taken)
             for call in sendings:
                 # What overlaps or follows a refusal may commit, unless a receipt came before it.
-                is_open = any(_may_commit(each) and each.ended > call.began for each in sendings)
+                is_open = any(may_commit(each) and each.ended > call.began for each in sendings)
                 was_taken = any(each.error is None and each.ended < call.began for each in sendings)
                 if call.error == "Unavailable" and (was_taken or not is_open):
                     yield Violation("settled", f"it committed at version {batch.version}", call)
@@ -261,6 +263,13 @@ def explicit(record, _):
         Expire: ("Unavailable", "OutcomeUnknown"),
         Lookup: ("Unavailable", "NotFound"),
         Query: ("Unavailable", "NotFound"),
+        Select: ("Unavailable", "NotFound", "Cancelled"),
+        Listing: ("Unavailable",),
+        Cancel: ("Unavailable", "NotFound"),
+        Prepare: ("Unavailable", "NotFound"),
+        Save: ("Unavailable", "OutcomeUnknown", "Conflict", "NotFound"),
+        Reread: ("Unavailable", "NotFound"),
+        Discard: ("Unavailable", "OutcomeUnknown", "NotFound"),
     }
     for call in record.calls:
         if call.error and call.error not in allowed[type(call)]:
@@ -270,18 +279,6 @@ def explicit(record, _):
 def _sendings(history, key, taken):
     calls = history.calls_by_key[key]
     return [call for call in calls if isinstance(call, Ingest) and call.rows is taken.rows]
-
-
-def _may_commit(call):
-    return call.error in (None, "OutcomeUnknown")
-
-
-def _newest_by(calls):
-    """A function from an instant to the highest version that these calls had returned before it."""
-    calls = sorted(calls, key=lambda call: call.ended)
-    ends = [call.ended for call in calls]
-    newest = [0, *itertools.accumulate((call.version for call in calls), max)]
-    return lambda instant: newest[bisect.bisect_left(ends, instant)]
 
 
 def _must_find(history, receipts, query, catalog):
@@ -302,7 +299,7 @@ def _is_excused(record, call):
 
 def _was_cut(record, call):
     """Rows that a caller already holds cannot be taken back, so their stream cannot start again."""
-    has_begun = isinstance(call, Query) and call.fragment is not None
+    has_begun = isinstance(call, Query | Select) and call.fragment is not None
     return has_begun and any(blow.overlaps(call) for blow in record.gateway_blows)
 
 
@@ -323,4 +320,5 @@ CHECKS = [
     live,
     heals,
     explicit,
+    *analyst_checker.CHECKS,
 ]

@@ -11,8 +11,10 @@ from dataclasses import replace
 from functools import partial
 
 import skyweave
+from tests.audit.analyst_recorder import AnalystRecorder
+from tests.audit.analysts import KEPT
 from tests.audit.faults import FAULTS
-from tests.audit.record import Ingest, Query, Question, Record
+from tests.audit.record import Ingest, Query, Question, Record, Save
 from tests.audit.recorder import Recorder
 from tests.audit.workload import MARGIN_ARCSEC
 
@@ -54,10 +56,12 @@ def back_up(nemesis):
         at = f"--at={json.loads(done.stdout)['version']}"
         line = [console.binary, "restore", vault, at, "--store", f"{folder}/store"]
         subprocess.run(line, check=True, capture_output=True)
-        restored = Recorder(skyweave.open(f"{folder}/store"), Record())
+        restored = AnalystRecorder(skyweave.open(f"{folder}/store"), Record())
         catalogs = {call.catalog for call in nemesis.record.only(Ingest)}
         questions = [Question("optical", "infrared", MARGIN_ARCSEC), *map(Question, catalogs)]
         nemesis.record.calls += [replace(restored.ask(each), **times) for each in questions]
+        for name in {call.name for call in nemesis.record.only(Save) if KEPT in call.name}:
+            nemesis.record.calls.append(replace(restored.reread(name=name), **times))
 
 
 def meanwhile(chore, fault, nemesis):

@@ -2,7 +2,7 @@
 
 import json
 import subprocess
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import skyweave
@@ -17,6 +17,12 @@ class Console:
     url: str
     token: str
     authority: Path | None = None
+    secrets: Path | None = None
+
+    def of_reader(self, user):
+        """The cluster as a user reaches it who may only read. It takes `secrets`."""
+        line = [self.binary, "token", "--secrets", self.secrets, "--user", user, "--rights=read"]
+        return replace(self, token=subprocess.check_output(line, text=True).strip())
 
     def connect(self):
         return skyweave.connect(self.url, token=self.token, authority=self.authority)

@@ -65,7 +65,7 @@ class Deployment:
         line = [self.binary, "token", "--secrets", secrets, "--user=audit", "--rights=admin"]
         token = subprocess.check_output(line, text=True).strip()
         url = f"grpc+tls://{self._addresses('gateway')}"
-        return Console(self.binary, url, token, secrets / "authority.pem")
+        return Console(self.binary, url, token, secrets / "authority.pem", secrets)
 
     def _addresses(self, role):
         known = (each for each in self.processes(role=role) if each is not self.newcomer)

@@ -1,17 +1,31 @@
 """The one history that a record's receipts claim: which rows came and went at which version."""
 
+import bisect
+import itertools
 import math
 from collections import defaultdict
 from dataclasses import dataclass
 
 import numpy as np
 
-from tests.audit.record import Drop, Expire, Ingest, Lookup, Query, Retract
+from tests.audit.record import Discard, Drop, Expire, Ingest, Lookup, Query, Retract, Save
 from tests.audit.rows import ROW
 
 
 def has_whole_receipt(call):
     return isinstance(call, Lookup) and call.version is not None and call.parts_awaited == 0
+
+
+def may_commit(call):
+    return call.error in (None, "OutcomeUnknown")
+
+
+def newest_version_by(calls):
+    """A function from an instant to the highest version that these calls had returned before it."""
+    calls = sorted(calls, key=lambda call: call.ended)
+    ends = [call.ended for call in calls]
+    newest = [0, *itertools.accumulate((call.version for call in calls), max)]
+    return lambda instant: newest[bisect.bisect_left(ends, instant)]
 
 
 def grouped(calls, key):
@@ -37,6 +51,10 @@ class History:
         self.retracts_by_key = grouped(record.only(Retract), lambda call: call.batch)
         self.drops_by_life = grouped(record.only(Drop), lambda call: (call.catalog, call.life))
         self.expiries = [call for call in record.only(Expire) if call.error != "Unavailable"]
+        self.saves = {call.table: call for call in reversed(record.only(Save)) if not call.error}
+        changes = [call for call in record.only(Retract | Drop | Save | Discard) if not call.error]
+        receipts = filter(has_whole_receipt, record.calls)
+        self.newest_change_by = newest_version_by([*changes, *receipts])
         self.batches = {}
         for key, calls in self.calls_by_key.items():
             if receipt := next(filter(has_whole_receipt, calls), None):
@@ -81,6 +99,13 @@ class History:
         keys = [key for key in self._keys_by_catalog[life[0]] if key[:2] == life]
         versions = (max(self.batches[key].version, self.retracted.get(key, 0)) for key in keys)
         return max(versions, default=0)
+
+    def last_change_by(self, catalog, version):
+        """The version from which a catalog that is never dropped had been as it was then."""
+        keys = self._living_keys(catalog, version)
+        changes = [self.batches[key].version for key in keys]
+        changes += [self.retracted[key] for key in keys if key in self.retracted]
+        return max((each for each in changes if each <= version), default=0)
 
     def _living_keys(self, catalog, version):
         return [

@@ -5,9 +5,19 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+from tests.audit.analysts import Analyst
 from tests.audit.history import History
 from tests.audit.nemesis import Stuck
-from tests.audit.record import NO_ANSWER, PATIENT_SECONDS, Drop, Ingest, Question, Retract, Wait
+from tests.audit.record import (
+    NO_ANSWER,
+    PATIENT_SECONDS,
+    Drop,
+    Ingest,
+    Question,
+    Retract,
+    Save,
+    Wait,
+)
 from tests.audit.recorder import Recorder
 from tests.audit.rows import Universe
 from tests.audit.workload import MARGIN_ARCSEC, Client, Survey
@@ -15,6 +25,7 @@ from tests.audit.workload import MARGIN_ARCSEC, Client, Survey
 ROLES = [Client.write] * 4 + [Client.read] * 4 + [Client.draft]
 # Patient clients sit a disaster out, so it takes hasty ones to meet refusals.
 HASTES = [0, 0.4, 0.4, 1] * 2 + [0.4]
+ANALYSTS = [(Analyst.select, 0), (Analyst.select, 0.6), (Analyst.save, 0), (Analyst.save, 0.7)]
 REST_SECONDS = 0.1
 ROUNDS_UNDER_A_FAULT = 5
 
@@ -22,8 +33,8 @@ ROUNDS_UNDER_A_FAULT = 5
 class Load:
     """The clients work for the length of a `with` block."""
 
-    def __init__(self, connect, record, random, prefix="", rest_seconds=REST_SECONDS):
-        self.record, self.rest_seconds = record, rest_seconds
+    def __init__(self, console, record, random, prefix="", rest_seconds=REST_SECONDS):
+        self.record, self.rest_seconds, connect = record, rest_seconds, console.connect
         self.survey, self.recorder = Survey(Universe(random), prefix), Recorder(connect(), record)
         self.clients = []
         for number, generator in enumerate(random.spawn(len(ROLES))):
@@ -32,12 +43,22 @@ class Load:
             self.clients.append(
                 Client(f"client_{number}", recorder, self.survey, generator, HASTES[number])
             )
+        # Other users need tokens, which only a cluster's secrets can make.
+        analysts = ANALYSTS + [(Analyst.interrupt, 0.2)] * (console.secrets is not None)
+        self.analysts = [
+            Analyst(f"analyst_{number}", console, record, self.survey, generator.spawn(1)[0], haste)
+            for number, (_, haste) in enumerate(analysts)
+        ]
+        self.clients += self.analysts
+        self.roles = ROLES + [role for role, _ in analysts]
 
     def __enter__(self):
         self.clients[0].found()
-        self._stop, self._pool = threading.Event(), ThreadPoolExecutor(len(ROLES))
+        self.analysts[0].found()
+        self._stop, self._pool = threading.Event(), ThreadPoolExecutor(len(self.roles))
         self._workers = [
-            self._pool.submit(self._work, *each) for each in zip(self.clients, ROLES, strict=True)
+            self._pool.submit(self._work, *each)
+            for each in zip(self.clients, self.roles, strict=True)
         ]
         return self
 
@@ -54,7 +75,11 @@ class Load:
 
     def await_progress(self, rounds=ROUNDS_UNDER_A_FAULT):
         """So that a call cannot pass merely by outlasting the fault."""
-        goals = [client.rounds + rounds for client in self.clients]
+        # An analyst's round is several calls, and large ones.
+        goals = [
+            each.rounds + (rounds // 2 if each in self.analysts else rounds)
+            for each in self.clients
+        ]
         began = time.monotonic()
         for client, worker, goal in zip(self.clients, self._workers, goals, strict=True):
             while client.rounds < goal:
@@ -93,6 +118,16 @@ class Load:
         ]
         _until_one_fails(lookups + [partial(recorder.ask, each) for each in edges], len(ROLES))
         _until_one_fails([partial(recorder.ask, each) for each in wholes], 1)
+        self._read_saved()
+
+    def _read_saved(self):
+        for analyst in self.analysts:
+            analyst.settle_doubts()
+        lives = {call.name: call.life for call in self.record.only(Save)}
+        lives.pop(self.survey.optical, None)
+        reread = self.analysts[0].recorder.reread
+        rereads = [partial(reread, name=name, life=life) for name, life in lives.items()]
+        _until_one_fails(rereads, len(ROLES))
 
     def _settle_removals(self):
         """Only sending it again tells whether a retraction or a drop in doubt took effect."""

@@ -2,11 +2,16 @@
 
 import math
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 
+from tests.audit.digests import Digest
+from tests.audit.statements import Statement
+
 PATIENT_SECONDS = 60
 NO_ANSWER = ("Unavailable", "OutcomeUnknown")
+FLOODER = "flooder"
 
 
 @dataclass(frozen=True)
@@ -96,6 +101,70 @@ class Query(Call):
     missing: list[tuple[int, int]] | None = None
     # What a stream had handed to its caller when it raised, if it had begun.
     fragment: np.ndarray | None = None
+
+
+@dataclass(kw_only=True)
+class Select(Call):
+    """With neither an error nor an answer, its reader walked away. The operator has no `user`."""
+
+    statement: Statement
+    user: str | None = None
+    is_by_flight: bool = False
+    answer: Digest | None = None
+    # The fingerprints of a stream's first rows.
+    fragment: np.ndarray | None = None
+
+
+@dataclass(kw_only=True)
+class Listing(Call):
+    user: str
+    owners: dict[str, str] = field(default_factory=dict)
+
+
+@dataclass(kw_only=True)
+class Cancel(Call):
+    user: str
+    id: str
+    owner: str
+
+
+@dataclass(kw_only=True)
+class Prepare(Call):
+    """The making of a result that is to be saved."""
+
+    source: Question | Statement
+
+
+@dataclass(kw_only=True)
+class OnSaved(Call):
+    name: str
+    life: int = 0
+
+    @property
+    def table(self):
+        return self.name, self.life
+
+
+@dataclass(kw_only=True)
+class Save(OnSaved):
+    prepared: Prepare
+
+
+@dataclass(kw_only=True)
+class Reread(OnSaved):
+    at: int | None = None
+    answer: Digest | None = None
+
+
+@dataclass(kw_only=True)
+class Discard(OnSaved):
+    """The drop of a saved table."""
+
+
+class Violation(NamedTuple):
+    promise: str
+    detail: str
+    call: Call | None = None
 
 
 @dataclass

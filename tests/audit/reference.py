@@ -40,7 +40,7 @@ def _nearest(pairs, k, side="left_id", other="right_id"):
     return pairs[np.arange(len(pairs)) - np.searchsorted(pairs[side], pairs[side]) < k]
 
 
-def _selected(rows, cone, missing):
+def selected(rows, cone, missing):
     if cone:
         offsets = vectors(rows["ra"], rows["dec"]) - vectors(*cone[:2])
         rows = rows[np.linalg.norm(offsets, axis=1) <= _chord(cone[2])]
@@ -51,22 +51,22 @@ def _selected(rows, cone, missing):
 
 
 def answer(question, left, right, missing):
-    selected = _selected(left, question.cone, missing)
+    chosen = selected(left, question.cone, missing)
     if question.right is None:
-        return selected
+        return chosen
     if question.find == "mutual":
         pairs = pairs_within(left, right, question.radius_arcsec)
         pairs = np.intersect1d(_nearest(pairs, 1), _nearest(pairs, 1, "right_id", "left_id"))
-        pairs = pairs[np.isin(pairs["left_id"], selected["id"])]
+        pairs = pairs[np.isin(pairs["left_id"], chosen["id"])]
     else:
-        pairs = pairs_within(selected, right, question.radius_arcsec)
+        pairs = pairs_within(chosen, right, question.radius_arcsec)
     if question.find == "nearest":
         pairs = _nearest(pairs, question.k)
     elif isinstance(question.left, str) and question.left == question.right:
         pairs = once_each(pairs)
     if question.keep == "matched":
         return pairs
-    lone_ids = np.setdiff1d(selected["id"], pairs["left_id"])
+    lone_ids = np.setdiff1d(chosen["id"], pairs["left_id"])
     lone = np.full(len(lone_ids), NO_PARTNER, PAIR)
     lone["left_id"] = lone_ids
     return lone if question.keep == "unmatched" else np.concatenate([pairs, lone])

@@ -4,13 +4,32 @@ from collections import Counter
 from dataclasses import replace
 
 from tests.audit.history import grouped
-from tests.audit.record import PATIENT_SECONDS, Expire, Ingest, OnBatch, Query
+from tests.audit.record import (
+    PATIENT_SECONDS,
+    Cancel,
+    Expire,
+    Ingest,
+    Listing,
+    OnBatch,
+    OnSaved,
+    Prepare,
+    Query,
+    Save,
+    Select,
+)
 
 
 def subject(call):
-    if isinstance(call, Query):
-        question = call.question
+    if isinstance(call, Query | Prepare):
+        question = call.question if isinstance(call, Query) else call.source
         return question if isinstance(question.left, str) else replace(question, left="a table")
+    if isinstance(call, Select):
+        return call.statement
+    if isinstance(call, Listing | Cancel):
+        return call.user
+    if isinstance(call, OnSaved):
+        source = f" from {subject(call.prepared)}" if isinstance(call, Save) else ""
+        return f"{call.name}#{call.life}{source}"
     if isinstance(call, Expire):
         return f"the versions before {call.before}"
     return f"{call.catalog}#{call.life}" + (f"/{call.key}" if isinstance(call, OnBatch) else "")
@@ -48,6 +67,10 @@ def summary(record):
 
 
 def _outcome(call):
+    if call.message.startswith("overloaded:"):
+        return "overloaded"
+    if isinstance(call, Select) and not call.error:
+        return "by Flight SQL" if call.is_by_flight else "answered" if call.answer else "abandoned"
     return call.error or ("partial" if isinstance(call, Query) and call.missing else "answered")
 
 

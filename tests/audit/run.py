@@ -8,6 +8,7 @@ from tests.audit.chores import BACK_UPS, EXPIRIES
 from tests.audit.console import Console
 from tests.audit.deployment import Deployment
 from tests.audit.faults import FAULTS
+from tests.audit.floods import FEW_PLACES, FLOODS
 from tests.audit.full_disks import FULL_DISKS, mounted
 from tests.audit.load import Load
 from tests.audit.nemesis import Nemesis, Stuck
@@ -23,13 +24,15 @@ OPTIONS = [
     "--repair-after=5",
     "--collect-after=3",
 ]
-LOCAL = FAULTS | EXPIRIES | BACK_UPS | FULL_DISKS
+LOCAL = FAULTS | EXPIRIES | BACK_UPS | FULL_DISKS | FLOODS
 
 
 def run_local(folder, seed, kinds, binary=BINARY, node_count=10):
     """The record of these faults, in this order. The seed fixes choices, but not their timing."""
-    with Cluster(folder, f"--nodes={node_count}", *OPTIONS, binary=binary) as cluster:
-        console = Console(binary, cluster.description["url"], cluster.description["token"])
+    options = OPTIONS + [FEW_PLACES] * any(kind in FLOODS for kind in kinds)
+    with Cluster(folder, f"--nodes={node_count}", *options, binary=binary) as cluster:
+        url, token = cluster.description["url"], cluster.description["token"]
+        console = Console(binary, url, token, secrets=folder / "secrets")
         return _night(cluster, console, seed, [(kind, LOCAL[kind]) for kind in kinds])
 
 
@@ -47,7 +50,7 @@ def run_partitioned(folder, seed, kinds, binary=BINARY, node_count=10):
 
 def _night(cluster, console, seed, faults):
     record, random = Record(), np.random.default_rng(seed)
-    with Load(console.connect, record, random) as load, suppress(Stuck):
+    with Load(console, record, random) as load, suppress(Stuck):
         nemesis = Nemesis(cluster, console, record, random, load.await_progress)
         for kind, fault in faults:
             nemesis.inflict(kind, fault)

@@ -5,13 +5,14 @@ import pytest
 from tests.audit import report
 from tests.audit.chores import BACK_UP_SECONDS, BACK_UPS, EXPIRIES
 from tests.audit.faults import FAULTS
+from tests.audit.floods import FLOODS
 from tests.audit.nights import NIGHTS
-from tests.audit.record import Drop, Ingest, Lookup, Query, Retract
+from tests.audit.record import Drop, Ingest, Lookup, Query, Reread, Retract, Save, Select
 
 
 def test_the_nights_meet_every_fault():
     kinds = {kind for kinds in NIGHTS.values() for kind in kinds}
-    assert kinds - EXPIRIES.keys() - BACK_UPS.keys() == FAULTS.keys()
+    assert kinds - EXPIRIES.keys() - BACK_UPS.keys() - FLOODS.keys() == FAULTS.keys()
 
 
 @pytest.mark.parametrize("name", NIGHTS)
@@ -20,7 +21,7 @@ def test_no_promise_is_broken_while_machines_fail(nights, name):
     print(*report.summary(record), sep="\n")
     assert violations == []
     assert {fault.kind for fault in record.faults} == set(NIGHTS[name])
-    for kind in (Retract, Drop):
+    for kind in (Retract, Drop, Select, Save, Reread):
         assert any(call.error is None for call in record.only(kind))
 
 

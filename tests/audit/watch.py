@@ -33,7 +33,7 @@ def watch(console, seed, seconds, healing_seconds, is_promised):
         f"audit_{uuid.uuid4().hex[:8]}_",
         max(REST_SECONDS, seconds / MOST_ROUNDS),
     )
-    load = Load(console.connect, record, random, prefix, rest_seconds)
+    load = Load(console, record, random, prefix, rest_seconds)
     fault = Fault(CAUSE, [], is_promised, time.monotonic())
     record.faults.append(fault)
     record.gateway_blows.append(fault)

@@ -26,6 +26,8 @@ class Survey:
 
     def __post_init__(self):
         self.optical, self.infrared = f"{self.prefix}optical", f"{self.prefix}infrared"
+        # It never grows, so that its widest matches cost the same all night.
+        self.plates = f"{self.prefix}plates"
 
 
 class Client:
@@ -40,10 +42,13 @@ class Client:
     def found(self):
         """Loads the catalogs that visits are matched with."""
         for catalog in (self.survey.optical, self.survey.infrared):
-            rows = self.universe.observe(self.random, 3000)
-            call = self._insist(self.recorder.ingest, catalog=catalog, key="first", rows=rows)[-1]
-            if call.error:
-                raise RuntimeError(f"{catalog} could not be loaded: {call.message}")
+            self._found(catalog, 3000)
+
+    def _found(self, catalog, row_count):
+        rows = self.universe.observe(self.random, row_count)
+        call = self._insist(self.recorder.ingest, catalog=catalog, key="first", rows=rows)[-1]
+        if call.error:
+            raise RuntimeError(f"{catalog} could not be loaded: {call.message}")
 
     def write(self):
         rare = [self._resend, self._reuse_key, self._race, self._load, self._retract]

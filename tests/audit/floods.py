@@ -1,0 +1,31 @@
+"""One user who asks for far more than a share, and reads slowly, while machines fail."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from tests.audit.analyst_recorder import AnalystRecorder
+from tests.audit.analysts import WIDEST_ARCSEC
+from tests.audit.chores import meanwhile
+from tests.audit.faults import FAULTS
+from tests.audit.record import FLOODER
+from tests.audit.statements import Statement
+
+# Each of five gateways then has six places for one user's large queries.
+FEW_PLACES = "--queries=18"
+STREAMS, STALL_SECONDS, TIMEOUT_SECONDS = 60, 4, 3
+KINDS = ["kill a rack and a node", "pause a gateway", "wipe a rack", "kill most nodes"]
+
+
+def flood(nemesis):
+    sky = nemesis.console.of_reader(FLOODER).connect()
+    recorder = AnalystRecorder(sky, nemesis.record, FLOODER)
+    statement = Statement("pairs", "plates", "plates", WIDEST_ARCSEC)
+    stall = partial(time.sleep, STALL_SECONDS)
+    with ThreadPoolExecutor(STREAMS) as pool:
+        ask = partial(recorder.stream, statement, stall, timeout_seconds=TIMEOUT_SECONDS)
+        for stream in [pool.submit(ask) for _ in range(STREAMS)]:
+            stream.result()
+
+
+FLOODS = {f"flood, and {kind}": partial(meanwhile, flood, FAULTS[kind]) for kind in KINDS}
