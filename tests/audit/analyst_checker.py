@@ -130,10 +130,9 @@ def private(record, _):
 
 
 def fair(record, _):
-    floods = [call for call in record.only(Select) if call.user == FLOODER]
-    for call in record.calls:
-        is_refused = call.message.startswith("overloaded:") and FLOODER in call.message
-        if is_refused and not any(call is each for each in floods):
+    """The operator's many clients may fill a share of their own, but no other user can."""
+    for call in record.only(Select):
+        if call.message.startswith("overloaded:") and call.user not in (None, FLOODER):
             yield Violation("fair", "it was refused for another user's load", call)
 
 

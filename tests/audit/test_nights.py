@@ -34,6 +34,16 @@ def test_gateways_are_struck_with_commits_under_way(nights):
                 assert any(map(blow.overlaps, record.only(Ingest)))
 
 
+def test_the_analysts_meet_what_they_are_there_for(nights):
+    records = [night.result().record for night in nights.values()]
+    selects = [call for record in records for call in record.only(Select)]
+    assert any(call.is_by_flight and call.answer for call in selects)
+    assert any(call.error == "Cancelled" for call in selects)
+    assert any(call.message.startswith("overloaded:") for call in selects)
+    errors = {call.error for record in records for call in record.only(Save)}
+    assert errors >= {None, "Conflict", "OutcomeUnknown"}
+
+
 def test_the_chores_get_done(nights):
     expiry, back_ups = (nights[name].result().record for name in ("expiry", "back-ups"))
     assert any(call.is_expired for call in expiry.only(Lookup))
