@@ -1,6 +1,7 @@
 """Asks through the stock ADBC driver, which knows one gateway at a time."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 from adbc_driver_flightsql import ConnectionOptions, DatabaseOptions, connect
@@ -10,6 +11,7 @@ import skyweave
 
 # A frozen gateway is told from a slow one only by waiting, so each round waits twice as long.
 FIRST_ATTEMPT_SECONDS = 2
+ABANDONED_ATTEMPTS = 32
 PASSING_CODES = ["Unavailable", "DeadlineExceeded"]
 
 
@@ -18,6 +20,8 @@ class Flight:
         scheme, gateways = console.url.split("://")
         self.urls = [f"{scheme}://{gateway}" for gateway in gateways.split(",")]
         self.options = {DatabaseOptions.AUTHORIZATION_HEADER.value: f"Bearer {console.token}"}
+        # The driver takes 20 s to close a connection to a frozen gateway, so it is left to it.
+        self._pool = ThreadPoolExecutor(ABANDONED_ATTEMPTS)
         if console.authority:
             self.options[DatabaseOptions.TLS_ROOT_CERTS.value] = console.authority.read_text()
 
@@ -26,8 +30,11 @@ class Flight:
         deadline, attempt_seconds = time.monotonic() + timeout_seconds, FIRST_ATTEMPT_SECONDS
         message = "no time was left"
         while (left_seconds := deadline - time.monotonic()) > 0:
+            seconds = min(left_seconds, attempt_seconds)
             try:
-                return self._ask(text, min(left_seconds, attempt_seconds))
+                return self._pool.submit(self._ask, self.urls[0], text, seconds).result(seconds + 1)
+            except TimeoutError:
+                message = "DeadlineExceeded, and the driver has not returned"
             except (Error, pa.ArrowException, OSError) as error:
                 message = str(error)
             if not any(code in message for code in PASSING_CODES):
@@ -37,11 +44,11 @@ class Flight:
             time.sleep(0.05)
         raise skyweave.Unavailable(message)
 
-    def _ask(self, text, seconds):
+    def _ask(self, url, text, seconds):
         timeouts = (ConnectionOptions.TIMEOUT_QUERY, ConnectionOptions.TIMEOUT_FETCH)
         options = self.options | {each.value: f"{seconds + 0.001:.3f}" for each in timeouts}
         with (
-            connect(self.urls[0], options) as database,
+            connect(url, options) as database,
             AdbcConnection(database) as connection,
             AdbcStatement(connection) as statement,
         ):
