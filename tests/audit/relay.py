@@ -6,6 +6,8 @@ from contextlib import suppress
 
 _PREFACE_BYTES, _FRAME_HEADER_BYTES = 24, 9
 _DATA, _HEADERS = 0, 1
+# It comes before the preface, on a connection for visits.
+_VISITS_MARK = b"!"
 
 
 class Relay:
@@ -36,7 +38,8 @@ class Relay:
             _in_background(self._answer, client, gateway)
 
     def _send(self, client, gateway):
-        gateway.sendall(client.read(_PREFACE_BYTES))
+        first = client.read(1)
+        gateway.sendall(first + client.read(_PREFACE_BYTES - (first != _VISITS_MARK)))
         while header := client.read(_FRAME_HEADER_BYTES):
             frame = header + client.read(int.from_bytes(header[:3], "big"))
             is_of_a_call = header[3] in (_DATA, _HEADERS)
