@@ -1,6 +1,7 @@
 //! A statement from its text to its replies.
 
 use std::collections::HashSet;
+use std::ops::Range;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
@@ -19,6 +20,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::{Reply, Want};
 use skyweave_query::{Task, carry, execute_paced, explain, relabel};
+use skyweave_sky::Key;
 
 use crate::cells::{CellsExec, physical_plan};
 use crate::joins::place_joins;
@@ -98,9 +100,10 @@ impl Planned {
     }
 
     /// Succeeds if leaving cells out would only leave their rows out, and change no other.
-    pub fn check_may_be_partial(&self) -> Result<()> {
-        if self.plan.is::<CellsExec>() && self.context.progress.borrow().len() == 1 {
-            return Ok(());
+    pub fn check_may_be_partial(&self, missing: &[Range<Key>]) -> Result<()> {
+        let leaf = self.plan.downcast_ref::<CellsExec>();
+        if let Some(leaf) = leaf.filter(|_| self.context.progress.borrow().len() == 1) {
+            return leaf.scan.feeds().try_for_each(|feed| feed.check_not_lost_in(missing));
         }
         Err(invalid!(
             "a partial answer to this statement could have wrong rows, and not just too few; allow one only for a plain search or match, with no aggregate, order or limit"

@@ -63,7 +63,7 @@ impl Gateway {
         };
         let look = |planned: &Planned| {
             // A stripe is a partial answer, which lacks the other stripes.
-            let may_be_striped = planned.check_may_be_partial().is_ok();
+            let may_be_striped = planned.check_may_be_partial(&[]).is_ok();
             (
                 planned.schema().clone(),
                 planned.only_task().ok().flatten().filter(|_| may_be_striped),
@@ -116,10 +116,10 @@ impl Gateway {
         let mut uploads = empty_uploads(&statement, rows.iter().map(|rows| &rows.heading))?;
         let (want, is_partial) = (run.want, run.want == Want::Survey || !run.missing.is_empty());
         let (scratch, is_saved) = (self.scratch.charged_to(ticket.clone()), run.save.is_some());
-        let leaves = self.leaves(&statement, want, run.missing, ticket).await?;
+        let leaves = self.leaves(&statement, want, run.missing.clone(), ticket).await?;
         let stop = CancellationToken::new();
         let stop_when_dropped = stop.clone().drop_guard();
-        let context = leaves.clone();
+        let (context, missing) = (leaves.clone(), run.missing);
         let plan = async move {
             for (upload, rows) in uploads.iter_mut().zip(rows) {
                 upload.receive(rows.batches, &scratch).await?;
@@ -128,7 +128,7 @@ impl Gateway {
             if is_partial {
                 Planned::new(&statement.text, context.clone(), Want::Rows)
                     .await?
-                    .check_may_be_partial()?;
+                    .check_may_be_partial(&missing)?;
             }
             let planned = Planned::new(&statement.text, context, want).await?;
             let only_task = if is_saved { planned.only_task()? } else { None };

@@ -1,5 +1,6 @@
 //! Rows that the gateway computes and then matches as it would an upload: sorted, spilled and cut.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, Float64Array, RecordBatch};
@@ -13,7 +14,7 @@ use skyweave_batch::ColumnNames;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::{Heading, Rows};
 use skyweave_query::{Positions, explain};
-use skyweave_sky::Position;
+use skyweave_sky::{Key, Position};
 use skyweave_store::batch_bytes;
 
 use crate::upload::{stored_columns, stored_schema};
@@ -54,6 +55,17 @@ impl Feed {
             if fed.data_type() == wanted { column } else { cast(column, wanted.clone()) }
         });
         Ok(columns.collect())
+    }
+
+    /// Rows without a position are in no range of keys, so no `missing` one may take them with it.
+    pub(crate) fn check_not_lost_in(&self, missing: &[Range<Key>]) -> Result<()> {
+        let nowhere = Position::new(0.0, 0.0)?.key();
+        if self.is_kept && missing.iter().any(|keys| keys.contains(&nowhere)) {
+            return Err(Error::Unavailable(
+                "rows without a position are joined at (0, 0), which is unreachable; try again, or use an inner join".into(),
+            ));
+        }
+        Ok(())
     }
 
     pub(super) fn heading(&self) -> Heading {
