@@ -76,6 +76,11 @@ impl Doubt {
         result
     }
 
+    /// Notes that no attempt can have taken effect, or will.
+    pub(crate) fn dispel(&self) {
+        self.0.lock().fill(Attempt::Dead);
+    }
+
     /// Whether every attempt so far has certainly failed.
     pub(crate) fn is_clear(&self) -> bool {
         self.0.lock().iter().all(|attempt| *attempt == Attempt::Dead)

@@ -121,7 +121,12 @@ impl Session {
         let attempt = |gateway: GatewayPeer| {
             doubt.attempt_change(gateway.far.clone().change(change.clone(), as_of))
         };
-        self.ask(attempt).await.inspect(|&version| self.hear_of(version))
+        let changed = self.ask(attempt).await;
+        // Every attempt is about the same version, so none can have found anything to drop.
+        if let (Change::Drop(_), Err(Error::NotFound(_))) = (change, &changed) {
+            doubt.dispel();
+        }
+        changed.inspect(|&version| self.hear_of(version))
     }
 
     /// Saves the next ingest a round trip. An embedded store, which is tried only once, asks anew.

@@ -284,7 +284,10 @@ impl Catalogs {
                 version
             }
             Err(_) if self.loads.len() < loads => self.next_version(),
-            Err(absent) => return Err(absent),
+            // An earlier attempt may have dropped what has been forgotten since.
+            Err(absent) => {
+                *self.last_dropped.get(name).filter(|last| **last > as_of).ok_or(absent)?
+            }
         };
         let last = self.last_dropped.entry(name.to_owned()).or_default();
         *last = version.max(*last);

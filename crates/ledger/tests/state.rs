@@ -140,6 +140,17 @@ fn a_late_attempt_neither_revives_a_dropped_catalog_nor_drops_its_successor() {
 }
 
 #[test]
+fn a_drop_that_is_sent_again_succeeds_though_the_catalog_is_forgotten() {
+    let mut cluster = Cluster::new();
+    cluster.commit("a");
+    let drop = |as_of| Entry::Change(Change::Drop("stars".into()), Version(as_of));
+    assert_eq!(cluster.apply(drop(1)), Ok(Version(2)));
+    cluster.apply(Entry::Change(Change::Expire(Version(2)), Version(2))).unwrap();
+    assert_eq!(cluster.apply(drop(1)), Ok(Version(2)));
+    assert!(matches!(cluster.apply(drop(2)), Err(Error::NotFound(_))));
+}
+
+#[test]
 fn a_copy_goes_only_if_the_rest_are_safe_and_then_only_after_a_lease() {
     let mut cluster = Cluster::new();
     let segment = cluster.commit("a");
