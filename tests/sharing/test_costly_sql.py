@@ -69,6 +69,11 @@ REFUSED = {
         f"SELECT {each(40, 'sum(mag + {n}) OVER (PARTITION BY id) c{n}')} FROM knot",
         "more memory",
     ),
+    "sliding totals": (
+        f"SELECT {each(40, 'var(mag + {n}) OVER w c{n}')} FROM knot "
+        "WINDOW w AS (ORDER BY id ROWS 140000 PRECEDING)",
+        "more memory",
+    ),
     "a sort's keys": (
         f"SELECT id FROM {ids(800)} ORDER BY upper(substr((SELECT max(s) FROM fat), id % 2))",
         "more memory",

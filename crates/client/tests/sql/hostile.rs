@@ -96,6 +96,7 @@ fn what_would_take_for_ever_to_plan_is_refused() {
         (steps("SELECT * FROM @ UNION ALL SELECT * FROM @", 40), "each use of a WITH"),
         (steps("SELECT x + x + x + x + x + x + x + x + x AS x FROM @", 8), "written out"),
         (nest("(SELECT x + x + x AS x FROM @)", "(SELECT mag AS x FROM a)", 14), "written out"),
+        (select(list(70, ", ", |n| format!("sum(mag + {n}) OVER (PARTITION BY id)"))), "use fewer"),
         (list(300, " UNION ", |_| select("id".into())), "tables and SELECTs"),
     ] {
         assert_refused(&store, &sql, remedy);

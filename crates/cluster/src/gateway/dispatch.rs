@@ -156,6 +156,9 @@ impl Gateway {
         }
         job.saving.iter().for_each(|saving| saving.accept(&mut piece));
         let room = window.fit(room, piece.batches.iter().map(batch_bytes).sum());
+        if piece.rows == 0 && !piece.rest.is_empty() {
+            window.expect_whole_pieces();
+        }
         Ok((piece, room))
     }
 }

@@ -90,13 +90,10 @@ impl Gate {
                 None => return Ok(None),
             },
         };
-        let mut rows = cost.rows_per_slice().map_err(carry)?.min(batch.num_rows());
+        let rows = cost.rows_per_slice().map_err(carry)?.min(batch.num_rows());
         let at_once = match self.appetite {
             Appetite::Slice => cost.times(rows),
-            Appetite::Batch(most) => {
-                rows = rows.min(most);
-                Cost::of_bytes(cost.times(most).bytes)
-            }
+            Appetite::Batch(most) => Cost::of_bytes(cost.times(most).bytes),
             Appetite::All => cost.times(self.rows),
         };
         if at_once.steps > MOST_STEPS_AT_ONCE {

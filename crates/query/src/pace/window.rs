@@ -23,6 +23,9 @@ use super::widths::{Widths, null_bytes};
 const RESCANNING: [&str; 2] = ["median", "percentile_cont"];
 const STEPS_PER_VALUE_RESCANNED: usize = 8;
 
+const STEPS_PER_RESULT: usize = 200;
+const STATE_BYTES: usize = 256;
+
 /// What an array takes besides its values.
 const ARRAY_BYTES: usize = 200;
 
@@ -39,7 +42,10 @@ pub(super) fn cost(window: &Arc<dyn WindowExpr>, widths: &Widths, rows: usize) -
         let name = call.fun().name();
         RESCANNING.contains(&name) || call.is_distinct() && name != "count"
     });
-    let rescanned = if rescans { rows_rescanned(window.get_window_frame()).min(rows) } else { 0 };
+    let frame_rows = frame_rows(window.get_window_frame());
+    let rescanned = if rescans { frame_rows.unwrap_or(rows).min(rows) } else { 0 };
+    // A sliding total keeps a state for each row of its frame. One of no set width is seldom wide.
+    let states = sliding.map_or(0, |_| frame_rows.unwrap_or(rows / 4).min(rows));
 
     let all = window.all_expressions();
     let widest = all.args.iter().map(|argument| weigh(argument, widths).0).max().unwrap_or(0);
@@ -49,7 +55,8 @@ pub(super) fn cost(window: &Arc<dyn WindowExpr>, widths: &Widths, rows: usize) -
     };
     let inputs = all.args.iter().chain(&all.partition_by_exprs).chain(&all.order_by_exprs);
     let inputs: Cost = inputs.map(|input| weigh(input, widths).1).sum();
-    inputs + Cost { bytes, steps: STEPS_PER_VALUE_RESCANNED * rescanned }
+    let steps = STEPS_PER_RESULT + STEPS_PER_VALUE_RESCANNED * rescanned;
+    inputs + Cost { bytes: bytes + STATE_BYTES * states / rows.max(1), steps }
 }
 
 /// The rows of `input`, with memory reserved for the array that each window makes of each partition.
@@ -73,19 +80,20 @@ pub(super) fn reserve_partitions(
     })
 }
 
-fn rows_rescanned(frame: &WindowFrame) -> usize {
+/// How many rows each result looks at, if that is known.
+fn frame_rows(frame: &WindowFrame) -> Option<usize> {
     use WindowFrameBound::{CurrentRow, Following, Preceding};
     let reach = |bound: &WindowFrameBound| match (frame.units, bound) {
-        (WindowFrameUnits::Rows, CurrentRow) => 0,
+        (WindowFrameUnits::Rows, CurrentRow) => Some(0),
         (WindowFrameUnits::Rows, Preceding(rows) | Following(rows)) => match rows {
-            ScalarValue::UInt64(Some(rows)) => *rows as usize,
-            _ => usize::MAX,
+            ScalarValue::UInt64(Some(rows)) => Some(*rows as usize),
+            _ => None,
         },
-        _ => usize::MAX,
+        _ => None,
     };
     // A frame of the whole partition is worked out once.
     if frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded() {
-        return 1;
+        return Some(1);
     }
-    reach(&frame.start_bound).saturating_add(reach(&frame.end_bound))
+    Some(reach(&frame.start_bound)?.saturating_add(reach(&frame.end_bound)?))
 }

@@ -20,12 +20,33 @@ use super::text::read_only;
 /// For all that one operator computes.
 const MOST_TERMS: usize = 4000;
 
+/// Window functions and their keys. Planning takes time in the cube of their number.
+const MOST_WINDOW_PARTS: usize = 128;
+
 /// The optimiser writes an `IN` of so few values as comparisons.
 const SHORT_LIST: usize = 3;
 
 /// Refuses a plan that writes, or that could grow too large.
 pub(crate) fn check_plan(plan: &LogicalPlan) -> Result<()> {
+    check_windows(plan)?;
     plan.visit_with_subqueries(&mut Weights::default()).map(drop)
+}
+
+fn check_windows(plan: &LogicalPlan) -> Result<()> {
+    let mut parts = 0;
+    let mut count = |part: &Expr| {
+        if let Expr::WindowFunction(window) = part {
+            parts += 1 + window.params.partition_by.len() + window.params.order_by.len();
+        }
+        Ok(Continue)
+    };
+    plan.apply_with_subqueries(|operator| operator.apply_expressions(|of| of.apply(&mut count)))?;
+    if parts > MOST_WINDOW_PARTS {
+        return Err(carry(invalid!(
+            "the statement's window functions and their keys come to over {MOST_WINDOW_PARTS}; use fewer"
+        )));
+    }
+    Ok(())
 }
 
 /// A list as text can be any size, and a type that is written out can be any depth.

@@ -57,6 +57,11 @@ impl Window {
         drop(room);
         fitted
     }
+
+    /// Units that were handed back as too much for one piece are no sign of small pieces to come.
+    pub(crate) fn expect_whole_pieces(&self) {
+        self.likely_bytes.fetch_max(self.piece_bytes, Relaxed);
+    }
 }
 
 #[cfg(test)]
