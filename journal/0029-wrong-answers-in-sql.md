@@ -48,3 +48,46 @@ changes, 23,500 more of them and 5,000 of the first kind had no wrong answer.
 
 The cases are in `tests/test_joins_and_subqueries.sql`, and DuckDB gives their rows. Of the first 47 tests, 37
 failed before the change. What leaving the rules out costs in speed was not measured.
+
+## Values, groups, windows and orders
+
+These too are DataFusion's or Arrow's. The code is in `crates/sql/src/exact` and `crates/query/src/numbers.rs`.
+
+| what was wrong | why | what was done |
+|---|---|---|
+| `mag < 20` held for a NaN whose sign is set, in a `where` too | Arrow orders floats by their bits | whatever is compared, sorted, grouped or joined is first made canonical |
+| a group's `min` or `max` forgot what came before a NaN | any value replaces a NaN, and the start is finite | floats are aggregated as integers of the same order |
+| one NaN spoiled every later sum of a sliding window | rows that leave are subtracted | two stacks, which only add |
+| `id * 2` and `sum(id)` wrapped round | its kernels do | an error |
+| `n IN (1, 2) AND n IN (3, 4)` was false for a null, and a rounding cast was dropped from a comparison | its algebra | our own simplifier |
+| an aggregate of no rows survived a false condition | the condition was pushed below it | rule guarded |
+| `CAST(n AS TEXT)` was taken for `n`, and `(a + b) * c` for `a + b * c` | a name leaves out casts and brackets | fuller names |
+| a sort lost an `OFFSET` below it, or was left out above an outer join | it reasons wrongly about orders and constants | an operator that hides them |
+| a window was refused as unsorted | the same, and it cannot reason about some keys | the same, and keys are computed beforehand |
+
+**NaNs are as in PostgreSQL**: all equal, and above every number. Making them canonical at ingest would have
+changed what is stored, and missed those that a statement computes. IEEE's rule, that every comparison fails,
+gives no order to sort by. The price is that `mag > 20` holds for a NaN.
+
+**The simplifier was replaced, not guarded.** Its rules cannot be left out one by one. Ours folds constants,
+expands `BETWEEN` and `coalesce`, and moves `NOT` inwards. So a distance that is repeated in each branch of an
+`OR` is no longer factored out. We guessed that `x = 0` would fail for `-0.0`. It did not: DataFusion mends
+zeros in comparisons, though not in sorts.
+
+Milliseconds of CPU on 4 million rows, one in fifty a NaN. Each is the median of 15, in each of two runs, on a
+busy machine. The earlier build also lacks the pacing of operators, so not all of the gap need be from this.
+
+| statement | before | after |
+|---|---|---|
+| a count where `mag < 20` | 39, 41 | 51, 49 |
+| `min` and `max` by group | 129, 133 | 174, 165 |
+| `sum(id)` | 30, 26 | 72, 73 |
+| the ten brightest | 104, 102 | 140, 142 |
+| a sliding mean of 200,000 rows | 193, 196 | 312, 335 |
+
+With a cast to widen the ids, `sum(id)` took 126 and 116.
+
+The cases are in `tests/test_numbers.py`, and DuckDB gives their rows. Most failed before the change. After it,
+19,674 fresh random statements gave no wrong answer. Still refused, with DataFusion's own message, are two
+aggregates that differ only in the brackets of an `AND` or `OR`, `sum(DISTINCT ...)` over a sliding window,
+and some uses of `DISTINCT` in the `bit_` aggregates.

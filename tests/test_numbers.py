@@ -42,6 +42,7 @@ CONDITIONS = [
 _SLIDING = "OVER (ORDER BY id ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING)"
 _CROSSED = "(SELECT n AS k, count(*) AS c FROM t GROUP BY n), (SELECT n AS j FROM t WHERE id < 30)"
 _REGROUPED = f"(SELECT k, j, sum(c) AS s FROM {_CROSSED} GROUP BY k, j)"
+_COUNTS = "(SELECT count(*) AS c, count(*) AS d FROM t)"
 _SORTED = "(SELECT id, mag FROM t ORDER BY mag NULLS LAST, id LIMIT 1190)"
 STATEMENTS = [
     *(f"SELECT id FROM t WHERE {condition}" for condition in CONDITIONS),
@@ -118,6 +119,8 @@ STATEMENTS = [
             "CAST(floor(mag) AS INT) NULLS LAST",
         ]
     ),
+    f"""SELECT a.c, count(*) OVER (ORDER BY a.c, b.c)
+        FROM {_COUNTS} a JOIN {_COUNTS} b ON CASE WHEN a.d > 0 THEN a.c END = b.c""",
     """SELECT 2.5e0 AS a, 1.5e0 AS b, false AS c FROM t
        UNION ALL SELECT mag AS d, mag AS e, false FROM t ORDER BY a DESC, b DESC, c""",
     "SELECT id FROM (SELECT id FROM t ORDER BY id LIMIT 3 OFFSET 30) ORDER BY id",

@@ -1,22 +1,21 @@
 //! Hiding what DataFusion thinks it knows of some operators' rows from the operators above them.
 //!
 //! It takes a constant to be one still where an outer join has put nulls, and loses track of one in
-//! a union. It moves a sort under a limit, and forgets the offset.
+//! other joins and unions. It moves a sort under a limit, and forgets the offset.
 
 use std::fmt;
 use std::sync::Arc;
 
+use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{JoinType, Result};
 use datafusion::config::ConfigOptions;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{EquivalenceProperties, Partitioning, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
-use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 
@@ -51,12 +50,10 @@ fn screen(operator: Plan, is_read: bool) -> Result<Plan> {
 }
 
 fn misleads(operator: &Plan) -> bool {
-    let join = (operator.downcast_ref().map(HashJoinExec::join_type))
-        .or_else(|| operator.downcast_ref().map(NestedLoopJoinExec::join_type));
-    matches!(join, Some(JoinType::Left | JoinType::Right | JoinType::Full))
+    // These are the joins, and the unions.
+    operator.children().len() > 1 && !operator.is::<ScalarSubqueryExec>()
         || operator.fetch().is_some()
         || operator.is::<GlobalLimitExec>()
-        || operator.is::<UnionExec>()
         || operator.is::<WindowAggExec>()
         || operator.is::<BoundedWindowAggExec>()
 }
