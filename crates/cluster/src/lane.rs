@@ -8,16 +8,12 @@ use rustix::time::{ClockId, clock_gettime};
 use skyweave_error::{Error, Result};
 use skyweave_protocol::Priority;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
-use tokio::time::{Instant, sleep};
 
 use crate::turns::{Asker, Place, Turns};
 use crate::workers::Threads;
 
 /// What every turn counts for in a simulation, which may read no real clock.
 const SIMULATED_TURN: Duration = Duration::from_millis(10);
-
-/// Another visit is expected for this long after the last.
-const NIGHT_GOES_ON_FOR: Duration = Duration::from_secs(2);
 
 type Queue = Arc<Mutex<Turns<oneshot::Sender<()>>>>;
 
@@ -30,8 +26,6 @@ pub(crate) struct Lane {
     memory_kib: usize,
     free_kib: Arc<Semaphore>,
     asker: Asker,
-    /// Shared by the lanes of a process.
-    pub(crate) last_visit: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Lane {
@@ -43,15 +37,7 @@ impl Lane {
     ) -> Self {
         let queue = Arc::new(Mutex::new(Turns::new(cores as u32)));
         let free_kib = Arc::new(Semaphore::new(memory_kib));
-        Self {
-            priority,
-            threads,
-            queue,
-            memory_kib,
-            free_kib,
-            asker: Asker::default(),
-            last_visit: Arc::default(),
-        }
+        Self { priority, threads, queue, memory_kib, free_kib, asker: Asker::default() }
     }
 
     /// The same lane, in the turns of one user's job. Visits are served in the order that they come.
@@ -75,10 +61,6 @@ impl Lane {
         let (turn, called) = Turn::queue_for(self);
         called.await.map_err(Error::internal)?;
         let (threads, priority) = (self.threads, self.priority);
-        if priority == Priority::High {
-            *self.last_visit.lock() = Some(Instant::now());
-        }
-        let is_night = self.last_visit.lock().is_some_and(|at| at.elapsed() < NIGHT_GOES_ON_FOR);
         let timed = move || {
             let (before, result) = (thread_cpu_time(), work());
             let spent = match threads {
@@ -87,9 +69,6 @@ impl Lane {
             };
             if priority == Priority::Low {
                 metrics::gauge!("skyweave_query_cpu_seconds_total").increment(spent);
-            }
-            if priority == Priority::Low && is_night && Priority::is_divided() {
-                turn.rest(spent);
             }
             turn.end(spent);
             result
@@ -119,18 +98,6 @@ impl Turn {
         call_next(queue);
         let (queue, asker) = (queue.clone(), asker.clone());
         (Self { queue, asker, place, spent: Duration::ZERO }, called)
-    }
-
-    /// After a long job's turn, its core is left idle for as long again.
-    fn rest(&self, spent: Duration) {
-        let queue = self.queue.clone();
-        if queue.lock().begin_rest(&self.asker) {
-            tokio::spawn(async move {
-                sleep(spent).await;
-                queue.lock().end_rest();
-                call_next(&queue);
-            });
-        }
     }
 
     fn end(mut self, spent: Duration) {

@@ -39,8 +39,6 @@ pub(crate) struct Place(u64);
 /// The queue for some cores. Each who waits leaves a `Bell`, by which to be told of their turn.
 pub(crate) struct Turns<Bell> {
     idle_cores: u32,
-    /// So many are kept from all but young jobs.
-    resting_cores: u32,
     last_place: Place,
     waiting: BTreeMap<Asker, BTreeMap<Place, Bell>>,
     users: Tally<User>,
@@ -51,7 +49,6 @@ impl<Bell> Turns<Bell> {
     pub(crate) fn new(cores: u32) -> Self {
         Self {
             idle_cores: cores,
-            resting_cores: 0,
             last_place: Place(0),
             waiting: BTreeMap::new(),
             users: Tally::new(HALF_LIFE_FOR_USERS * cores),
@@ -80,29 +77,15 @@ impl<Bell> Turns<Bell> {
         for asker in self.waiting.keys().filter(|asker| self.jobs.of(asker) < YOUTH) {
             *young_jobs.entry(&asker.user).or_default() += 1;
         }
-        let may_go =
-            |asker: &Asker| idle_cores >= self.resting_cores || self.jobs.of(asker) < YOUTH;
-        let claims =
-            self.waiting.iter().filter(|(of, _)| may_go(of)).filter_map(|(asker, places)| {
-                let advance =
-                    young_jobs.get(&asker.user).map_or(Duration::ZERO, |&jobs| ADVANCE / jobs);
-                let standing = self.users.of(&asker.user) + (ADVANCE - advance);
-                Some((standing, self.jobs.of(asker), *places.keys().next()?, asker))
-            });
+        let claims = self.waiting.iter().filter_map(|(asker, places)| {
+            let advance =
+                young_jobs.get(&asker.user).map_or(Duration::ZERO, |&jobs| ADVANCE / jobs);
+            let standing = self.users.of(&asker.user) + (ADVANCE - advance);
+            Some((standing, self.jobs.of(asker), *places.keys().next()?, asker))
+        });
         let (.., place, asker) = claims.min()?;
         self.idle_cores = idle_cores;
         self.remove(&asker.clone(), place)
-    }
-
-    /// Keeps a core for young jobs until [`Turns::end_rest`], and says so, unless `asker` is one.
-    pub(crate) fn begin_rest(&mut self, asker: &Asker) -> bool {
-        let is_old = self.jobs.of(asker) >= YOUTH;
-        self.resting_cores += u32::from(is_old);
-        is_old
-    }
-
-    pub(crate) fn end_rest(&mut self) {
-        self.resting_cores -= 1;
     }
 
     /// Gives up a place or, if its turn has come, the core on which it has `spent` so long.

@@ -60,8 +60,7 @@ impl Workers {
 
     fn on(threads: Threads, cores: usize) -> Self {
         let visits = Lane::new(Priority::High, threads, cores, VISITS_MEMORY_KIB);
-        let mut others = Lane::new(Priority::Low, threads, cores, OTHERS_MEMORY_KIB);
-        others.last_visit = visits.last_visit.clone();
+        let others = Lane::new(Priority::Low, threads, cores, OTHERS_MEMORY_KIB);
         Self { threads, cores, visits, others }
     }
 

@@ -101,13 +101,13 @@ impl StorageNode {
     }
 
     /// Does one errand at a time, and rests after it if there were visits meanwhile. The copies
-    /// of a saved result take turns of their own, for they must hold up no repair.
+    /// of a saved result are made on low threads, so they need no rest, and must hold up no repair.
     async fn in_turn<T>(&self, rest: u32, errand: impl Future<Output = Result<T>>) -> Result<T> {
         let priority = Priority::current();
         let _turn = self.errands[priority as usize].acquire().await.map_err(Error::internal)?;
         let (began, visits) = (Instant::now(), self.visits.load(Relaxed));
         let outcome = errand.await?;
-        if self.visits.load(Relaxed) != visits {
+        if priority == Priority::High && self.visits.load(Relaxed) != visits {
             sleep(LONGEST_REST.min(began.elapsed() * rest)).await;
         }
         Ok(outcome)
