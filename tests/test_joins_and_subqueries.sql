@@ -92,3 +92,6 @@ SELECT n, count(*) FROM t GROUP BY n
 
 -- An equality of three tables is kept.
 SELECT a.id, b.id, c.id FROM a CROSS JOIN b JOIN c ON a.n + b.n = c.n AND a.band = c.band
+
+-- A filtered count of a count that is known beforehand.
+SELECT count(*) FILTER (WHERE found >= 0) FROM (SELECT count(*) AS found FROM a WHERE 1 = 0) t

@@ -53,6 +53,8 @@ pub(crate) fn session(memory: &Memory) -> Result<SessionState> {
     let (mut logical, mut physical) = (Optimizer::new().rules, PhysicalOptimizer::new().rules);
     logical.retain(|rule| rule.name() != "common_sub_expression_eliminate");
     physical.retain(|rule| rule.name() != "CombinePartialFinalAggregate");
+    // It puts an inner aggregate's known value in place of an outer one that has a filter.
+    physical.retain(|rule| rule.name() != "aggregate_statistics");
     logical.retain(|rule| !UNTRUSTED_JOIN_RULES.contains(&rule.name()));
     physical.retain(|rule| !UNTRUSTED_JOIN_RULES.contains(&rule.name()));
     for rule in logical.iter_mut().filter(|rule| rule.name() == "extract_equijoin_predicate") {
