@@ -72,7 +72,7 @@ NIGHTS = {
         "expire, and restart everything with an old rack",
     ],
     "back-ups": ["back up, and wipe a rack and a node", "back up, and kill most nodes"],
-    "floods": ["flood, and kill a rack and a node"],
+    "floods": ["flood, and kill a rack and a node", "flood, and pause a gateway"],
 }
 
 
