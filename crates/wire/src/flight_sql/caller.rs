@@ -2,15 +2,19 @@
 
 use std::time::Duration;
 
+use axum::middleware::Next;
+use axum::response::Response;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD as BASE64;
 use skyweave_error::Error;
 use skyweave_protocol::User;
 use skyweave_security::{Right, Tokens};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use tonic::{Code, Request, Status};
 
 use super::status::status;
+
+const TIMEOUT: &str = "grpc-timeout";
 
 /// The gRPC server times the call as well, from a little earlier, and would call it cancelled.
 const HEAD_START: Duration = Duration::from_millis(20);
@@ -53,10 +57,21 @@ pub(super) fn admit(tokens: &Tokens, mut request: Request<()>) -> Result<Request
         }
         other => status(other),
     })?;
-    let timeout = header("grpc-timeout").and_then(duration_in);
-    let deadline = timeout.and_then(|of| Instant::now().checked_add(of.saturating_sub(HEAD_START)));
+    let deadline = header(TIMEOUT).and_then(deadline_in);
     request.extensions_mut().insert(Caller { user: holder.user.as_str().into(), token, deadline });
     Ok(request)
+}
+
+/// Ends a call whose time is up before its reply has begun, whatever it is waiting for.
+pub(super) async fn in_time(request: axum::extract::Request, next: Next) -> Response {
+    let header = request.headers().get(TIMEOUT).and_then(|value| value.to_str().ok());
+    let Some(deadline) = header.and_then(deadline_in) else { return next.run(request).await };
+    let late = |_| Status::deadline_exceeded("the call timed out; allow it longer").into_http();
+    timeout_at(deadline, next.run(request)).await.unwrap_or_else(late)
+}
+
+fn deadline_in(timeout: &str) -> Option<Instant> {
+    Instant::now().checked_add(duration_in(timeout)?.saturating_sub(HEAD_START))
 }
 
 /// A bearer token, or the password of any user name. Some drivers pad their base64, and some don't.

@@ -16,6 +16,7 @@ mod status;
 use std::sync::Arc;
 
 use arrow_flight::flight_service_server::FlightServiceServer;
+use axum::middleware::from_fn;
 use futures::stream::BoxStream;
 use skyweave_protocol::Service;
 use skyweave_security::Tokens;
@@ -32,5 +33,6 @@ type Replies<T> = BoxStream<'static, Result<T, Status>>;
 pub(crate) fn routes(gateway: Arc<dyn Service>, tokens: Tokens) -> Routes {
     let methods = FlightServiceServer::new(service::FlightSql(gateway))
         .max_decoding_message_size(LARGEST_MESSAGE_BYTES);
-    Routes::new(InterceptedService::new(methods, move |request| caller::admit(&tokens, request)))
+    let admitted = InterceptedService::new(methods, move |request| caller::admit(&tokens, request));
+    Routes::new(admitted).into_axum_router().layer(from_fn(caller::in_time)).into()
 }
