@@ -84,7 +84,8 @@ Sixteen nodes, the patch of 0.5 degrees, three nights of 60 visits of each kind,
 | visits' p99, of all and of each night | 207 (229, 180, 207) | 278 (278, 253, 390) |
 | 82 small queries' p50 and max | | 0.20 s, 1.98 s |
 
-That is a ratio of 1.35. Two things are worse than they look.
+That is a ratio of 1.35, which [longer nights on quiet machines](0031-the-crowded-night-missed.md) did
+not bear out. Two things are worse than they look.
 
 - **On ten nodes, small matches of tonight's data miss the 2 s**: their worst took 2.0 to 8.4 s on the
   smaller patch, and up to 26 s on the larger, while cones and uploads stayed under 1.6 s. They are

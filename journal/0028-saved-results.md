@@ -38,6 +38,8 @@ node spends 0.20 s computing its share and 0.38 s more storing and copying it, s
 would cost about the same there, and less where the network is paid for with the core. But then no work could
 move from a slow node, and the three would have to agree on every row. This is a reckoning, not a measurement.
 
+On twenty real one-core nodes, with as many rows each as at full size, saving took 1.5 to 1.9 s.
+
 ## When the gateway dies
 
 The attempt is garbage, and the client begins again elsewhere. Resuming would need the ledger to know of
