@@ -66,6 +66,15 @@ def test_saving_the_same_result_again_changes_nothing(sky, sides, name):
     assert sky.search(name).count() == pairs.count()
 
 
+def test_a_repeat_that_is_never_sent_does_not_deny_the_table(sky, sides, name):
+    pairs = sky.match(*sides, radius=1)
+    with pytest.raises(skyweave.Unavailable):
+        pairs.save(name, timeout=1e-9)
+    pairs.save(name)
+    with pytest.raises(skyweave.OutcomeUnknown):
+        pairs.save(name, timeout=1e-9)
+
+
 def test_of_results_that_race_for_a_name_one_gets_it(sky, sides, name):
     def save(radius):
         pairs = sky.match(*sides, radius=radius)

@@ -21,6 +21,7 @@ use crate::call::{SharedProgress, time_left};
 use crate::contiguous::contiguous;
 use crate::gateways::GatewayPeer;
 use crate::input::locate;
+use crate::save::Names;
 use crate::stripes::left_out;
 use crate::{Call, Doubt, Input, Sky};
 
@@ -40,6 +41,7 @@ pub struct Answer {
     id: Option<u64>,
     /// Tells a gateway that a table is this very answer, saved already.
     key: String,
+    saved_as: Names,
 }
 
 impl Answer {
@@ -71,6 +73,7 @@ impl Answer {
             cuts: prepared.cuts,
             id: None,
             key,
+            saved_as: Names::default(),
         })
     }
 
@@ -118,7 +121,11 @@ impl Answer {
 
     /// Stores the rows as a table called `name`, atomically and durably, and gives the first version
     /// that has it. If the outcome is unknown, saving this same answer again settles it.
-    pub fn save(&self, name: &str, mut call: Call) -> Result<Version> {
+    pub fn save(&self, name: &str, call: Call) -> Result<Version> {
+        self.saved_as.save(name, || self.try_to_save(name, call))
+    }
+
+    fn try_to_save(&self, name: &str, mut call: Call) -> Result<Version> {
         let (progress, deadline, doubt) = (call.progress.clone(), call.deadline, Doubt::default());
         let run = |gateway, save| {
             self.send(

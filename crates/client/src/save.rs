@@ -1,14 +1,46 @@
 //! Saving an answer as a table, and knowing whether a failed attempt may have done so.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+
 use futures::TryStreamExt;
 use futures::future::ready;
 use futures::stream::BoxStream;
+use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
 use skyweave_protocol::{Reply, Save};
 
 use crate::gateways::GatewayPeer;
 use crate::{Doubt, Session};
+
+/// The names under which one answer has been saved or may have been, each with how many calls did so.
+#[derive(Clone, Default)]
+pub(crate) struct Names(Arc<Mutex<HashMap<String, usize>>>);
+
+impl Names {
+    /// The outcome of `save`. That this call did nothing is no news of a table that another made.
+    pub(crate) fn save(
+        &self,
+        name: &str,
+        save: impl FnOnce() -> Result<Version>,
+    ) -> Result<Version> {
+        *self.0.lock().entry(name.to_owned()).or_default() += 1;
+        let error = match save() {
+            Err(error @ (Error::Unavailable(_) | Error::Cancelled(_))) => error,
+            outcome => return outcome,
+        };
+        let mut names = self.0.lock();
+        let calls = names.entry(name.to_owned()).or_insert(1);
+        *calls -= 1;
+        Err(match calls {
+            0 => error,
+            _ => Error::OutcomeUnknown(format!(
+                "another call may have saved it ({error}); ask again"
+            )),
+        })
+    }
+}
 
 impl Session {
     /// Has one gateway after another `run` a query to save it. Only [`Doubt::conclude_change`]
