@@ -210,7 +210,11 @@ impl Answer {
         let uploads = self.uploads.iter().map(|input| input.rows(progress)).collect();
         let progress = progress.clone();
         let replies = stream::once(gateway.far.clone().run(run, uploads)).try_flatten();
-        replies.inspect_ok(move |reply| progress.answered(reply)).boxed()
+        let note = move |reply: &Result<Reply>| match reply {
+            Ok(reply) => progress.answered(reply),
+            Err(error) => progress.failed(error),
+        };
+        replies.inspect(note).boxed()
     }
 }
 

@@ -28,6 +28,8 @@ pub struct Progress {
 pub(crate) struct SharedProgress {
     own: Arc<Mutex<Progress>>,
     stripes: Arc<Mutex<Vec<SharedProgress>>>,
+    /// The overload that has kept the call waiting, if nothing has been answered since.
+    refusal: Arc<Mutex<Option<Error>>>,
 }
 
 impl SharedProgress {
@@ -50,7 +52,7 @@ impl SharedProgress {
 
     /// The progress of one of several runs that make up the answer.
     pub(crate) fn stripe(&self) -> Self {
-        let stripe = Self::default();
+        let stripe = Self { refusal: self.refusal.clone(), ..Self::default() };
         self.stripes.lock().push(stripe.clone());
         stripe
     }
@@ -64,7 +66,14 @@ impl SharedProgress {
         whole
     }
 
+    pub(crate) fn failed(&self, error: &Error) {
+        if error.is_overload() {
+            *self.refusal.lock() = Some(error.clone());
+        }
+    }
+
     pub(crate) fn answered(&self, reply: &Reply) {
+        self.refusal.lock().take();
         let mut progress = self.own.lock();
         progress.rows_answered += reply.rows;
         progress.share_answered = reply.progress;
@@ -109,7 +118,9 @@ impl Call {
     /// Lets the watcher look, if it is time, and fails if the call should stop.
     pub(crate) fn check(&mut self) -> Result<()> {
         self.interruption().map_or(Ok(()), |reason| {
-            Err(Error::Unavailable(format!("the call {reason}; make it again, allowing it longer")))
+            Err(self.progress.refusal.lock().take().unwrap_or_else(|| {
+                Error::Unavailable(format!("the call {reason}; make it again, allowing it longer"))
+            }))
         })
     }
 
