@@ -49,7 +49,15 @@ first commit if there was one.
 A timeout is `OutcomeUnknown` even early on. An ingest knows better, because it holds back the end of its
 rows, and a save has no rows to hold back.
 
-## What a test found
+## What the tests found
 
 An ingest that named a saved result in `match` was committed, and only then found that it could have no
 receipt. It is refused at admission now, and again in the ledger.
+
+Saving a result a second time, with a timeout that passed before anything was sent, said `Unavailable`. That
+was true of the call, but it is promised to mean that the table is not there. The `Result` now remembers
+its earlier calls, and says `OutcomeUnknown`. The audit saw this only on a machine that was badly overloaded.
+
+A saved segment is never divided. One of 70,000 rows, in a store of 280,000, kept fifteen nodes from being even
+in a test of restoring, which now saves a smaller table. A segment is 16 MiB or so at most, which a real node
+does not notice.

@@ -32,7 +32,7 @@ def live(sky):
     for key, visit in VISITS.items():
         send(sky, key, visit)
     sky.ingest("names", NAMES)
-    sky.match("optical", "old", 60).save("pairs")
+    sky.match("optical", "old", RADIUS).save("pairs")
     sky.retract("seen", "visit-2")
     sky.drop("old")
     sky.ingest("old", crowds(9).drop_columns("mag"))
