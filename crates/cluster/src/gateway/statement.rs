@@ -125,12 +125,16 @@ impl Gateway {
                 upload.receive(rows.batches, &scratch).await?;
             }
             let context = context.context(uploads, stop);
-            if is_partial {
+            // A count is planned otherwise than its rows, and it is their plan that decides.
+            if is_partial && want != Want::Rows {
                 Planned::new(&statement.text, context.clone(), Want::Rows)
                     .await?
                     .check_may_be_partial(&missing)?;
             }
             let planned = Planned::new(&statement.text, context, want).await?;
+            if is_partial && want == Want::Rows {
+                planned.check_may_be_partial(&missing)?;
+            }
             let only_task = if is_saved { planned.only_task()? } else { None };
             Ok((planned, only_task, Handle::current()))
         };
