@@ -28,3 +28,8 @@ pub fn explain(failure: DataFusionError) -> Error {
     let cause = &cause[..cause.floor_char_boundary(LONGEST_CAUSE_BYTES)];
     invalid!("cannot run the statement ({cause}); correct it")
 }
+
+/// A panic would come again on any machine, so it is not reported as something that may pass.
+pub fn broke() -> Error {
+    invalid!("the statement broke the SQL engine; write it another way, and please report this")
+}

@@ -24,7 +24,7 @@ mod unit;
 
 pub use answer::PIECE_BYTES;
 pub use backlog::{Backlog, Share};
-pub use failure::{carry, explain};
+pub use failure::{broke, carry, explain};
 pub use functions::{Positions, SkyFunction};
 pub use numbers::{NumberFunction, as_written, comparable, exactly};
 pub use pace::execute_paced;

@@ -29,11 +29,13 @@ use futures::TryStreamExt;
 use futures::executor::block_on;
 use prost::Message;
 use serde::{Deserialize, Serialize};
-use skyweave_error::{Error, Result, contain, invalid};
+use skyweave_error::{Error, Result, contain};
 use skyweave_store::batch_bytes;
 
 use crate::pace::copy;
-use crate::{NumberFunction, Output, Segments, Side, SkyFunction, carry, execute_paced, explain};
+use crate::{
+    NumberFunction, Output, Segments, Side, SkyFunction, broke, carry, execute_paced, explain,
+};
 
 /// A stage works on this much at a time, so that what it computes on the way stays small.
 const SLICE_BYTES: usize = 256 << 10;
@@ -129,11 +131,7 @@ impl Stage {
             pauses += 1;
             if pauses > MOST_PAUSES { Poll::Ready(Ok(None)) } else { run.as_mut().poll(context) }
         });
-        let outcome = contain(|| Ok::<_, Error>(block_on(watch))).map_err(|_| {
-            invalid!(
-                "the statement broke the SQL engine; write it another way, and please report this"
-            )
-        })?;
+        let outcome = contain(|| Ok::<_, Error>(block_on(watch))).map_err(|_| broke())?;
         outcome.or_else(|failure| match failure.find_root() {
             DataFusionError::ResourcesExhausted(_) => Ok(None),
             _ => Err(explain(failure)),

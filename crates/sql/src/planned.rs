@@ -17,9 +17,9 @@ use datafusion::sql::planner::SqlToRel;
 use futures::FutureExt;
 use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use skyweave_error::{Error, Result, invalid};
+use skyweave_error::{Result, invalid};
 use skyweave_protocol::{Reply, Want};
-use skyweave_query::{Task, carry, execute_paced, explain, relabel};
+use skyweave_query::{Task, broke, carry, execute_paced, explain, relabel};
 use skyweave_sky::Key;
 
 use crate::cells::{CellsExec, physical_plan};
@@ -155,11 +155,6 @@ impl Planned {
         });
         replies.boxed()
     }
-}
-
-/// A panic would come again on any gateway, so it is not reported as something that may pass.
-fn broke() -> Error {
-    invalid!("the statement broke the SQL engine; write it another way, and please report this")
 }
 
 /// The statement's plan with its types settled, and whether it is only to be explained.
