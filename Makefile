@@ -1,10 +1,12 @@
 # Each target installs what it needs. `make build` leaves .venv/bin/skyweave and the Python package.
 
-export PATH := $(PATH):$(HOME)/.cargo/bin
+# It must be the same in a make within a make, for pyo3 is built again whenever it changes.
+export PATH := $(PATH)$(if $(findstring $(HOME)/.cargo/bin,$(PATH)),,:$(HOME)/.cargo/bin)
 
 PYTHON := .venv/bin/python
 VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
-RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
+TARGET := $(or $(CARGO_TARGET_DIR),target)
+RELEASE := $(TARGET)/release
 
 # Every cargo command takes the whole workspace in one profile, so that DataFusion is built once.
 CARGO_FLAGS := --workspace --release --locked
@@ -13,19 +15,41 @@ CARGO_FLAGS := --workspace --release --locked
 CHECKED := $(foreach check,debug-assertions overflow-checks,\
 	--config 'profile.release.$(check)=true' --config 'profile.release.package."*".$(check)=false')
 
-.PHONY: build test simulate audit lint fuzz demo cluster-demo clean tools
-.NOTPARALLEL:
-
 # Asking for examples turns on the features that the tests' dependencies need, as `cargo test` will.
+COMPILE := cargo build $(CARGO_FLAGS) --lib --bins --examples
+
+.PHONY: build test simulate audit lint fuzz references demo cluster-demo clean tools
+.PHONY: test-tools test-builds test-installs
+
+# Two targets may install the same thing, so only `test` says which can run side by side.
+ifeq ($(MAKELEVEL),0)
+.NOTPARALLEL:
+endif
+
 build: tools .venv/installed .venv/bin/etcd
-	cargo build $(CARGO_FLAGS) --lib --bins --examples
+	$(COMPILE)
 	install $(RELEASE)/lib_native.so python/skyweave/_native.abi3.so
 	install $(RELEASE)/skyweave .venv/bin/skyweave
 
+# Fault tests have time limits, so the machine must not be full. On 32 cores one of five workers
+# plays the audit's nights on 16, and each of the others has a cluster at a time.
+WORKERS ?= $(shell echo $$(( $$(getconf _NPROCESSORS_ONLN) / 6 )))
 test: export SKYWEAVE_ETCD ?= $(CURDIR)/.venv/bin/etcd
-test: lint build
+test: tools
+	CARGO_TERM_QUIET=true $(MAKE) --no-print-directory -j test-builds test-installs lint
+	$(MAKE) --no-print-directory build
 	cargo test $(CARGO_FLAGS) $(CHECKED)
-	$(PYTHON) -m pytest
+	$(PYTHON) -m pytest -n $(WORKERS) --no-loadscope-reorder
+
+# These and the lints are all that run side by side. They are quiet, so that a failure is the last
+# thing on the screen. Tests are built first, to fill the cores that DataFusion leaves idle.
+test-builds: tools
+	cargo test $(CARGO_FLAGS) $(CHECKED) --no-run
+	$(COMPILE)
+
+# etcd comes afterwards, because both may update apt's lists.
+test-installs: test-tools .venv/installed
+	$(MAKE) --no-print-directory .venv/bin/etcd
 
 # A range of seeds is summed up, and a single one is replayed with its trace.
 SEEDS ?= 0..1000
@@ -33,32 +57,41 @@ simulate: tools
 	cargo build $(CARGO_FLAGS) $(CHECKED) --bin simulate --examples
 	$(RELEASE)/simulate $(SEEDS)
 
-# Partitions between real processes, in network namespaces. It needs Linux, iproute2 and root.
+# Every audited night, with partitions and full disks too. It needs Linux, iproute2, Python 3.11 and root.
 SEED ?= 1
-audit: build
-	unshare --net $(PYTHON) -m tests.audit partitions --seed $(SEED)
+audit: test-tools build
+	$(PYTHON) -m tests.audit.whole --seed $(SEED)
 
+# Clippy has a folder of its own, so that it neither waits for a build nor holds one up.
 lint: tools .venv/installed
 	cargo fmt --all --check
 	.venv/bin/ruff check
 	.venv/bin/ruff format --check
-	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
+	nice cargo clippy $(CARGO_FLAGS) --target-dir $(TARGET)/lint --all-targets -- -D warnings
 
 # `make fuzz FOR_SECONDS=3600 TARGETS="parquet parcels"`. It needs a C++ compiler.
 fuzz: tools
 	scripts/fuzz.sh $(or $(FOR_SECONDS),600) $(TARGETS)
 
+references: build
+	$(PYTHON) scripts/references.py
+
 demo: build
 	$(PYTHON) examples/night.py
 
 cluster-demo: build
-	.venv/bin/skyweave bench night --local-nodes 20 --racks 5 --scale 0.01 --kill-rack-at 18
+	$(PYTHON) examples/lost_rack.py
 
 clean:
 	rm -rf .venv target python/skyweave/_native.abi3.so .pytest_cache .ruff_cache
 
 tools:
 	@scripts/set-up.sh
+
+# Other people's clients, which only the tests run.
+test-tools: tools
+	@scripts/set-up.sh ps:procps stilts chromium chromedriver:chromium-driver \
+		/usr/share/java/starlink-ecsv.jar:starlink-ecsv-java
 
 # A cluster's ledger. Skyweave finds it beside its own binary.
 .venv/bin/etcd: | .venv/installed

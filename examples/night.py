@@ -60,8 +60,6 @@ def ask(sky: skyweave.Sky) -> None:
 
 def check(receipts: list[skyweave.Receipt], folder: Path) -> None:
     """Compares all the receipts with a matcher that shares no geometry with the engine."""
-    # The visits are read as one table, of which their schedule is no part.
-    (folder / "night" / "schedule.csv").unlink(missing_ok=True)
     for name in CATALOGS:
         pairs = folder / f"pairs-{name}.parquet"
         pq.write_table(pa.concat_tables(receipt.matches[name] for receipt in receipts), pairs)

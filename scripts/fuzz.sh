@@ -6,7 +6,7 @@ set -eu
 
 seconds=$1
 shift
-[ $# -gt 0 ] || set -- parquet csv parcels requests statements flight-sql http
+[ $# -gt 0 ] || set -- parquet csv fits votable parcels requests deliveries statements flight-sql http xmatch
 folder=${CARGO_TARGET_DIR:-target}/fuzz
 host=$(rustc --print host-tuple)
 

@@ -1,5 +1,7 @@
 #!/bin/sh
-# Installs whichever of the build's tools are missing, on Debian or Ubuntu.
+# Installs whichever of the build's tools are missing, on Debian or Ubuntu. Each argument is one more
+# command that is needed, from the package of the same name or the one that follows a colon. An absolute
+# path is one of Debian's files, which other systems are not asked for.
 set -eu
 cd "$(dirname "$0")/.."
 
@@ -11,6 +13,12 @@ python3 -c 'import ensurepip' 2>/dev/null || packages="$packages python3-venv py
 has protoc && [ -e "$(dirname "$(command -v protoc)")/../include/google/protobuf/descriptor.proto" ] ||
     packages="$packages protobuf-compiler libprotobuf-dev"
 has cargo || has curl || packages="$packages ca-certificates curl"
+for command in "$@"; do
+    case $command in
+    /*) [ -e "${command%:*}" ] || ! has apt-get ;;
+    *) has "${command%:*}" ;;
+    esac || packages="$packages ${command#*:}"
+done
 if [ -n "$packages" ]; then
     has apt-get || { echo "Install the equivalents of:$packages" >&2; exit 1; }
     as_root=$([ "$(id -u)" = 0 ] || echo sudo)

@@ -5,22 +5,63 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
+import traceback
 import urllib.request
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import skyweave
 
 BINARY = Path(sys.executable).with_name("skyweave")
+BLOCK_PORTS = 32
 
 
-def eventually(is_so):
-    deadline = time.monotonic() + 180
-    while not is_so():
-        assert time.monotonic() < deadline
-        time.sleep(0.2)
+def eventually(is_so, within_seconds=180, every_seconds=0.2):
+    """Waits for a state that will last, for one that passes could be missed. Gives its value."""
+    deadline = time.monotonic() + within_seconds
+    while not (value := is_so()):
+        if time.monotonic() >= deadline:
+            caller = traceback.extract_stack(limit=2)[0]
+            where = f"{Path(caller.filename).name}:{caller.lineno}"
+            raise AssertionError(f"still {value!r} after {within_seconds} s: {where} {caller.line}")
+        time.sleep(every_seconds)
+    return value
+
+
+def _states(process):
+    """The kernel's letters for the threads that have not died, and `?` if one was missed."""
+
+    def fields(folder):
+        return (folder / "stat").read_text().rpartition(") ")[2].split()
+
+    folder, states = Path(f"/proc/{process['pid']}"), []
+    with suppress(OSError):  # The process, or one of its threads, has ended.
+        for thread in (folder / "task").iterdir():
+            with suppress(OSError):
+                states.append(fields(thread)[0])
+        states += "?" * (int(fields(folder)[17]) - len(states))
+    return set(states) - {"Z", "X"}
+
+
+def is_alive(process):
+    return bool(_states(process))
+
+
+def is_still(process):
+    """A signal is only sent: until each thread has stopped or died, it may change the disk."""
+    return _states(process) <= {"T"}
+
+
+def _has_obeyed(process, number):
+    states = _states(process)
+    # Once one thread has stopped, the rest can only finish the system calls that they are in.
+    is_stopping = not states or "T" in states
+    return {signal.SIGKILL: not states, signal.SIGSTOP: is_stopping}.get(number, True)
 
 
 class Cluster:
@@ -28,17 +69,33 @@ class Cluster:
 
     def __init__(self, folder, *options, binary=BINARY):
         self.folder, self.options, self.binary = folder, options, binary
+        self._claims = []
 
     def __enter__(self):
         self.description = json.loads(self.command("up", "--json", *self.options))
         return self
 
     def __exit__(self, *_):
-        self.command("down")
+        try:
+            self.command("down")
+        finally:
+            while self._claims:
+                self._claims.pop().close()
 
     def command(self, verb, *arguments):
         line = [self.binary, "cluster", verb, "--dir", self.folder, *arguments]
-        return subprocess.run(line, check=True, stdout=subprocess.PIPE, text=True).stdout
+        output = subprocess.run(line, check=True, stdout=subprocess.PIPE, text=True).stdout
+        if verb in ("up", "add"):
+            self._claim_ports()
+        return output
+
+    def _claim_ports(self):
+        """Keeps other clusters off its ports while its processes are dead, as a launcher would."""
+        ports = re.findall(r"127\.0\.0\.1:(\d+)", Path(self.folder, "cluster.json").read_text())
+        for first in {int(port) // BLOCK_PORTS * BLOCK_PORTS for port in ports}:
+            self._claims.append(socket.socket(type=socket.SOCK_DGRAM))
+            with suppress(OSError):  # It is claimed already.
+                self._claims[-1].bind(("127.0.0.1", first))
 
     def status(self):
         return json.loads(self.command("status", "--json"))
@@ -68,8 +125,11 @@ class Cluster:
         return [each for each in self.description["nodes"] if wanted.items() <= each.items()]
 
     def send(self, processes, number=signal.SIGKILL):
+        """Returns once they are dead or paused, which on a full machine is not at once."""
         for process in processes:
             os.kill(process["pid"], number)
+        for process in processes:
+            eventually(partial(_has_obeyed, process, number), every_seconds=0.001)
 
     def start(self, processes, *, wiped=False):
         """Starts killed processes again, on their own disks or on empty ones."""

@@ -1,6 +1,7 @@
 """A bad table is refused whole, with an error that says where it is bad."""
 
 import astropy.units as u
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -79,6 +80,25 @@ def test_a_refused_first_batch_creates_no_catalog(sky, name):
     with pytest.raises(InvalidInput, match="row 3"):
         sky.ingest(name, with_value(GOOD, "id", 3, None))
     assert not exists(sky, name)
+
+
+def test_values_that_no_row_refers_to_may_not_unpack_to_petabytes(sky, name):
+    nulls = pa.Array.from_buffers(pa.null(), 1 << 50, [None])
+    lists = pa.ListViewArray.from_arrays([0], [1], nulls)
+    column = pa.DictionaryArray.from_arrays(pa.array([0], pa.int32()), lists)
+    table = GOOD[:1].append_column("x", column)
+    with pytest.raises(InvalidInput, match="unpack"):
+        sky.ingest(name, table)
+    with pytest.raises(InvalidInput, match="unpack"):
+        sky.sql("SELECT * FROM t", tables={"t": table}).count()
+
+
+@pytest.mark.parametrize("nest", [pa.ListArray, pa.LargeListArray])
+def test_a_slice_is_not_refused_for_the_lists_of_the_rest_of_its_table(sky, name, nest):
+    items = pa.array(np.arange(40_000_000))
+    lists = nest.from_arrays(np.arange(0, len(items) + 1, 4, dtype="int32"), items)[1000:1002]
+    sky.ingest(name, GOOD[:2].append_column("x", pa.StructArray.from_arrays([lists], ["y"])))
+    assert [each["y"] for each in rows_of(sky, name)["x"].to_pylist()] == lists.to_pylist()
 
 
 def test_a_bad_row_in_a_folder_is_named_with_its_file(refusal, tmp_path):

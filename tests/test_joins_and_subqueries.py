@@ -67,6 +67,11 @@ REFUSALS = {
     "SELECT id FROM a FULL JOIN b USING (id)": "write 'ON",
     "SELECT id FROM a NATURAL RIGHT JOIN b": "write 'ON",
     "SELECT * FROM b LEFT JOIN a USING (id)": "write 'ON",
+    "SELECT n FROM a RIGHT JOIN b USING (n) WHERE n > 2": "write 'ON",
+    "SELECT 1 FROM a JOIN b USING (n) JOIN c ON c.id = a.id WHERE n > 2": "Ambiguous",
+    "SELECT id FROM c WHERE EXISTS (SELECT 1 FROM a NATURAL JOIN b WHERE n > 2)": "table's name",
+    """SELECT id FROM c WHERE id IN (
+         SELECT n FROM a JOIN b USING (n) CROSS JOIN (SELECT 1) t)""": "table's name",
     "SELECT x.id FROM a, LATERAL (SELECT id FROM b WHERE b.n = a.n) x": "no LATERAL",
     "SELECT (SELECT count(*) FROM b WHERE distance(a.ra, a.dec, b.ra, b.dec) < 0.015) FROM a": (
         "LEFT JOIN"
@@ -85,6 +90,40 @@ REFUSALS = {
     "SELECT a.id FROM a LEFT JOIN b ON a.n IN (SELECT n FROM c)": "move it to the WHERE",
     """SELECT m FROM (SELECT n AS m FROM a UNION ALL SELECT mag FROM b) t
        WHERE EXISTS (SELECT 1 FROM b WHERE b.id = t.m)""": "CAST them",
+    "SELECT n IN (SELECT 1) FROM a GROUP BY 1, n ORDER BY n IN (SELECT 2)": "select list",
+    "SELECT sum(n) OVER (w ORDER BY id) FROM a WINDOW w AS (PARTITION BY band)": "build on",
+    "SELECT sum(n) OVER v FROM a WINDOW w AS (PARTITION BY band), v AS (w ORDER BY id)": "build on",
+    "SELECT count(b.*) FROM a LEFT JOIN b ON a.id = b.id": "count.b.id.",
+    "SELECT DISTINCT ON (1) band, id FROM a": "write its name",
+    "SELECT corr(DISTINCT n, mag) FROM a": "SELECT DISTINCT",
+    "SELECT round(avg(mag), 1) FILTER (WHERE n > 2) FROM a": "only an aggregate",
+    "SELECT round(avg(mag), 1) OVER () FROM a GROUP BY band": "only an aggregate",
+    "SELECT id FROM a TABLESAMPLE SYSTEM (1)": "no TABLESAMPLE",
+    "SELECT * FROM a WITH ORDINALITY": "no WITH ORDINALITY",
+    "SELECT id FROM a START WITH n = 1 CONNECT BY n = id": "no CONNECT BY",
+    "SELECT n * 1_000 FROM a": "not a number",
+    "SELECT count(DISTINCT *) FROM a": "SELECT DISTINCT",
+    """SELECT sum(n) OVER w, (SELECT max(s) FROM (
+         SELECT sum(n) OVER w AS s FROM b WINDOW w AS (PARTITION BY id)))
+       FROM a WINDOW w AS (ORDER BY dec)""": "write the window out",
+    "SELECT * FROM (SELECT id FROM a ORDER BY mag) LIMIT 5": "same query",
+    "SELECT * FROM (SELECT * FROM (SELECT id FROM a ORDER BY mag) WHERE id > 3) OFFSET 5": (
+        "same query"
+    ),
+    "WITH t AS (SELECT id FROM a ORDER BY mag), u AS (SELECT * FROM t) SELECT * FROM u LIMIT 5": (
+        "same query"
+    ),
+    "SELECT lag(n, NULL) OVER (ORDER BY id) FROM a": "must be a number",
+    "SELECT LEAD(n, CAST(NULL AS INT), 0) OVER (ORDER BY id) FROM a": "must be a number",
+    "SELECT DISTINCT ON ((1)) band, id FROM a": "write its name",
+    "SELECT NOT EXISTS (SELECT 1 FROM b) IS NULL": "needs brackets",
+    "SELECT a.id FROM a POSITIONAL JOIN b": "no POSITIONAL",
+    "SELECT DATE '2020-01-01' + INTERVAL '12 hours'": "CAST it to TIMESTAMP",
+    "SELECT DATE '2020-01-01' + CASE WHEN n > 0 THEN INTERVAL '1 hour' END FROM a": "TIMESTAMP",
+    "SELECT CAST(n AS DATE) - INTERVAL '1 day 1 second' FROM a": "CAST it to TIMESTAMP",
+    "SELECT 18446744073709551615 = 18446744073709551616": "64 bits",
+    "SELECT -9223372036854775808 = -9223372036854775809": "64 bits",
+    "SELECT n | 1 & 2 FROM a": "needs brackets",
     nested(12): "nested too deeply",
 }
 

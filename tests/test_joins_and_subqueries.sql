@@ -95,3 +95,39 @@ SELECT a.id, b.id, c.id FROM a CROSS JOIN b JOIN c ON a.n + b.n = c.n AND a.band
 
 -- A filtered count of a count that is known beforehand.
 SELECT count(*) FILTER (WHERE found >= 0) FROM (SELECT count(*) AS found FROM a WHERE 1 = 0) t
+
+-- A bare column of a USING is that of its own join, wherever it stands.
+SELECT n, a.id, b.id FROM a JOIN b USING (n) WHERE n > 2 AND a.id > n
+
+SELECT n + 1, count(*) FROM a x JOIN b USING (n, band) WHERE band <> 'g' GROUP BY n HAVING n < 11
+
+SELECT n, c.id FROM (SELECT n FROM a) t JOIN b USING (n) JOIN c USING (n) WHERE n < 6
+
+SELECT a.id + 100 AS n FROM a JOIN b USING (n) WHERE n < 4
+
+SELECT id FROM c WHERE EXISTS (SELECT 1 FROM a JOIN b USING (n) WHERE n > 6 AND a.id = c.id + 1)
+
+SELECT id FROM c WHERE id IN (SELECT n FROM a JOIN b USING (n))
+
+SELECT id FROM c WHERE id IN (SELECT id FROM (SELECT id FROM a JOIN b USING (id)) t)
+
+SELECT a.id FROM a JOIN b USING (n) WHERE n IN (SELECT n FROM c WHERE n > 3)
+
+-- IS takes all of the test before it.
+SELECT id FROM a WHERE (n > 2) IS DISTINCT FROM (mag > 20) IS FALSE AND id > 3
+
+-- These two words are tests, unless an AS comes first.
+SELECT id, n + 1 ISNULL, band notnull, n AS notnull FROM a
+
+-- Near what is refused.
+SELECT * FROM (SELECT id FROM a ORDER BY mag) ORDER BY id LIMIT 5
+
+SELECT * FROM (SELECT id FROM a ORDER BY id DESC LIMIT 20) LIMIT 5
+
+(SELECT id FROM a ORDER BY id DESC) LIMIT 5
+
+SELECT lag(n, 2) OVER (ORDER BY id), lead(n, -1, 0) OVER (ORDER BY id), n | 1 | (id & 2) FROM a
+
+SELECT (NOT EXISTS (SELECT 1 FROM b)) IS NULL, -9223372036854775808 < 18446744073709551615,
+  CAST(DATE '2020-01-01' + INTERVAL '48 hours' AS DATE),
+  CAST(DATE '2020-01-01' AS TIMESTAMP) + INTERVAL '12 hours'

@@ -87,7 +87,7 @@ STATEMENTS = [
     "SELECT id FROM t WHERE CAST(CAST(mag AS DECIMAL(9, 2)) AS DECIMAL(9, 1)) = 0.3::DECIMAL(9, 1)",
     "SELECT id FROM (SELECT id, n, 1::INT AS k FROM t) WHERE k = n AND n = 1::INT",
     "SELECT id FROM t WHERE (TRY_CAST(id AS TINYINT) > CAST(5 AS TINYINT))",
-    "SELECT id, -(n & 3), -(n | 3), n & -n, n | -n FROM t",
+    "SELECT id, -(n & 3), -(n | 3), n & -n, n | -n, (n >> 1) & 2, n & (1 << 2) FROM t",
     "SELECT sum(DISTINCT mag + 1), sum(mag + 2) FILTER (WHERE n > 2), sum(mag + 3) FROM t",
     # A cast or a bracket makes another value, which must not go by the same name.
     "SELECT min(CAST(n AS DOUBLE)), min(n) FROM t",
@@ -97,7 +97,30 @@ STATEMENTS = [
     "SELECT n + 1 * -1 FROM t GROUP BY n ORDER BY (n + 1) * -1 NULLS LAST LIMIT 3",
     "SELECT CAST(max(n) AS TEXT) FROM t GROUP BY n ORDER BY max(n) NULLS LAST LIMIT 2",
     "SELECT n + 1, (n + 1) * 2, count(*) FROM t GROUP BY (n + 1)",
+    *(
+        f"SELECT id, {one} FROM t GROUP BY 1, 2, n, mag ORDER BY {other} NULLS LAST, id LIMIT 300"
+        for one, other in [
+            ("n / CAST(4 AS DOUBLE)", "n / 4"),
+            ("mag > CAST(2.25 AS INT)", "mag > 2.25"),
+            ("coalesce(n, 4) / 4", "coalesce(n, CAST(4 AS DOUBLE)) / 4"),
+            ("(n > 2) IN (false) AND mag > 0", "(n > 2) IN (false AND mag > 0)"),
+            ("n > (SELECT max(n) FROM t)", "n > (SELECT max(n) FROM t WHERE n < 2)"),
+            ("n & (5 | 2)", "(n & 5) | 2"),
+            ("(n > 2 OR mag > 0) AND n < 6", "n > 2 OR mag > 0 AND n < 6"),
+            ("NOT (n > 2 AND mag > 0)", "NOT n > 2 AND mag > 0"),
+            ("(n > 2 AND mag > 0) IS NULL", "n > 2 AND mag > 0 IS NULL"),
+        ]
+    ),
+    "SELECT sum(greatest(mag, CAST(2.25 AS INT))), sum(greatest(mag, 2.25)) FROM t",
+    # Nor is a subquery the column that it is named after.
+    """SELECT n, avg(mag) FROM t GROUP BY n
+       ORDER BY abs(avg(mag) - (SELECT avg(mag) FROM t)), n LIMIT 3""",
+    """SELECT id, m FROM (SELECT id, mag AS m FROM t)
+       ORDER BY abs(m - (SELECT max(mag) AS m FROM t)) NULLS LAST, id LIMIT 3""",
     "SELECT count(*) FROM t a JOIN t b ON a.y = b.y AND a.x = b.y",
+    "SELECT id FROM t WHERE n > 2 IS DISTINCT FROM mag > 0 AND n < 6",
+    "SELECT id, ifnull(unsigned, 0) % 2 = 1 FROM t",
+    "SELECT id FROM t WHERE n IS NOT DISTINCT FROM 3 OR mag > 0",
     # The key of a group is no longer unique once it has been joined.
     f"SELECT k FROM (SELECT k, j, sum(DISTINCT c) FROM {_CROSSED} GROUP BY k, j)",
     f"SELECT k, count(*) FROM {_REGROUPED} GROUP BY k",
@@ -190,6 +213,12 @@ def test_a_column_comes_back_bit_for_bit_though_it_is_tested_and_sorted_by(sky, 
 )
 def test_an_integer_that_overflows_is_an_error(sky, catalog, value):
     with pytest.raises(skyweave.InvalidInput, match=r"overflow.*DECIMAL"):
+        sky.sql(f"SELECT {value} FROM {catalog}").to_arrow()
+
+
+@pytest.mark.parametrize("value", ["n >> 1 & 2", "n & 1 << 2", "n | 1 << 2"])
+def test_a_shift_beside_a_mask_needs_brackets(sky, catalog, value):
+    with pytest.raises(skyweave.InvalidInput, match="needs brackets"):
         sky.sql(f"SELECT {value} FROM {catalog}").to_arrow()
 
 

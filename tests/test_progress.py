@@ -23,6 +23,10 @@ sky = skyweave.open({store!r})
 def stalled():
     yield pa.record_batch(dict(id=[1], ra=[2.0], dec=[3.0]))
     threading.Event().wait()
+def dawdle(result, rows_left):
+    for batch in result.batches():
+        rows_left -= len(batch)
+        time.sleep(0.5 if rows_left else 600)
 schema = pa.schema(dict(id=pa.int64(), ra=pa.float64(), dec=pa.float64()))
 """
 
@@ -30,7 +34,7 @@ schema = pa.schema(dict(id=pa.int64(), ra=pa.float64(), dec=pa.float64()))
 CALLS = {
     "ingest new": "sky.ingest('new', pa.RecordBatchReader.from_batches(schema, stalled()))",
     "knot x knot": "sky.match('knot', 'knot', 10, columns='mag').count()",
-    "wide": "for _ in sky.search('wide').batches(): time.sleep(0.5)",
+    "wide": "dawdle(sky.search('wide'), 200_000)",
     "sql": f"sky.sql({ENDLESS_SUM!r}).to_arrow()",
 }
 

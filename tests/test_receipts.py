@@ -36,6 +36,12 @@ def test_each_catalog_may_have_its_own_radius(sky, stored, stars, name, names_th
     assert_same(receipt.matches[others], brute_force.match(VISIT, STARS, 30))
 
 
+def test_a_radius_for_a_catalog_that_is_not_matched_is_refused(sky, stars, name):
+    with pytest.raises(skyweave.InvalidInput, match="add 'other' to match"):
+        sky.ingest(name, VISIT, match=stars, radius={stars: 2, "other": 1})
+    assert not exists(sky, name)
+
+
 def test_a_receipt_stays_the_same_as_its_catalogs_grow(sky, stored, name):
     growing = stored(STARS)
     send = {"key": "visit", "match": growing, "radius": 2}

@@ -36,6 +36,7 @@ def test_a_result_describes_itself(pairs, sides):
 def test_a_partial_answer_from_a_sound_store_is_whole(sky, sides):
     pairs = sky.match(*sides, radius=2, keep="left", allow_partial=True)
     assert pairs.missing is None
+    assert pairs.missing_moc is None
     assert_same(pairs.to_arrow(), EXPECTED)
 
 
@@ -76,6 +77,26 @@ def test_an_empty_result_keeps_its_columns(sky, sides):
 def test_a_written_file_has_every_row(pairs, tmp_path, file, read):
     assert pairs.write(tmp_path / file) == len(EXPECTED)
     assert_same(read(tmp_path / file), EXPECTED)
+
+
+@pytest.mark.parametrize("source", ["stars.parquet", "*.parquet", "."])
+def test_a_write_never_replaces_its_own_input(sky, sides, tmp_path, source):
+    file, source = tmp_path / "stars.parquet", tmp_path / source
+    pq.write_table(LEFT, file)
+    for result in (
+        sky.match(sides[1], source, 2),
+        sky.sql("SELECT id FROM t", tables={"t": source}),
+    ):
+        with pytest.raises(skyweave.InvalidInput, match="overwrite the input"):
+            result.write(file)
+    assert pq.read_table(file) == LEFT
+
+
+@pytest.mark.parametrize("option", ["margin", "rows_per_partition"])
+def test_an_export_to_one_file_refuses_the_options_of_a_collection(sky, sides, tmp_path, option):
+    with pytest.raises(skyweave.InvalidInput, match="is one file"):
+        sky.export(sides[0], tmp_path / "stars.parquet", **{option: 10})
+    assert list(tmp_path.iterdir()) == []
 
 
 def test_a_write_that_times_out_leaves_no_file(pairs, tmp_path):

@@ -75,6 +75,15 @@ def test_a_repeat_that_is_never_sent_does_not_deny_the_table(sky, sides, name):
         pairs.save(name, timeout=1e-9)
 
 
+def test_a_save_that_was_refused_leaves_no_doubt_about_the_next(sky, sides):
+    pairs = sky.match(*sides, radius=1)
+    for name, refusal in [(sides[0], skyweave.Conflict), ("../pairs", skyweave.InvalidInput)]:
+        with pytest.raises(refusal):
+            pairs.save(name)
+        with pytest.raises(skyweave.Unavailable):
+            pairs.save(name, timeout=1e-9)
+
+
 def test_of_results_that_race_for_a_name_one_gets_it(sky, sides, name):
     def save(radius):
         pairs = sky.match(*sides, radius=radius)

@@ -10,6 +10,7 @@ import pyarrow as pa
 import pytest
 
 import skyweave
+from tests.local_cluster import eventually
 from tests.skies import crowds, exists, rows_of
 
 STARS = crowds(1)
@@ -57,6 +58,15 @@ def test_a_stream_that_changes_its_columns_applies_nothing(sky, name, send):
     assert not exists(sky, name)
 
 
+def test_what_a_failed_call_left_of_a_stream_does_not_pass_for_the_whole(sky, name, send):
+    stars = stream(lambda: None)
+    with pytest.raises(skyweave.InvalidInput, match="no column"):
+        send(stars, ra="misspelt")
+    with pytest.raises(skyweave.InvalidInput, match="make a new one"):
+        send(stars)
+    assert not exists(sky, name)
+
+
 def test_a_stream_that_stalls_times_out_and_applies_nothing(sky, name, send, stall):
     with pytest.raises(skyweave.Unavailable, match="timed out"):
         send(stream(stall), timeout=0.3)
@@ -74,7 +84,8 @@ def test_an_endless_stream_is_let_go_when_its_call_ends(send):
 
     with pytest.raises(skyweave.Unavailable, match="timed out"):
         send(pa.RecordBatchReader.from_batches(STARS.schema, endless()), timeout=0.2)
-    [reader] = readers
+    # The call may have timed out before its reader had a turn.
+    [reader] = eventually(lambda: readers)
     reader.join(60)
     assert not reader.is_alive()
 

@@ -21,10 +21,11 @@ from skyweave.errors import (
     OutcomeUnknown,
     Unavailable,
 )
-from skyweave.records import Catalog, Receipt, RunningQuery
+from skyweave.opening import connect, open
+from skyweave.records import Catalog, Catalogs, Export, Receipt, RunningQuery
 from skyweave.regions import MOC, Box, Cone, Polygon, Region
 from skyweave.result import Result
-from skyweave.sky import Sky, connect, open
+from skyweave.sky import Sky
 
 __version__: str = VERSION
 
@@ -33,10 +34,12 @@ __all__ = [
     "Box",
     "Cancelled",
     "Catalog",
+    "Catalogs",
     "Cone",
     "Conflict",
     "Denied",
     "Error",
+    "Export",
     "InvalidInput",
     "NotFound",
     "OutcomeUnknown",

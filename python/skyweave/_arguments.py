@@ -23,6 +23,25 @@ def is_instance(value: object, module: str, *kinds: str) -> bool:
     return any(isinstance(value, getattr(library, kind, ())) for kind in kinds)
 
 
+def is_coordinate(value: Any) -> bool:
+    """Whether it is a `SkyCoord`, or one of astropy's frames with positions in it."""
+    kinds = ("SkyCoord", "BaseCoordinateFrame")
+    return is_instance(value, "astropy.coordinates", *kinds) and value.has_data
+
+
+def in_icrs(coordinate: Any) -> tuple[Any, Any]:
+    """The RA and declination of a coordinate in any frame, as quantities."""
+    from astropy.coordinates import ConvertError, SkyCoord
+
+    try:
+        icrs = SkyCoord(coordinate).icrs.spherical
+    except (AttributeError, ConvertError, TypeError, ValueError) as cause:
+        raise InvalidInput(
+            f"a coordinate cannot be taken to ICRS ({cause}); give its frame all its attributes"
+        ) from cause
+    return icrs.lon, icrs.lat
+
+
 def text(name: str, value: object) -> str:
     """A string that UTF-8 can hold."""
     if not isinstance(value, str) or any("\ud800" <= letter <= "\udfff" for letter in value):

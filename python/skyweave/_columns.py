@@ -21,8 +21,9 @@ def table_of(given: Mapping[Any, Any], names: Names, known_names: Callable[[], N
         schema = pa.schema((name, array.type) for name, array in arrays.items())
         names = Names._make(a or b for a, b in zip(names, known_names(), strict=True))
         for name in units.keys() & _native.position_columns(schema, names):
-            if (factor := _degrees_in(name, units.pop(name))) != 1:
-                arrays[name] = _scaled(arrays[name], factor)
+            if (factor := _degrees_in(name, units[name])) != 1:
+                arrays[name] = _scaled(name, arrays[name], factor)
+            units[name] = "deg"
     fields = [
         pa.field(name, array.type, metadata={"unit": str(units[name])} if name in units else None)
         for name, array in arrays.items()
@@ -34,10 +35,9 @@ def _split_coordinates(columns: dict[str, Any]) -> dict[str, Any]:
     """Each `SkyCoord` as ICRS `ra` and `dec` or, if those are taken, `NAME_ra` and `NAME_dec`."""
     split = {}
     for name, column in columns.items():
-        if is_instance(column, "astropy.coordinates", "SkyCoord"):
+        if _arguments.is_coordinate(column):
             prefix = f"{name}_" if {"ra", "dec"} & {*columns, *split} else ""
-            icrs = column.icrs.spherical
-            split[f"{prefix}ra"], split[f"{prefix}dec"] = icrs.lon, icrs.lat
+            split[f"{prefix}ra"], split[f"{prefix}dec"] = _arguments.in_icrs(column)
         else:
             split[name] = column
     return split
@@ -52,10 +52,15 @@ def _degrees_in(name: str, unit: Any) -> float:
     return unit.to("deg")
 
 
-def _scaled(array: pa.Array, factor: float) -> pa.Array:
+def _scaled(name: str, array: pa.Array, factor: float) -> pa.Array:
     import pyarrow.compute as pc
 
-    return pc.multiply(array.cast(pa.float64(), safe=False), factor)
+    try:
+        return pc.multiply(array.cast(pa.float64(), safe=False), factor)
+    except pa.ArrowInvalid as cause:
+        raise InvalidInput(
+            f"column '{name}' is not numbers; make a SkyCoord of sexagesimal positions"
+        ) from cause
 
 
 def _array(name: str, column: Any) -> pa.Array | pa.ChunkedArray:

@@ -30,18 +30,35 @@ def to_astropy(table: pa.Table) -> astropy.table.Table:
     from astropy.table import Column, MaskedColumn, Table
 
     def column(field: pa.Field, values: pa.ChunkedArray) -> Column:
-        unit = (field.metadata or {}).get(b"unit", b"").decode() or None
-        described = {"name": field.name, "unit": "arcsec" if field.name == "sep_arcsec" else unit}
-        if values.null_count:
-            return MaskedColumn(_filled(values), mask=values.is_null().to_numpy(), **described)
-        return Column(_filled(values), **described)
+        filled, is_null = _filled(values)
+        # Arrow's own buffers are read-only, and astropy's users assign to columns.
+        described = {"name": field.name, "unit": unit_of(field), "copy": not filled.flags.writeable}
+        if is_null.any():
+            return MaskedColumn(filled, mask=is_null, **described)
+        return Column(filled, **described)
 
     return Table(list(map(column, table.schema, table.columns)), copy=False)
 
 
-def _filled(values: pa.ChunkedArray) -> numpy.ndarray:
+def unit_of(field: pa.Field) -> str | None:
+    """The unit that a column came with, or that of a match's separations."""
+    if field.name == "sep_arcsec":
+        return "arcsec"
+    return (field.metadata or {}).get(b"unit", b"").decode(errors="replace") or None
+
+
+def _filled(values: pa.ChunkedArray) -> tuple[numpy.ndarray, numpy.ndarray]:
+    """The values and their mask. Lists of a fixed size make a further dimension."""
+    is_null = values.is_null().to_numpy()
+    if pa.types.is_fixed_size_list(values.type):
+        size = values.type.list_size
+        items = [each.values.slice(each.offset * size, len(each) * size) for each in values.chunks]
+        filled, is_item_null = _filled(pa.chunked_array(items, values.type.value_type))
+        shape = (len(values), size, *filled.shape[1:])
+        is_item_null[is_null.repeat(size)] = True
+        return filled.reshape(shape), is_item_null.reshape(shape)
     if pa.types.is_string(values.type):
-        return values.fill_null("").to_numpy().astype(str)
+        return values.fill_null("").to_numpy().astype(str), is_null
     if pa.types.is_integer(values.type) or pa.types.is_boolean(values.type):
         values = values.fill_null(pa.scalar(0).cast(values.type))
-    return values.to_numpy()
+    return values.to_numpy(), is_null

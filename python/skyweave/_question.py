@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from skyweave import _arguments, _native
 from skyweave._arguments import wrong
+from skyweave.records import Catalog
 from skyweave.regions import native_region
 
 
@@ -69,7 +70,7 @@ class Question(NamedTuple):
                 (side, _arguments.text("where", sql))
                 for side, sql in _by_side("where", where, sides)
             ],
-            _version(at),
+            version(at),
         )
 
 
@@ -86,10 +87,23 @@ class Statement(NamedTuple):
         if not isinstance(tables, Mapping):
             raise wrong("tables", tables, "give a dict from names to tables")
         names = [_arguments.text("a key of tables", name) for name in tables]
-        return cls(_arguments.text("text", text), names, _version(at))
+        return cls(_arguments.text("text", text), names, version(at))
+
+    @classmethod
+    def of_density(cls, catalog: Catalog, order: int, where: object) -> "Statement":
+        """The number of `rows` in each `cell` of `order` that has any."""
+        name, ra, dec = (
+            '"{}"'.format(str(word).replace('"', '""'))
+            for word in (catalog.name, catalog.ra, catalog.dec)
+        )
+        cell = f"healpix({order}, {ra}, {dec})"
+        condition = "true" if where is None else _arguments.text("where", where)
+        chosen = f"FROM {name} WHERE {condition}\nGROUP BY {cell}"
+        return cls(f'SELECT {cell} AS cell, count(*) AS "rows" {chosen}', [], None)
 
 
-def _version(at: object) -> int | None:
+def version(at: object) -> int | None:
+    """The `at` argument."""
     return None if at is None else _arguments.integer("at", at, 0, 2**64 - 1)
 
 

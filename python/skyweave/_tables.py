@@ -4,6 +4,7 @@ import os
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any, NamedTuple
+from weakref import WeakSet
 
 import pyarrow as pa
 
@@ -12,7 +13,8 @@ from skyweave._arguments import is_instance
 from skyweave._feeder import Feeder
 from skyweave.errors import Error, InvalidInput
 
-_EXTENSIONS = (".parquet", ".parq", ".pq", ".csv", ".tsv")
+_begun: WeakSet[pa.RecordBatchReader] = WeakSet()
+"""Streams that a call has read from, even one that failed. The rest would pass for the whole."""
 
 
 class Names(NamedTuple):
@@ -31,28 +33,25 @@ class Names(NamedTuple):
         )
 
 
-def is_catalog_name(source: object) -> bool:
-    """Whether one side of a match is a stored catalog, and not a table or its path."""
-    return (
-        isinstance(source, str)
-        and os.sep not in source
-        and not source.lower().endswith(_EXTENSIONS)
-    )
-
-
 @contextmanager
 def sending(
     argument: str, table: object, names: Names, known_names: Callable[[], Names] = Names
 ) -> Iterator[_native.Table]:
     """`table`, for one call. `known_names` gives those of the catalog that it will join."""
     if isinstance(table, str | os.PathLike):
-        yield _native.Table.of_path(_arguments.path(argument, table), names)
+        is_address = isinstance(table, str) and table.startswith("s3://")
+        yield _native.Table.of_path(
+            table if is_address else _arguments.path(argument, table), names
+        )
         return
     try:
         rows = _to_arrow(argument, table, names, known_names)
         if isinstance(rows, pa.Table):
             native, feeder = _native.Table.of_memory(rows, names), None
+        elif rows in _begun:
+            raise InvalidInput(f"the stream given as {argument} has been read from; make a new one")
         else:
+            _begun.add(rows)
             native, feed = _native.Table.of_feed(rows.schema, names)
             feeder = Feeder(rows, feed)
             feeder.start()
@@ -67,7 +66,7 @@ def sending(
             raise failure from None
         raise InvalidInput(
             f"the stream given as {argument} failed ({failure!r}), and nothing was applied; "
-            "mend it and send it again"
+            "mend it and send a new one"
         ) from failure
     finally:
         if feeder is not None:
@@ -90,6 +89,8 @@ def _to_arrow(
         return table.scanner().to_reader()
     if is_instance(table, "pyarrow.dataset", "Scanner"):
         return table.to_reader()
+    if _arguments.is_coordinate(table):
+        table = {"id": pa.array(range(table.size), pa.int64()), "position": table.ravel()}
     if is_instance(table, "astropy.table", "Table"):
         table = dict(table.columns)
     if is_instance(table, "numpy", "ndarray") and table.dtype.names:
@@ -104,5 +105,5 @@ def _to_arrow(
         argument,
         table,
         "give a pyarrow, pandas, Polars or astropy table, an Arrow stream, a dict of columns, "
-        "or the path of a file or folder",
+        "a SkyCoord, or the path or s3:// address of some files",
     )

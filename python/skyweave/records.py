@@ -1,8 +1,15 @@
 """What a store reports about its batches, catalogs and queries."""
 
+import textwrap
 from dataclasses import dataclass, field
 
 import pyarrow as pa
+
+from skyweave import _html
+
+
+def _counted(number: int, noun: str) -> str:
+    return f"{number:,} {noun}{'' if number == 1 else 's'}"
 
 
 @dataclass(frozen=True)
@@ -30,12 +37,22 @@ class Receipt:
 
     def __repr__(self) -> str:
         matches = "".join(
-            f", {pairs.num_rows:,} pairs with {name}" for name, pairs in self.matches.items()
+            f", {_counted(pairs.num_rows, 'pair')} with {name}"
+            for name, pairs in self.matches.items()
         )
-        awaited = f", {self.parts_awaited} parts awaited" if self.parts_awaited else ""
+        awaited = f", {_counted(self.parts_awaited, 'part')} awaited" if self.parts_awaited else ""
         return (
-            f"<Receipt {self.key!r}: {self.rows:,} rows at version {self.version}"
+            f"<Receipt {self.key!r}: {_counted(self.rows, 'row')} at version {self.version}"
             f"{matches}{awaited}>"
+        )
+
+    def _repr_html_(self) -> str:
+        awaited = f", with {self.parts_awaited} parts awaited" if self.parts_awaited else ""
+        pairs = ((name, pairs.num_rows) for name, pairs in self.matches.items())
+        return _html.card(
+            f"Receipt for {self.key}",
+            f"{self.rows:,} rows at version {self.version}{awaited}",
+            _html.table(("matched with", "pairs"), pairs),
         )
 
 
@@ -66,6 +83,38 @@ class Catalog:
     dec: str | None
     saved: bool
     schema: pa.Schema = field(repr=False)
+
+    def _repr_html_(self) -> str:
+        roles = f"ids in '{self.id}', positions in '{self.ra}' and '{self.dec}'"
+        note = f"{self.rows:,} rows at version {self.version}; "
+        note += "a saved result" if self.saved else roles
+        return _html.card(f"Catalog {self.name}", note, _html.columns(self.schema))
+
+
+class Catalogs(list[Catalog]):
+    """A list of catalogs, which a notebook shows as a table."""
+
+    def _repr_html_(self) -> str:
+        def row(catalog: Catalog) -> tuple[object, ...]:
+            columns = textwrap.shorten(", ".join(catalog.schema.names), 80, placeholder=" ...")
+            return catalog.name, catalog.rows, catalog.batches, catalog.version, columns
+
+        return _html.table(("catalog", "rows", "batches", "version", "columns"), map(row, self))
+
+
+@dataclass(frozen=True)
+class Export:
+    """A catalog that has been written out.
+
+    Attributes:
+        path: The collection's folder, or the file.
+        version: The snapshot that it holds.
+        rows: How many rows, not counting the margin's copies.
+    """
+
+    path: str
+    version: int
+    rows: int
 
 
 @dataclass(frozen=True)

@@ -1,10 +1,24 @@
 """Parts of the sky, boundaries included. Angles are ICRS degrees, or astropy quantities."""
 
+from __future__ import annotations
+
 from collections.abc import Iterable
-from typing import Any
+from typing import TYPE_CHECKING, Any, overload
 
 from skyweave import _arguments, _native
-from skyweave._arguments import integer, is_instance, items, measure, pair, wrong
+from skyweave._arguments import (
+    in_icrs,
+    integer,
+    is_coordinate,
+    is_instance,
+    items,
+    measure,
+    pair,
+    wrong,
+)
+
+if TYPE_CHECKING:
+    from astropy.coordinates import SkyCoord
 
 _DEEPEST_ORDER = 29
 
@@ -34,13 +48,27 @@ class Region:
 
 
 class Cone(Region):
-    """Everything within `radius_deg` of a position.
+    """Everything within `radius_deg` of a position, which may be a `SkyCoord` in any frame.
 
     >>> Cone(83.8, -5.4, 30 * u.arcmin)
     Cone(83.8, -5.4, 0.5)
+    >>> from astropy.coordinates import SkyCoord
+    >>> round(Cone(SkyCoord(0, 0, unit="deg", frame="galactic"), 2 * u.deg).ra, 3)
+    266.405
     """
 
-    def __init__(self, ra: Any, dec: Any, radius_deg: Any):
+    @overload
+    def __init__(self, centre: SkyCoord, /, radius_deg: Any): ...
+
+    @overload
+    def __init__(self, ra: Any, dec: Any, radius_deg: Any): ...
+
+    def __init__(self, ra: Any, dec: Any = None, radius_deg: Any = None):
+        if is_coordinate(ra):
+            if ra.size != 1 or (dec is None) == (radius_deg is None):
+                raise wrong("the centre", ra, "give one position, and then only a radius")
+            radius_deg = dec if radius_deg is None else radius_deg
+            ra, dec = in_icrs(ra.reshape(()))
         radius = measure("radius_deg", radius_deg, "deg", 0, 180)
         super().__init__("cone", _ra("ra", ra), _dec("dec", dec), radius)
 
@@ -76,13 +104,15 @@ class Box(Region):
 class Polygon(Region):
     """A polygon with great-circle edges, convex or not, that fits in a hemisphere.
 
-    It may not cross itself.
+    It may not cross itself. Its vertices are pairs of RA and declination, or a `SkyCoord`.
 
     >>> Polygon([(0, 0), (10, 0), (5, 8)])
     Polygon(((0.0, 0.0), (10.0, 0.0), (5.0, 8.0)))
     """
 
-    def __init__(self, vertices: Iterable[tuple[Any, Any]]):
+    def __init__(self, vertices: Iterable[tuple[Any, Any]] | SkyCoord):
+        if is_coordinate(vertices):
+            vertices = zip(*in_icrs(vertices.ravel()), strict=True)
         checked = []
         for index, vertex in enumerate(items("vertices", vertices, "give a list of (ra, dec)")):
             name = f"vertices[{index}]"

@@ -8,12 +8,15 @@ from typing import TYPE_CHECKING
 
 import pyarrow as pa
 
-from skyweave import _arguments, _native
+from skyweave import _arguments, _html, _native
 from skyweave._call import Call
+from skyweave.errors import InvalidInput
 
 if TYPE_CHECKING:
     import astropy.table
+    import mocpy
     import pandas
+    from matplotlib.axes import Axes
 
 
 class Result:
@@ -32,9 +35,16 @@ class Result:
     """
 
     def __init__(
-        self, answer: _native.Answer, label: str, timeout: float | None, progress: bool | None
+        self,
+        answer: _native.Answer,
+        label: str,
+        timeout: float | None,
+        progress: bool | None,
+        radius_arcsec: float | None,
+        input_paths: list[str],
     ):
         self._answer, self._label, self._timeout, self._progress = answer, label, timeout, progress
+        self._radius_arcsec, self._input_paths = radius_arcsec, input_paths
 
     @property
     def version(self) -> int:
@@ -54,15 +64,31 @@ class Result:
         """
         return self._answer.missing() or None
 
+    @property
+    def missing_moc(self) -> mocpy.MOC | None:
+        """`missing` as a coverage map, to draw, save or combine. It needs mocpy."""
+        if self.missing is None:
+            return None
+        import mocpy
+        import numpy as np
+
+        return mocpy.MOC.from_depth29_ranges(29, np.array(self.missing, dtype=np.uint64))
+
     def count(self, *, timeout: float | None = None) -> int:
         """Counts the rows, without building them."""
         with self._call(timeout) as call:
             return self._answer.count(call)
 
     def write(self, path: str | os.PathLike[str], *, timeout: float | None = None) -> int:
-        """Streams the rows to a Parquet or CSV file, which appears only whole, and counts them."""
+        """Streams the rows to a file, which appears only whole, and counts them.
+
+        Its name ends in .parquet, or in .fits, .vot, .ecsv, .csv or .tsv and perhaps then in .gz.
+        """
+        path = _arguments.path("path", path)
+        if any(_native.is_part_of(path, source) for source in self._input_paths):
+            raise InvalidInput(f"{path} would overwrite the input; choose another path")
         with self._call(timeout) as call:
-            return self._answer.write(_arguments.path("path", path), call)
+            return self._answer.write(path, call)
 
     def save(self, name: str, *, timeout: float | None = None) -> int:
         """Stores the rows as a table for `sql`, and gives the first version that has it.
@@ -94,10 +120,29 @@ class Result:
         return to_pandas(self.to_arrow(timeout=timeout))
 
     def to_astropy(self, *, timeout: float | None = None) -> astropy.table.Table:
-        """All the rows, with nulls masked and `sep_arcsec` in its unit."""
+        """All the rows, with their units and with nulls masked. `QTable(...)` makes quantities."""
         from skyweave._frames import to_astropy
 
         return to_astropy(self.to_arrow(timeout=timeout))
+
+    def plot_separations(
+        self, *, bins: int = 50, ax: Axes | None = None, timeout: float | None = None
+    ) -> Axes:
+        """Draws a histogram of a match's separations, as they stream by. It needs matplotlib.
+
+        Args:
+            bins: How many bins lie between 0 and the match's radius.
+            ax: The axes to draw on. By default, a new figure's.
+
+        >>> sky.match("optical", "infrared", radius=2.0).plot_separations().get_title()
+        'optical x infrared: 2 pairs'
+        """
+        from skyweave import _plots
+
+        if self._radius_arcsec is None:
+            raise InvalidInput("only a match has separations to plot; call this on Sky.match(...)")
+        bins, batches = _arguments.integer("bins", bins, 1, 10_000), self.batches(timeout=timeout)
+        return _plots.separations(batches, self._radius_arcsec, bins, self._label, ax)
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         reader = pa.RecordBatchReader.from_batches(self.schema, self.batches())
@@ -107,6 +152,13 @@ class Result:
         partial = f", {len(self.missing)} ranges missing" if self.missing else ""
         columns = ", ".join(self.schema.names)
         return f"<Result of {self._label} at version {self.version}{partial}: {columns}>"
+
+    def _repr_html_(self) -> str:
+        note = f"At version {self.version}. It is computed when it is read, as by to_astropy()."
+        if self.missing:
+            share = sum(end - start for start, end in self.missing) / (12 * 4**29)
+            note += f" It is partial: {100 * share:.3g}% of the sky is missing."
+        return _html.card(f"Result of {self._label}", note, _html.columns(self.schema))
 
     def _call(self, timeout: float | None) -> Call:
         seconds = self._timeout if timeout is None else _arguments.timeout_seconds(timeout)

@@ -1,81 +1,28 @@
-"""Opening a store or reaching a cluster, and everything that can be asked of it."""
+"""Everything that can be asked of a store or a cluster."""
 
 from __future__ import annotations
 
 import os
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
-from typing import Any, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
-from skyweave import _arguments, _native
-from skyweave._arguments import flag, integer, radius_arcsec, text, timeout_seconds, wrong
+from skyweave import _arguments, _batch, _html, _native
+from skyweave._arguments import flag, integer, radius_arcsec, text, timeout_seconds
 from skyweave._call import Call
-from skyweave._question import Pairing, Question, Statement
-from skyweave._tables import Names, is_catalog_name, sending
-from skyweave.errors import InvalidInput, OutcomeUnknown, Unavailable
-from skyweave.records import Catalog, Receipt, RunningQuery
+from skyweave._question import Pairing, Question, Statement, version
+from skyweave._sides import Upload, check_distinct, input_paths, sources
+from skyweave._tables import Names, sending
+from skyweave.errors import Error, InvalidInput, NotFound, OutcomeUnknown, Unavailable
+from skyweave.records import Catalog, Catalogs, Export, Receipt, RunningQuery
 from skyweave.regions import Region
 from skyweave.result import Result
 
+if TYPE_CHECKING:
+    from matplotlib.axes import Axes
 
-def open(
-    folder: str | os.PathLike[str],
-    *,
-    rows_per_cell: int | None = None,
-    margin: Any = None,
-    progress: bool | None = None,
-) -> Sky:
-    """Opens the embedded store in `folder`, which is made if need be. Other processes may too.
-
-    Args:
-        folder: Where the store is kept.
-        rows_per_cell: A cell with more rows splits. It tunes speed, and changes no answer.
-        margin: The margin of new catalogs, in arcseconds. It changes no answer either.
-        progress: Whether calls draw a bar. By default they do on a terminal and in a notebook,
-            once they have taken a second.
-    """
-    progress = None if progress is None else flag("progress", progress)
-    native = _native.Sky.open(
-        _arguments.path("folder", folder),
-        None if rows_per_cell is None else integer("rows_per_cell", rows_per_cell, 1, 2**32),
-        None if margin is None else radius_arcsec("margin", margin),
-    )
-    return Sky(native, os.fspath(folder), progress)
-
-
-def connect(
-    url: str | None = None,
-    token: str | None = None,
-    *,
-    authority: str | os.PathLike[str] | None = None,
-    timeout: float | None = None,
-    progress: bool | None = None,
-) -> Sky:
-    """Reaches a cluster. Calls move from one of its gateways to another by themselves.
-
-    Nothing is sent until the first call, so that is where a bad token or address shows.
-
-    Args:
-        url: Its gateways, as `grpc://host:port,host:port` or with `grpc+tls://`. By default,
-            `SKYWEAVE_URL`.
-        token: By default, `SKYWEAVE_TOKEN`.
-        authority: The PEM file that vouches for the gateways under TLS. By default,
-            `SKYWEAVE_AUTHORITY`, or else the system's authorities.
-        timeout: The timeout of calls that give none.
-        progress: As for `open`.
-    """
-    url = os.environ.get("SKYWEAVE_URL") if url is None else url
-    token = os.environ.get("SKYWEAVE_TOKEN") if token is None else token
-    authority = os.environ.get("SKYWEAVE_AUTHORITY") if authority is None else authority
-    if url is None:
-        raise InvalidInput("no cluster is named; give url, or set SKYWEAVE_URL")
-    progress = None if progress is None else flag("progress", progress)
-    native = _native.Sky.connect(
-        text("url", url),
-        text("token", token) if token else None,
-        _arguments.path("authority", authority) if authority else None,
-    )
-    return Sky(native, url, progress, timeout_seconds(timeout))
+_GLANCE_SECONDS = 2.0
+"""How long a notebook waits for the list of catalogs that it shows for a store."""
 
 
 class Sky:
@@ -84,8 +31,9 @@ class Sky:
     A forked child opens or connects anew.
 
     A *table* is a pyarrow, pandas, Polars or astropy table, an Arrow stream, a dict of columns, or
-    the path of a Parquet or CSV file or of a folder of them. Its ids are integers or strings, and
+    the path, pattern or s3:// address of some files. Its ids are integers or strings, and
     its positions ICRS degrees. `id`, `ra` and `dec` name those columns, if the usual names don't.
+    A `SkyCoord` in any frame may be one of its columns, or be the table, with ids counted from 0.
 
     A *radius* is inclusive: a number of arcseconds up to 3,600, or an astropy angle.
 
@@ -141,7 +89,7 @@ class Sky:
         """
         catalog, names = text("catalog", catalog), Names.checked(id, ra, dec)
         key = None if key is None else text("key", key)
-        matches, part = _matches(match, radius), None if part is None else _part(part)
+        matches, part = _batch.matches(match, radius), None if part is None else _batch.part(part)
         with (
             Call(f"ingest {catalog}", self._seconds(timeout), self._shows(progress)) as call,
             sending("table", table, names, lambda: self._names_in(catalog, key, call)) as rows,
@@ -205,10 +153,7 @@ class Sky:
         """
         left_names = Names.checked(id, ra, dec)
         right_names = Names.checked(right_id, right_ra, right_dec, prefix="right_")
-        uploads: list[tuple[str, Any, Names]] = []
-        left_source = right_source = _source("left", left, left_names, uploads)
-        if not _is_same(left, right) or right_names not in (Names(), left_names):
-            right_source = _source("right", right, right_names, uploads)
+        left_source, right_source, uploads = sources(left, left_names, right, right_names)
         pairing = Pairing.checked(right_source, radius, find, k, keep)
         question = Question.checked(left_source, pairing, region, columns, where, at)
         sides = (side if isinstance(side, str) else "a table" for side in (left, right))
@@ -283,14 +228,79 @@ class Sky:
         plan = self.sql(text, tables=tables, at=at, timeout=timeout).to_arrow()
         return "\n".join(plan["plan"].to_pylist())
 
-    def catalogs(self, *, timeout: float | None = None) -> list[Catalog]:
+    def export(
+        self,
+        catalog: str,
+        path: str | os.PathLike[str],
+        *,
+        margin: Any = None,
+        rows_per_partition: int | None = None,
+        at: int | None = None,
+        timeout: float | None = None,
+        progress: bool | None = None,
+    ) -> Export:
+        """Streams one version of a catalog to a HATS collection or a file, which appears whole.
+
+        Args:
+            path: A new folder for the collection, or a file whose extension names its format.
+            margin: A collection's margin, by default 10 arcseconds. LSDB matches no farther.
+            rows_per_partition: A collection's partition with more is split; by default a million.
+            at: The version; by default the latest.
+
+        >>> sky.export("optical", folder / "optical_hats").rows
+        3
+        >>> sky.match(folder / "optical_hats", "infrared", radius=2.0).count()
+        2
+        """
+        catalog, path = text("catalog", catalog), _arguments.path("path", path)
+        margin = None if margin is None else radius_arcsec("margin", margin)
+        rows = rows_per_partition
+        rows = None if rows is None else integer("rows_per_partition", rows, 1, 2**63)
+        with Call(f"export {catalog}", self._seconds(timeout), self._shows(progress)) as call:
+            done = self._open().export(catalog, path, version(at), margin, rows, call)
+        return Export(path, *done)
+
+    def plot_density(
+        self,
+        catalog: str,
+        *,
+        order: int = 5,
+        where: str | None = None,
+        ax: Axes | None = None,
+        timeout: float | None = None,
+    ) -> Axes:
+        """Draws an all-sky map of a catalog's rows per square degree. It needs matplotlib.
+
+        The rows are counted where they are stored, and only the counts are fetched.
+
+        Args:
+            order: The HEALPix order of the map, up to 7. Cells are 1.8° wide at 5, and 27' at 7.
+            where: Counts only the rows that meet this SQL.
+            ax: Axes with an all-sky projection, such as "aitoff". By default, a new figure's.
+
+        >>> sky.plot_density("optical", where="mag < 20").figure.savefig(folder / "bright.png")
+        """
+        from skyweave import _plots
+
+        order = integer("order", order, 0, 7)
+        clock = Call("density", self._seconds(timeout), False)
+        known = {each.name: each for each in self.catalogs(timeout=clock.seconds_left())}
+        found = known.get(text("catalog", catalog))
+        if found is None or found.saved:
+            raise NotFound(f"no catalog called '{catalog}' has positions; choose from catalogs()")
+        statement = Statement.of_density(found, order, where)
+        counts = self._ask("density", statement, [], False, clock.seconds_left(), None)
+        title = catalog if where is None else f"{catalog} where {where}"
+        return _plots.density(counts.to_arrow(timeout=clock.seconds_left()), order, title, ax)
+
+    def catalogs(self, *, timeout: float | None = None) -> Catalogs:
         """Every catalog, in order of name.
 
         >>> [(catalog.name, catalog.rows) for catalog in sky.catalogs()]
         [('infrared', 2), ('optical', 3)]
         """
         with Call("catalogs", self._seconds(timeout), self._progress) as call:
-            return [Catalog(**fields) for fields in self._open().catalogs(call)]
+            return Catalogs(Catalog(**fields) for fields in self._open().catalogs(call))
 
     def queries(self, *, timeout: float | None = None) -> list[RunningQuery]:
         """Your running queries or, with the admin right, everybody's. The oldest comes first.
@@ -366,6 +376,14 @@ class Sky:
     def __repr__(self) -> str:
         return f"<Sky {self._place!r}{', closed' if self._native is None else ''}>"
 
+    def _repr_html_(self) -> str:
+        try:
+            catalogs = self.catalogs(timeout=_GLANCE_SECONDS)
+        except Error as error:
+            return _html.card("Sky", f"{self._place}: {error}")
+        note = self._place if catalogs else f"{self._place}, with no catalogs yet"
+        return _html.card("Sky", note, catalogs._repr_html_())
+
     def _open(self) -> _native.Sky:
         if (native := self._native) is None:
             raise InvalidInput(f"{self._place} was closed; open it again")
@@ -395,7 +413,7 @@ class Sky:
         self,
         label: str,
         question: Question | Statement,
-        uploads: list[tuple[str, Any, Names]],
+        uploads: list[Upload],
         allow_partial: object,
         timeout: object,
         progress: object,
@@ -404,47 +422,9 @@ class Sky:
         limits = (label, self._seconds(timeout), self._shows(progress))
         with Call(*limits) as call, ExitStack() as stack:
             tables = [stack.enter_context(sending(*upload)) for upload in uploads]
-            return Result(self._open().query(question, tables, allow_partial, call), *limits)
-
-
-def _source(
-    side: str, given: Any, names: Names, uploads: list[tuple[str, Any, Names]]
-) -> str | int:
-    """A catalog's name or, once a table has been added to `uploads`, its place there."""
-    if not is_catalog_name(given):
-        uploads.append((side, given, names))
-        return len(uploads) - 1
-    for role, column in names._asdict().items():
-        if column is not None:
-            argument = role if side == "left" else f"right_{role}"
-            raise wrong(argument, column, f"leave it out, for the {side} side is a stored catalog")
-    return text(side, given)
-
-
-def _is_same(left: Any, right: Any) -> bool:
-    if any(map(is_catalog_name, (left, right))):
-        return False
-    if isinstance(left, str | os.PathLike) and isinstance(right, str | os.PathLike):
-        left, right = _arguments.path("left", left), _arguments.path("right", right)
-        return os.path.realpath(left) == os.path.realpath(right)
-    return left is right
-
-
-def _matches(match: object, radius: object) -> list[tuple[str, float]]:
-    """The catalogs that a batch is matched with, and the radius for each."""
-    catalogs = _arguments.texts("match", match)
-    if not isinstance(radius, Mapping):
-        if match is None and radius is not None:
-            raise wrong("radius", radius, "name the catalogs in match, or leave it out")
-        return [(name, radius_arcsec("radius", radius)) for name in catalogs]
-    if match is None:
-        catalogs = [text("a key of radius", name) for name in radius]
-    if lacking := [name for name in catalogs if name not in radius]:
-        raise wrong("radius", radius, f"give one for {lacking[0]!r} too")
-    return [(name, radius_arcsec(f"radius[{name!r}]", radius[name])) for name in catalogs]
-
-
-def _part(part: object) -> tuple[int, int]:
-    index, count = _arguments.pair("part", part, "give (i, n) for part i, from 0, of n")
-    count = integer("the n of part", count, 1, 2**20)
-    return integer("the i of part", index, 0, count - 1), count
+            if isinstance(question, Question):
+                check_distinct(uploads, tables)
+            answer = self._open().query(question, tables, allow_partial, call)
+        pairing = question.pairing if isinstance(question, Question) else None
+        radius = pairing.radius_arcsec if pairing else None
+        return Result(answer, *limits, radius, input_paths(uploads))

@@ -17,7 +17,7 @@ from tests.audit.floods import FLOODS
 from tests.audit.full_disks import FULL_DISKS
 from tests.audit.partitions import PARTITIONS
 from tests.audit.run import run_local, run_on_small_disks, run_partitioned
-from tests.audit.watch import watch, write_account
+from tests.audit.watch import Watched, judge, watch
 from tests.local_cluster import BINARY
 
 
@@ -42,13 +42,16 @@ def break_and_check(options):
 
 def watch_and_check(options):
     options.out.mkdir(parents=True, exist_ok=True)
-    console = Console(options.skyweave, options.url, options.token, options.authority)
-    record = watch(
-        console, options.seed, options.seconds, options.healing_seconds, options.within_promise
+    console = Console(
+        options.skyweave, options.url, options.token, options.authority, options.secrets
     )
-    violations = checker.check(record)
-    print(*write_account(options.out, record, violations), sep="\n")
-    sys.exit(bool(violations))
+    times = options.seconds, options.healing_seconds
+    kind = options.within_promise, options.direct
+    sys.exit(judge(options.out, watch(console, options.out, options.seed, *times, *kind)))
+
+
+def check_again(options):
+    sys.exit(judge(options.folder, Watched.kept_in(options.folder)))
 
 
 def main():
@@ -80,12 +83,21 @@ def main():
     mode.add_argument("--authority", type=Path)
     mode.add_argument("--seconds", type=float, required=True, help="end all faults within these")
     mode.add_argument("--healing-seconds", type=float, default=300, help="the wait for health")
-    mode.add_argument("--out", type=Path, required=True, help="a folder for the account")
+    mode.add_argument("--out", type=Path, required=True, help="a folder for the record and account")
+    mode.add_argument("--secrets", type=Path, help="the cluster's, so that other users take part")
+    mode.add_argument(
+        "--direct", action="store_true", help="send visits so large that they go to the nodes"
+    )
     mode.add_argument(
         "--within-promise",
         action="store_true",
         help="no more than a rack and a node will be down, so patient calls must all succeed",
     )
+
+    purpose = "the record that a watch kept: exits with 1 if a promise broke, or 3 if incomplete"
+    mode = modes.add_parser("check", help=purpose, description=purpose)
+    mode.set_defaults(act=check_again)
+    mode.add_argument("folder", type=Path, help="that watch's --out")
     options = parser.parse_args()
     options.act(options)
 

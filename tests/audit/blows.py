@@ -7,10 +7,11 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from tests.audit import disks
-from tests.audit.nemesis import is_alive
+from tests.local_cluster import eventually, is_alive, is_still
 
 
 @contextmanager
@@ -65,6 +66,7 @@ def keep_old_disks(nemesis):
     for name in nemesis.victims.all():
         if not _old_disk(nemesis, name).exists():
             with paused(nemesis, [name]):
+                eventually(partial(is_still, nemesis.victims.process(name)), every_seconds=0.01)
                 disks.copy(_disk(nemesis, name), _old_disk(nemesis, name))
     nemesis.await_progress()
 

@@ -11,6 +11,7 @@ ordered    Versions increase: no two changes share one, and none is slipped into
 keys       A key holds one set of rows and gives one receipt. Other rows, and only they, conflict.
 refused    A batch that was only ever `Unavailable`, or that lacks a part, never appears.
 settled    `Unavailable` settles a key: its rows had not committed, and will not unless sent again.
+           So does `NotFound`, for want of a catalog to match.
 retracted  A retraction follows its batch, and has one version however often it is sent. An
            acknowledged batch is always found. Its key stays used, under `durable` and `keys`.
 dropped    A drop follows all that its catalog held, and finds it unless an earlier drop was in
@@ -78,23 +79,27 @@ def exact(record, history):
 
 def matches(_, history):
     for key, batch in history.batches.items():
-        radii = batch.parts[None].radii_arcsec if None in batch.parts else {}
-        expected = {}
-        for catalog, radius in radii.items():
-            before = history.snapshot(catalog, batch.version - 1)
-            expected[catalog] = reference.pairs_within(batch.rows, before, radius)
-            if catalog == key[0]:
-                inside = reference.once_each(reference.pairs_within(batch.rows, batch.rows, radius))
-                expected[catalog] = np.concatenate([expected[catalog], inside])
-        for call in filter(has_whole_receipt, history.calls_by_key[key]):
-            if call.is_expired:
-                continue
-            if call.matches.keys() != expected.keys():
-                yield Violation("matches", f"it has matches with {list(call.matches)}", call)
-                continue
-            for catalog, pairs in expected.items():
-                if difference := reference.difference(call.matches[catalog], pairs):
-                    yield Violation("matches", f"with {catalog}, {difference}", call)
+        yield from matches_of(history, key, batch)
+
+
+def matches_of(history, key, batch):
+    radii = batch.parts[None].radii_arcsec if None in batch.parts else {}
+    expected = {}
+    for catalog, radius in radii.items():
+        before = history.snapshot(catalog, batch.version - 1)
+        expected[catalog] = reference.pairs_within(batch.rows, before, radius)
+        if catalog == key[0]:
+            inside = reference.once_each(reference.pairs_within(batch.rows, batch.rows, radius))
+            expected[catalog] = np.concatenate([expected[catalog], inside])
+    for call in filter(has_whole_receipt, history.calls_by_key[key]):
+        if call.is_expired:
+            continue
+        if call.matches.keys() != expected.keys():
+            yield Violation("matches", f"it has matches with {list(call.matches)}", call)
+            continue
+        for catalog, pairs in expected.items():
+            if difference := reference.difference(call.matches[catalog], pairs):
+                yield Violation("matches", f"with {catalog}, {difference}", call)
 
 
 def durable(_, history):
@@ -176,7 +181,7 @@ def settled(_, history):
                 # What overlaps or follows a refusal may commit, unless a receipt came before it.
                 is_open = any(may_commit(each) and each.ended > call.began for each in sendings)
                 was_taken = any(each.error is None and each.ended < call.began for each in sendings)
-                if call.error == "Unavailable" and (was_taken or not is_open):
+                if call.error in ("Unavailable", "NotFound") and (was_taken or not is_open):
                     yield Violation("settled", f"it committed at version {batch.version}", call)
 
 

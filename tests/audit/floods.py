@@ -13,7 +13,8 @@ from tests.audit.statements import Statement
 
 # Each of five gateways then has six places for one user's large queries.
 FEW_PLACES = "--queries=18"
-STREAMS, STALL_SECONDS, TIMEOUT_SECONDS = 60, 4, 3
+# An answer fits in its link, so a stall holds no place. It takes numbers to be refused to the end.
+STREAMS, STALL_SECONDS, TIMEOUT_SECONDS = 240, 4, 3
 KINDS = ["kill a rack and a node", "pause a gateway", "wipe a rack", "kill most nodes"]
 
 

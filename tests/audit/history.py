@@ -117,7 +117,15 @@ class History:
     def _last_sighting(self, record, life):
         """A name is not used again after a doubtful drop, so no later life can be mistaken."""
         queries = (call for call in record.only(Query) if life[0] in call.question.catalogs)
-        return max([self.last_change(life), *(call.version for call in queries if not call.error)])
+        versions = [call.version for call in queries if not call.error]
+        # An attempt that was refused, or began once the catalog was found gone, cannot have met it.
+        gone = min(call.ended for call in self.drops_by_life[life] if call.error == "NotFound")
+        versions += [
+            self.batches[call.batch].version - 1
+            for call in filter(may_commit, record.only(Ingest))
+            if life[0] in call.radii_arcsec and call.began < gone and call.batch in self.batches
+        ]
+        return max([self.last_change(life), *versions])
 
 
 def _acknowledged(calls_by_subject):

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from tests.audit.analysts import Analyst
+from tests.audit.doubts import is_in_doubt
 from tests.audit.history import History
 from tests.audit.nemesis import Stuck
 from tests.audit.record import (
@@ -53,8 +54,7 @@ class Load:
         self.roles = ROLES + [role for role, _ in analysts]
 
     def __enter__(self):
-        self.clients[0].found()
-        self.analysts[0].found()
+        self._found()
         self._stop, self._pool = threading.Event(), ThreadPoolExecutor(len(self.roles))
         self._workers = [
             self._pool.submit(self._work, *each)
@@ -67,6 +67,10 @@ class Load:
         self._pool.shutdown()
         for worker in self._workers:
             worker.result()
+
+    def _found(self):
+        self.clients[0].found()
+        self.analysts[0].found()
 
     def _work(self, client, role):
         while not self._stop.wait(self.rest_seconds):
@@ -104,9 +108,12 @@ class Load:
             for back in (0, 1)
         ]
 
+        # A batch that committed unseen makes every later answer look wrong. So the keys with no
+        # receipt go first, and a failure among the many others cannot leave them unread.
+        known = {(catalog, key) for catalog, _, key in History(record).batches}
         lookups = [
             partial(recorder.look_up, catalog=catalog, life=lives.get(catalog, 0), key=key)
-            for catalog, key in keys
+            for catalog, key in sorted(keys, key=known.__contains__)
         ]
         wholes = [
             question
@@ -133,10 +140,10 @@ class Load:
         """Only sending it again tells whether a retraction or a drop in doubt took effect."""
         history = History(self.record)
         for (catalog, life, key), calls in history.retracts_by_key.items():
-            if _is_in_doubt(calls):
+            if is_in_doubt(calls):
                 self.recorder.retract(catalog=catalog, life=life, key=key)
         for (catalog, life), calls in history.drops_by_life.items():
-            if _is_in_doubt(calls):
+            if is_in_doubt(calls):
                 self.recorder.drop(catalog=catalog, life=life)
 
 
@@ -145,7 +152,3 @@ def _until_one_fails(calls, thread_count):
     with ThreadPoolExecutor(thread_count) as pool:
         if any(call.error in NO_ANSWER for call in pool.map(lambda send: send(), calls)):
             pool.shutdown(cancel_futures=True)
-
-
-def _is_in_doubt(calls):
-    return {call.error for call in calls} - {"Unavailable"} == {"OutcomeUnknown"}

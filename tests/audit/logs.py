@@ -1,4 +1,16 @@
-"""Follows the gateways' logs, to catch the steward in the act."""
+"""Reads a cluster's logs, to catch the steward in the act and to count what it did."""
+
+import json
+from collections import Counter
+from contextlib import suppress
+from datetime import datetime
+
+# For each announcement of the steward's, the fields that count its work. A segment that waits for
+# repair is counted again in each round.
+UPKEEP = {
+    "rewriting": {"divisions": "divisions", "merges": "merges"},
+    "repairing": {"segments": "repairs"},
+}
 
 
 class Logs:
@@ -18,3 +30,26 @@ class Logs:
             if f'"message":"{message}"'.encode() in lines:
                 return name
         return None
+
+
+def panics(folder):
+    logs = sorted((folder / "logs").iterdir())
+    return [f"{log.stem} panicked" for log in logs if b"panicked at" in log.read_bytes()]
+
+
+def upkeep(paths, stretches):
+    """The work that the steward began within any of these stretches of Unix seconds."""
+    counts = Counter()
+    for entry in (entry for path in paths for entry in _entries(path)):
+        if fields := UPKEEP.get(entry.get("message")):
+            instant = datetime.fromisoformat(entry["timestamp"]).timestamp()
+            if any(began <= instant <= ended for began, ended in stretches):
+                counts.update({noun: entry[field] for field, noun in fields.items()})
+    return counts
+
+
+def _entries(path):
+    for line in path.read_bytes().splitlines():
+        # A process that is killed may leave half a line.
+        with suppress(ValueError):
+            yield json.loads(line)

@@ -1,12 +1,12 @@
 """The course of every fault: it is written down, held while clients work, and then must heal."""
 
-import subprocess
 import time
 from contextlib import contextmanager
 
 from tests.audit.logs import Logs
 from tests.audit.record import Fault, Wait
 from tests.audit.victims import Victims
+from tests.local_cluster import is_alive
 
 # How long a fault beyond the promise lasts. One within it lasts until every client has got on.
 OUTAGE_SECONDS = 3
@@ -15,12 +15,6 @@ HEALING_SECONDS = 120
 
 class Stuck(Exception):
     """The cluster did not heal, so one more fault could rightly cost it data."""
-
-
-def is_alive(process):
-    line = ["ps", "-o", "stat=", "-p", str(process["pid"])]
-    state = subprocess.run(line, capture_output=True, text=True, check=False).stdout.strip()
-    return bool(state) and (not state.startswith("Z") or "l" in state)
 
 
 def wait_for(record, goal, cause, condition, limit_seconds=HEALING_SECONDS, poll_seconds=0.2):

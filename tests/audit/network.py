@@ -12,6 +12,7 @@ CLIENTS = "clients"
 # Servers listen only here, and no caller's own port is here.
 SERVER_PORTS = range(7000, 8000)
 _CLONE_NEWNET = 0x40000000
+_LIBC = ctypes.CDLL(None, use_errno=True)
 
 
 def _ip(*arguments, lines=()):
@@ -28,8 +29,9 @@ class Network:
         self.router, self._made = self._namespace("router"), []
 
     def __enter__(self):
-        if os.geteuid() != 0 or _ip("route"):
-            raise RuntimeError("run this as root under `unshare --net`, as `make audit` does")
+        """The main thread, and all that it then starts, leaves this machine's network for good."""
+        if _LIBC.unshare(_CLONE_NEWNET):
+            raise OSError(ctypes.get_errno(), "network namespaces need root")
         try:
             self._build()
         except BaseException:
@@ -112,7 +114,7 @@ class Network:
 
         def make():
             with open(f"/run/netns/{self._namespace(machine)}") as file:
-                if ctypes.CDLL(None, use_errno=True).setns(file.fileno(), _CLONE_NEWNET):
+                if _LIBC.setns(file.fileno(), _CLONE_NEWNET):
                     raise OSError(ctypes.get_errno(), f"could not enter {machine}")
             return socket.socket(type=socket.SOCK_DGRAM)
 

@@ -5,6 +5,7 @@ import shutil
 from typing import NamedTuple
 
 from tests.audit import checker, report
+from tests.audit.logs import panics
 from tests.audit.record import Record
 from tests.audit.run import run_local
 
@@ -82,11 +83,15 @@ class Verdict(NamedTuple):
 
 
 def audit(folder, name):
+    return judge(folder, run_local(folder, 1 + list(NIGHTS).index(name), NIGHTS[name]))
+
+
+def judge(folder, record, check=checker.check, describe=report.describe):
     """The logs are kept, but not the disks, which are large."""
-    record = run_local(folder, 1 + list(NIGHTS).index(name), NIGHTS[name])
     for disks in ("data", "old-disks", "vault"):
         shutil.rmtree(folder / disks, ignore_errors=True)
-    violations = [report.describe(each, record) for each in checker.check(record)]
+    record.crashes += panics(folder)
+    violations = [describe(each, record) for each in check(record)]
     if violations:
         (folder / "record.pickle").write_bytes(pickle.dumps(record))
     return Verdict(record, violations)

@@ -46,12 +46,12 @@ def join(nemesis):
     """The newcomer is cut off while the steward is filling it."""
     name, address = (nemesis.cluster.newcomer[field] for field in ("name", "address"))
     nemesis.console.command("join", address)
-    with _cut(nemesis, *_from_everyone(lambda _: [name])(nemesis.victims), BOTH):
+    with _cut(nemesis, *from_everyone(lambda _: [name])(nemesis.victims), BOTH):
         pass
     nemesis.wait_for("rows on it", lambda: nemesis.console.node(name).get("rows"))
 
 
-def _from_everyone(choose, clients=(CLIENTS,)):
+def from_everyone(choose, clients=(CLIENTS,)):
     def sides(victims):
         inside = choose(victims)
         return inside, [*victims.but(inside), *clients]
@@ -61,7 +61,7 @@ def _from_everyone(choose, clients=(CLIENTS,)):
 
 def _from_the_cluster(choose):
     """Clients still reach both sides."""
-    return _from_everyone(choose, clients=())
+    return from_everyone(choose, clients=())
 
 
 def _leader_from_members(victims):
@@ -70,14 +70,14 @@ def _leader_from_members(victims):
 
 
 SIDES = {
-    "a rack from everyone": (_from_everyone(lambda victims: victims.rack()), PACKETS),
+    "a rack from everyone": (from_everyone(lambda victims: victims.rack()), PACKETS),
     "a rack and a node from everyone": (
-        _from_everyone(lambda victims: victims.rack_and("node")),
+        from_everyone(lambda victims: victims.rack_and("node")),
         [BOTH],
     ),
     "a rack from the cluster": (_from_the_cluster(lambda victims: victims.rack()), [BOTH, *CALLS]),
     "two racks from three": (_from_the_cluster(lambda victims: victims.two_racks()), PACKETS),
-    "the leader from everyone": (_from_everyone(lambda victims: [victims.leader()]), [BOTH]),
+    "the leader from everyone": (from_everyone(lambda victims: [victims.leader()]), [BOTH]),
     "the leader from the other members": (_leader_from_members, PACKETS + CALLS),
     "a gateway from most nodes": (
         lambda victims: (victims.some(1, role="gateway"), victims.most_nodes()),

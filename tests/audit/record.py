@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from tests.audit.conditions import Condition
 from tests.audit.digests import Digest
 from tests.audit.statements import Statement
 
@@ -28,6 +29,8 @@ class Question:
     at: int | None = None
     allow_partial: bool = False
     reading: str = "table"
+    # On the left rows and on the right ones.
+    conditions: tuple[Condition | None, Condition | None] = (None, None)
 
     @property
     def catalogs(self):
@@ -84,6 +87,7 @@ class Lookup(OnBatch):
     row_count: int = 0
     parts_awaited: int = 0
     is_expired: bool = False
+    is_direct: bool = False
     matches: dict[str, np.ndarray] = field(default_factory=dict)
 
 
@@ -214,6 +218,8 @@ class Record:
     crashes: list[str] = field(default_factory=list)
     # The instants at which gateways were killed, frozen or cut off, not the outages that followed.
     gateway_blows: list[Fault] = field(default_factory=list)
+    # For each sender that was struck in mid-visit, `kill` or the seconds of its pause.
+    sender_blows: list[str | float] = field(default_factory=list)
 
     def only(self, kind):
         return [call for call in self.calls if isinstance(call, kind)]

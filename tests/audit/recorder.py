@@ -7,19 +7,21 @@ import numpy as np
 import pyarrow as pa
 
 import skyweave
+from tests.audit import text_ids
 from tests.audit.record import Drop, Expire, Ingest, Lookup, Query, Retract
 from tests.audit.reference import NO_PARTNER, PAIR
 from tests.audit.rows import ROW
 
 
-def _table(rows):
-    return pa.table({name: rows[name] for name in ROW.names})
+def _table(rows, has_text_ids=False):
+    columns = {name: rows[name] for name in ROW.names}
+    return pa.table(columns | {"id": text_ids.spelt(rows["id"])} if has_text_ids else columns)
 
 
 def _array(table, dtype):
     array = np.empty(len(table), dtype)
     for name in dtype.names:
-        array[name] = table[name].fill_null(NO_PARTNER).to_numpy()
+        array[name] = text_ids.as_numbers(table[name]).fill_null(NO_PARTNER).to_numpy()
     return array
 
 
@@ -27,6 +29,7 @@ def _note_receipt(call, receipt):
     if receipt is not None:
         call.version, call.row_count = receipt.version, receipt.rows
         call.parts_awaited, call.is_expired = receipt.parts_awaited, receipt.expired
+        call.is_direct = "route" in receipt.timings
         call.matches = {name: _array(pairs, PAIR) for name, pairs in receipt.matches.items()}
 
 
@@ -66,7 +69,7 @@ class Recorder:
         with self._recording(call):
             receipt = self.sky.ingest(
                 call.catalog,
-                _table(call.rows),
+                _table(call.rows, text_ids.are_in(call.catalog, call.life)),
                 key=call.key,
                 radius=call.radii_arcsec or None,
                 part=call.part,
@@ -116,8 +119,14 @@ class Recorder:
             "allow_partial": question.allow_partial,
             "timeout": timeout_seconds,
         }
+        where = {
+            side: condition.text
+            for side, condition in zip(("left", "right"), question.conditions, strict=True)
+            if condition
+        }
         if question.right is None:
-            return self.sky.search(question.left, **options)
+            return self.sky.search(question.left, where=where.get("left"), **options)
         left = question.left if isinstance(question.left, str) else _table(question.left)
         options |= {"find": question.find, "k": question.k, "keep": question.keep}
+        options["where"] = where or None
         return self.sky.match(left, question.right, question.radius_arcsec, **options)

@@ -51,6 +51,10 @@ def selected(rows, cone, missing):
 
 
 def answer(question, left, right, missing):
+    left, right = (
+        rows[condition.holds(rows)] if condition else rows
+        for rows, condition in zip((left, right), question.conditions, strict=True)
+    )
     chosen = selected(left, question.cone, missing)
     if question.right is None:
         return chosen

@@ -19,11 +19,14 @@ from tests.audit.record import (
     Retract,
     Wait,
 )
+from tests.audit.reference import pairs_within
 from tests.audit.rows import Universe
 
 RANDOM = np.random.default_rng(1)
 UNIVERSE = Universe(RANDOM)
 BAD, GOOD, NEW = (UNIVERSE.observe(RANDOM, 10) for _ in range(3))
+AGAIN = NEW.copy()
+AGAIN["id"] *= -1
 BOTH, NOTHING = np.concatenate([BAD, GOOD]), BAD[:0]
 DOUBT = {"error": "OutcomeUnknown", "version": None}
 REFUSAL = {"error": "Unavailable", "version": None}
@@ -62,28 +65,39 @@ STORY = {
     "new life": search(10, NEW),
     "doubtful drop": Drop(catalog="c", life=1, **DOUBT),
     "not yet dropped": search(12, NEW),
+    "matched before it lands": Ingest(
+        catalog="e",
+        key="again",
+        rows=AGAIN,
+        row_count=len(AGAIN),
+        version=14,
+        radii_arcsec={"c": 1.0},
+        matches={"c": pairs_within(AGAIN, NEW, 1.0)},
+    ),
     "nothing to drop": Drop(catalog="c", life=1, **ABSENCE),
     "gone": search(),
     "before doubtful drop": search(11, NEW, at=11),
-    "last": Ingest(catalog="d", key="last", rows=NEW, row_count=len(NEW), version=14),
-    "later": Ingest(catalog="d", key="later", rows=BAD, row_count=len(BAD), version=15),
-    "expiry": Expire(before=15),
+    "last": Ingest(catalog="d", key="last", rows=NEW, row_count=len(NEW), version=16),
+    "later": Ingest(catalog="d", key="later", rows=BAD, row_count=len(BAD), version=17),
+    "expiry": Expire(before=17),
     "not yet expired": search(11, NEW, at=11),
     "soon expired": search(at=11),
     "expired": search(at=11),
     "expired receipt": Lookup(
-        catalog="d", key="last", row_count=len(NEW), version=14, is_expired=True
+        catalog="d", key="last", row_count=len(NEW), version=16, is_expired=True
     ),
 }
 
 
-def broken_promises(changes=None, **others):
+def broken_promises(changes=None, order=STORY, **others):
     """The calls take turns, one to a second, and `changes` alters some by name."""
     changes = changes or {}
     assert changes.keys() <= STORY.keys()
     calls = [
-        replace(call, began=turn, ended=turn + 0.5, timeout_seconds=1, **changes.get(name, {}))
-        for turn, (name, call) in enumerate(STORY.items())
+        replace(
+            STORY[name], began=turn, ended=turn + 0.5, timeout_seconds=1, **changes.get(name, {})
+        )
+        for turn, name in enumerate(order)
     ]
     return {violation.promise for violation in checker.check(Record(calls, **others))}
 
@@ -138,10 +152,10 @@ LIES = {
     "a catalog not found to drop": ("dropped", {"doubtful drop": REFUSAL}),
     "a dropped catalog left empty": ("dropped", {"after drop": answered(8, NOTHING)}),
     "an answer between lives": ("dropped", {"between lives": answered(8, NOTHING)}),
-    "a catalog back after a doubtful drop": ("dropped", {"gone": answered(13, NEW)}),
+    "a catalog back after a doubtful drop": ("dropped", {"gone": answered(15, NEW)}),
     "a version that outlives its expiry": ("expired", {"expired": answered(11, NEW)}),
     "matches that outlive their expiry": ("expired", {"expired receipt": {"is_expired": False}}),
-    "a receipt that expires unasked": ("expired", {"expiry": {"before": 14}}),
+    "a receipt that expires unasked": ("expired", {"expiry": {"before": 16}}),
     "a version that expires unasked": ("fresh", {"expiry": {"before": 11}}),
     "a refused expiry applied": ("fresh", {"expiry": REFUSAL}),
     "a strange error of a retraction": ("explicit", {"unknown key": {"error": "Conflict"}}),
@@ -152,6 +166,12 @@ LIES = {
 @pytest.mark.parametrize(("promise", "changes"), LIES.values(), ids=LIES)
 def test_a_lie_about_a_removal_is_caught(promise, changes):
     assert promise in broken_promises(changes)
+
+
+def test_a_visit_matched_with_a_catalog_that_was_found_gone_is_caught():
+    order = [name for name in STORY if name != "matched before it lands"]
+    order.insert(order.index("gone") + 1, "matched before it lands")
+    assert "matches" in broken_promises(order=order)
 
 
 @pytest.mark.parametrize(

@@ -1,4 +1,4 @@
-"""Audits a cluster that someone else runs and breaks, and writes a small account of it."""
+"""Audits a cluster that someone else runs and breaks, and keeps its record and a small account."""
 
 import csv
 import gzip
@@ -10,11 +10,15 @@ import uuid
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
 
 import numpy as np
 
-from tests.audit import report
+from tests.audit import checker, report, tally
 from tests.audit.console import HEALTH_SECONDS
+from tests.audit.direct import checker as direct_checker
+from tests.audit.direct.load import DirectLoad
+from tests.audit.doubts import gaps
 from tests.audit.load import REST_SECONDS, Load
 from tests.audit.nemesis import Stuck, wait_for
 from tests.audit.record import NO_ANSWER, Fault, Health, Ingest, Query, Record
@@ -23,17 +27,43 @@ from tests.audit.record import NO_ANSWER, Fault, Health, Ingest, Query, Record
 MOST_ROUNDS = 2000
 MOST_EVIDENCE_BYTES = 10_000_000
 CAUSE = "what the operator did"
+# Exit codes. Either fails the audit.
+BROKEN, INCOMPLETE = 1, 3
 
 
-def watch(console, seed, seconds, healing_seconds, is_promised):
+@dataclass
+class Watched:
+    """All that is needed to judge a watch, then or later."""
+
+    record: Record
+    is_direct: bool
+    # From the record's clock to Unix seconds.
+    offset_seconds: float = field(default_factory=lambda: time.time() - time.monotonic())
+    is_read: bool = False
+
+    def keep(self, folder):
+        """The last one stays until this one is whole."""
+        draft = folder / "record.partial"
+        with draft.open("wb") as file:
+            pickle.dump(self, file, pickle.HIGHEST_PROTOCOL)
+        draft.replace(folder / "record.pickle")
+
+    @staticmethod
+    def kept_in(folder):
+        with (folder / "record.pickle").open("rb") as file:
+            return pickle.load(file)
+
+
+def watch(console, folder, seed, seconds, healing_seconds, is_promised, is_direct):
     record, random = Record(), np.random.default_rng(seed)
+    watched, make_load = Watched(record, is_direct), DirectLoad if is_direct else Load
     # A wrong token or command should show now, and not when the night is over.
     console.health()
     prefix, rest_seconds = (
         f"audit_{uuid.uuid4().hex[:8]}_",
         max(REST_SECONDS, seconds / MOST_ROUNDS),
     )
-    load = Load(console, record, random, prefix, rest_seconds)
+    load = make_load(console, record, random, prefix, rest_seconds)
     fault = Fault(CAUSE, [], is_promised, time.monotonic())
     record.faults.append(fault)
     record.gateway_blows.append(fault)
@@ -45,8 +75,27 @@ def watch(console, seed, seconds, healing_seconds, is_promised):
                 record, "health", CAUSE, lambda: console.health().get("healthy"), healing_seconds
             )
     fault.ended = time.monotonic()
-    load.read_everything()
-    return record
+    watched.keep(folder)
+    try:
+        load.read_everything()
+        watched.is_read = True
+    finally:
+        watched.keep(folder)
+    return watched
+
+
+def judge(folder, watched):
+    """Prints and writes the account, and returns the exit code."""
+    record = watched.record
+    lacks = list(gaps(record, record.faults[0].ended if watched.is_read else None))
+    verdict = [f"INCOMPLETE RECORD: {each}" for each in lacks]
+    if lacks:
+        verdict.append("So the audit fails, and a mismatch may be only what the record lacks.")
+    # At once, for the check is long, and may not cope with such a record.
+    print(*verdict, sep="\n", flush=True)
+    violations = (direct_checker if watched.is_direct else checker).check(record)
+    print(*write_account(folder, watched, violations, verdict), sep="\n")
+    return INCOMPLETE if lacks else BROKEN if violations else 0
 
 
 @contextmanager
@@ -88,13 +137,14 @@ def spells(record):
         yield first, None
 
 
-def write_account(folder, record, violations):
+def write_account(folder, watched, violations, verdict):
     """Returns the lines of the summary. Times are Unix seconds, to be set beside the faults'."""
-    offset = time.time() - time.monotonic()
-    lines = list(report.summary(record))
+    record, offset = watched.record, watched.offset_seconds
+    lines = [*report.summary(record), *tally.lines(tally.tally(record))]
     for first, healed in spells(record):
         length = f"for {healed.instant - first.instant:.0f} s" if healed else "to the end"
         lines.append(f"not healthy from {first.instant + offset:.0f}, {length}")
+    lines += verdict
     lines.append(f"{len(violations)} violations {dict(Counter(v.promise for v in violations))}")
     lines += [report.describe(violation, record) for violation in violations[:200]]
     (folder / "summary.txt").write_text("".join(f"{line}\n" for line in lines))

@@ -5,14 +5,15 @@ import errno
 import json
 import os
 import subprocess
-import time
+from functools import partial
 
-from tests.local_cluster import BINARY, Cluster
+from tests.local_cluster import BINARY, Cluster, eventually
 
 INVALID, NOT_FOUND, CONFLICT, UNAVAILABLE = 2, 3, 5, 6
 
 # Only a test that is about to fail waits this long.
 PATIENCE_SECONDS = 90
+wait_for = partial(eventually, within_seconds=PATIENCE_SECONDS, every_seconds=0.05)
 
 
 def start(target, *arguments):
@@ -41,14 +42,6 @@ def refusal(code, target, *arguments):
     _, errors = process.communicate(timeout=PATIENCE_SECONDS)
     assert process.returncode == code, errors
     return errors
-
-
-def wait_for(condition):
-    deadline = time.monotonic() + PATIENCE_SECONDS
-    while not (result := condition()):
-        assert time.monotonic() < deadline, "it never came to pass"
-        time.sleep(0.05)
-    return result
 
 
 def files_of(vault):

@@ -24,7 +24,7 @@ NAMES = pa.table(
 )
 
 
-def live(sky):
+def live(sky, saved_arcsec=60):
     """Fills a new store or cluster, and returns its version."""
     sky.ingest("optical", all_sky(1, 3000, first_id=10_000), key="north", part=(0, 2))
     sky.ingest("optical", crowds(7), key="north", part=(1, 2))
@@ -32,7 +32,7 @@ def live(sky):
     for key, visit in VISITS.items():
         send(sky, key, visit)
     sky.ingest("names", NAMES)
-    sky.match("optical", "old", RADIUS).save("pairs")
+    sky.match("optical", "old", saved_arcsec).save("pairs")
     sky.retract("seen", "visit-2")
     sky.drop("old")
     sky.ingest("old", crowds(9).drop_columns("mag"))

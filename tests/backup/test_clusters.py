@@ -56,7 +56,8 @@ def test_answers_are_the_same_on_five_nodes_on_twelve_and_embedded(tmp_path):
 
 def test_a_small_store_ends_up_spread_evenly_over_a_large_cluster(tmp_path):
     with skyweave.open(tmp_path / "store") as sky:
-        version = history.live(sky)
+        # A saved segment is never divided, and the usual one is more than a node's share here.
+        version = history.live(sky, saved_arcsec=history.RADIUS)
         sky.ingest("wide", all_sky(2, 200_000))
         expected = history.answers(sky, version)
     run(tmp_path / "store", "backup", tmp_path / "vault")

@@ -17,7 +17,7 @@ from tests.backup.commands import (
     run,
     wait_for,
 )
-from tests.skies import crowds, rows_of
+from tests.skies import crowds, rows_of, with_value
 
 
 @pytest.fixture
@@ -113,6 +113,17 @@ def test_a_back_up_in_the_first_format_can_still_be_restored(tmp_path):
         assert sky.search("gone", at=4).count() == 1
 
 
+def test_batches_from_before_their_ids_were_noted_are_never_passed_over(tmp_path):
+    run(tmp_path, "restore", Path(__file__).with_name("format-1"))
+    with skyweave.open(tmp_path) as sky:
+        first = rows_of(sky, "stars")
+        assert sky.ingest("stars", first, key="first").version == 1
+        sky.ingest("stars", with_value(first, "id", 0, 7))
+        for condition, ids in {"id = 1": [1], "id > 0": [1, 7], "id > 1": [7]}.items():
+            assert rows_of(sky, "stars", where=condition)["id"].to_pylist() == ids
+        assert rows_of(sky, "stars", where="id = 2", at=2)["id"].to_pylist() == [2]
+
+
 def test_two_stores_never_share_a_place(vault, tmp_path):
     other = tmp_path / "other"
     add_a_batch(other)
@@ -120,6 +131,40 @@ def test_two_stores_never_share_a_place(vault, tmp_path):
     run(other, "backup", tmp_path / "theirs")
     shutil.copytree(tmp_path / "theirs", vault, dirs_exist_ok=True)
     assert "two stores" in refusal(INVALID, tmp_path / "copy", "restore", vault)
+
+
+def test_a_copy_of_a_store_that_went_its_own_way_does_not_replace_its_back_up(
+    store, vault, tmp_path
+):
+    copy = shutil.copytree(store, tmp_path / "copy")
+    for each in (store, copy):
+        add_a_batch(each)
+    run(store, "backup", vault)
+    assert "another store" in refusal(CONFLICT, copy, "backup", vault)
+
+
+@pytest.mark.parametrize("expires", [False, True])
+def test_copies_that_differ_only_by_what_they_took_away_are_told_apart(store, tmp_path, expires):
+    with skyweave.open(store) as sky:
+        sky.ingest("other", crowds(2), key="only")
+    copy, vault = shutil.copytree(store, tmp_path / "copy"), tmp_path / "vault"
+    with skyweave.open(store) as ours, skyweave.open(copy) as theirs:
+        versions = ours.drop("optical"), theirs.retract("other", "only")
+        run(store, "backup", vault)
+        if expires:
+            ours.expire(versions[0])
+            theirs.expire(versions[1])
+    run(store, "backup", vault)
+    assert "another store" in refusal(CONFLICT, copy, "backup", vault)
+    add_a_batch(store)
+    assert run(store, "backup", vault)["version"] == 4
+
+
+@pytest.mark.parametrize("inside", [".", "segments", "segments/new/vault"])
+def test_a_back_up_is_never_put_among_a_stores_own_files(store, tmp_path, inside):
+    (tmp_path / "link").symlink_to(store)
+    assert "a store's own" in refusal(INVALID, store, "backup", tmp_path / "link" / inside)
+    assert not list(store.rglob("*.arrows"))
 
 
 def test_a_restore_never_touches_data_and_changes_nothing_when_repeated(store, vault, tmp_path):

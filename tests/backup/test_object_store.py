@@ -1,31 +1,8 @@
 """Back-ups in an object store, which here is a server that speaks S3."""
 
-import boto3
-import pytest
-from moto.server import ThreadedMotoServer
-
 import skyweave
 from tests.backup import history
 from tests.backup.commands import INVALID, NOT_FOUND, UNAVAILABLE, refusal, run
-
-
-@pytest.fixture
-def bucket(monkeypatch):
-    server = ThreadedMotoServer("127.0.0.1", port=0, verbose=False)
-    server.start()
-    settings = {
-        "AWS_ENDPOINT_URL": "http://{}:{}".format(*server.get_host_and_port()),
-        "AWS_ALLOW_HTTP": "true",
-        "AWS_DEFAULT_REGION": "us-east-1",
-        "AWS_ACCESS_KEY_ID": "test",
-        "AWS_SECRET_ACCESS_KEY": "test",
-        "NO_PROXY": "127.0.0.1",
-        "no_proxy": "127.0.0.1",
-    }
-    for name, value in settings.items():
-        monkeypatch.setenv(name, value)
-    yield boto3.resource("s3").create_bucket(Bucket="vault")
-    server.stop()
 
 
 def test_a_bucket_keeps_back_ups_as_a_folder_does(bucket, tmp_path):

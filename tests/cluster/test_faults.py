@@ -2,6 +2,7 @@
 
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 
@@ -75,3 +76,42 @@ def test_the_ledger_is_whole_as_soon_as_all_its_members_have_been_started(cluste
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda member: cluster.command("start", member["name"]), members))
     assert cluster.status()["healthy"]
+
+
+def test_a_retraction_of_nothing_is_not_left_in_doubt_by_a_paused_gateway(cluster):
+    cluster.send(cluster.processes(role="gateway")[:1], signal.SIGSTOP)
+
+    # Each connection begins at a gateway of its own choosing, so some meet it at every step.
+    def retract(_):
+        with cluster.connect() as sky, pytest.raises(skyweave.NotFound):
+            sky.retract("optical", "never_sent")
+
+    with ThreadPoolExecutor(30) as pool:
+        list(pool.map(retract, range(30)))
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_a_sender_who_has_not_heard_of_a_drop_gets_past_a_lost_gateway(cluster, sky, fault):
+    with ExitStack() as stack, ThreadPoolExecutor(12) as pool:
+        senders = [stack.enter_context(cluster.connect()) for _ in range(12)]
+        visit = OPTICAL.slice(0, 5)
+        for sender in senders:
+            sender.ingest("night", visit)
+        sky.drop("night")
+        cluster.send(cluster.processes(role="gateway")[:1], fault)
+        list(pool.map(lambda sender: sender.ingest("night", visit), senders))
+    assert sky.search("night").count() == 12 * 5
+
+
+def test_a_loader_who_has_not_heard_of_a_retraction_gets_past_a_paused_gateway(cluster, sky):
+    with ExitStack() as stack, ThreadPoolExecutor(12) as pool:
+        loaders = [stack.enter_context(cluster.connect()) for _ in range(12)]
+
+        def load(part):
+            loaders[part].ingest("loaded", OPTICAL.slice(5 * part, 5), key="all", part=(part, 12))
+
+        list(pool.map(load, range(11)))
+        sky.retract("loaded", "all")
+        cluster.send(cluster.processes(role="gateway")[:1], signal.SIGSTOP)
+        list(pool.map(load, range(12)))
+    assert sky.search("loaded").count() == 12 * 5

@@ -10,8 +10,8 @@ from scipy.spatial import KDTree
 import skyweave
 from tests.brute_force import vectors
 from tests.cluster.conftest import racks
-from tests.cluster.test_upkeep import eventually, total
-from tests.local_cluster import Cluster
+from tests.cluster.test_upkeep import total
+from tests.local_cluster import Cluster, eventually
 from tests.skies import crowds, exists
 
 LEFT, RIGHT = (crowds(seed, 150_000, spread_arcsec=60) for seed in (1, 2))
@@ -94,14 +94,24 @@ def test_it_survives_losing_a_rack_and_a_node_at_once_and_again_when_healed(clus
 
 
 def test_its_rows_stay_off_the_gateway_and_are_freed_with_it(cluster, sky, expected):
-    def traffic():
-        return cluster.counter("skyweave_network_bytes_total")
+    def spent():
+        names = "skyweave_network_bytes_total", "skyweave_rows_staged_total"
+        return np.array([cluster.counter(name) for name in names])
 
-    sent_before, stored_before = traffic(), total(cluster, "stored_bytes")
-    sky.match("left", "right", RADIUS_ARCSEC).save("pairs")
-    # Two copies cross the network. By way of the gateway, four would.
-    assert 2 < (traffic() - sent_before) / (24 * len(expected)) < 2.5
-    sky.expire(before=sky.drop("pairs"))
+    def copies_sent():
+        before = spent()
+        sky.match("left", "right", RADIUS_ARCSEC).save("pairs")
+        sent_bytes, rows_from_gateways = spent() - before
+        sky.expire(before=sky.drop("pairs"))
+        assert rows_from_gateways < len(expected) / 10
+        copies = sent_bytes / (11 * len(expected))
+        assert copies > 2
+        return copies
+
+    stored_before = total(cluster, "stored_bytes")
+    # Two copies cross the network, at just over 11 bytes a pair. By way of a gateway, four would.
+    # A node that is slow has its pieces made again, which can only add to that.
+    eventually(lambda: copies_sent() < 2.5)
     eventually(lambda: total(cluster, "stored_bytes") < stored_before + 24 * len(expected) / 10)
 
 

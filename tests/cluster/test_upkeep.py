@@ -142,7 +142,7 @@ def test_cells_that_fill_up_are_divided_and_spread(tmp_path):
             return max(rows) * len(rows) / sum(rows)
 
         eventually(lambda: fullest_to_mean() < 1.2)
-        assert cluster.counter("skyweave_segments_replaced_total", gateways=True) > 0
+        eventually(lambda: cluster.counter("skyweave_segments_replaced_total", gateways=True) > 0)
 
 
 def test_a_busy_cell_is_split_though_it_has_few_rows(tmp_path):

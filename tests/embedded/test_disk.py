@@ -103,6 +103,8 @@ def test_every_way_of_reading_damaged_data_fails(damaged, tmp_path):
 def test_a_partial_answer_lacks_exactly_what_it_says_is_missing(damaged):
     pairs = damaged.match("left", "right", radius=3, keep="left", allow_partial=True)
     missing = mocpy.MOC.from_depth29_ranges(29, np.array(pairs.missing, dtype=np.uint64))
+    assert pairs.missing_moc == missing
+    assert f"{100 * missing.sky_fraction:.3g}% of the sky is missing" in pairs._repr_html_()
     ra, dec = LEFT["ra"].to_numpy(), LEFT["dec"].to_numpy()
     is_missing = missing.contains_lonlat(ra * u.deg, dec * u.deg)
     assert (is_missing == (dec > 89)).all()

@@ -33,6 +33,19 @@ def test_a_closed_store_refuses_calls_and_keeps_its_rows(tmp_path):
         assert rows_of(sky, "stars") == LEFT.sort_by("id")
 
 
+def test_deleting_the_lock_of_a_store_in_use_does_no_harm(tmp_path):
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("stars", LEFT)
+        (tmp_path / "lock").unlink()
+        with skyweave.open(tmp_path) as other:
+            sky.ingest("more", RIGHT)
+            assert rows_of(other, "more") == RIGHT.sort_by("id")
+    with skyweave.open(tmp_path) as sky:
+        assert rows_of(sky, "stars") == LEFT.sort_by("id")
+        assert rows_of(sky, "more") == RIGHT.sort_by("id")
+        sky.ingest("stars", RIGHT)
+
+
 @pytest.mark.parametrize(
     ("argument", "value"), [("folder", None), ("rows_per_cell", 0), ("margin", -1), ("progress", 1)]
 )

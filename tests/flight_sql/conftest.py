@@ -34,9 +34,9 @@ def connect(cluster, credentials=None, gateway=0):
 
 
 @pytest.fixture(scope="package", params=[[], ["--tls"]], ids=["plain", "tls"])
-def cluster(request, tmp_path_factory):
-    folder = tmp_path_factory.mktemp("flight")
-    with Cluster(folder, "--nodes=6", "--rows-per-cell=500", *request.param) as cluster:
+def cluster(request, shared_folder):
+    options = "--nodes=6", "--rows-per-cell=500", *request.param
+    with shared_folder("flight") as folder, Cluster(folder, *options) as cluster:
         with cluster.connect() as sky:
             sky.ingest("optical", OPTICAL)
             sky.ingest("infrared", INFRARED)

@@ -2,6 +2,7 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -9,10 +10,11 @@ import pytest
 from adbc_driver_flightsql import StatementOptions
 
 from tests.flight_sql.conftest import PAIRS, bearing, connect
-from tests.local_cluster import Cluster
+from tests.local_cluster import Cluster, eventually
 from tests.skies import ENDLESS_SUM, crowds, knot
 
 PATIENCE_SECONDS = 60
+wait_until = partial(eventually, within_seconds=PATIENCE_SECONDS, every_seconds=0)
 
 
 @pytest.fixture
@@ -60,12 +62,6 @@ def test_an_answer_that_cannot_be_finished_is_an_error(cluster, sky, cursor, rol
         digest(batches)
 
 
-def wait_until(condition):
-    deadline = time.monotonic() + PATIENCE_SECONDS
-    while not condition():
-        assert time.monotonic() < deadline
-
-
 def is_busy(cluster):
     before = cluster.counter("process_cpu_seconds_total")
     time.sleep(1)
@@ -80,12 +76,20 @@ def add_up_for_ever(cursor):
 def test_cancelling_stops_the_work(cluster, sky, cursor):
     sky.ingest("knot", knot())
     wait_until(lambda: not is_busy(cluster))
+    # A crowded machine may never give a query half a core, so its start is told by a total.
+    computed_seconds = partial(cluster.counter, "skyweave_query_cpu_seconds_total")
+    enough = computed_seconds() + 0.5
     with ThreadPoolExecutor() as pool:
         answer = pool.submit(add_up_for_ever, cursor)
-        wait_until(lambda: is_busy(cluster))
+        wait_until(lambda: sky.queries() and computed_seconds() > enough)
         cursor.adbc_cancel()
         assert "cancel" in str(answer.exception(PATIENCE_SECONDS)).lower()
-    wait_until(lambda: not is_busy(cluster))
+
+    def has_stopped():
+        before = computed_seconds()
+        return not sky.queries() and not is_busy(cluster) and computed_seconds() == before
+
+    wait_until(has_stopped)
 
 
 def test_a_query_is_listed_under_its_user_and_an_operator_can_cancel_it(cluster, sky):

@@ -95,8 +95,8 @@ def with_text(rows, length):
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    with Cluster(tmp_path_factory.mktemp("costly"), "--gateways=1") as cluster:
+def cluster(shared_folder):
+    with shared_folder("costly") as folder, Cluster(folder, "--gateways=1") as cluster:
         with cluster.connect() as sky:
             sky.ingest("knot", knot(300_000))
             sky.ingest("texts", with_text(3000, 20_000))

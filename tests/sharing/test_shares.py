@@ -13,30 +13,41 @@ from tests.sharing.crowd import STARS, are_nodes_idle, crowded, peak_mib, stalle
 from tests.skies import all_sky
 
 PAIRS = brute_force.match(STARS, STARS, 3)
+ENDLESS_SQL = "select a.id from crowd a join crowd b on distance(a.ra, a.dec, b.ra, b.dec) < 1"
 
 
 @pytest.fixture(scope="module")
-def cramped(tmp_path_factory):
+def cramped(shared_folder):
     """A user's large queries get four of its places."""
-    with crowded(tmp_path_factory.mktemp("cramped"), "--gateways=1", "--queries=12") as cluster:
+    with (
+        shared_folder("cramped") as folder,
+        crowded(folder, "--gateways=1", "--queries=12") as cluster,
+    ):
         yield cluster
 
 
 def test_a_flood_is_refused_by_name_while_others_and_small_queries_go_on(cramped):
     ada, bob = cramped.connect("ada"), cramped.connect("bob")
     readers = [stalled(ada) for _ in range(4)]
+    # A plan cannot know that only five rows pass, and so this is large.
+    large = ada.match("crowd", "crowd", 3600, where="id % 100000 = 0")
     with pytest.raises(skyweave.Unavailable, match="overloaded: user ada has 4 of"):
-        ada.search("stars").count(timeout=10)
+        large.count(timeout=10)
     assert ada.search("stars", region=skyweave.Cone(123.4, 56.7, 0.1)).count() > 0
+    # What is cheap is small, even if it covers the whole sky.
+    assert ada.search("stars").count() == len(STARS)
+    assert ada.sql("select id from stars").count() == len(STARS)
+    with pytest.raises(skyweave.Unavailable, match="overloaded: user ada has 4 of"):
+        ada.sql(ENDLESS_SQL).count(timeout=10)
     assert_same(bob.match("stars", "stars", 3).to_arrow(), PAIRS)
 
     # An overload is tried again for longer than the three seconds that a fault is.
     with ThreadPoolExecutor() as threads:
         refusals = cramped.counter("skyweave_overloads_total")
-        count = threads.submit(ada.search("stars").count, timeout=150)
+        count = threads.submit(large.count, timeout=150)
         eventually(lambda: cramped.counter("skyweave_overloads_total") > refusals + 5)
         readers.clear()
-        assert count.result() == len(STARS)
+        assert count.result() == 10
 
 
 def test_one_token_serves_far_more_threads_than_there_are_places(cramped):

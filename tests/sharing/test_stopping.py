@@ -25,8 +25,8 @@ except KeyboardInterrupt:
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    with crowded(tmp_path_factory.mktemp("stopping"), "--gateways=2") as cluster:
+def cluster(shared_folder):
+    with shared_folder("stopping") as folder, crowded(folder, "--gateways=2") as cluster:
         yield cluster
 
 

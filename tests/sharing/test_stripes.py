@@ -1,7 +1,9 @@
 """A large answer comes through several gateways at once, and is still one query."""
 
+import numpy as np
 import pyarrow as pa
 import pytest
+from numpy.testing import assert_equal
 
 import skyweave
 from tests import brute_force
@@ -13,43 +15,47 @@ SPREAD = all_sky(1, 3000)
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
+def cluster(shared_folder):
     options = "--gateways=3", "--rows-per-cell=100"
-    with Cluster(tmp_path_factory.mktemp("stripes"), *options) as cluster:
+    with shared_folder("stripes") as folder, Cluster(folder, *options) as cluster:
         cluster.connect().ingest("spread", SPREAD)
         yield cluster
 
 
+def assert_runs(cluster, expected, ask):
+    """A gateway that is silent for a moment is raced by another, which can only add runs."""
+
+    def answered():
+        return cluster.counter('skyweave_query_seconds_count{phase="answer"}', gateways=True)
+
+    def is_unraced():
+        before = answered()
+        ask()
+        runs = answered() - before
+        assert runs >= expected
+        return runs == expected
+
+    eventually(is_unraced)
+
+
 def test_each_gateway_sends_a_share_and_no_pair_comes_twice(cluster):
-    def runs():
-        return cluster.counter("skyweave_query_seconds_count", gateways=True)
-
-    pairs, expected = (
-        cluster.connect().match("spread", "spread", 3600),
-        brute_force.match(SPREAD, SPREAD, 3600),
-    )
-    start = runs()
-    assert pairs.count() == len(expected)
-    one_run = runs() - start
-    assert_same(pairs.to_arrow(), expected)
-    assert_same(pa.Table.from_batches(pairs.batches()), expected)
-    assert runs() - start == (1 + 3 + 3) * one_run
+    pairs = cluster.connect().match("spread", "spread", 3600)
+    expected = brute_force.match(SPREAD, SPREAD, 3600)
+    assert_runs(cluster, 1, lambda: assert_equal(pairs.count(), len(expected)))
+    assert_runs(cluster, 3, lambda: assert_same(pairs.to_arrow(), expected))
+    assert_runs(cluster, 3, lambda: assert_same(pa.Table.from_batches(pairs.batches()), expected))
 
 
-def test_a_statement_is_striped_only_if_its_stripes_add_up(cluster):
-    def rows_and_runs(sql):
-        start = cluster.counter("skyweave_query_seconds_count", gateways=True)
-        rows = cluster.connect().sql(sql).to_arrow().num_rows
-        return rows, cluster.counter("skyweave_query_seconds_count", gateways=True) - start
-
-    rows, one_run = rows_and_runs("SELECT count(*) FROM spread")
-    assert rows == 1
-    assert rows_and_runs("SELECT ra + 1 FROM spread") == (3000, 3 * one_run)
+@pytest.mark.parametrize(("columns", "rows", "runs"), [("count(*)", 1, 1), ("ra + 1", 3000, 3)])
+def test_a_statement_is_striped_only_if_its_stripes_add_up(cluster, columns, rows, runs):
+    answer = cluster.connect().sql(f"SELECT {columns} FROM spread")
+    assert_runs(cluster, runs, lambda: assert_equal(answer.to_arrow().num_rows, rows))
 
 
 def test_stripes_are_listed_and_cancelled_as_one(cluster):
-    sky, wide = cluster.connect(), all_sky(2, 3000).append_column("blob", [[bytes(50_000)] * 3000])
-    sky.ingest("wide", wide)
+    # Noise, for bytes that are alike shrink to an eighth on the wire.
+    sky, blobs = cluster.connect(), [np.random.default_rng(2).bytes(50_000)] * 3000
+    sky.ingest("wide", all_sky(2, 3000).append_column("blob", [blobs]))
     batches = sky.search("wide").batches()
     next(batches)
     # Each stripe has a third of the rows, and its link holds far fewer than that.

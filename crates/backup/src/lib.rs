@@ -9,6 +9,7 @@
 //! deleted. So back-ups and restores may be killed, or run at once, without spoiling each other.
 
 mod manifest;
+mod ownership;
 mod place;
 mod reading;
 mod segment_file;

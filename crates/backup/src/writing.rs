@@ -12,6 +12,7 @@ use skyweave_protocol::{Service, Shipment};
 use skyweave_store::SegmentId;
 
 use crate::manifest::{self, Manifest};
+use crate::ownership::is_anothers;
 use crate::segment_file::{self, FOLDER};
 use crate::{FILES_AT_ONCE, Place};
 
@@ -45,7 +46,7 @@ pub async fn back_up(
     let (want, wanted) = mpsc::unbounded();
     let Shipment { contents, segments } = gateway.back_up(wanted.map(Ok).boxed()).await?;
     let origin = contents.origin;
-    if manifest::list(place).await?.iter().any(|other| other.cluster != origin.cluster) {
+    if is_anothers(place, &contents).await? {
         return Err(Error::Conflict(format!(
             "{place} has the back-ups of another store or cluster; choose another place"
         )));

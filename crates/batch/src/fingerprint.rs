@@ -6,16 +6,27 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::DataType;
-use skyweave_ledger::Fingerprint;
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Int64Type, UInt64Type};
+use skyweave_ledger::{Fingerprint, Ids};
 use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 
 /// The fingerprint of rows that have stored types, of which the first is at `first_place`.
-pub(crate) fn of(columns: &[ArrayRef], first_place: u64) -> Fingerprint {
+pub(crate) fn of(columns: &[ArrayRef], id: usize, first_place: u64) -> Fingerprint {
+    let (rows, hash) = (columns[id].len() as u64, hash_rows(columns, first_place));
+    let ids = range::<Int64Type>(&columns[id]).or_else(|| range::<UInt64Type>(&columns[id]));
+    Fingerprint { rows, hash, ids: ids.unwrap_or(Ids::ANY) }
+}
+
+fn range<T: ArrowPrimitiveType<Native: TryInto<i64>>>(ids: &ArrayRef) -> Option<Ids> {
+    let ids = ids.as_primitive_opt::<T>()?.values().iter();
+    Some(ids.map(|&id| Ids::only(id)).fold(Ids::NONE, Ids::spanning))
+}
+
+fn hash_rows(columns: &[ArrayRef], first_place: u64) -> u64 {
     let rows = columns.first().map_or(0, |column| column.len());
     let mut hashes: Vec<u64> = (first_place..).take(rows).collect();
     columns.iter().for_each(|column| mix(column, &mut hashes));
-    Fingerprint { rows: rows as u64, hash: hashes.into_iter().fold(0, u64::wrapping_add) }
+    hashes.into_iter().fold(0, u64::wrapping_add)
 }
 
 /// Mixes each row's value into its hash. Whatever bytes lie under a null count for nothing.
@@ -63,7 +74,7 @@ fn mix_bytes<Bytes: AsRef<[u8]>>(hashes: &mut [u64], value: impl Fn(usize) -> By
 }
 
 fn mix_lists(hashes: &mut [u64], items: impl Fn(usize) -> ArrayRef) {
-    mix_bytes(hashes, |row| of(&[items(row)], 0).hash.to_le_bytes());
+    mix_bytes(hashes, |row| hash_rows(&[items(row)], 0).to_le_bytes());
 }
 
 #[cfg(test)]
@@ -89,7 +100,8 @@ mod tests {
 
     #[test]
     fn a_fingerprint_never_changes() {
-        assert_eq!(of(&columns(), 0), Fingerprint { rows: 4, hash: 1_246_305_866_951_932_527 });
+        let Fingerprint { rows, hash, .. } = of(&columns(), 0, 0);
+        assert_eq!((rows, hash), (4, 1_246_305_866_951_932_527));
     }
 
     #[test]
@@ -97,13 +109,11 @@ mod tests {
         let chunk = |start: usize, end: usize| {
             let slices: Vec<_> =
                 columns().iter().map(|all| all.slice(start, end - start)).collect();
-            of(&slices, start as u64)
+            of(&slices, 0, start as u64)
         };
         for cut in 0..=4 {
-            assert_eq!(
-                [chunk(0, cut), chunk(cut, 4)].into_iter().sum::<Fingerprint>(),
-                chunk(0, 4)
-            );
+            let sum: Fingerprint = [chunk(0, cut), chunk(cut, 4)].into_iter().sum();
+            assert_eq!((sum, sum.ids), (chunk(0, 4), Ids { least: 0, most: 3 }));
         }
     }
 
@@ -112,7 +122,11 @@ mod tests {
         for column in columns() {
             for order in [[1, 0, 2, 3], [0, 2, 1, 3], [0, 1, 3, 2], [3, 1, 2, 0]] {
                 let exchanged = take(&column, &UInt32Array::from(order.to_vec()), None).unwrap();
-                assert_ne!(of(&[exchanged], 0), of(std::slice::from_ref(&column), 0), "{column:?}");
+                assert_ne!(
+                    of(&[exchanged], 0, 0),
+                    of(std::slice::from_ref(&column), 0, 0),
+                    "{column:?}"
+                );
             }
         }
     }
@@ -122,6 +136,6 @@ mod tests {
         let hiding = |value| -> ArrayRef {
             Arc::new(Int64Array::new(vec![1, value].into(), Some(vec![true, false].into())))
         };
-        assert_eq!(of(&[hiding(5)], 0), of(&[hiding(6)], 0));
+        assert_eq!(of(&[hiding(5)], 0, 0), of(&[hiding(6)], 0, 0));
     }
 }

@@ -10,9 +10,9 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Fingerprint, Layout};
 use skyweave_sky::{Position, Radius};
 
-use crate::layout::{check_fits, new_layout, not_degrees};
+use crate::layout::{FROM_SEXAGESIMAL, check_fits, new_layout, not_degrees};
 use crate::types::stored_type;
-use crate::{ColumnNames, Run, check_unpacked, fingerprint, sort, unpacked_bytes};
+use crate::{ColumnNames, Run, check_unpacked, convertible, fingerprint, sort, unpacked_bytes};
 
 /// Columns are found by name, which takes time in the square of their number.
 const MOST_COLUMNS: usize = 10_000;
@@ -38,6 +38,22 @@ pub struct Chunk {
     pub first_row: u64,
     /// The place in its batch of the table's first row, which is 0 unless the table is a part.
     pub first_place: u64,
+}
+
+impl Chunk {
+    /// One value as text, unless it is null or blank.
+    fn text(&self, column: usize, mut row: usize) -> Option<String> {
+        for batch in &self.batches {
+            if row < batch.num_rows() {
+                let value = convertible(&batch.column(column).slice(row, 1)).ok()?;
+                let value = cast(&value, &DataType::Utf8).ok()?;
+                let text = value.as_string::<i32>().iter().next()??.trim();
+                return (!text.is_empty()).then(|| text.to_owned());
+            }
+            row -= batch.num_rows();
+        }
+        None
+    }
 }
 
 /// How the columns of one table become those of a catalog.
@@ -88,6 +104,9 @@ impl Intake {
                 "a batch has other columns than its table's heading; give every batch the table's schema"
             ));
         }
+        for &source in self.sources.iter().flatten() {
+            convertible(batch.column(source))?;
+        }
         let bytes = |(field, source): (&FieldRef, &Option<usize>)| {
             Some(unpacked_bytes(batch.column((*source)?), field.data_type()))
         };
@@ -99,7 +118,7 @@ impl Intake {
     pub fn sort(&self, chunk: Chunk) -> Result<(Run, Fingerprint)> {
         let first_place = chunk.first_place + chunk.first_row;
         let mut columns = self.check(chunk)?;
-        let fingerprint = fingerprint::of(&columns, first_place);
+        let fingerprint = fingerprint::of(&columns, self.layout.id, first_place);
         let [ra, dec] = [self.layout.ra, self.layout.dec]
             .map(|column| columns[column].as_primitive::<Float64Type>());
         let key = |(&ra, &dec)| Position::new(ra, dec).map_or(0, Position::key);
@@ -121,7 +140,7 @@ impl Intake {
     /// Checks every row of `chunk`, and only takes their fingerprint.
     pub fn fingerprint(&self, chunk: Chunk) -> Result<Fingerprint> {
         let first_place = chunk.first_place + chunk.first_row;
-        Ok(fingerprint::of(&self.check(chunk)?, first_place))
+        Ok(fingerprint::of(&self.check(chunk)?, self.layout.id, first_place))
     }
 
     /// The last check, after every chunk has passed. Positions in text get this far so that, if one
@@ -144,16 +163,12 @@ impl Intake {
                 error.within(format_args!("column '{}'", layout.schema.field(column).name()));
             error.at_row(chunk.table, chunk.first_row + row as u64)
         };
-        for (column, problem) in [
-            (layout.id, "the id is null, or too large for the catalog's ids; give every row an id"),
-            (layout.ra, "RA is null or not a number; give degrees, or leave the row out"),
-            (layout.dec, "declination is null or not a number; give degrees, or leave the row out"),
-        ] {
+        for column in [layout.id, layout.ra, layout.dec] {
             if let Some(row) = columns[column]
                 .nulls()
                 .and_then(|nulls| nulls.iter().position(|is_valid| !is_valid))
             {
-                return Err(blame(invalid!("{problem}"), column, row));
+                return Err(blame(self.why_null(&chunk, column, row), column, row));
             }
         }
         let [ra, dec] = [layout.ra, layout.dec]
@@ -162,13 +177,28 @@ impl Intake {
             (Vec::with_capacity(ra.len()), Vec::with_capacity(ra.len()));
         for (row, (&ra, &dec)) in ra.iter().zip(dec).enumerate() {
             let at_fault = if ra.is_finite() { layout.dec } else { layout.ra };
-            let position = Position::new(ra, dec).map_err(|error| blame(error, at_fault, row))?;
+            let position = Position::new(ra, dec)
+                .map_err(|error| blame(invalid!("{error}, or leave the row out"), at_fault, row))?;
             checked_ra.push(position.ra_deg());
             checked_dec.push(position.dec_deg());
         }
         columns[layout.ra] = Arc::new(Float64Array::from(checked_ra));
         columns[layout.dec] = Arc::new(Float64Array::from(checked_dec));
         Ok(columns)
+    }
+
+    /// Why an id or a position is null once converted.
+    fn why_null(&self, chunk: &Chunk, column: usize, row: usize) -> Error {
+        if column == self.layout.id {
+            return invalid!(
+                "the id is null, or too large for the catalog's ids; give every row an id"
+            );
+        }
+        let what = if column == self.layout.ra { "RA" } else { "declination" };
+        match self.sources[column].and_then(|source| chunk.text(source, row)) {
+            Some(text) => invalid!("{what} is the text '{text:.40}'; {FROM_SEXAGESIMAL}"),
+            None => invalid!("{what} is null or NaN; give degrees, or leave the row out"),
+        }
     }
 
     fn convert(&self, chunk: &Chunk, column: usize) -> Result<ArrayRef> {
@@ -181,16 +211,14 @@ impl Intake {
         };
         // An id or a position that cannot be converted becomes null, and is then refused by row.
         let has_role = [self.layout.id, self.layout.ra, self.layout.dec].contains(&column);
-        let convert = |batch: &RecordBatch| match batch.columns().get(source) {
-            Some(values) if has_role => cast(values, field.data_type()),
-            Some(values) => cast_with_options(
-                values,
-                field.data_type(),
-                &CastOptions { safe: false, ..CastOptions::default() },
-            ),
+        let options = CastOptions { safe: has_role, ..CastOptions::default() };
+        let given = |batch: &RecordBatch| batch.columns().get(source).map(convertible).transpose();
+        let convert = |values: Option<ArrayRef>| match values {
+            Some(values) => cast_with_options(&values, field.data_type(), &options),
             None => Err(ArrowError::SchemaError("a batch lacks it".into())),
         };
-        let parts = chunk.batches.iter().map(convert).collect::<Result<Vec<_>, _>>();
+        let given = chunk.batches.iter().map(given).collect::<Result<Vec<_>>>()?;
+        let parts = given.into_iter().map(convert).collect::<Result<Vec<_>, _>>();
         let whole =
             parts.and_then(|parts| concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>()));
         whole.map_err(|cause| {

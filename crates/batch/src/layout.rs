@@ -10,9 +10,14 @@ use skyweave_sky::Radius;
 use crate::ColumnNames;
 use crate::names::Role;
 use crate::types::{id_type, stored_type};
+use crate::units::{clashing_units, is_degrees, unit_of};
 
 /// The column that stands in for the ids of an upload that has none.
 const ROW_NUMBER: &str = "row_number";
+
+/// The remedy for positions that are text.
+pub(crate) const FROM_SEXAGESIMAL: &str =
+    "give decimal degrees, converting sexagesimal positions with astropy's SkyCoord";
 
 /// The layout of a catalog whose first batch is `given`.
 pub(crate) fn new_layout(
@@ -21,11 +26,7 @@ pub(crate) fn new_layout(
     margin: Radius,
     may_number: bool,
 ) -> Result<Layout> {
-    let find = |role: Role| {
-        let name = role.given(names);
-        name.map_or_else(|| role.guess(given), |name| given.index_of(name).ok())
-            .ok_or_else(|| role.missing(name, given))
-    };
+    let find = |role: Role| role.find(names, given).ok_or_else(|| role.missing(names, given));
     let (ra, dec) = (find(Role::Ra)?, find(Role::Dec)?);
     let mut fields: Vec<Field> =
         given.fields().iter().map(|field| field.as_ref().clone()).collect();
@@ -67,8 +68,8 @@ pub(crate) fn check_fits(given: &Schema, names: &ColumnNames, layout: &Layout) -
     {
         return Err(invalid!("the catalog has no column '{}'; {remedy}", extra.name()));
     }
-    for (column, known) in layout.schema.fields().iter().enumerate() {
-        let (name, known) = (known.name(), known.data_type());
+    for (column, stored) in layout.schema.fields().iter().enumerate() {
+        let (name, known) = (stored.name(), stored.data_type());
         let field = given
             .field_with_name(name)
             .map_err(|_| invalid!("the table has no column '{name}'; {remedy}"))?;
@@ -82,6 +83,11 @@ pub(crate) fn check_fits(given: &Schema, names: &ColumnNames, layout: &Layout) -
                 "column '{name}' is {new}, but the catalog's is {known}; convert it, or use a new catalog"
             ));
         }
+        if let Some([new, known]) = clashing_units(field, stored) {
+            return Err(invalid!(
+                "column '{name}' is in '{new}', but the catalog's is in '{known}'; convert it, or use a new catalog"
+            ));
+        }
     }
     Ok(())
 }
@@ -92,6 +98,15 @@ pub(crate) fn column_type(field: &Field, is_id: bool, is_position: bool) -> Resu
         return id_type(given).ok_or_else(|| {
             invalid!("column '{name}' is {given}; ids must be integers or strings")
         });
+    }
+    if let Some(unit) = unit_of(field).filter(|unit| is_position && !is_degrees(unit)) {
+        let remedy = if stored_type(given) == Some(DataType::Utf8) {
+            FROM_SEXAGESIMAL
+        } else {
+            "give positions in degrees. A file is never converted, but an astropy table is: \
+             in Python, pass Table.read(path)"
+        };
+        return Err(invalid!("column '{name}' is in '{unit}'; {remedy}"));
     }
     match stored_type(given) {
         Some(stored) if !is_position => Ok(stored),

@@ -4,9 +4,11 @@
 //! counts choose the tiling, and [`Cuts`] gathers each cell's rows from all the runs. Every step is
 //! a plain function, so that the caller decides what runs where and how much at once.
 
+mod beneath;
 mod cut;
 mod fingerprint;
 mod intake;
+mod keyless;
 mod layout;
 mod names;
 mod recut;
@@ -14,13 +16,17 @@ mod run;
 mod saved;
 mod sort;
 mod types;
+mod units;
 mod unpacked;
 
+pub use beneath::convertible;
 pub use cut::{Cut, Cuts, Sharing};
 pub use intake::{Chunk, Intake, Purpose};
+pub use keyless::{with_keys, without_keys};
 pub use names::ColumnNames;
 pub use recut::{Recipe, Recut};
 pub use run::Run;
 pub use saved::{conform, saved_layout};
 pub use types::stored_type;
+pub use units::clashing_units;
 pub use unpacked::{check_unpacked, unpacked_bytes};

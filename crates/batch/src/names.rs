@@ -1,8 +1,10 @@
 //! Finding the columns that hold a table's ids and positions.
 
-use arrow::datatypes::Schema;
+use arrow::datatypes::{DataType, Schema};
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, invalid};
+
+use crate::types::{id_type, stored_type};
 
 /// Which columns hold ids and positions. One that is not named is found among the usual names.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -33,8 +35,13 @@ impl Role {
         [&names.id, &names.ra, &names.dec][self as usize].as_deref()
     }
 
+    /// The column that `names` gives or, if it gives none, a guess.
+    pub(crate) fn find(self, names: &ColumnNames, schema: &Schema) -> Option<usize> {
+        self.given(names).map_or_else(|| self.guess(schema), |name| schema.index_of(name).ok())
+    }
+
     /// The column with the likeliest of the usual names, whatever its case and underscores.
-    pub(crate) fn guess(self, schema: &Schema) -> Option<usize> {
+    fn guess(self, schema: &Schema) -> Option<usize> {
         let usual = match self {
             Self::Id => {
                 "id diasourceid sourceid diaobjectid objectid objid oid designation source hip name"
@@ -50,12 +57,31 @@ impl Role {
         schema.index_of(self.argument()).ok().or_else(|| usual.split(' ').find_map(find))
     }
 
-    pub(crate) fn missing(self, name: Option<&str>, schema: &Schema) -> Error {
-        let (argument, name) = (self.argument(), name.unwrap_or(self.argument()));
-        let present: Vec<_> = schema.fields().iter().map(|field| field.name().as_str()).collect();
-        invalid!(
-            "the table has no column '{name}'; add it, or set {argument} to one of: {}",
-            present.join(", ")
-        )
+    /// Why [`Role::find`] found nothing. Only free columns of a fitting type are offered.
+    pub(crate) fn missing(self, names: &ColumnNames, schema: &Schema) -> Error {
+        let argument = self.argument();
+        let fits = |given: &DataType| match self {
+            Self::Id => id_type(given).is_some(),
+            Self::Ra | Self::Dec => stored_type(given).is_some_and(|stored| stored.is_numeric()),
+        };
+        let taken = [Self::Id, Self::Ra, Self::Dec].map(|role| role.find(names, schema));
+        let offered: Vec<_> = (schema.fields().iter().enumerate())
+            .filter(|(column, field)| !taken.contains(&Some(*column)) && fits(field.data_type()))
+            .map(|(_, field)| field.name().as_str())
+            .collect();
+        let (remedy, content) = match self {
+            Self::Id => ("add one of integers or strings, such as the rows' numbers", "the ids"),
+            Self::Ra | Self::Dec => (
+                "positions must be ICRS, in decimal degrees, \
+                 so convert galactic or sexagesimal ones with astropy's SkyCoord",
+                "ICRS degrees",
+            ),
+        };
+        let offer = match offered.join(", ") {
+            list if list.is_empty() => list,
+            list => format!(". If one of these holds {content}, set {argument} to it: {list}"),
+        };
+        let name = self.given(names).unwrap_or(argument);
+        invalid!("the table has no column '{name}'; {remedy}{offer}")
     }
 }

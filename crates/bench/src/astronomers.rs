@@ -16,14 +16,19 @@ use crate::bench::{DETECTIONS, Survey, VISIT_RADIUS_ARCSEC, name};
 use crate::check::touch;
 
 pub(crate) const FIELD_RADIUS_ARCSEC: f64 = 2.0;
+pub(crate) const FIELD_CONE_DEG: f64 = 5.0;
 
 /// Of every twenty queries, this many are of each kind.
 const MIX: [(Kind, usize); 4] =
     [(Kind::Field, 8), (Kind::Tonight, 6), (Kind::Cone, 3), (Kind::Upload, 3)];
 
-/// COSMOS, the Chandra Deep Field South, Andromeda, the Large Magellanic Cloud and Baade's Window.
-const FAMOUS_FIELDS_DEG: [(f64, f64); 5] =
-    [(150.1, 2.2), (53.1, -28.1), (10.7, 41.3), (80.9, -69.8), BAADES_WINDOW_DEG];
+pub(crate) const FAMOUS_FIELDS: [(&str, (f64, f64)); 5] = [
+    ("COSMOS", (150.1, 2.2)),
+    ("the Chandra Deep Field South", (53.1, -28.1)),
+    ("Andromeda", (10.7, 41.3)),
+    ("the Large Magellanic Cloud", (80.9, -69.8)),
+    ("Baade's Window", BAADES_WINDOW_DEG),
+];
 pub(crate) const BAADES_WINDOW_DEG: (f64, f64) = (270.9, -30.0);
 
 /// The size of an upload, at a detection scale of 1.
@@ -74,7 +79,7 @@ pub(crate) fn questions(
         let send_offset = Duration::from_secs_f64((index as f64 + 0.5) / per_second);
         let sent = &visits[..visits.partition_point(|visit| visit.send_offset <= send_offset)];
         let (latest, any) = (&sent[sent.len() - 1], &sent[draws.random_range(0..sent.len())]);
-        let famous = FAMOUS_FIELDS_DEG[draws.random_range(0..FAMOUS_FIELDS_DEG.len())];
+        let (_, famous) = FAMOUS_FIELDS[draws.random_range(0..FAMOUS_FIELDS.len())];
         let (ra_deg, dec_deg) = match draws.random_range(0..10) {
             // Tonight's data is seldom on a famous field.
             0..3 if kind != Kind::Tonight => survey.patch.map_or(famous, |cone| cone.centre_deg()),
@@ -82,7 +87,7 @@ pub(crate) fn questions(
             _ => any.field.centre_deg(),
         };
         let radius_deg = match kind {
-            Kind::Field => 5.0,
+            Kind::Field => FIELD_CONE_DEG,
             Kind::Tonight | Kind::Upload => latest.field.radius_deg(),
             Kind::Cone => 0.2,
         };

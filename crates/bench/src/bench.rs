@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use skyweave_client::{Call, Receipt, Sky};
+use serde::{Deserialize, Serialize};
+use skyweave_client::{Call, CatalogSummary, Receipt, Sky};
 use skyweave_error::{Error, Result};
-use skyweave_synth::{self as synth, Catalog, Cone, Night};
+use skyweave_synth::{self as synth, Catalog, Cone, Night, Selection};
 
 pub(crate) const DETECTIONS: &str = "detections";
 pub(crate) const CATALOGS: [Catalog; 2] = [Catalog::Optical, Catalog::Infrared];
@@ -18,13 +19,14 @@ pub(crate) fn name(catalog: Catalog) -> &'static str {
 }
 
 /// A synthetic sky, and the size of the nights that observe it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Survey {
     /// Which sky.
     pub seed: u64,
     /// Its density, where 1 is 2 billion optical rows.
     pub scale: f64,
     /// Only this part of it.
+    #[serde(with = "degrees")]
     pub patch: Option<Cone>,
     /// How many visits a night has.
     pub visit_count: u32,
@@ -32,9 +34,31 @@ pub struct Survey {
     pub detection_scale: f64,
 }
 
+/// A patch as its RA, declination and radius.
+mod degrees {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use skyweave_synth::Cone;
+
+    pub(super) fn serialize<S: Serializer>(patch: &Option<Cone>, to: S) -> Result<S::Ok, S::Error> {
+        patch.map(|it| (it.centre_deg().0, it.centre_deg().1, it.radius_deg())).serialize(to)
+    }
+
+    pub(super) fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Option<Cone>, D::Error> {
+        let cone = |(ra, dec, radius)| Cone::new(ra, dec, radius).map_err(D::Error::custom);
+        Option::deserialize(from)?.map(cone).transpose()
+    }
+}
+
 impl Survey {
     pub(crate) fn sky(&self) -> Result<synth::Sky> {
         synth::Sky::new(self.seed, self.scale)
+    }
+
+    /// The rows of a catalog that are loaded.
+    pub(crate) fn selection(&self, catalog: Catalog) -> Result<Selection> {
+        let sky = self.sky()?;
+        Ok(self.patch.map_or_else(|| sky.whole(catalog), |cone| sky.patch(catalog, cone)))
     }
 
     pub(crate) fn night(&self, number: u16) -> Result<Night> {
@@ -78,7 +102,10 @@ impl Bench {
 
     /// How many rows a catalog has, if it exists.
     pub(crate) fn rows_in(&self, catalog: &str) -> Result<Option<u64>> {
-        let all = self.sky.catalogs(self.call())?;
-        Ok(all.iter().find(|summary| summary.name == catalog).map(|summary| summary.rows))
+        Ok(self.summary(catalog)?.map(|summary| summary.rows))
+    }
+
+    pub(crate) fn summary(&self, catalog: &str) -> Result<Option<CatalogSummary>> {
+        Ok(self.sky.catalogs(self.call())?.into_iter().find(|summary| summary.name == catalog))
     }
 }

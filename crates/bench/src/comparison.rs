@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use crate::Report;
-use crate::report::Waits;
+use crate::waits::Waits;
 
 /// Nights without queries and nights with them, played in turn on one cluster.
 #[derive(Default)]

@@ -1,5 +1,7 @@
 //! What a night cost the cluster, from two readings of its processes' counters.
 
+use std::fmt;
+
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use skyweave_client::Metrics;
@@ -22,13 +24,49 @@ pub struct Costs {
     /// The calls that moved to another peer.
     pub failovers: f64,
     /// The processor time that went on computing for queries.
-    #[serde(default)]
     pub query_cpu_seconds: f64,
     /// The calls that were refused for an overload, most of which their clients made again.
-    #[serde(default)]
     pub overloads: f64,
     /// The processor time of the ledger's members that lasted, if they ran on this machine.
     pub ledger_cpu_seconds: Option<f64>,
+    /// The memory of the processes that were there at the end.
+    pub memory: Memory,
+}
+
+/// The most memory of any node, and of any gateway.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Memory {
+    /// The most that was ever resident, mapped files included.
+    pub peak_bytes: [f64; 2],
+    /// What is resident now, without mapped files.
+    pub anonymous_bytes: [f64; 2],
+}
+
+impl Memory {
+    pub(crate) fn of(processes: &[Metrics]) -> Self {
+        let most = |name| {
+            [true, false].map(|is_node| {
+                let alike = processes.iter().filter(|metrics| metrics.node.is_some() == is_node);
+                alike.map(|metrics| metrics.value(name)).fold(0.0, f64::max)
+            })
+        };
+        Self {
+            peak_bytes: most("skyweave_peak_resident_bytes"),
+            anonymous_bytes: most("skyweave_anonymous_bytes"),
+        }
+    }
+}
+
+impl fmt::Display for Memory {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [[node, gateway], [node_now, gateway_now]] = [self.peak_bytes, self.anonymous_bytes]
+            .map(|both| both.map(|bytes| bytes as u64 >> 20));
+        write!(
+            out,
+            "peak memory since they started: a node {node} MiB, a gateway {gateway}; \
+             at the end, without mapped files: {node_now} and {gateway_now}"
+        )
+    }
 }
 
 impl Costs {
@@ -53,6 +91,7 @@ impl Costs {
             query_cpu_seconds: growth("skyweave_query_cpu_seconds_total"),
             overloads: growth("skyweave_overloads_total"),
             ledger_cpu_seconds: None,
+            memory: Memory::of(after),
         }
     }
 }

@@ -51,7 +51,7 @@ impl fmt::Display for Haul {
     }
 }
 
-struct Heavy {
+pub(crate) struct Heavy {
     query: Query,
     upload: Option<RecordBatch>,
     fate: Fate,
@@ -73,6 +73,10 @@ impl Bench {
 
     /// Keeps `at_once` heavy queries going for as long as `wait` takes. One that fails is followed at once.
     pub fn keep_flooding(&self, at_once: usize, wait: impl FnOnce()) -> Result<Haul> {
+        Ok(self.keep_asking(&self.flood()?, at_once, wait))
+    }
+
+    pub(crate) fn flood(&self) -> Result<Vec<Heavy>> {
         let patch = self.survey.patch;
         let (ra_deg, dec_deg) = patch.map_or(BAADES_WINDOW_DEG, |patch| patch.centre_deg());
         let ring_deg = WIDEST_RING_DEG.min(patch.map_or(f64::MAX, |it| it.radius_deg() / 2.0));
@@ -95,7 +99,7 @@ impl Bench {
             let query = Query::all_pairs(Source::Upload(0), stored(Catalog::Optical), radius);
             questions.push(Heavy { query, upload: Some(targets.detections()), fate: Fate::Read });
         }
-        Ok(self.keep_asking(&questions, at_once, wait))
+        Ok(questions)
     }
 
     fn keep_asking(&self, questions: &[Heavy], at_once: usize, wait: impl FnOnce()) -> Haul {
@@ -126,7 +130,7 @@ impl Bench {
         haul.into_inner()
     }
 
-    fn ask_heavy(&self, heavy: &Heavy, call: impl Fn() -> Call) -> Result<u64> {
+    pub(crate) fn ask_heavy(&self, heavy: &Heavy, call: impl Fn() -> Call) -> Result<u64> {
         let answer = self.sky.query(heavy.query.clone(), uploads_of(&heavy.upload), call())?;
         match heavy.fate {
             Fate::Counted => answer.count(call()),

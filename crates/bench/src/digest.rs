@@ -4,6 +4,7 @@ use std::ops::AddAssign;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{ArrowPrimitiveType, Float64Type, Int64Type};
+use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 use skyweave_reference::TOLERANCE_ARCSEC;
 use xxhash_rust::xxh3::xxh3_64;
@@ -12,8 +13,27 @@ use xxhash_rust::xxh3::xxh3_64;
 /// once in 1e21 answers, by Hoeffding's inequality.
 const SIGMAS: f64 = 10.0;
 
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Digest {
+/// What the engine said of an answer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Claim {
+    /// Only how many rows it has.
+    Count(u64),
+    /// Its rows.
+    Rows(Digest),
+}
+
+impl Claim {
+    pub(crate) fn rows_read(&self) -> u64 {
+        match self {
+            Self::Count(_) => 0,
+            Self::Rows(digest) => digest.rows,
+        }
+    }
+}
+
+/// Stands for the rows of an answer.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Digest {
     pub(crate) rows: u64,
     /// The sum of the hashes of the rows' ids.
     ids: u64,
@@ -39,12 +59,7 @@ impl Digest {
     pub(crate) fn of_pairs(batches: &[RecordBatch]) -> Result<Self> {
         let mut digest = Self::default();
         for batch in batches {
-            let left = column::<Int64Type>(batch, "left_id")?;
-            let right = column::<Int64Type>(batch, "right_id")?;
-            for (row, &sep_arcsec) in column::<Float64Type>(batch, "sep_arcsec")?.iter().enumerate()
-            {
-                digest += Self::of_pair(left[row], right[row], sep_arcsec);
-            }
+            pairs(batch)?.for_each(|(left, right, sep)| digest += Self::of_pair(left, right, sep));
         }
         Ok(digest)
     }
@@ -82,6 +97,14 @@ impl AddAssign for Digest {
         self.ids = self.ids.wrapping_add(other.ids);
         self.separations_arcsec += other.separations_arcsec;
     }
+}
+
+/// The ids and separation of each pair.
+pub(crate) fn pairs(batch: &RecordBatch) -> Result<impl Iterator<Item = (i64, i64, f64)>> {
+    let left = column::<Int64Type>(batch, "left_id")?;
+    let right = column::<Int64Type>(batch, "right_id")?;
+    let separations = column::<Float64Type>(batch, "sep_arcsec")?;
+    Ok(left.iter().zip(right).zip(separations).map(|((&left, &right), &sep)| (left, right, sep)))
 }
 
 /// The id, RA and declination of each row.

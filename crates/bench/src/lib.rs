@@ -1,7 +1,8 @@
 //! The benchmark: a night of visits and astronomers' queries, sent on time and checked afterwards.
 //!
-//! A [`Bench`] loads a synthetic sky and writes a [`Script`]. Playing that gives a [`Played`] night,
-//! checking that gives a [`Record`], and the records of all the senders make one [`Report`].
+//! A [`Bench`] loads a synthetic sky and writes a [`Script`]. Playing that gives a [`Record`]. The
+//! records of all the senders are given to [`check`], on any machine, and make one [`Report`].
+//! A [`Trial`] is the record of something that was timed alone, and is checked with them.
 
 mod astronomers;
 mod bench;
@@ -15,14 +16,20 @@ mod play;
 mod record;
 mod report;
 mod script;
+mod sender;
 mod threads;
+mod trial;
+mod waits;
 
 pub use bench::{Bench, Survey};
+pub use check::check;
 pub use comparison::Comparison;
-pub use costs::Costs;
+pub use costs::{Costs, Memory};
 pub use crowd::Haul;
+pub use digest::{Claim, Digest};
 pub use load::Loaded;
-pub use play::{Played, unix_time};
-pub use record::{Checked, QueryRecord, Record, VisitRecord};
+pub use play::unix_time;
+pub use record::{Checked, QueryRecord, Reading, Record, VisitRecord};
 pub use report::Report;
 pub use script::{Script, Workload};
+pub use trial::{Fields, Join, Measured, Trial};

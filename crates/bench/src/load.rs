@@ -26,7 +26,7 @@ pub struct Loaded {
     pub rows: u64,
     /// How long that took.
     pub took: Duration,
-    /// How many parts must still come from other machines before the catalog is visible.
+    /// How many pieces must still come from other machines before the catalog is visible.
     pub parts_awaited: u32,
 }
 
@@ -34,16 +34,27 @@ impl fmt::Display for Loaded {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { catalog, rows, took, parts_awaited } = self;
         let seconds = took.as_secs_f64();
-        write!(out, "{catalog}: {rows} rows in {seconds:.1} s, {parts_awaited} parts awaited")
+        write!(out, "{catalog}: {rows} rows in {seconds:.1} s, {parts_awaited} pieces awaited")
     }
 }
 
 impl Bench {
     /// Loads one part of each catalog, and then that share of the first so many nights' visits.
     /// Whatever an earlier run has stored is not stored again.
-    pub fn load(&self, part: Part, nights: u16, tell: impl Fn(Loaded) + Sync) -> Result<()> {
+    ///
+    /// A part goes in equal pieces of at most `most_rows`, which all the machines must agree on.
+    pub fn load(
+        &self,
+        part: Part,
+        most_rows: u64,
+        nights: u16,
+        tell: impl Fn(Loaded),
+    ) -> Result<()> {
         self.has_sky()?;
-        several_at_once(CATALOGS.len(), CATALOGS, |one| self.load_catalog(one, part).map(&tell))?;
+        // The denser catalog goes first, so that the cells are placed once they are small.
+        for catalog in CATALOGS {
+            tell(self.load_catalog(catalog, part, most_rows)?);
+        }
         self.load_nights(part, nights).map(tell)
     }
 
@@ -64,28 +75,38 @@ impl Bench {
         )))
     }
 
-    fn load_catalog(&self, catalog: Catalog, part: Part) -> Result<Loaded> {
-        let (began, sky) = (Instant::now(), self.survey.sky()?);
+    fn load_catalog(&self, catalog: Catalog, part: Part, most_rows: u64) -> Result<Loaded> {
+        let began = Instant::now();
         let (mut rows, mut parts_awaited) = (0, 0);
         if !self.has(catalog)? {
-            let patch = self.survey.patch.map(|cone| sky.patch(catalog, cone));
-            let selection = Arc::new(patch.unwrap_or_else(|| sky.whole(catalog)));
-            // The last part's receipt counts all the parts, so the furthest attempt is counted here.
-            let made = Arc::new(AtomicU64::new(0));
-            let counter = made.clone();
-            let table = Table::generated(schema(), None, move || {
-                let (counter, mut so_far) = (counter.clone(), 0);
-                Box::new(batches(selection.clone(), part).inspect(move |batch| {
-                    so_far += batch.as_ref().map_or(0, |batch| batch.num_rows() as u64);
-                    counter.fetch_max(so_far, Relaxed);
-                }))
-            });
-            let key = Some(self.survey.key());
-            let batch = Batch { key, part: Some(part), ..Batch::new(name(catalog), table) };
-            parts_awaited = self.sky.ingest(batch, Call::default())?.parts_awaited;
-            rows = made.load(Relaxed);
+            let selection = Arc::new(self.survey.selection(catalog)?);
+            let own_rows = selection.candidates().div_ceil(part.count.into());
+            let pieces = own_rows.div_ceil(most_rows).max(1) as u32;
+            for index in part.index * pieces..(part.index + 1) * pieces {
+                let piece = Part { index, count: part.count * pieces };
+                let (sent, awaited) = self.load_piece(catalog, selection.clone(), piece)?;
+                (rows, parts_awaited) = (rows + sent, awaited);
+            }
         }
         Ok(Loaded { catalog: name(catalog), rows, took: began.elapsed(), parts_awaited })
+    }
+
+    /// Gives its rows, and how many pieces are still awaited.
+    fn load_piece(&self, catalog: Catalog, all: Arc<Selection>, piece: Part) -> Result<(u64, u32)> {
+        // The last piece's receipt counts them all, so the furthest attempt is counted here.
+        let made = Arc::new(AtomicU64::new(0));
+        let counter = made.clone();
+        let table = Table::generated(schema(), None, move || {
+            let (counter, mut so_far) = (counter.clone(), 0);
+            Box::new(batches(all.clone(), piece).inspect(move |batch| {
+                so_far += batch.as_ref().map_or(0, |batch| batch.num_rows() as u64);
+                counter.fetch_max(so_far, Relaxed);
+            }))
+        });
+        let key = Some(self.survey.key());
+        let batch = Batch { key, part: Some(piece), ..Batch::new(name(catalog), table) };
+        let receipt = self.sky.ingest(batch, Call::default())?;
+        Ok((made.load(Relaxed), receipt.parts_awaited))
     }
 
     fn load_nights(&self, part: Part, nights: u16) -> Result<Loaded> {

@@ -1,54 +1,24 @@
 //! The night itself: an open loop, in which every wait runs from the time that was scheduled.
 
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
-use arrow::array::RecordBatch;
-use skyweave_client::{Batch, Radius, Sky};
 use skyweave_error::{Result, invalid};
 
-use crate::astronomers::{Kind, Question, uploads_of};
-use crate::bench::{Bench, CATALOGS, DETECTIONS, VISIT_RADIUS_ARCSEC, name};
+use crate::astronomers::detections_of;
+use crate::bench::{Bench, DETECTIONS};
 use crate::costs::{Costs, own_cpu_seconds};
-use crate::crowd::Haul;
-use crate::digest::Digest;
-use crate::load::batch_of;
-use crate::record::{Checked, QueryRecord, Record, VisitRecord};
+use crate::record::{Reading, Record, VisitRecord};
 use crate::script::Script;
-use crate::threads::{each_on_time, join, sleep_until};
-
-/// An astronomer only counts an answer that is larger than this.
-const MOST_ROWS_DOWNLOADED: u64 = 2_000_000;
+use crate::sender::Sender;
+use crate::threads::{CALLS_AT_ONCE, each_on_time, join, several_at_once, sleep_until};
 
 /// The counters are read this long before a set start, so that they leave out the wait for it.
 const LEAD: Duration = Duration::from_secs(2);
 
-/// A night that has been played, and not yet checked.
-pub struct Played {
-    pub(crate) script: Script,
-    pub(crate) record: Record,
-    /// For each visit, its matches with each catalog, unless it failed.
-    pub(crate) matches: Vec<Vec<Claim>>,
-    /// For each query, its count or its rows or both, unless it failed.
-    pub(crate) answers: Vec<Vec<Claim>>,
-    pub(crate) detections_before: u64,
-}
-
-impl Played {
-    /// The same night, with what the users who crowded it got done.
-    #[must_use]
-    pub fn crowded_by(self, join: Option<Haul>, flood: Option<Haul>) -> Self {
-        Self { record: Record { join, flood, ..self.record }, ..self }
-    }
-}
-
-/// What the engine said of an answer.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Claim {
-    Count(u64),
-    Rows(Digest),
-}
+/// How often, and how many times, a sender that has finished looks whether the others have.
+const PAUSE_FOR_OTHER_SENDERS: Duration = Duration::from_millis(500);
+const MOST_PAUSES: usize = 10;
 
 /// The time on the wall, by which senders agree on a start and faults are placed in a night.
 #[expect(clippy::disallowed_methods, reason = "it times the answers, and changes none")]
@@ -57,155 +27,118 @@ pub fn unix_time() -> Duration {
 }
 
 impl Bench {
-    /// Plays a night, at once or at a Unix time. `meanwhile` runs on a thread from its start.
+    /// Plays a night, at once or at a Unix time, and gives its record, which is not yet checked.
+    /// `meanwhile` runs on a thread from its start.
     pub fn play(
         &self,
-        script: Script,
+        script: &Script,
         start_at: Option<Duration>,
         meanwhile: impl FnOnce() + Send,
-    ) -> Result<Played> {
-        let detections_before = self.rows_in(DETECTIONS)?.unwrap_or(0);
-        self.warm_connections()?;
+    ) -> Result<Record> {
         if let Some(start_at) = start_at {
             let late = || invalid!("the start has passed; give a later one");
             thread::sleep(start_at.checked_sub(unix_time()).ok_or_else(late)?.saturating_sub(LEAD));
         }
-        let metrics_before = self.sky.metrics(self.call())?;
+        let catalog_before = self.read_catalog()?;
+        // A silent node can hold up the counters, which must not hold up a set start.
+        let (sky, call) = (self.sky.clone(), self.call());
+        let metrics_before = thread::spawn(move || sky.metrics(call));
+        while start_at.is_none() && !metrics_before.is_finished() {
+            thread::sleep(Duration::from_millis(1));
+        }
         let (now, now_unix) = (Instant::now(), unix_time());
         let start_unix = start_at.unwrap_or(now_unix);
         let start = now + start_unix.saturating_sub(now_unix) - now_unix.saturating_sub(start_unix);
         sleep_until(start);
 
         let cpu_before = own_cpu_seconds();
-        let sender = Sender { bench: self, script: &script, start_unix, newest: 0.into() };
+        let sender = Sender::new(self, script, start_unix);
         let visits =
             script.visits.iter().map(|own| (start + script.schedule[own.0].send_offset, own));
         let askers = self.astronomers.iter().cycle().chain(std::iter::repeat(&self.sky));
         let queries = script.queries.iter().zip(askers);
         let queries = queries.map(|(own, sky)| (start + own.0.send_offset, (own, sky)));
-        let (visits, queries) = thread::scope(|scope| {
+        let (mut visits, catalog_after, queries) = thread::scope(|scope| {
             scope.spawn(meanwhile);
             let asked =
                 scope.spawn(|| each_on_time(queries, |due, (own, sky)| sender.ask(sky, due, own)));
-            (each_on_time(visits, |due, own| sender.send(due, own)), join(asked))
+            let visits = each_on_time(visits, |due, own| sender.send(due, own));
+            (visits, self.read_catalog_after(script, catalog_before), join(asked))
         });
         let sender_cpu_seconds = own_cpu_seconds() - cpu_before;
 
         // A cluster that has not survived the night has no costs, but its waits are still wanted.
+        let metrics_before = metrics_before.join().ok().and_then(Result::ok).unwrap_or_default();
         let costs =
             Costs::between(&metrics_before, &self.sky.metrics(self.call()).unwrap_or_default());
-        let (visits, matches) = visits.into_iter().unzip();
-        let (queries, answers) = queries.into_iter().unzip();
-        let record = Record {
-            sky: self.survey.key(),
+        let readings_after = catalog_after.and_then(|catalog| {
+            self.look_up_failures(script, &mut visits)?;
+            Ok((catalog, self.search_for(script.night())?))
+        });
+        Ok(Record {
+            survey: self.survey,
             night: script.night(),
+            start: start_unix,
+            duration: script.night.duration,
+            queries_per_second: script.queries_per_second,
             sender: script.sender,
             visits,
             queries,
+            catalog_before,
+            readings_after: readings_after.map_err(|error| error.to_string()),
+            fault: None,
             join: None,
             flood: None,
             costs,
             sender_cpu_seconds,
-            checked: Checked::default(),
-        };
-        Ok(Played { script, record, matches, answers, detections_before })
+            checked: None,
+        })
     }
 
-    /// Calls take turns among the gateways, and one that is asked for health calls every node.
-    fn warm_connections(&self) -> Result<()> {
+    /// Connects to every gateway and node, and if this `is_first` of the senders, has each gateway
+    /// call every node.
+    pub fn warm_connections(&self, is_first: bool) -> Result<()> {
+        if self.rows_in(DETECTIONS)?.is_some() {
+            self.sky.expect_visits(DETECTIONS, self.call())?;
+        }
         let processes = self.sky.metrics(self.call())?;
-        let mut gateways = processes.iter().filter(|metrics| metrics.node.is_none());
-        gateways.try_for_each(|_| self.sky.health(self.call()).map(drop))
+        // Calls take turns among the gateways.
+        let mut others =
+            processes.iter().filter(|metrics| is_first && metrics.node.is_none()).skip(1);
+        others.try_for_each(|_| self.sky.metrics(self.call()).map(drop))
     }
-}
 
-struct Sender<'a> {
-    bench: &'a Bench,
-    script: &'a Script,
-    start_unix: Duration,
-    /// The newest version that a receipt has had.
-    newest: AtomicU64,
-}
+    fn read_catalog(&self) -> Result<Reading> {
+        let catalog = self.summary(DETECTIONS)?;
+        Ok(catalog
+            .map_or_else(Reading::default, |it| Reading { version: it.version.0, rows: it.rows }))
+    }
 
-impl Sender<'_> {
-    fn send(&self, due: Instant, own: &(usize, RecordBatch)) -> (VisitRecord, Vec<Claim>) {
-        let visit = &self.script.schedule[own.0];
-        let mut record = VisitRecord {
-            index: own.0,
-            scheduled_unix_seconds: (self.start_unix + visit.send_offset).as_secs_f64(),
-            rows: visit.rows,
-            pointing: format!("{:?}", visit.pointing),
-            wait_ms: None,
-            version: None,
-            phases_ms: Vec::new(),
-            error: None,
+    /// Gives the other senders a moment to finish, since what follows would slow them.
+    fn read_catalog_after(&self, script: &Script, before: Reading) -> Result<Reading> {
+        let rows: u64 = script.schedule.iter().map(|visit| visit.rows as u64).sum();
+        for _ in 0..if script.sender.count > 1 { MOST_PAUSES } else { 0 } {
+            thread::sleep(PAUSE_FOR_OTHER_SENDERS);
+            if self.read_catalog()?.rows >= before.rows + rows {
+                break;
+            }
+        }
+        self.read_catalog()
+    }
+
+    /// A visit that failed may have been committed all the same, and queries must then hold it.
+    fn look_up_failures(&self, script: &Script, visits: &mut [VisitRecord]) -> Result<()> {
+        let failed = visits.iter_mut().filter(|visit| visit.version.is_none());
+        let look_up = |visit: &mut VisitRecord| {
+            let receipt = self.receipt(DETECTIONS, &script.schedule[visit.index].key)?;
+            visit.version = receipt.map(|receipt| receipt.version.0);
+            Ok(())
         };
-        let claims = self.ingest(batch_of(visit, own.1.clone()), due, &mut record);
-        record.error = claims.as_ref().err().map(ToString::to_string);
-        (record, claims.unwrap_or_default())
+        several_at_once(CALLS_AT_ONCE, failed, look_up).map(drop)
     }
 
-    fn ingest(&self, batch: Batch, due: Instant, record: &mut VisitRecord) -> Result<Vec<Claim>> {
-        let radius = Radius::from_arcsec(VISIT_RADIUS_ARCSEC)?;
-        let matches = CATALOGS.map(|catalog| (name(catalog).to_owned(), radius)).into();
-        let receipt = self.bench.sky.ingest(Batch { matches, ..batch }, self.bench.call())?;
-        let wait = due.elapsed();
-        self.newest.fetch_max(receipt.version.0, SeqCst);
-        let claim = |catalog| {
-            let with = receipt.matches.iter().find(|matches| matches.catalog == name(catalog));
-            Digest::of_pairs(with.map_or(&[], |matches| &matches.batches)).map(Claim::Rows)
-        };
-        let claims = CATALOGS.into_iter().map(claim).collect::<Result<_>>()?;
-        let phases = receipt.timings.0.into_iter();
-        record.phases_ms = phases.map(|(phase, took)| (phase, milliseconds(took))).collect();
-        (record.wait_ms, record.version) = (Some(milliseconds(wait)), Some(receipt.version.0));
-        Ok(claims)
+    fn search_for(&self, night: u16) -> Result<Reading> {
+        let answer = self.sky.query(detections_of(night), vec![], self.call())?;
+        Ok(Reading { version: answer.version().0, rows: answer.count(self.call())? })
     }
-
-    fn ask(
-        &self,
-        sky: &Sky,
-        due: Instant,
-        own: &(Question, Option<RecordBatch>),
-    ) -> (QueryRecord, Vec<Claim>) {
-        let mut record = QueryRecord {
-            kind: format!("{:?}", own.0.kind).to_lowercase(),
-            is_small: own.0.is_small,
-            scheduled_unix_seconds: (self.start_unix + own.0.send_offset).as_secs_f64(),
-            wait_ms: None,
-            rows: 0,
-            version: None,
-            version_acknowledged: self.newest.load(SeqCst),
-            error: None,
-        };
-        let claims = self.answer(sky, own, due, &mut record);
-        record.error = claims.as_ref().err().map(ToString::to_string);
-        (record, claims.unwrap_or_default())
-    }
-
-    fn answer(
-        &self,
-        sky: &Sky,
-        (question, upload): &(Question, Option<RecordBatch>),
-        due: Instant,
-        record: &mut QueryRecord,
-    ) -> Result<Vec<Claim>> {
-        let Self { bench, script, .. } = self;
-        let answer =
-            sky.query(question.query(script.night())?, uploads_of(upload), bench.call())?;
-        let may_be_large = matches!(question.kind, Kind::Field | Kind::Tonight);
-        let count = may_be_large.then(|| answer.count(bench.call())).transpose()?;
-        let is_wanted = count.is_none_or(|rows| rows <= MOST_ROWS_DOWNLOADED);
-        let batches = is_wanted.then(|| answer.collect(bench.call())).transpose()?;
-        let wait = due.elapsed();
-        let digest = if question.kind == Kind::Cone { Digest::of_rows } else { Digest::of_pairs };
-        let digest = batches.as_deref().map(digest).transpose()?;
-        record.rows = count.or(digest.map(|digest| digest.rows)).unwrap_or(0);
-        (record.wait_ms, record.version) = (Some(milliseconds(wait)), Some(answer.version().0));
-        Ok(count.map(Claim::Count).into_iter().chain(digest.map(Claim::Rows)).collect())
-    }
-}
-
-fn milliseconds(duration: Duration) -> f64 {
-    duration.as_secs_f64() * 1e3
 }

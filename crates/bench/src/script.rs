@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use rayon::prelude::*;
 use skyweave_client::Part;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_synth::{Night, Visit};
+use skyweave_synth::{Night, Pointing, Visit};
 
 use crate::astronomers::{Question, questions};
 use crate::bench::{Bench, DETECTIONS};
@@ -30,6 +30,7 @@ pub struct Workload {
 pub struct Script {
     pub(crate) night: Night,
     pub(crate) sender: Part,
+    pub(crate) queries_per_second: f64,
     /// The visits of all the senders.
     pub(crate) schedule: Vec<Visit>,
     /// This sender's visits: their places in the schedule, and their detections.
@@ -42,6 +43,12 @@ impl Script {
     /// The number of the night.
     pub fn night(&self) -> u16 {
         self.night.number
+    }
+
+    /// The middle of the run through the bulge, when the load is greatest, from the night's start.
+    pub fn peak(&self) -> Option<Duration> {
+        let run = self.schedule.iter().filter(|visit| visit.pointing == Pointing::BulgeRun);
+        run.clone().nth(run.count() / 2).map(|visit| visit.send_offset)
     }
 }
 
@@ -62,13 +69,15 @@ impl Bench {
         let questions: Vec<_> = share(questions, sender).collect();
         let uploads: Vec<_> = questions.par_iter().map(Question::upload).collect();
         let queries = questions.into_iter().zip(uploads).collect();
-        Ok(Script { night, sender, schedule, visits, queries })
+        Ok(Script { night, sender, queries_per_second, schedule, visits, queries })
     }
 
     fn new_night(&self, workload: Workload) -> Result<u16> {
         let mut refusal = invalid!("every night has been played; use an empty store");
         for number in workload.night.map_or(0..=u16::MAX, |number| number..=number) {
-            match self.refuse_if_played(number) {
+            // Senders that choose a night must all choose alike, and so must each look at all of it.
+            let part = workload.night.map_or(Part { index: 0, count: 1 }, |_| workload.sender);
+            match self.refuse_if_played(number, part) {
                 Err(played @ Error::Conflict(_)) => refusal = played,
                 checked => return checked.map(|()| number),
             }
@@ -77,13 +86,16 @@ impl Bench {
     }
 
     /// A key that is sent again stores nothing, and so would be timed as a very quick visit.
-    fn refuse_if_played(&self, number: u16) -> Result<()> {
+    fn refuse_if_played(&self, number: u16, part: Part) -> Result<()> {
         let refuse = |visit: Visit| match self.receipt(DETECTIONS, &visit.key)? {
             Some(_) => Err(Error::Conflict(format!(
                 "night {number} has been played on this store; choose another, or name none"
             ))),
             None => Ok(()),
         };
-        several_at_once(CALLS_AT_ONCE, self.survey.night(number)?.visits()?, refuse).map(drop)
+        let mut visits = share(self.survey.night(number)?.visits()?, part);
+        // A receipt that is there is matched afresh, so one is tried alone first.
+        visits.next().map(refuse).transpose()?;
+        several_at_once(CALLS_AT_ONCE, visits, refuse).map(drop)
     }
 }

@@ -2,13 +2,16 @@
 
 use std::panic::resume_unwind;
 use std::thread::{self, ScopedJoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use skyweave_error::Result;
 
 /// Enough calls at once to hide their round trips, and too few to swamp a gateway.
 pub(crate) const CALLS_AT_ONCE: usize = 16;
+
+/// A thread is started this long before its work is due, so that starting it is no part of a wait.
+const HEAD_START: Duration = Duration::from_millis(10);
 
 /// Does `work` on every item, `at_once` at a time, and starts no more after a failure.
 pub(crate) fn several_at_once<Item: Send, Done: Send>(
@@ -43,8 +46,11 @@ pub(crate) fn each_on_time<Item: Send, Done: Send>(
             {
                 done.push(join(finished));
             }
-            sleep_until(due);
-            running.push_back(scope.spawn(move || work(due, item)));
+            thread::sleep(due.saturating_duration_since(Instant::now() + HEAD_START));
+            running.push_back(scope.spawn(move || {
+                sleep_until(due);
+                work(due, item)
+            }));
         }
         done.extend(running.into_iter().map(join));
         done

@@ -12,7 +12,7 @@ Example:
 
 Exit codes:
   0  success
-  1  verify or bench found a mistake, or a visit of the bench failed
+  1  verify or bench found a mistake, a visit of the bench failed, or health --check failed
   2  invalid input or usage: nothing was applied
   3  not found: no such store, catalog or version
   4  denied: you lack the right to do this

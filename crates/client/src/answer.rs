@@ -114,7 +114,7 @@ impl Answer {
         Rows { flow: Flow::NotBegun, batches: VecDeque::new(), call, answer: self.clone() }
     }
 
-    /// Writes the rows to a Parquet or CSV file, which appears only if it is whole, and counts them.
+    /// Writes the rows to a file of any format, which appears only if it is whole, and counts them.
     pub fn write(&self, path: &Path, call: Call) -> Result<u64> {
         skyweave_formats::write_file(path, self.schema(), self.rows(call))
     }
@@ -134,7 +134,7 @@ impl Answer {
                 &progress,
             )
         };
-        let saving = self.sky.0.session.save(name, &self.key, &doubt, run);
+        let saving = self.sky.0.session.save(name, &self.key, &doubt, call.time_left(), run);
         let saved = locate(self.sky.0.runtime.wait(&mut call, saving), &self.uploads);
         saved.map_err(|error| doubt.conclude_change(error))
     }

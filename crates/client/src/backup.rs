@@ -1,10 +1,11 @@
 //! Backing up and restoring. The files are this process's to read and write, and never a gateway's.
 
+use std::path::{Path, absolute};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use skyweave_backup::{Backup, Place, Summary};
-use skyweave_error::{Error, Result};
+use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Version;
 use skyweave_protocol::{Patience, Shipment};
 
@@ -20,6 +21,9 @@ impl Sky {
     ///
     /// Only segments that are not there already are copied, and earlier back-ups there stay whole.
     pub fn back_up(&self, destination: &str, mut call: Call) -> Result<Summary> {
+        if !destination.contains("://") && is_a_stores_own(Path::new(destination)) {
+            return Err(invalid!("{destination} is a store's own folder; back up to another"));
+        }
         let (place, progress) = (&Place::new(destination)?, &call.progress.clone());
         let attempt = |gateway: GatewayPeer| {
             progress.restart(&[]);
@@ -63,4 +67,14 @@ impl Sky {
             .inspect(|&of| self.0.session.hear_of(of))
             .map_err(|error| doubt.conclude_with(error, in_doubt))
     }
+}
+
+/// Whether `folder` is a store, or lies among a store's segments. It need not exist yet.
+fn is_a_stores_own(folder: &Path) -> bool {
+    let is_store = |path: &Path| path.is_dir() && skyweave_cluster::require_embedded(path).is_ok();
+    let is_segments =
+        |path: &Path| path.ends_with("segments") && path.parent().is_some_and(is_store);
+    let Ok(folder) = absolute(folder) else { return false };
+    let existing = folder.ancestors().find_map(|path| path.canonicalize().ok());
+    is_store(&folder) || existing.is_some_and(|path| path.ancestors().any(is_segments))
 }

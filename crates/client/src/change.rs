@@ -35,7 +35,8 @@ impl Sky {
 
     fn change(&self, change: &Change, mut call: Call) -> Result<Version> {
         let doubt = Doubt::default();
-        let changed = self.0.runtime.wait(&mut call, self.0.session.change(change, &doubt));
+        let changing = self.0.session.change(change, &doubt, call.time_left());
+        let changed = self.0.runtime.wait(&mut call, changing);
         changed.map_err(|error| doubt.conclude_change(error))
     }
 }

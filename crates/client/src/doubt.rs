@@ -54,7 +54,7 @@ impl Doubt {
         self.end(number, send(items.chain(end).boxed()).await)
     }
 
-    /// Makes one attempt at a change, which has no table and so is in doubt from the start.
+    /// Makes one attempt at a change or a handover, which has no table and so is in doubt from the start.
     pub(crate) async fn attempt_change<T>(
         &self,
         ask: impl Future<Output = Result<T>>,
@@ -70,13 +70,20 @@ impl Doubt {
     }
 
     fn end<T>(&self, number: usize, result: Result<T>) -> Result<T> {
-        if !matches!(result, Ok(_) | Err(Error::OutcomeUnknown(_))) {
-            self.0.lock()[number] = Attempt::Dead;
+        let attempt = &mut self.0.lock()[number];
+        match result {
+            // A later attempt, at a later version, may be committing. This one must not speak for it.
+            _ if *attempt == Attempt::Dead => {
+                return Err(Error::Unavailable("an attempt was overtaken; try again".into()));
+            }
+            Ok(_) => {}
+            Err(Error::OutcomeUnknown(_)) if *attempt == Attempt::InDoubt => {}
+            Err(_) => *attempt = Attempt::Dead,
         }
         result
     }
 
-    /// Notes that no attempt can have taken effect, or will.
+    /// Notes that no attempt can have taken effect, or will. What they still answer is ignored.
     pub(crate) fn dispel(&self) {
         self.0.lock().fill(Attempt::Dead);
     }
@@ -118,4 +125,55 @@ pub(crate) fn in_doubt(cause: &Error, key: &str) -> Error {
     Error::OutcomeUnknown(format!(
         "the batch may have been committed ({cause}); send it again with the key '{key}'"
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    /// Begins an attempt that is never answered, and gives its table, which has no rows.
+    fn unanswered(doubt: &Doubt) -> BoxStream<'static, Result<()>> {
+        let mut table = None;
+        let attempt = doubt.attempt_with(stream::empty().boxed(), |items| {
+            table = Some(items);
+            std::future::pending::<Result<()>>()
+        });
+        assert!(attempt.now_or_never().is_none());
+        table.unwrap()
+    }
+
+    fn timed_out() -> Error {
+        Error::Unavailable("timed out".into())
+    }
+
+    #[test]
+    fn a_table_is_never_let_end_once_its_sender_has_been_told_that_it_did_not_commit() {
+        let doubt = Doubt::default();
+        let mut table = unanswered(&doubt);
+        assert_eq!(doubt.conclude(timed_out(), "a"), timed_out());
+        assert!(matches!(table.next().now_or_never(), Some(Some(Err(_)))));
+    }
+
+    #[test]
+    fn a_table_that_has_ended_is_in_doubt_whatever_a_later_attempt_is_told() {
+        let doubt = Doubt::default();
+        assert_eq!(unanswered(&doubt).next().now_or_never(), Some(None));
+        doubt.attempt_change(ready(Err::<(), _>(timed_out()))).now_or_never();
+        assert!(!doubt.is_clear());
+        assert!(matches!(doubt.conclude(timed_out(), "a"), Error::OutcomeUnknown(_)));
+    }
+
+    #[test]
+    fn the_late_answer_of_an_attempt_that_was_written_off_decides_nothing() {
+        for late in [Ok(()), Err(Error::NotFound("a".into())), Err(Error::Conflict("b".into()))] {
+            let doubt = Doubt::default();
+            let attempt = doubt.attempt_change(async {
+                doubt.dispel();
+                late
+            });
+            assert!(matches!(attempt.now_or_never(), Some(Err(Error::Unavailable(_)))));
+        }
+    }
 }

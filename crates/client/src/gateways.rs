@@ -17,16 +17,22 @@ const MOST_DOUBLINGS: u32 = 3;
 /// How late a round of attempts may still begin.
 #[derive(Clone, Copy)]
 pub(crate) struct Persistence {
-    /// Counted from the first fault, which may come late in a long call.
-    pub(crate) after_a_fault: Duration,
-    /// Counted from the beginning of the call, as its timeout is.
-    pub(crate) after_an_overload: Duration,
+    /// Counted from the first of a run of faults, which may come late in a long call.
+    pub(crate) after_a_fault: Option<Duration>,
+    /// For an overload, and for a fault that has no limit of its own. It is counted from the
+    /// beginning of the call, as its timeout is.
+    pub(crate) in_all: Duration,
 }
 
 impl Persistence {
     /// As long for either.
     pub(crate) const fn of(duration: Duration) -> Self {
-        Self { after_a_fault: duration, after_an_overload: duration }
+        Self { after_a_fault: Some(duration), in_all: duration }
+    }
+
+    /// For a call that must have its verdict by a deadline, however late the first fault comes.
+    pub(crate) const fn in_all(duration: Duration) -> Self {
+        Self { after_a_fault: None, in_all: duration }
     }
 }
 
@@ -48,6 +54,17 @@ impl Gateways {
         }
     }
 
+    /// The least busy first, by turns, and those that have been silent last.
+    pub(crate) fn in_order(&self) -> Vec<GatewayPeer> {
+        let mut order = self.all().to_vec();
+        if let Self::Remote(all, turn) = self {
+            order.rotate_left(turn.fetch_add(1, Relaxed) % all.len());
+        }
+        order.sort_by_cached_key(|gateway| (gateway.is_suspect(Patience::SHORT), gateway.calls()));
+        order.iter().filter(|gateway| gateway.is_suspect(Patience::SHORT)).for_each(Peer::probe);
+        order
+    }
+
     /// Makes a repeatable call on the least busy gateway, and on others while it fails in a way that
     /// may pass.
     pub(crate) async fn call<T, Call: Future<Output = Result<T>>>(
@@ -56,31 +73,28 @@ impl Gateways {
         persistence: Persistence,
         call: impl Fn(GatewayPeer) -> Call,
     ) -> Result<T> {
-        let (all, turn) = match self {
-            Self::Embedded(only) => return call(only.clone()).await,
-            Self::Remote(all, turn) => (all, turn),
-        };
+        if let Self::Embedded(only) = self {
+            return call(only.clone()).await;
+        }
         let (began, mut first_fault, mut overloads) = (Instant::now(), None, 0);
         loop {
-            let mut order = all.clone();
-            order.rotate_left(turn.fetch_add(1, Relaxed) % all.len());
-            order.sort_by_cached_key(|gateway| {
-                (gateway.is_suspect(Patience::BRIEF), gateway.calls())
-            });
-            order
-                .iter()
-                .filter(|gateway| gateway.is_suspect(Patience::BRIEF))
-                .for_each(Peer::probe);
-            let error = match race(order, patience, &call).await {
+            let error = match race(self.in_order(), patience, &call).await {
                 Err(error) if error.may_pass() => error,
                 result => return result,
             };
-            let (pause, since, persistence) = if error.is_overload() {
+            let pause = if error.is_overload() {
+                // A gateway has answered, so a later fault is a new one.
+                first_fault = None;
                 overloads += 1;
-                (backoff(overloads), began, persistence.after_an_overload)
+                backoff(overloads)
             } else {
-                let since = *first_fault.get_or_insert_with(Instant::now);
-                (PAUSE_BETWEEN_ROUNDS, since, persistence.after_a_fault)
+                PAUSE_BETWEEN_ROUNDS
+            };
+            let (since, persistence) = match persistence.after_a_fault {
+                Some(limit) if !error.is_overload() => {
+                    (*first_fault.get_or_insert_with(Instant::now), limit)
+                }
+                _ => (began, persistence.in_all),
             };
             match persistence.saturating_sub(since.elapsed()) {
                 Duration::ZERO => return Err(error),
@@ -114,4 +128,45 @@ pub(crate) fn parse_url(url: &str) -> Result<(bool, Vec<&str>)> {
     Err(invalid!(
         "cannot read the url '{url}'; write it as grpc://host:port,host:port, or with grpc+tls://"
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use skyweave_error::Error;
+    use skyweave_sky::TilingPolicy;
+
+    use super::*;
+
+    /// How and in which second a call ends, if its attempts end as `at_second` says.
+    async fn outcome(at_second: impl Fn(u64) -> Result<()>) -> (Result<()>, u64) {
+        let folder = tempfile::tempdir().unwrap();
+        let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let only = Peer::<dyn Service>::new("only", opened.unwrap().0);
+        let gateways = Gateways::Remote(vec![only], 0.into());
+        let [after_a_fault, in_all] = [3, 60].map(Duration::from_secs);
+        let persistence = Persistence { after_a_fault: Some(after_a_fault), in_all };
+        tokio::time::pause();
+        let began = Instant::now();
+        let attempt = |_| std::future::ready(at_second(began.elapsed().as_secs()));
+        (gateways.call(Patience::BRIEF, persistence, attempt).await, began.elapsed().as_secs())
+    }
+
+    fn fault() -> Result<()> {
+        Err(Error::Unavailable("the ledger has no leader".into()))
+    }
+
+    #[tokio::test]
+    async fn a_fault_that_has_passed_takes_no_time_from_a_later_one() {
+        let at_second = |second| match second {
+            0 | 20..22 => fault(),
+            1..20 => Err(Error::overloaded("the gateway is busy")),
+            22.. => Ok(()),
+        };
+        assert_eq!(outcome(at_second).await.0, Ok(()));
+    }
+
+    #[tokio::test]
+    async fn a_fault_that_lasts_ends_the_call() {
+        assert_eq!(outcome(|_| fault()).await, (fault(), 3));
+    }
 }

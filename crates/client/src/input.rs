@@ -26,6 +26,19 @@ impl From<Table> for Input {
 }
 
 impl Input {
+    /// A HATS catalog gives any names that are left out, and loses the columns of its filing.
+    pub fn new(table: Table, names: ColumnNames) -> Result<Self> {
+        let Some(hats) = table.hats() else { return Ok(Self { table, names }) };
+        let [id, ra, dec] = hats.roles();
+        let names =
+            ColumnNames { id: names.id.or(id), ra: names.ra.or(ra), dec: names.dec.or(dec) };
+        let schema = table.schema();
+        let kept: Vec<_> = (schema.fields().iter().map(|field| field.name().as_str()))
+            .filter(|&column| !hats.is_filing(column) || names.id.as_deref() == Some(column))
+            .collect();
+        Ok(Self { table: table.select(&kept)?, names })
+    }
+
     pub(crate) fn heading(&self) -> Heading {
         Heading { schema: self.table.schema(), names: self.names.clone() }
     }

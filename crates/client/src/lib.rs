@@ -27,29 +27,36 @@ mod backup;
 mod call;
 mod change;
 mod contiguous;
+mod courier;
 mod doubt;
+mod export;
 mod gateways;
 mod input;
 mod running;
 mod runtime;
 mod save;
+mod sending;
 mod session;
 mod sky;
 mod stripes;
 
 pub use answer::{Answer, Rows};
 pub use call::{Call, Progress};
+pub use courier::{Courier, Reach};
 pub use doubt::Doubt;
+pub use export::Export;
 pub use input::{Batch, Input};
 pub use session::Session;
 pub use sky::Sky;
 pub use skyweave_backup::Summary as BackupSummary;
 pub use skyweave_batch::ColumnNames;
 pub use skyweave_error::{Error, Result};
-pub use skyweave_formats::Table;
+pub use skyweave_formats::{Table, is_part_of};
 pub use skyweave_ledger::{Layout, Part, Status, Version};
 pub use skyweave_protocol::{
     CatalogSummary, Health, Matches, Metrics, NodeHealth, Receipt, Running, Timings,
 };
-pub use skyweave_query::{Condition, Find, Join, Keep, Query, Question, Side, Source, Statement};
+pub use skyweave_query::{
+    Condition, Find, Join, Keep, Language, Query, Question, Side, Source, Statement,
+};
 pub use skyweave_sky::{Angle, Cell, Key, Position, Radius, Region, TilingPolicy};

@@ -16,7 +16,7 @@ pub(crate) struct Runtime {
 
 impl Runtime {
     pub(crate) fn new() -> Result<Self> {
-        let workers = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
+        let workers = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
         let threads = Builder::new_multi_thread()
             .worker_threads(workers)
             .thread_name("skyweave")

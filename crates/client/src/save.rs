@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::ready;
@@ -10,6 +11,7 @@ use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
 use skyweave_protocol::{Reply, Save};
+use tokio::time::Instant;
 
 use crate::gateways::GatewayPeer;
 use crate::{Doubt, Session};
@@ -27,17 +29,17 @@ impl Names {
     ) -> Result<Version> {
         *self.0.lock().entry(name.to_owned()).or_default() += 1;
         let error = match save() {
-            Err(error @ (Error::Unavailable(_) | Error::Cancelled(_))) => error,
-            outcome => return outcome,
+            outcome @ (Ok(_) | Err(Error::OutcomeUnknown(_))) => return outcome,
+            Err(error) => error,
         };
         let mut names = self.0.lock();
         let calls = names.entry(name.to_owned()).or_insert(1);
         *calls -= 1;
-        Err(match calls {
-            0 => error,
-            _ => Error::OutcomeUnknown(format!(
-                "another call may have saved it ({error}); ask again"
-            )),
+        Err(match error {
+            Error::Unavailable(_) | Error::Cancelled(_) if *calls > 0 => Error::OutcomeUnknown(
+                format!("another call may have saved it ({error}); ask again"),
+            ),
+            _ => error,
         })
     }
 }
@@ -50,10 +52,13 @@ impl Session {
         name: &str,
         key: &str,
         doubt: &Doubt,
+        time_left: Option<Duration>,
         run: impl Fn(GatewayPeer, Save) -> BoxStream<'static, Result<Reply>>,
     ) -> Result<Version> {
         // An attempt that lands late must not bring back a table that was dropped since.
-        let as_of = self.ask(|gateway| gateway.far.clone().version()).await?;
+        let began = Instant::now();
+        let as_of = self.ask_within(time_left, |gateway| gateway.far.clone().version()).await?;
+        let time_left = time_left.map(|left| left.saturating_sub(began.elapsed()));
         let save = Save { name: name.to_owned(), key: key.to_owned(), as_of };
         let attempt = |gateway| {
             let mut saved = run(gateway, save.clone()).try_filter_map(|of| ready(Ok(of.saved)));
@@ -61,6 +66,39 @@ impl Session {
                 || Error::OutcomeUnknown("the gateway did not say that it is saved".into());
             doubt.attempt_change(async move { saved.try_next().await?.ok_or_else(unsaid) })
         };
-        self.ask(attempt).await.inspect(|&version| self.hear_of(version))
+        self.ask_within(time_left, attempt).await.inspect(|&version| self.hear_of(version))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, stream};
+    use skyweave_protocol::{Peer, Service};
+    use skyweave_sky::TilingPolicy;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_overload_is_waited_out_for_as_long_as_the_timeout_allows() {
+        let folder = tempfile::tempdir().unwrap();
+        let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let (gateway, _lock) = opened.unwrap();
+        let session = Session::with(vec![Peer::<dyn Service>::new("only", gateway)]);
+        let first_asked = Mutex::new(None);
+        let busy_for_a_minute = |_, _| {
+            // The store works on real threads, so the clock is taken over only once it has answered.
+            let since = *first_asked.lock().get_or_insert_with(|| {
+                tokio::time::pause();
+                Instant::now()
+            });
+            let reply = match since.elapsed().as_secs() {
+                ..60 => Err(Error::overloaded("the gateway is busy")),
+                60.. => Ok(Reply { saved: Some(Version(1)), ..Reply::default() }),
+            };
+            stream::iter([reply]).boxed()
+        };
+        let (doubt, time_left) = (Doubt::default(), Some(Duration::from_secs(3600)));
+        let saved = session.save("pairs", "key", &doubt, time_left, busy_for_a_minute).await;
+        assert_eq!(saved, Ok(Version(1)));
     }
 }

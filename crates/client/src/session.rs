@@ -8,10 +8,12 @@ use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{Ingest, MOST_ROWS_OF_A_VISIT, Patience, Peer, Receipt, Rows, Service};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
+use crate::Courier;
 use crate::doubt::{Doubt, in_doubt};
 use crate::gateways::{GatewayPeer, Gateways, Persistence};
+use crate::sending::Sending;
 
 /// A refusal is tried again for this long, which outlasts an election or a gateway's restart.
 const QUERY_PERSISTENCE: Duration = Duration::from_secs(3);
@@ -26,6 +28,7 @@ const LAST_LOOK: Duration = Duration::from_millis(500);
 /// The asynchronous core of a [`Sky`](crate::Sky). Any of its calls may be dropped half-way.
 pub struct Session {
     pub(crate) gateways: Gateways,
+    courier: Option<Courier>,
     /// Catalogs and keys whose ingests ended in doubt, and might yet commit.
     keys_in_doubt: Mutex<HashSet<(String, String)>>,
     /// The latest version that a cluster has told this connection of.
@@ -38,8 +41,14 @@ impl Session {
         Self::new(Gateways::Remote(gateways, 0.into()))
     }
 
+    /// The same session, whose visits go straight to the nodes whenever they can.
+    #[must_use]
+    pub fn with_courier(self, courier: Courier) -> Self {
+        Self { courier: Some(courier), ..self }
+    }
+
     pub(crate) fn new(gateways: Gateways) -> Self {
-        Self { gateways, keys_in_doubt: Mutex::default(), version: Mutex::default() }
+        Self { gateways, courier: None, keys_in_doubt: Mutex::default(), version: Mutex::default() }
     }
 
     /// Makes a call that does no harm twice, on whichever gateway will answer it.
@@ -56,8 +65,15 @@ impl Session {
         ask: impl Fn(Arc<Peer<dyn Service>>) -> Asked,
     ) -> Result<T> {
         let persistence =
-            Persistence { after_a_fault: QUERY_PERSISTENCE, after_an_overload: most_of(time_left) };
+            Persistence { after_a_fault: Some(QUERY_PERSISTENCE), in_all: most_of(time_left) };
         self.gateways.call(Patience::BRIEF, persistence, ask).await
+    }
+
+    /// Gets ready to take the visits of `catalog` straight to the nodes, if it has a courier.
+    pub async fn expect_visits(&self, catalog: &str) -> Result<()> {
+        let Some(courier) = &self.courier else { return Ok(()) };
+        let chart = self.ask(|gateway| gateway.far.clone().chart(catalog.to_owned())).await?;
+        courier.learn(catalog, chart).await
     }
 
     /// Sends a batch to one gateway after another. Only [`Session::conclude`] makes an error true.
@@ -69,23 +85,30 @@ impl Session {
         row_count: Option<u64>,
         time_left: Option<Duration>,
     ) -> Result<Receipt> {
-        let (as_of, rows) = (&Mutex::new(*self.version.lock()), &rows);
-        let attempt = |gateway: GatewayPeer| async move {
-            let gateway = gateway.far.clone();
-            if as_of.lock().is_none() {
-                let latest = gateway.clone().version().await?;
-                as_of.lock().get_or_insert(latest);
-            }
-            let ingest = Ingest { as_of: as_of.lock().unwrap_or_default(), ..ingest.clone() };
-            let sent = doubt.attempt(rows(), |rows| gateway.ingest(ingest, rows));
-            // Attempts that may both land share a version, so that no drop can come between.
-            sent.await.inspect_err(|_| _ = as_of.lock().take_if(|_| doubt.is_clear()))
+        // A part in doubt is refused for good if its version is too old, and can spare a round trip.
+        let as_of = self.version.lock().filter(|_| ingest.part.is_none());
+        let began = Instant::now();
+        let staged = match self.courier.as_ref().zip(row_count) {
+            Some((courier, count)) => courier.stage(&self.gateways, ingest, &rows, count).await,
+            None => None,
         };
-        let persistence = Persistence::of(most_of(time_left));
-        let is_small = row_count.is_some_and(|rows| rows <= MOST_ROWS_OF_A_VISIT);
-        let patience =
-            if is_small && ingest.part.is_none() { Patience::BRIEF } else { Patience::LONG };
-        self.gateways.call(patience, persistence, attempt).await
+        let patience = match row_count {
+            _ if staged.is_some() => Patience::SHORT,
+            Some(..=MOST_ROWS_OF_A_VISIT) if ingest.part.is_none() => Patience::BRIEF,
+            _ => Patience::LONG,
+        };
+        let sending = Sending::new(ingest, doubt, rows, staged, as_of, began);
+        let persistence = match time_left {
+            Some(_) => Persistence::in_all(most_of(time_left).saturating_sub(began.elapsed())),
+            None => Persistence::of(LONG_PERSISTENCE),
+        };
+        let sent =
+            self.gateways.call(patience, persistence, |gateway| sending.attempt(gateway)).await;
+        // Unless a file is what is missing, a matched catalog is, and no attempt can use a later one.
+        if matches!(sent, Err(Error::NotFound(_))) && !sending.has_failed_to_read() {
+            doubt.dispel();
+        }
+        sent
     }
 
     /// What the caller is told of a batch, once its sending has ended or has been given up.
@@ -115,18 +138,22 @@ impl Session {
     }
 
     /// Asks for a change. Only [`Doubt::conclude_change`] makes an error true.
-    pub async fn change(&self, change: &Change, doubt: &Doubt) -> Result<Version> {
-        // An attempt that lands late must not touch a catalog that has taken the name since.
-        let as_of = self.ask(|gateway| gateway.far.clone().version()).await?;
+    pub async fn change(
+        &self,
+        change: &Change,
+        doubt: &Doubt,
+        time_left: Option<Duration>,
+    ) -> Result<Version> {
+        // What would be refused is refused here, where a gateway that fails leaves no doubt. And an
+        // attempt that lands late must not touch a catalog that has taken the name since.
+        let rehearse = |gateway: GatewayPeer| gateway.far.clone().rehearse(change.clone());
+        let began = Instant::now();
+        let as_of = self.ask_within(time_left, rehearse).await?;
+        let time_left = time_left.map(|left| left.saturating_sub(began.elapsed()));
         let attempt = |gateway: GatewayPeer| {
             doubt.attempt_change(gateway.far.clone().change(change.clone(), as_of))
         };
-        let changed = self.ask(attempt).await;
-        // Every attempt is about the same version, so none can have found anything to drop.
-        if let (Change::Drop(_), Err(Error::NotFound(_))) = (change, &changed) {
-            doubt.dispel();
-        }
-        changed.inspect(|&version| self.hear_of(version))
+        self.ask_within(time_left, attempt).await.inspect(|&version| self.hear_of(version))
     }
 
     /// Saves the next ingest a round trip. An embedded store, which is tried only once, asks anew.

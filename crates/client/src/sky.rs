@@ -1,22 +1,22 @@
 //! The handle through which a store or a cluster is used.
 
-use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 
 use futures::future::join_all;
+use skyweave_cluster::{StoreLock, Workers};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Version;
-use skyweave_protocol::{CatalogSummary, Health, Ingest, Metrics, Peer, Receipt, Service};
+use skyweave_protocol::{Access, CatalogSummary, Health, Ingest, Metrics, Peer, Receipt, Service};
 use skyweave_query::Question;
 use skyweave_sky::TilingPolicy;
-use skyweave_wire::RemoteGateway;
+use skyweave_wire::{RemoteGateway, connect_as_sender};
 use tokio::task::spawn_blocking;
 
 use crate::gateways::{GatewayPeer, Gateways, parse_url};
 use crate::input::locate;
 use crate::runtime::Runtime;
-use crate::{Answer, Batch, Call, Doubt, Input, Session, Table};
+use crate::{Answer, Batch, Call, Courier, Doubt, Input, Session, Table};
 
 /// An embedded store or a cluster. It is cheap to clone and safe to share between threads.
 #[derive(Clone)]
@@ -26,7 +26,7 @@ pub(crate) struct Connection {
     pub(crate) session: Session,
     pub(crate) runtime: Runtime,
     /// Tells other processes that the embedded store is in use.
-    _lock: Option<File>,
+    _lock: Option<Arc<StoreLock>>,
 }
 
 impl Sky {
@@ -37,13 +37,7 @@ impl Sky {
 
     /// As [`Sky::open`], for a caller who only reads, and to whom a missing store is a mistake.
     pub fn open_existing(folder: impl AsRef<Path>) -> Result<Self> {
-        let folder = folder.as_ref();
-        if skyweave_cluster::lacks_embedded(folder) {
-            return Err(Error::NotFound(format!(
-                "there is no store in {}; check the path, or ingest a catalog to make one",
-                folder.display()
-            )));
-        }
+        skyweave_cluster::require_embedded(folder.as_ref())?;
         Self::open(folder)
     }
 
@@ -53,7 +47,7 @@ impl Sky {
         let (gateway, lock) = runtime
             .wait(&mut Call::default(), skyweave_cluster::open_embedded(folder.as_ref(), tiling))?;
         let gateways = Gateways::Embedded(Peer::new("embedded", gateway));
-        Ok(Self::new(gateways, runtime, Some(lock)))
+        Ok(Self::new(Session::new(gateways), runtime, Some(lock)))
     }
 
     /// A cluster, at a url such as `grpc://host:port,host:port`. Nothing is sent until the first call.
@@ -73,11 +67,13 @@ impl Sky {
             runtime.wait(&mut Call::default(), async { addresses.iter().map(reach).collect() })?;
         // Clients start at different gateways, so that those who make one call each are spread too.
         let gateways = Gateways::Remote(all, (uuid::Uuid::new_v4().as_fields().0 as usize).into());
-        Ok(Self::new(gateways, runtime, None))
+        let reach = Arc::new(|access: &Access| connect_as_sender(access));
+        let courier = Courier::new(reach, Workers::default(), Courier::LEAST_ROWS);
+        Ok(Self::new(Session::new(gateways).with_courier(courier), runtime, None))
     }
 
-    fn new(gateways: Gateways, runtime: Runtime, lock: Option<File>) -> Self {
-        Self(Arc::new(Connection { session: Session::new(gateways), runtime, _lock: lock }))
+    fn new(session: Session, runtime: Runtime, lock: Option<Arc<StoreLock>>) -> Self {
+        Self(Arc::new(Connection { session, runtime, _lock: lock }))
     }
 
     /// Stores a batch atomically and durably, and matches it with all that was committed before it.
@@ -88,7 +84,8 @@ impl Sky {
         }
         let may_be_resent = key.is_some();
         let key = key.unwrap_or_else(|| uuid::Uuid::new_v4().to_string());
-        let ingest = Ingest { catalog, key, matches, part, as_of: Version::default() };
+        let (as_of, waited) = Default::default();
+        let ingest = Ingest { catalog, key, matches, part, as_of, waited };
         let (session, doubt) = (&self.0.session, Doubt::default());
         let sent = self.send(&ingest, &doubt, input, call);
         self.0
@@ -115,11 +112,22 @@ impl Sky {
         locate(self.0.runtime.wait(&mut call, sent), &[input])
     }
 
+    /// Opens the links by which the visits of `catalog` go straight to the nodes. Without this, the
+    /// first visit sets that off, and goes through a gateway itself.
+    pub fn expect_visits(&self, catalog: &str, mut call: Call) -> Result<()> {
+        self.0.runtime.wait(&mut call, self.0.session.expect_visits(catalog))
+    }
+
     /// The receipt for `key`. None means "not so far": only sending the key again settles a doubt.
     pub fn receipt(&self, catalog: &str, key: &str, mut call: Call) -> Result<Option<Receipt>> {
         self.ask(&mut call, |gateway| {
             gateway.far.clone().receipt(catalog.to_owned(), key.to_owned())
         })
+    }
+
+    /// The latest version.
+    pub fn version(&self, mut call: Call) -> Result<Version> {
+        self.ask(&mut call, |gateway| gateway.far.clone().version())
     }
 
     /// Every catalog, in order of name.

@@ -1,20 +1,24 @@
 //! What is really on the nodes' disks, as against what the ledger says was put there.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::future::join_all;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Member, Members, NodeId, Nodes, Segment, State, Status};
-use skyweave_protocol::{Greeting, Stock};
+use skyweave_protocol::{Greeting, SegmentList, Stock};
 use skyweave_sky::Cell;
-use skyweave_store::{DiskId, SegmentId, Usage};
+use skyweave_store::{DiskId, SegmentId, StagingId, Usage};
 use tokio::time::{Instant, timeout};
 
+use crate::Workers;
 use crate::roster::{Roster, Sightings};
+use crate::stagger::staggered_by_size;
 
 /// Taking stock reads no rows, so a node that needs longer has a disk that is stuck.
 const STOCK_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// It does look at each file, beside the visits, and may first wait for another asker's look.
+const STOCK_TIMEOUT_PER_SEGMENT: Duration = Duration::from_micros(100);
 
 /// What is known of each node.
 #[derive(Clone, Default)]
@@ -37,13 +41,15 @@ pub(crate) struct Finding {
 
 impl Census {
     /// Takes stock of each node that has restarted, or whose last stock is older than `lasts`.
+    /// Says how much processor time it took to list what they should have, if any was due.
     pub(crate) async fn update(
         &mut self,
         roster: &Roster,
+        workers: &Workers,
         sightings: &Sightings,
         state: &State,
         lasts: Duration,
-    ) {
+    ) -> Result<Option<Duration>> {
         let members = &state.members;
         self.0.resize_with(members.iter().len(), Finding::default);
         let mut due = Vec::new();
@@ -62,19 +68,17 @@ impl Census {
             }
         }
         if due.is_empty() {
-            return;
+            return Ok(None);
         }
-        let mut expected = vec![Vec::new(); self.0.len()];
-        for (_, segment) in state.catalogs.segments() {
-            for node in members.having(&segment.holders) {
-                expected[node.0 as usize].push(segment.id);
-            }
-        }
+        let (known, nodes) = (state.clone(), due.iter().map(|(node, _)| *node).collect());
+        let (mut expected, took) =
+            workers.costed_in_background(move || expected(&known, &nodes)).await?;
         let stock = |&(node, _): &(NodeId, _)| {
-            take_stock(roster, members, node, std::mem::take(&mut expected[node.0 as usize]))
+            let expected = std::mem::take(&mut expected[node.0 as usize]);
+            (expected.bytes(), take_stock(roster, members, node, expected))
         };
         let stocks: Vec<_> = due.iter().map(stock).collect();
-        for ((node, process), stock) in due.into_iter().zip(join_all(stocks).await) {
+        for ((node, process), stock) in due.into_iter().zip(staggered_by_size(stocks).await) {
             let finding = self.of_mut(node);
             match stock {
                 Ok(Stock { lacking, usage, traffic, .. }) => {
@@ -89,6 +93,7 @@ impl Census {
                 Err(error) => finding.note_absence(error, Instant::now()),
             }
         }
+        Ok(Some(took))
     }
 
     pub(crate) fn of(&self, node: NodeId) -> &Finding {
@@ -122,7 +127,36 @@ impl Finding {
     }
 }
 
-fn sighted<'a>(
+/// The segments that the ledger takes each of `nodes` to have. Other members' lists are empty.
+fn expected(State { catalogs, members, .. }: &State, nodes: &BTreeSet<NodeId>) -> Vec<SegmentList> {
+    let is_asked = Vec::from_iter(members.iter().map(|(node, _)| nodes.contains(&node)));
+    let copies = catalogs.segments().filter_map(|(_, segment)| {
+        let mut having = members.having(&segment.holders);
+        having.retain(|node| is_asked[node.0 as usize]);
+        (!having.is_empty()).then_some((segment.id, having))
+    });
+    list_by_node(members, copies)
+}
+
+/// Each member's share of these `copies`, in order. That makes it short, and quick to look through.
+pub(crate) fn list_by_node(
+    members: &Members,
+    copies: impl Iterator<Item = (SegmentId, Nodes)>,
+) -> Vec<SegmentList> {
+    let mut by_staging: BTreeMap<StagingId, Vec<(NodeId, u32)>> = BTreeMap::new();
+    for (SegmentId { staging, number }, nodes) in copies {
+        by_staging.entry(staging).or_default().extend(nodes.iter().map(|&node| (node, number)));
+    }
+    let mut lists = vec![SegmentList::default(); members.iter().len()];
+    for (staging, mut copies) in by_staging {
+        copies.sort_unstable_by_key(|&(_, number)| number);
+        copies.iter().for_each(|&(node, at)| lists[node.0 as usize].push(staging.segment(at)));
+    }
+    lists
+}
+
+/// The member's last greeting, if that came with the disk that the ledger knows.
+pub(crate) fn sighted<'a>(
     member: &Member,
     status: Status,
     all: &'a Sightings,
@@ -143,10 +177,11 @@ async fn take_stock(
     roster: &Roster,
     members: &Members,
     node: NodeId,
-    expected: Vec<SegmentId>,
+    expected: SegmentList,
 ) -> Result<Stock> {
     let peer = roster.peer(members, node)?;
-    match timeout(STOCK_TIMEOUT, peer.far.take_stock(expected)).await {
+    let patience = STOCK_TIMEOUT + STOCK_TIMEOUT_PER_SEGMENT.mul_f64(expected.count() as f64);
+    match timeout(patience, peer.far.take_stock(expected)).await {
         Ok(Ok(stock)) if stock.disk != members.get(node).disk => {
             Err(Error::Unavailable("it has a disk that the ledger does not know yet".into()))
         }

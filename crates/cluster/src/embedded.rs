@@ -3,7 +3,6 @@
 //! Several processes may have the folder open at once. They are then simply several gateways.
 //! Nothing runs in the background: the steward's work is done by whichever opens the store alone.
 
-use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,35 +14,54 @@ use skyweave_sky::TilingPolicy;
 use skyweave_store::{Epoch, Scratch, Store, create_folder};
 use tokio::sync::Semaphore;
 
-use crate::{Gateway, Limits, Settings, StorageNode, Upkeep, Workers};
+use crate::{Gateway, Limits, Settings, StorageNode, StoreLock, Upkeep, Workers};
 
 const NODE: &str = "embedded";
 const LEDGER_FILE: &str = "ledger.sqlite";
 
-/// Whether `folder` certainly holds no store.
-pub fn lacks_embedded(folder: &Path) -> bool {
-    matches!(folder.join(LEDGER_FILE).try_exists(), Ok(false))
+/// Fails if `folder` certainly holds no store.
+pub fn require_embedded(folder: &Path) -> Result<()> {
+    if matches!(folder.join(LEDGER_FILE).try_exists(), Ok(false)) {
+        return Err(Error::NotFound(format!(
+            "there is no store in {}; check the path, or ingest a catalog to make one",
+            folder.display()
+        )));
+    }
+    Ok(())
 }
 
-/// Opens the store in `folder`, which is made if need be. It is in use until the file is dropped.
-pub async fn open_embedded(folder: &Path, tiling: TilingPolicy) -> Result<(Arc<Gateway>, File)> {
+/// Opens the store in `folder`, which is made if need be. It is in use until the lock is dropped,
+/// and until any commit that was under way then has ended.
+pub async fn open_embedded(
+    folder: &Path,
+    tiling: TilingPolicy,
+) -> Result<(Arc<Gateway>, Arc<StoreLock>)> {
+    open_embedded_with(folder, tiling, Limits::EMBEDDED).await
+}
+
+/// As [`open_embedded`], for a store whose users must share it as they would a gateway.
+pub async fn open_embedded_with(
+    folder: &Path,
+    tiling: TilingPolicy,
+    limits: Limits,
+) -> Result<(Arc<Gateway>, Arc<StoreLock>)> {
     let folder = std::path::absolute(folder).map_err(|cause| Error::writing(folder, &cause))?;
     create_folder(&folder)?;
-    let path = folder.join("lock");
-    let cannot_lock = |cause| Error::writing(&path, &cause);
-    let lock = File::options().append(true).create(true).open(&path).map_err(cannot_lock)?;
-    let is_alone = lock.try_lock().is_ok();
+    let segments = folder.join("segments");
+    create_folder(&segments)?;
+    let lock = Arc::new(StoreLock::open(&segments, &folder.join("lock"))?);
+    let is_alone = lock.try_alone();
     if !is_alone {
-        lock.lock_shared().map_err(cannot_lock)?;
+        lock.share()?;
     }
 
-    let (segments, workers) = (folder.join("segments"), Workers::default());
+    let workers = Workers::default();
     let store = Arc::new(Store::open(&segments, true)?);
     let no_other: Connect =
         Arc::new(|_| Err(Error::Unavailable("an embedded store has no other copy".into())));
     let spill = Scratch::new(&segments, 0);
-    let node = StorageNode::new(NODE, NODE, store.clone(), spill, workers.clone(), no_other);
-    let ledger = Ledger::new(Arc::new(EmbeddedLog::open(&folder.join(LEDGER_FILE))?));
+    let node = StorageNode::new(NODE, NODE, store.clone(), spill, workers.clone(), no_other, None);
+    let ledger = Ledger::new(Arc::new(EmbeddedLog::open(&folder.join(LEDGER_FILE))?.under(&lock)));
     let highest_position = store.highest_position();
     let state = ledger.latest().await?;
     if state.position.0 < highest_position {
@@ -62,8 +80,9 @@ pub async fn open_embedded(folder: &Path, tiling: TilingPolicy) -> Result<(Arc<G
         upkeep: Upkeep { keep_versions: Duration::MAX, ..Upkeep::default() },
         // Its callers are this process's own threads, which have nowhere else to go.
         most_batches: Semaphore::MAX_PERMITS,
-        limits: Limits::EMBEDDED,
+        limits,
         accepts_weaker_promise: true,
+        direct: None,
     };
     let scratch = Scratch::new(&folder, Gateway::SCRATCH_MEMORY_BYTES);
     let gateway =
@@ -74,7 +93,7 @@ pub async fn open_embedded(folder: &Path, tiling: TilingPolicy) -> Result<(Arc<G
         {
             tracing::warn!(%error, "cannot tidy the store");
         }
-        lock.lock_shared().map_err(cannot_lock)?;
+        lock.share()?;
     }
     Ok((gateway, lock))
 }
@@ -83,4 +102,86 @@ pub async fn open_embedded(folder: &Path, tiling: TilingPolicy) -> Result<(Arc<G
 async fn tidy(gateway: &Gateway, store: &Store) -> Result<()> {
     let state = gateway.steward().tidy_alone().await?;
     store.sweep(Epoch(u64::MAX), &state.kept().map(|(_, segment)| segment).collect()).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
+    use futures::stream::{self, StreamExt, TryStreamExt};
+    use skyweave_protocol::{Heading, Ingest, Receipt, Rows, Run, Service, Want};
+    use skyweave_query::{Query, Source};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const MOMENT: Duration = Duration::from_millis(5);
+
+    async fn send_a_star(gateway: Arc<Gateway>, key: &str) -> Result<Receipt> {
+        let degrees = Arc::new(Float64Array::from(vec![1.0])) as ArrayRef;
+        let ids = Arc::new(Int64Array::from(vec![1])) as ArrayRef;
+        let columns = [("id", ids), ("ra", degrees.clone()), ("dec", degrees)];
+        let batch = RecordBatch::try_from_iter(columns).unwrap();
+        let heading = Heading { schema: batch.schema(), names: Default::default() };
+        let (matches, part, as_of, waited) = Default::default();
+        let ingest =
+            Ingest { catalog: "stars".into(), key: key.into(), matches, part, as_of, waited };
+        gateway.ingest(ingest, Rows { heading, batches: stream::iter([Ok(batch)]).boxed() }).await
+    }
+
+    async fn count_stars(gateway: Arc<Gateway>) -> Result<u64> {
+        let search = Run::new(Query::search(Source::Catalog("stars".into())), Want::Rows);
+        let replies = gateway.run(search, Vec::new()).await?;
+        replies.try_fold(0, async |rows, reply| Ok(rows + reply.rows)).await
+    }
+
+    #[tokio::test]
+    async fn a_commit_that_lands_after_its_store_was_closed_and_opened_again_keeps_its_rows() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = async || open_embedded(folder.path(), TilingPolicy::default()).await.unwrap();
+        let (gateway, lock) = open().await;
+        send_a_star(gateway.clone(), "early").await.unwrap();
+
+        // Another writer holds the commit up, as a slow disk would.
+        let writer = rusqlite::Connection::open(folder.path().join(LEDGER_FILE)).unwrap();
+        writer.execute_batch("BEGIN IMMEDIATE").unwrap();
+        let committing = async {
+            while Arc::strong_count(&lock) == 1 {
+                sleep(MOMENT).await;
+            }
+        };
+        tokio::select! {
+            sent = send_a_star(gateway, "late") => panic!("it never held the lock: {sent:?}"),
+            () = committing => drop(lock),
+        }
+
+        let (gateway, _lock) = open().await;
+        drop(writer);
+        while gateway.clone().receipt("stars".into(), "late".into()).await.unwrap().is_none() {
+            sleep(MOMENT).await;
+        }
+        assert_eq!(count_stars(gateway).await, Ok(2));
+    }
+
+    #[tokio::test]
+    async fn a_commit_keeps_its_rows_though_the_lock_file_is_deleted_and_the_store_opened_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = async || open_embedded(folder.path(), TilingPolicy::default()).await.unwrap();
+        let (gateway, lock) = open().await;
+        send_a_star(gateway.clone(), "early").await.unwrap();
+
+        let writer = rusqlite::Connection::open(folder.path().join(LEDGER_FILE)).unwrap();
+        writer.execute_batch("BEGIN IMMEDIATE").unwrap();
+        let meddling = async {
+            while Arc::strong_count(&lock) == 1 {
+                sleep(MOMENT).await;
+            }
+            std::fs::remove_file(folder.path().join("lock")).unwrap();
+            let opened = open().await;
+            drop(writer);
+            opened
+        };
+        let (sent, (other, _lock)) = tokio::join!(send_a_star(gateway, "late"), meddling);
+        sent.unwrap();
+        assert_eq!(count_stars(other).await, Ok(2));
+    }
 }

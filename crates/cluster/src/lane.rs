@@ -119,7 +119,7 @@ fn call_next(queue: &Queue) {
 }
 
 /// Unlike the time on the wall, this leaves out whatever visits took meanwhile.
-fn thread_cpu_time() -> Duration {
+pub(crate) fn thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
@@ -142,18 +142,19 @@ mod tests {
         for work in &mut gone {
             assert!(poll!(work).is_pending());
         }
+        let (_next, mut called) = Turn::queue_for(&lane);
         // One of them is given the core before it goes, and the other is still waiting.
         drop(first);
         gone.into_iter().rev().for_each(drop);
         assert!(lane.has_room(1));
-        assert_eq!(Turn::queue_for(&lane).1.try_recv(), Ok(()));
+        assert_eq!(called.try_recv(), Ok(()));
     }
 
     #[tokio::test]
     async fn a_user_is_charged_for_the_time_that_was_really_spent() {
         let (lane, order) = (one_core(), Arc::new(Mutex::new(String::new())));
         let work = |user: &'static str| {
-            let lane = lane.clone().on_behalf_of(&Asker { user: user.into(), job: 0 });
+            let lane = lane.clone().on_behalf_of(&Asker { user: user.into(), ..Asker::default() });
             let (order, cost) =
                 (order.clone(), Duration::from_millis(if user == "a" { 50 } else { 0 }));
             let spin = move || {

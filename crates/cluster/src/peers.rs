@@ -1,6 +1,6 @@
 //! The nodes that a process has called, by address.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,17 +19,25 @@ pub(crate) const PATIENCE_IN_A_QUEUE: Patience =
 
 pub(crate) type NodePeer = Arc<Peer<dyn Node>>;
 
-pub(crate) struct Peers {
+/// The nodes that have been called, each with what has been seen of it.
+pub struct Peers {
     connect: Connect,
-    known: Mutex<HashMap<String, NodePeer>>,
+    known: Mutex<BTreeMap<String, NodePeer>>,
 }
 
 impl Peers {
-    pub(crate) fn new(connect: Connect) -> Self {
+    /// None so far.
+    pub fn new(connect: Connect) -> Self {
         Self { connect, known: Mutex::default() }
     }
 
-    pub(crate) fn get(&self, address: &str) -> Result<NodePeer> {
+    /// Those that have been silent for longer than `patience` allows.
+    pub fn suspects(&self, patience: Patience) -> Vec<NodePeer> {
+        self.known.lock().values().filter(|peer| peer.is_suspect(patience)).cloned().collect()
+    }
+
+    /// The node at `address`, without waiting to reach it.
+    pub fn get(&self, address: &str) -> Result<NodePeer> {
         let mut known = self.known.lock();
         if let Some(peer) = known.get(address) {
             return Ok(peer.clone());

@@ -10,6 +10,9 @@ use skyweave_error::{Error, Result};
 const BUCKETS_SECONDS: [f64; 13] =
     [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 3.0, 10.0, 60.0];
 
+const MEMORY_GAUGES: [(&str, &str); 2] =
+    [("VmHWM:", "skyweave_peak_resident_bytes"), ("RssAnon:", "skyweave_anonymous_bytes")];
+
 static RECORDED: OnceLock<PrometheusHandle> = OnceLock::new();
 
 /// Starts recording this process's metrics. Call it once, inside the runtime.
@@ -32,9 +35,22 @@ pub fn install() -> Result<()> {
     Ok(())
 }
 
+/// All that this process has used.
+pub(crate) fn processor_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
+
 /// The metrics so far, in Prometheus's text format.
 pub(crate) fn render() -> String {
-    let cpu = clock_gettime(ClockId::ProcessCPUTime);
-    metrics::gauge!("process_cpu_seconds_total").set(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);
+    metrics::gauge!("process_cpu_seconds_total").set(processor_time());
+    // Only Linux has this file, and elsewhere the two gauges are absent.
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    for (field, gauge) in MEMORY_GAUGES {
+        let kib = |line: &str| line.strip_prefix(field)?.trim_end_matches("kB").trim().parse().ok();
+        status
+            .lines()
+            .filter_map(kib)
+            .for_each(|kib: f64| metrics::gauge!(gauge).set(kib * 1024.0));
+    }
     RECORDED.get().map(PrometheusHandle::render).unwrap_or_default()
 }

@@ -1,25 +1,19 @@
-//! Who gets the next free core: the waiting user who has had least of the cores lately.
+//! Who gets the next free core: the user who would be least ahead once their next job were done.
 //!
-//! The same rule chooses among that user's jobs, so a small one does not wait for a huge one. Nor
-//! does it wait while other users catch up with what the huge one had: it is given an advance.
+//! This is fair queueing, with jobs for packets. In the long run, busy users get equal time. In the
+//! short run a small job goes before a large one, whoever's they are, and its user pays afterwards.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use skyweave_protocol::User;
 
-/// Each time that every core has worked this long, half of what each user has had is forgotten.
-const HALF_LIFE_FOR_USERS: Duration = Duration::from_secs(1);
+/// No job counts as larger than this. So nobody gets further ahead of another who waits, and a
+/// user's large jobs take turns.
+const LARGE: Duration = Duration::from_secs(1);
 
-/// A long job that seldom gets a turn must not come to look like a new one.
+/// Each time that every core has worked this long, half of what each job has had is forgotten.
 const HALF_LIFE_FOR_JOBS: Duration = Duration::from_secs(16);
-
-/// A job is young until it has had this much, which is enough for a cone or a list of targets.
-const YOUTH: Duration = Duration::from_millis(50);
-
-/// How far ahead of the others a user may get for young jobs: more than one long request takes.
-/// It is divided among those that wait, so a flood of them gains nothing.
-const ADVANCE: Duration = Duration::from_millis(250);
 
 /// Less than this is forgotten altogether.
 const NEGLIGIBLE: Duration = Duration::from_millis(1);
@@ -30,6 +24,9 @@ pub(crate) struct Asker {
     pub(crate) user: User,
     /// Tells that user's queries and loads apart.
     pub(crate) job: u64,
+    /// How long its plan says that it takes, on all nodes together. One that has had more than this
+    /// here, or has no plan, is as large as what it has had.
+    pub(crate) expected_time: Duration,
 }
 
 /// A place in the queue. Earlier ones are less.
@@ -38,20 +35,23 @@ pub(crate) struct Place(u64);
 
 /// The queue for some cores. Each who waits leaves a `Bell`, by which to be told of their turn.
 pub(crate) struct Turns<Bell> {
+    cores: u32,
     idle_cores: u32,
     last_place: Place,
     waiting: BTreeMap<Asker, BTreeMap<Place, Bell>>,
-    users: Tally<User>,
-    jobs: Tally<Asker>,
+    /// How much more each user has had than one who comes now.
+    leads: BTreeMap<User, Duration>,
+    jobs: Tally,
 }
 
 impl<Bell> Turns<Bell> {
     pub(crate) fn new(cores: u32) -> Self {
         Self {
+            cores,
             idle_cores: cores,
             last_place: Place(0),
             waiting: BTreeMap::new(),
-            users: Tally::new(HALF_LIFE_FOR_USERS * cores),
+            leads: BTreeMap::new(),
             jobs: Tally::new(HALF_LIFE_FOR_JOBS * cores),
         }
     }
@@ -73,17 +73,16 @@ impl<Bell> Turns<Bell> {
     /// Gives a core to whoever is next, if there is one of each.
     pub(crate) fn call_next(&mut self) -> Option<Bell> {
         let idle_cores = self.idle_cores.checked_sub(1)?;
-        let mut young_jobs: BTreeMap<&User, u32> = BTreeMap::new();
-        for asker in self.waiting.keys().filter(|asker| self.jobs.of(asker) < YOUTH) {
-            *young_jobs.entry(&asker.user).or_default() += 1;
-        }
         let claims = self.waiting.iter().filter_map(|(asker, places)| {
-            let advance =
-                young_jobs.get(&asker.user).map_or(Duration::ZERO, |&jobs| ADVANCE / jobs);
-            let standing = self.users.of(&asker.user) + (ADVANCE - advance);
-            Some((standing, self.jobs.of(asker), *places.keys().next()?, asker))
+            let size = asker.expected_time.max(self.jobs.of(asker)).min(LARGE);
+            let lead = self.leads.get(&asker.user).copied().unwrap_or_default();
+            Some((lead + size, *places.keys().next()?, asker))
         });
-        let (.., place, asker) = claims.min()?;
+        let (finish, place, asker) = claims.min()?;
+        // Everybody who waits is at least this far ahead, so it no longer sets any of them apart.
+        let common = finish.saturating_sub(LARGE);
+        self.leads.values_mut().for_each(|lead| *lead = lead.saturating_sub(common));
+        self.leads.retain(|_, lead| !lead.is_zero());
         self.idle_cores = idle_cores;
         self.remove(&asker.clone(), place)
     }
@@ -94,8 +93,11 @@ impl<Bell> Turns<Bell> {
             return;
         }
         self.idle_cores += 1;
-        self.users.add(&asker.user, spent);
         self.jobs.add(asker, spent);
+        *self.leads.entry(asker.user.clone()).or_default() += spent;
+        if self.idle_cores == self.cores && self.waiting.is_empty() {
+            self.leads.clear();
+        }
     }
 
     fn remove(&mut self, asker: &Asker, place: Place) -> Option<Bell> {
@@ -108,24 +110,24 @@ impl<Bell> Turns<Bell> {
     }
 }
 
-/// How much each has had lately.
-struct Tally<Who> {
-    spent: BTreeMap<Who, Duration>,
+/// How much each job has had lately.
+struct Tally {
+    spent: BTreeMap<Asker, Duration>,
     half_life: Duration,
     spent_since_fading: Duration,
 }
 
-impl<Who: Clone + Ord> Tally<Who> {
+impl Tally {
     fn new(half_life: Duration) -> Self {
         Self { spent: BTreeMap::new(), half_life, spent_since_fading: Duration::ZERO }
     }
 
-    fn of(&self, who: &Who) -> Duration {
-        self.spent.get(who).copied().unwrap_or_default()
+    fn of(&self, job: &Asker) -> Duration {
+        self.spent.get(job).copied().unwrap_or_default()
     }
 
-    fn add(&mut self, who: &Who, spent: Duration) {
-        *self.spent.entry(who.clone()).or_default() += spent;
+    fn add(&mut self, job: &Asker, spent: Duration) {
+        *self.spent.entry(job.clone()).or_default() += spent;
         self.spent_since_fading += spent;
         if self.spent_since_fading >= self.half_life {
             self.spent_since_fading = Duration::ZERO;
@@ -150,9 +152,15 @@ mod tests {
             Self { turns: Turns::new(1), requests: Vec::new() }
         }
 
+        /// For a job that has no plan.
         fn ask(&mut self, user: &str, job: u64, count: usize, each_ms: u64) {
+            self.plan(user, job, 0, count, each_ms);
+        }
+
+        fn plan(&mut self, user: &str, job: u64, expected_ms: u64, count: usize, each_ms: u64) {
+            let expected_time = Duration::from_millis(expected_ms);
             for _ in 0..count {
-                let asker = Asker { user: user.into(), job };
+                let asker = Asker { user: user.into(), job, expected_time };
                 let place = self.turns.join(&asker, self.requests.len());
                 self.requests.push((asker, place, each_ms));
             }
@@ -165,7 +173,7 @@ mod tests {
                 && let Some(next) = self.turns.call_next()
             {
                 assert_eq!(self.turns.call_next(), None, "there is one core");
-                let (asker @ Asker { user, job }, place, ms) = &self.requests[next];
+                let (asker @ Asker { user, job, .. }, place, ms) = &self.requests[next];
                 self.turns.leave(asker, *place, Duration::from_millis(*ms));
                 served.push(format!("{user}{job}"));
             }
@@ -211,8 +219,8 @@ mod tests {
     #[test]
     fn a_small_job_does_not_wait_for_others_to_catch_up_with_its_user() {
         let mut scene = Scene::new();
-        scene.ask("a", 1, 9, 200);
-        scene.ask("b", 1, 9, 60);
+        scene.plan("a", 1, 5000, 9, 200);
+        scene.plan("b", 1, 5000, 9, 60);
         assert_eq!(scene.serve(2), "a1 b1");
         scene.ask("a", 2, 2, 10);
         assert_eq!(scene.serve(3), "a2 a2 b1");
@@ -221,9 +229,45 @@ mod tests {
     #[test]
     fn a_flood_of_small_jobs_gets_no_more_than_its_share() {
         let mut scene = Scene::new();
-        (0..1000).for_each(|job| scene.ask("a", job, 1, 10));
-        scene.ask("b", 0, 1000, 10);
+        (0..1000).for_each(|job| scene.plan("a", job, 10, 1, 10));
+        scene.plan("b", 0, 10_000, 1000, 10);
+        assert!(scene.serve(101).contains('b'), "it is never more than a second ahead");
         assert!((245..=255).contains(&scene.serve(500).matches('a').count()));
+    }
+
+    #[test]
+    fn a_job_that_is_nearly_done_does_not_wait_for_each_larger_one_to_have_had_as_much() {
+        let mut scene = Scene::new();
+        scene.plan("a", 0, 200, 6, 20);
+        scene.serve(4);
+        (1..50).for_each(|job| scene.plan("a", job, 600, 3, 20));
+        assert_eq!(scene.serve(3), "a0 a0 a1");
+    }
+
+    #[test]
+    fn a_job_that_outgrows_its_plan_gives_way() {
+        let mut scene = Scene::new();
+        scene.plan("a", 0, 1, 100, 20);
+        scene.plan("a", 1, 30, 1, 30);
+        assert_eq!(scene.serve(4), "a0 a0 a1 a0");
+    }
+
+    #[test]
+    fn a_users_large_jobs_take_turns() {
+        let mut scene = Scene::new();
+        scene.plan("a", 0, 90_000, 1, 10);
+        scene.plan("a", 1, 60_000, 2, 10);
+        assert_eq!(scene.serve(3), "a0 a1 a1");
+    }
+
+    #[test]
+    fn a_lead_is_forgotten_when_nobody_waits() {
+        let mut scene = Scene::new();
+        (0..200).for_each(|job| scene.plan("a", job, 10, 1, 10));
+        scene.serve(200);
+        scene.plan("b", 0, 100, 10, 10);
+        scene.plan("a", 0, 10, 1, 10);
+        assert_eq!(scene.serve(1), "a0");
     }
 
     #[test]

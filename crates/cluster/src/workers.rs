@@ -12,7 +12,8 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::lane::Lane;
+use crate::lane::{Lane, thread_cpu_time};
+use crate::telemetry::processor_time;
 
 /// Room for three of the largest visits at once.
 const VISITS_MEMORY_KIB: usize = 512 << 10;
@@ -64,12 +65,24 @@ impl Workers {
         Self { threads, cores, visits, others }
     }
 
+    /// The process's processor time for each core, unless that would make a simulation unrepeatable.
+    pub(crate) fn clock(&self) -> Option<Duration> {
+        (self.threads == Threads::Pooled).then(|| processor_time() / self.cores as u32)
+    }
+
     /// Runs work that mostly waits for the disk, and so need not queue for a core.
-    pub(crate) async fn blocking<T: Send + 'static>(
+    pub async fn blocking<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         self.threads.run(Priority::current(), work).await
+    }
+
+    /// Stops the thread of some blocking work for a while, unless that thread is the caller's too.
+    pub(crate) fn pause(&self, time: Duration) {
+        if self.threads == Threads::Pooled {
+            std::thread::sleep(time);
+        }
     }
 
     /// Runs work that nobody is waiting for, on a thread that gives way to all the others.
@@ -90,6 +103,16 @@ impl Workers {
         });
         thread.map_err(Error::internal)?;
         result.await.map_err(Error::internal)?
+    }
+
+    /// The same, with the processor time that it took, unless that would make a simulation unrepeatable.
+    pub(crate) async fn costed_in_background<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<(T, Duration)> {
+        let is_timed = self.threads == Threads::Pooled;
+        let cost = move || if is_timed { thread_cpu_time() } else { Duration::ZERO };
+        self.in_background(move || Ok((work(), cost()))).await
     }
 
     /// Runs a node's long housekeeping. Beside a server's low threads, a background thread would
@@ -115,7 +138,8 @@ impl Workers {
         AbortOnDropHandle::new(aside_runtime()?.spawn(work)).await.map_err(Error::internal)?
     }
 
-    pub(crate) fn cores(&self) -> usize {
+    /// How many cores there are to compute on.
+    pub fn cores(&self) -> usize {
         self.cores
     }
 

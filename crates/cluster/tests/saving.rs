@@ -29,8 +29,8 @@ fn pile() -> Rows {
 async fn a_save_can_be_ended_for_as_long_as_it_waits_for_its_reader() {
     let folder = tempfile::tempdir().unwrap();
     let (gateway, _lock) = open_embedded(folder.path(), TilingPolicy::default()).await.unwrap();
-    let (matches, part, as_of) = Default::default();
-    let ingest = Ingest { catalog: "pile".into(), key: "all".into(), matches, part, as_of };
+    let (matches, part, as_of, waited) = Default::default();
+    let ingest = Ingest { catalog: "pile".into(), key: "all".into(), matches, part, as_of, waited };
     gateway.clone().ingest(ingest, pile()).await.unwrap();
 
     let save = Some(Save { name: "copy".into(), key: "once".into(), as_of });

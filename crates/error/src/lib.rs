@@ -40,6 +40,7 @@ pub enum Error {
 }
 
 const OVERLOADED: &str = "overloaded: ";
+const OUTDATED: &str = "outdated: ";
 
 impl Error {
     /// A failure to write under `path`, with the remedy that its cause suggests.
@@ -76,6 +77,16 @@ impl Error {
     /// Whether this came from [`Error::overloaded`], so that waiting is likely to help.
     pub fn is_overload(&self) -> bool {
         matches!(self, Self::Unavailable(message) if message.starts_with(OVERLOADED))
+    }
+
+    /// A verdict on every attempt at a batch that knew of the same version: none has committed, or will.
+    pub fn outdated(problem: impl Display) -> Self {
+        Self::Unavailable(format!("{OUTDATED}{problem}"))
+    }
+
+    /// Whether this came from [`Error::outdated`], so that the batch may be sent with a later version.
+    pub fn is_outdated(&self) -> bool {
+        matches!(self, Self::Unavailable(message) if message.starts_with(OUTDATED))
     }
 
     /// Whether the very same call may succeed later, or elsewhere.

@@ -1,75 +1,36 @@
-//! Finds the files of a table, and notices if one changes afterwards.
+//! Finds the files that a path, a pattern or an address names.
 
-use std::fmt;
-use std::fs::{self, File, Metadata};
-use std::io;
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::path::Path;
 
+use glob::{MatchOptions, Pattern};
 use skyweave_error::{Error, Result, invalid};
 
+use crate::bucket::Bucket;
 use crate::format::{EXTENSIONS, Format};
+use crate::input::{InputFile, unreadable};
 
-/// A file as it was when its table was opened. No descriptor is kept, because a folder may hold
-/// more files than a process may have open.
-#[derive(Clone, Debug)]
-pub(crate) struct InputFile {
-    pub(crate) path: PathBuf,
-    /// The caller may change the working directory between opening a table and reading it.
-    absolute: PathBuf,
-    found: Metadata,
-}
-
-impl InputFile {
-    fn new(path: PathBuf, found: Metadata) -> Result<Self> {
-        if !found.is_file() {
-            return Err(invalid!("{} is not a regular file; save it as one", path.display()));
-        }
-        let absolute = std::path::absolute(&path).map_err(|cause| unreadable(&path, &cause))?;
-        Ok(Self { path, absolute, found })
-    }
-
-    pub(crate) fn open(&self) -> Result<File> {
-        let file = File::open(&self.absolute).map_err(|cause| unreadable(&self.path, &cause))?;
-        let now = file.metadata().map_err(|cause| unreadable(&self.path, &cause))?;
-        if now.len() != self.found.len() || now.modified().ok() != self.found.modified().ok() {
-            return Err(self.changed());
-        }
-        Ok(file)
-    }
-
-    pub(crate) fn size_bytes(&self) -> u64 {
-        self.found.len()
-    }
-
-    pub(crate) fn changed(&self) -> Error {
-        invalid!("{self} changed after it was opened; open it again once it is complete")
-    }
-}
-
-impl fmt::Display for InputFile {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.path.display().fmt(formatter)
-    }
-}
-
-pub(crate) fn unreadable(path: &Path, cause: &io::Error) -> Error {
-    invalid!("cannot read {} ({cause}); check the path and its permissions", path.display())
-}
+const WILDCARDS: [char; 3] = ['*', '?', '['];
+const AS_A_SHELL: MatchOptions = MatchOptions {
+    case_sensitive: true,
+    require_literal_separator: true,
+    require_literal_leading_dot: true,
+};
 
 /// The one or more files at or under `path`, sorted, and the format that they share.
 pub(crate) fn find(path: &Path) -> Result<(Format, Vec<InputFile>)> {
-    let found = fs::metadata(path).map_err(|cause| unreadable(path, &cause))?;
-    if !found.is_dir() {
-        return Ok((Format::of(path)?, vec![InputFile::new(path.to_owned(), found)?]));
-    }
+    let text = path.to_str().unwrap_or_default();
     let mut files = Vec::new();
-    walk(path, &mut files)?;
+    match (text.strip_prefix("s3://"), fs::metadata(path)) {
+        (Some(address), _) => files = in_bucket(address)?,
+        (_, Ok(found)) if found.is_dir() => walk(path, &mut files)?,
+        (_, Ok(found)) => files.push(InputFile::on_disk(path.to_owned(), found)?),
+        (_, Err(_)) if text.contains(WILDCARDS) => expand(path, &mut files)?,
+        (_, Err(cause)) => return Err(unreadable(path, &cause)),
+    }
     files.sort_by(|left, right| left.path.cmp(&right.path));
     let Some(first) = files.first() else {
-        return Err(invalid!(
-            "the folder {} holds no table; name one that has {EXTENSIONS} files",
-            path.display()
-        ));
+        return Err(invalid!("{} holds no table; name some {EXTENSIONS} files", path.display()));
     };
     let format = Format::of(&first.path)?;
     if let Some(other) = files.iter().find(|file| Format::of(&file.path) != Ok(format)) {
@@ -78,19 +39,84 @@ pub(crate) fn find(path: &Path) -> Result<(Format, Vec<InputFile>)> {
     Ok((format, files))
 }
 
+/// Whether `file` exists, and is `input`, lies in that folder or matches that pattern.
+pub fn is_part_of(file: &Path, input: &Path) -> bool {
+    let Ok(file) = file.canonicalize() else { return false };
+    let holds = |path: &Path| path.canonicalize().is_ok_and(|path| file.starts_with(path));
+    if input.exists() {
+        return holds(input);
+    }
+    let mut matching = Vec::new();
+    expand(input, &mut matching).is_ok() && matching.iter().any(|found| holds(&found.path))
+}
+
 fn walk(folder: &Path, files: &mut Vec<InputFile>) -> Result<()> {
     for entry in fs::read_dir(folder).map_err(|cause| unreadable(folder, &cause))? {
-        let entry = entry.map_err(|cause| unreadable(folder, &cause))?;
-        if matches!(entry.file_name().as_encoded_bytes(), [b'.' | b'_', ..]) {
-            continue;
-        }
-        let path = entry.path();
-        let found = fs::metadata(&path).map_err(|cause| unreadable(&path, &cause))?;
-        if found.is_dir() {
-            walk(&path, files)?;
-        } else if Format::of(&path).is_ok() {
-            files.push(InputFile::new(path, found)?);
-        }
+        visit(&entry.map_err(|cause| unreadable(folder, &cause))?.path(), files)?;
     }
     Ok(())
+}
+
+fn visit(path: &Path, files: &mut Vec<InputFile>) -> Result<()> {
+    if is_hidden(&path.file_name().unwrap_or_default().to_string_lossy()) {
+        return Ok(());
+    }
+    let found = fs::metadata(path).map_err(|cause| unreadable(path, &cause))?;
+    if found.is_dir() {
+        walk(path, files)?;
+    } else if Format::of(path).is_ok() {
+        files.push(InputFile::on_disk(path.to_owned(), found)?);
+    }
+    Ok(())
+}
+
+/// Among a HATS catalog's partitions is a thumbnail, which repeats some of their rows.
+fn is_hidden(name: &str) -> bool {
+    name.starts_with(['.', '_']) || name == "data_thumbnail.parquet"
+}
+
+fn expand(pattern: &Path, files: &mut Vec<InputFile>) -> Result<()> {
+    // A folder that exists means itself, whatever is in its name.
+    let folder = pattern.ancestors().find(|folder| folder.is_dir()).unwrap_or(Path::new(""));
+    let rest = pattern.strip_prefix(folder).map_err(Error::internal)?;
+    let whole = Path::new(&Pattern::escape(&folder.to_string_lossy())).join(rest);
+    let paths = glob::glob_with(&whole.to_string_lossy(), AS_A_SHELL).map_err(bad_pattern)?;
+    for path in paths {
+        visit(&path.map_err(|failure| unreadable(failure.path(), failure.error()))?, files)?;
+    }
+    // With `**`, a file may be found both by itself and in its folder.
+    files.sort_by(|left, right| left.path.cmp(&right.path));
+    files.dedup_by(|left, right| left.path == right.path);
+    Ok(())
+}
+
+fn in_bucket(address: &str) -> Result<Vec<InputFile>> {
+    let (name, key) = address.split_once('/').unwrap_or((address, ""));
+    let bucket = Bucket::named(name)?;
+    let file = |key: &str, object| InputFile::in_bucket(format!("s3://{name}/{key}"), object);
+    let wildcard = key.find(WILDCARDS);
+    // Some buckets may be read but not listed.
+    if wildcard.is_none()
+        && Format::of(Path::new(key)).is_ok()
+        && let Some(object) = bucket.object(key)?
+    {
+        return Ok(vec![file(key, object)]);
+    }
+    let folder = wildcard.map_or(key, |place| &key[..key[..place].rfind('/').unwrap_or(0)]);
+    let pattern = wildcard.map(|_| Pattern::new(key.trim_end_matches('/')));
+    let pattern = pattern.transpose().map_err(bad_pattern)?;
+    let is_wanted = |key: &str| {
+        let matches = |pattern: &Pattern| {
+            Path::new(key).ancestors().any(|path| pattern.matches_path_with(path, AS_A_SHELL))
+        };
+        Format::of(Path::new(key)).is_ok()
+            && !key.strip_prefix(folder).unwrap_or(key).split('/').any(is_hidden)
+            && pattern.as_ref().is_none_or(matches)
+    };
+    let wanted = bucket.list(folder)?.into_iter().filter(|object| is_wanted(object.key()));
+    Ok(wanted.map(|object| file(object.key(), object.clone())).collect())
+}
+
+fn bad_pattern(cause: glob::PatternError) -> Error {
+    invalid!("the path is neither a file's nor a sound pattern ({}); check it", cause.msg)
 }

@@ -1,22 +1,35 @@
-//! Reads and writes tables as Parquet and CSV: in parallel, in order, and in bounded memory.
+//! Reads and writes tables as Parquet, FITS, VOTable, ECSV and CSV, in order and in bounded memory.
 //!
 //! A [`Table`] is rows that a caller hands over, wherever they are. [`write_file`] and
 //! [`write_csv`] hand rows back. Threads belong to one call or one iterator and end with it, so
 //! all of this works in a forked child.
 
 mod batch;
+mod bucket;
 mod columns;
 mod csv;
+mod ecsv;
 mod files;
+mod fits;
 mod format;
+mod hats;
+mod input;
 mod output;
+mod packed;
 mod parallel;
 mod parquet;
+mod printed;
+mod sequential;
 mod source;
 mod spool;
 mod table;
+mod text;
+pub mod votable;
 
 pub use batch::Batches;
+pub use csv::{csv_header, csv_rows, read_csv};
+pub use files::is_part_of;
 pub use format::Format;
+pub use hats::{HatsCatalog, HatsCollection, RowsByCell};
 pub use output::{is_closed_pipe, write_csv, write_file};
 pub use table::Table;

@@ -21,7 +21,10 @@ use crate::source::{Memory, Selection, Source};
 const IN_MEMORY_BYTES: usize = 64 << 20;
 const BLOCK_BYTES: usize = 1 << 18;
 
-pub(crate) fn keep(schema: SchemaRef, mut batches: Batches) -> Result<Arc<dyn Source>> {
+pub(crate) fn keep(
+    schema: SchemaRef,
+    mut batches: impl Iterator<Item = Result<RecordBatch>>,
+) -> Result<Arc<dyn Source>> {
     let (mut held, mut held_bytes) = (Vec::new(), 0);
     while held_bytes <= IN_MEMORY_BYTES {
         let Some(batch) = batches.next().transpose()? else {

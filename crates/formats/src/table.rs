@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
 
 use crate::batch::{Batches, bounded};
+use crate::hats::HatsCatalog;
 use crate::source::{Generated, Memory, Selection, Source, Stream};
 use crate::{files, spool};
 
@@ -18,14 +19,20 @@ use crate::{files, spool};
 pub struct Table {
     source: Arc<dyn Source>,
     selection: Selection,
+    hats: Option<Arc<HatsCatalog>>,
 }
 
 impl Table {
-    /// A file, or the files under a folder in the order of their paths. Names that start with `.`
-    /// or `_` and files of unknown kinds are skipped. Columns are matched by name.
+    /// A file, or the files under a folder or of a shell's pattern in the order of their paths, on
+    /// a disk or at `s3://bucket/key`. A server must never call this with a user's path. Names
+    /// that start with `.` or `_` and files of unknown kinds are skipped. Columns are matched by name.
     ///
-    /// This reads the footers of Parquet files, and the whole of CSV files to find their types.
+    /// This reads the headers or footers of files, but the whole of CSV files to find their types.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        if let Some(hats) = HatsCatalog::find(path.as_ref())? {
+            let table = Self::whole(hats.open()?);
+            return Ok(Self { hats: Some(Arc::new(hats)), ..table });
+        }
         let (format, files) = files::find(path.as_ref())?;
         Ok(Self::whole(format.open(files)?))
     }
@@ -52,7 +59,7 @@ impl Table {
     fn whole(source: Arc<dyn Source>) -> Self {
         let schema = source.schema();
         let columns = (0..schema.fields().len()).collect();
-        Self { source, selection: Selection { columns, schema } }
+        Self { source, selection: Selection { columns, schema }, hats: None }
     }
 
     /// A table that can be read any number of times: this one, or else a copy of its stream, in
@@ -78,7 +85,12 @@ impl Table {
             columns: chosen.iter().map(|&position| present[position]).collect(),
             schema: Arc::new(schema.project(&chosen).map_err(Error::internal)?),
         };
-        Ok(Self { source: self.source.clone(), selection })
+        Ok(Self { selection, ..self.clone() })
+    }
+
+    /// What the table says about itself, if it is a HATS catalog or a collection's main one.
+    pub fn hats(&self) -> Option<&HatsCatalog> {
+        self.hats.as_deref()
     }
 
     /// The schema of every batch that [`read`](Self::read) yields.

@@ -1,4 +1,4 @@
-//! Files that claim to be Parquet or CSV.
+//! Files that claim to be tables.
 
 use std::fs;
 
@@ -9,7 +9,8 @@ use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::{WriterProperties, WriterVersion};
 use skyweave_batch::unpacked_bytes;
 use skyweave_error::{Result, contain};
-use skyweave_formats::Table;
+use skyweave_formats::votable::{Serialization, Writer};
+use skyweave_formats::{Table, write_file};
 
 use crate::columns::column;
 use crate::site::stars;
@@ -24,6 +25,14 @@ pub(crate) fn read_parquet(input: &[u8]) -> bool {
 
 pub(crate) fn read_csv(input: &[u8]) -> bool {
     succeeded(read("table.csv", input)) | succeeded(read("table.tsv", input))
+}
+
+pub(crate) fn read_fits(input: &[u8]) -> bool {
+    succeeded(read("table.fits", input))
+}
+
+pub(crate) fn read_votable(input: &[u8]) -> bool {
+    succeeded(read("table.vot", input))
 }
 
 fn read(name: &str, input: &[u8]) -> Result<()> {
@@ -43,13 +52,17 @@ fn read(name: &str, input: &[u8]) -> Result<()> {
     Ok(())
 }
 
-/// Each way of writing, of stars and of those odd columns that Parquet can hold.
-pub(crate) fn parquet_seeds() -> Vec<Vec<u8>> {
+fn odd_batches() -> impl Iterator<Item = RecordBatch> {
     let odd = |noise: Vec<u8>| {
         let column = column(&mut Unstructured::new(&noise), 6).unwrap();
         let is_small = unpacked_bytes(&column, column.data_type()) < 4096;
         is_small.then(|| RecordBatch::try_from_iter_with_nullable([("x", column, true)]).unwrap())
     };
+    requests::seeds().into_iter().filter_map(odd)
+}
+
+/// Each way of writing, of stars and of those odd columns that Parquet can hold.
+pub(crate) fn parquet_seeds() -> Vec<Vec<u8>> {
     let codecs =
         [Compression::UNCOMPRESSED, Compression::SNAPPY, Compression::ZSTD(ZstdLevel::default())];
     let versions = [WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0];
@@ -63,8 +76,7 @@ pub(crate) fn parquet_seeds() -> Vec<Vec<u8>> {
             ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties.build()))?;
         writer.write(&batch).and_then(|()| writer.into_inner())
     };
-    let batches =
-        vec![stars(12); 12].into_iter().chain(requests::seeds().into_iter().filter_map(odd));
+    let batches = vec![stars(12); 12].into_iter().chain(odd_batches());
     batches.enumerate().filter_map(|batch| contain(|| write(batch)).ok()).take(60).collect()
 }
 
@@ -74,5 +86,32 @@ pub(crate) fn csv_seeds() -> Vec<Vec<u8>> {
         "\u{feff}# a note\r\nid,flag,seen\r\n18446744073709551615,true,2020-01-01T00:00:00\r\n007,,\r\n",
         "id\tra\tdec\n-1\t+.5\tinf\n\n2\t1\t2",
     ];
-    seeds.map(Vec::from).into()
+    seeds.map(Vec::from).into_iter().chain(written("table.ecsv")).collect()
+}
+
+pub(crate) fn fits_seeds() -> Vec<Vec<u8>> {
+    written("table.fits")
+}
+
+pub(crate) fn votable_seeds() -> Vec<Vec<u8>> {
+    let tabledata = |batch: RecordBatch| {
+        let mut writer = Writer::new(batch.schema(), Serialization::TableData);
+        Some([writer.head(&[]), writer.rows(&batch).ok()?, writer.tail(&[])].concat())
+    };
+    all_batches().take(30).filter_map(tabledata).chain(written("table.vot")).collect()
+}
+
+fn all_batches() -> impl Iterator<Item = RecordBatch> {
+    [stars(12)].into_iter().chain(odd_batches())
+}
+
+/// Those of them that a file of this name can hold.
+fn written(name: &str) -> Vec<Vec<u8>> {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join(name);
+    let write = |batch: RecordBatch| {
+        write_file(&path, batch.schema(), [Ok(batch)].into_iter()).ok()?;
+        fs::read(&path).ok()
+    };
+    all_batches().filter_map(write).take(30).collect()
 }

@@ -1,4 +1,4 @@
-//! Hostile input for the file readers and a gateway's ports.
+//! Hostile input for the file readers, a gateway's ports and a node's.
 //!
 //! Whatever the bytes, the outcome must be an answer or a plain refusal: no panic, abort, hang or
 //! internal error, and nothing stored that cannot be read back. `make test` gives each target some
@@ -8,13 +8,16 @@
 
 mod allocator;
 mod columns;
+mod deliveries;
 mod files;
 mod flight_sql;
 mod http;
 pub mod parcels;
+pub mod racks;
 mod requests;
 pub mod site;
 mod statements;
+mod xmatch;
 
 use std::panic;
 use std::sync::Once;
@@ -30,25 +33,35 @@ pub struct Target {
 /// A panic on a server's thread would otherwise show only as a broken link.
 static PANICS: AtomicUsize = AtomicUsize::new(0);
 
+/// This must come before the first use of `contain`, or the panics that it catches count too.
+fn count_panics() {
+    static COUNTING: Once = Once::new();
+    COUNTING.call_once(|| {
+        let report = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            PANICS.fetch_add(1, Relaxed);
+            report(panic);
+        }));
+    });
+}
+
 impl Target {
-    /// One of `parquet`, `csv`, `parcels`, `requests`, `statements`, `flight-sql` and `http`.
+    /// One of `parquet`, `csv`, `fits`, `votable`, `parcels`, `requests`, `deliveries`,
+    /// `statements`, `flight-sql`, `http` and `xmatch`.
     pub fn named(name: &str) -> Self {
-        static COUNTING: Once = Once::new();
-        COUNTING.call_once(|| {
-            let report = panic::take_hook();
-            panic::set_hook(Box::new(move |panic| {
-                PANICS.fetch_add(1, Relaxed);
-                report(panic);
-            }));
-        });
+        count_panics();
         match name {
             "parquet" => Self { seeds: files::parquet_seeds, feed: files::read_parquet },
             "csv" => Self { seeds: files::csv_seeds, feed: files::read_csv },
+            "fits" => Self { seeds: files::fits_seeds, feed: files::read_fits },
+            "votable" => Self { seeds: files::votable_seeds, feed: files::read_votable },
             "parcels" => Self { seeds: parcels::seeds, feed: parcels::feed },
             "requests" => Self { seeds: requests::seeds, feed: requests::feed },
+            "deliveries" => Self { seeds: requests::seeds, feed: deliveries::feed },
             "statements" => Self { seeds: requests::seeds, feed: statements::feed },
             "flight-sql" => Self { seeds: flight_sql::seeds, feed: flight_sql::feed },
             "http" => Self { seeds: http::seeds, feed: http::feed },
+            "xmatch" => Self { seeds: xmatch::seeds, feed: xmatch::feed },
             _ => panic!("there is no target '{name}'"),
         }
     }

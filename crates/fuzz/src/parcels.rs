@@ -23,7 +23,8 @@ use crate::columns::column;
 use crate::site::{RUNTIME, ingest, rows, stars, visit};
 use crate::{requests, split};
 
-pub(crate) const MARK: &[u8] = b"<next>";
+/// What comes between labels and bodies.
+pub const MARK: &[u8] = b"<next>";
 
 /// The first two bytes of a label are the protocol, and whether an error follows.
 const FAILURE: u8 = 1;
@@ -126,6 +127,8 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         record(|gateway| gateway.run(run(pairs(Source::Upload(0))), vec![rows(stars(3))])),
         record(|gateway| gateway.ingest(matched, rows(stars(3)))),
         record(|gateway| gateway.ingest(part, rows(stars(3)))),
+        // Enough rows for their columns to be narrowed.
+        record(|gateway| gateway.ingest(ingest("new", "a"), rows(stars(40)))),
     ];
     for region in regions {
         let query = Query { region: Some(region.unwrap()), ..pairs(stored()) };

@@ -1,7 +1,6 @@
 //! A real gateway behind its two ports, and the check that a caller has done it no harm.
 
 use std::cell::RefCell;
-use std::fs::File;
 use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -9,7 +8,7 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_batch::ColumnNames;
-use skyweave_cluster::open_embedded;
+use skyweave_cluster::{StoreLock, open_embedded};
 use skyweave_error::Result;
 use skyweave_ledger::{EmbeddedLog, Ledger, Version};
 use skyweave_protocol::{Heading, Ingest, Rows, Run, Service, Want};
@@ -26,8 +25,10 @@ use tonic::transport::Channel;
 /// No call here needs a hundredth of this.
 const HANG: Duration = Duration::from_secs(120);
 
-pub(crate) static RUNTIME: LazyLock<Runtime> =
-    LazyLock::new(|| Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap());
+pub(crate) static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    crate::count_panics();
+    Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
+});
 
 /// A gateway whose one catalog is `stars`.
 pub struct Site {
@@ -40,7 +41,7 @@ pub struct Site {
     ledger: Ledger,
     version: Version,
     _servers: JoinSet<Result<()>>,
-    _store: (File, TempDir),
+    _store: (Arc<StoreLock>, TempDir),
 }
 
 /// Makes `calls` on a site that nothing has changed, so that a finding can be repeated alone.
@@ -53,11 +54,15 @@ pub fn visit<T>(calls: impl AsyncFnOnce(&Site) -> T) -> T {
         if site.ledger.latest().await.unwrap().version() == site.version {
             UNCHANGED.set(Some(site));
         } else {
-            site.read_everything().await;
+            read_everything(&site.gateway).await;
         }
         outcome
     };
-    RUNTIME.block_on(async { tokio::time::timeout(HANG, visit).await }).unwrap()
+    within_time_on(&RUNTIME, visit)
+}
+
+pub(crate) fn within_time_on<T>(runtime: &Runtime, calls: impl Future<Output = T>) -> T {
+    runtime.block_on(async { tokio::time::timeout(HANG, calls).await }).unwrap()
 }
 
 impl Site {
@@ -76,7 +81,8 @@ impl Site {
         let (address, http) = (port.local_addr().unwrap(), web_port.local_addr().unwrap());
         let mut servers = JoinSet::new();
         servers.spawn(serve_gateway(port, gateway.clone(), tokens.clone(), None));
-        servers.spawn(serve_web(web_port, gateway, Readers::Holding(tokens.clone()), None));
+        let readers = Readers { tokens: tokens.clone(), may_be_anonymous: false };
+        servers.spawn(serve_web(web_port, gateway, readers, None));
         Self {
             gateway: RemoteGateway::new(&address.to_string(), None, Some(&token)).unwrap().into(),
             channel: Channel::from_shared(format!("http://{address}")).unwrap().connect_lazy(),
@@ -97,20 +103,24 @@ impl Site {
 
     /// How many rows the gateway sends for `run`.
     pub async fn answer(&self, run: Run, uploads: Vec<Rows>) -> Result<u64> {
-        let replies = self.gateway.clone().run(run, uploads).await?;
-        replies.try_fold(0, async |rows, reply| Ok(rows + reply.rows)).await
+        answer(&self.gateway, run, uploads).await
     }
+}
 
-    /// Every column of every catalog can be searched, and matched with and without partners.
-    async fn read_everything(&self) {
-        for catalog in self.gateway.clone().catalogs().await.unwrap() {
-            let source = Source::Catalog(catalog.name);
-            assert_eq!(self.count(Query::search(source.clone())).await, Ok(catalog.rows));
-            let pairs =
-                Query::all_pairs(Source::Catalog("stars".into()), source, Radius::USUAL_MARGIN);
-            let join = pairs.join.clone().map(|join| Join { keep: Keep::Left, ..join });
-            self.count(Query { join, columns: vec!["*".into()], ..pairs }).await.unwrap();
-        }
+async fn answer(gateway: &Arc<RemoteGateway>, run: Run, uploads: Vec<Rows>) -> Result<u64> {
+    let replies = gateway.clone().run(run, uploads).await?;
+    replies.try_fold(0, async |rows, reply| Ok(rows + reply.rows)).await
+}
+
+/// Every column of every catalog can be searched, and matched with and without partners.
+pub(crate) async fn read_everything(gateway: &Arc<RemoteGateway>) {
+    let count = |query| answer(gateway, Run::new(query, Want::Rows), Vec::new());
+    for catalog in gateway.clone().catalogs().await.unwrap() {
+        let source = Source::Catalog(catalog.name);
+        assert_eq!(count(Query::search(source.clone())).await, Ok(catalog.rows));
+        let pairs = Query::all_pairs(Source::Catalog("stars".into()), source, Radius::USUAL_MARGIN);
+        let join = pairs.join.clone().map(|join| Join { keep: Keep::Left, ..join });
+        count(Query { join, columns: vec!["*".into()], ..pairs }).await.unwrap();
     }
 }
 
@@ -132,13 +142,14 @@ pub fn rows(batch: RecordBatch) -> Rows {
     Rows { heading, batches: stream::iter([Ok(batch)]).boxed() }
 }
 
-/// An ingest that is whole and has no matches.
+/// An ingest that is whole and has no matches, from a sender who knows of `stars`.
 pub fn ingest(catalog: &str, key: &str) -> Ingest {
     Ingest {
         catalog: catalog.into(),
         key: key.into(),
         matches: Vec::new(),
         part: None,
-        as_of: Version(0),
+        as_of: Version(1),
+        waited: Duration::MAX,
     }
 }

@@ -2,7 +2,7 @@
 
 use arbitrary::{Result, Unstructured};
 use skyweave_protocol::{Run, Want};
-use skyweave_query::Statement;
+use skyweave_query::{Language, Statement};
 
 use crate::requests::table;
 use crate::site::visit;
@@ -23,6 +23,7 @@ const SELECTS: &[&str] = &[
     "select a.id, a.ra, a.dec, V as x from T a where a.id not in (select x from (S))",
     "(S) union all (S)",
     "(S) except (S)",
+    "select top N a.id, a.ra, a.dec, V as x from T a where C offset N",
 ];
 const TABLES: &[&str] = &["stars", "up", "stars", "(S)"];
 const JOINS: &[&str] = &["join", "left join", "right join", "full join"];
@@ -32,6 +33,7 @@ const DISTANCES: &[&str] = &[
     "separation_arcsec(a.ra, a.dec, b.ra, b.dec) <= N",
     "N > distance(b.ra, b.dec, a.ra, a.dec) * N",
     "in_cone(V, a.dec, b.ra, b.dec, N)",
+    "N = contains(point('', a.ra, a.dec), circle(point(b.ra, b.dec), N))",
 ];
 const CONDITIONS: &[&str] = &[
     "true",
@@ -45,6 +47,7 @@ const CONDITIONS: &[&str] = &[
     "in_polygon(a.ra, a.dec, N, N, N, N, V, N)",
     "in_moc(a.ra, a.dec, '0/4')",
     "healpix(N, a.ra, a.dec) = N",
+    "intersects(box(N, N, N, N), point(V, a.dec)) = 1",
 ];
 const VALUES: &[&str] = &[
     "a.id",
@@ -65,6 +68,7 @@ const VALUES: &[&str] = &[
     "case when C then V end",
     "distance(V, V, V, V)",
     "(select max(x) from (S))",
+    "V || mod(V, coord2(point(V, V)))",
 ];
 const AGGREGATES: &[&str] =
     &["avg(V)", "sum(V)", "count(distinct V)", "median(V)", "stddev(V)", "max(V)"];
@@ -82,7 +86,9 @@ pub(crate) fn feed(input: &[u8]) -> bool {
     let upload = table(&mut bytes).unwrap();
     let want = *bytes.choose(&[Want::Rows, Want::Rows, Want::Count, Want::Survey]).unwrap();
     let text = expand(bytes.choose(&["S", "S", "S", "explain S"]).unwrap(), &mut bytes, 4).unwrap();
-    let statement = Statement { uploads: vec!["up".into()], ..Statement::new(&text) };
+    let is_adql = ["top ", "point("].iter().any(|word| text.contains(word));
+    let language = if is_adql { Language::Adql } else { Language::Sql };
+    let statement = Statement { uploads: vec!["up".into()], language, ..Statement::new(&text) };
     let outcome = visit(async |site| site.answer(Run::new(statement, want), vec![upload]).await);
     succeeded(outcome.map_err(|error| error.within(text)))
 }

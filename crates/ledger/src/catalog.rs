@@ -7,10 +7,13 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 use skyweave_sky::{Cell, Radius};
 
-use crate::{Fingerprint, Layout, Segment, SegmentIndex, Version, Versions};
+use crate::{Fingerprint, Ids, Layout, Segment, SegmentIndex, Version, Versions};
 
 /// A field that lies on a corner of large cells needs four, and so this leaves it a close fit.
 const MOST_CELLS_OF_A_FOOTPRINT: usize = 12;
+
+/// With rarer retractions, it is not worth going through all batches to find those that come together.
+const MOST_BATCHES_PER_RETRACTION: usize = 16;
 
 /// A named set of rows that grows by batches.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,8 +56,29 @@ pub struct Snapshot {
     pub segments: SegmentIndex,
     /// Only rows of these versions count,
     pub versions: Versions,
-    /// and none of these, which are in order.
-    pub retracted: Vec<Version>,
+    /// and none of these, which are in order and apart.
+    pub retracted: Vec<Versions>,
+}
+
+impl Snapshot {
+    /// Those of its `retracted` that have any of `versions`.
+    pub fn retracted_among(&self, versions: Versions) -> &[Versions] {
+        let later =
+            &self.retracted[self.retracted.partition_point(|of| of.newest < versions.oldest)..];
+        &later[..later.partition_point(|of| of.oldest <= versions.newest)]
+    }
+
+    /// Whether any of the versions of `segment` counts.
+    pub fn may_show(&self, segment: &Segment) -> bool {
+        self.versions.shared_with(segment.versions).is_some()
+    }
+
+    /// About how many rows of `segment` count, if each of its versions brought as many.
+    pub fn estimate_rows(&self, segment: &Segment) -> u64 {
+        let count = |versions: Versions| versions.newest.0 - versions.oldest.0 + 1;
+        let shown = self.versions.shared_with(segment.versions).map_or(0, count);
+        u64::from(segment.rows()).saturating_mul(shown).div_ceil(count(segment.versions))
+    }
 }
 
 impl Catalog {
@@ -88,8 +112,22 @@ impl Catalog {
         Snapshot {
             segments: self.segments.clone(),
             versions: Versions::through(version),
-            retracted: self.retracted_by(version),
+            retracted: self.stretches_retracted_by(version),
         }
+    }
+
+    /// Its rows at `version`, without the batches before the first that may have any of `ids`, or
+    /// after the last. Ids mostly rise with time, so a night's are found without reading the others.
+    pub fn having(&self, ids: Ids, version: Version) -> Snapshot {
+        if ids == Ids::ANY {
+            return self.at(version);
+        }
+        let may_have = |batch: &&Batch| {
+            batch.version <= version && !batch.fingerprint.ids.shared_with(ids).is_empty()
+        };
+        let each = self.batches.values().filter(may_have).map(|of| Versions::only(of.version));
+        let narrowed = |versions| Snapshot { versions, ..self.at(version) };
+        each.reduce(Versions::spanning).map(narrowed).unwrap_or_default()
     }
 
     /// The rows of one of its batches.
@@ -109,6 +147,20 @@ impl Catalog {
         earlier.map(|(batch, _)| *batch).collect()
     }
 
+    /// The same in stretches, within which this catalog has no other batch.
+    fn stretches_retracted_by(&self, version: Version) -> Vec<Versions> {
+        let retracted = self.retracted_by(version);
+        if retracted.len() * MOST_BATCHES_PER_RETRACTION < self.batches.len() {
+            return retracted.into_iter().map(Versions::only).collect();
+        }
+        let mut all: Vec<_> = self.batches.values().map(|batch| batch.version).collect();
+        all.sort_unstable();
+        let stretches = all.split(|batch| retracted.binary_search(batch).is_err());
+        stretches
+            .filter_map(|of| Some(Versions { oldest: *of.first()?, newest: *of.last()? }))
+            .collect()
+    }
+
     /// Forgets what only versions before `horizon` need, and gives up the segments of that kind.
     pub(crate) fn expire(&mut self, horizon: Version) -> Vec<Segment> {
         for (key, batch) in &self.batches.clone() {
@@ -119,6 +171,9 @@ impl Catalog {
             }
         }
         let retracted = self.retracted_by(horizon);
+        if retracted.is_empty() {
+            return Vec::new();
+        }
         let is_dead = |segment: &&Segment| {
             !segment.versions.is_mixed()
                 && retracted.binary_search(&segment.versions.oldest).is_ok()

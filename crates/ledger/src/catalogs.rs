@@ -21,6 +21,8 @@ pub struct Catalogs {
     by_creation: OrdMap<Version, Catalog>,
     loads: OrdMap<(String, String), Load>,
     last_dropped: OrdMap<String, Version>,
+    /// When an unfinished load of each catalog and key was last retracted.
+    last_given_up: OrdMap<(String, String), Version>,
 }
 
 /// A bulk load of which only some parts are in.
@@ -108,19 +110,46 @@ impl Catalogs {
         }
     }
 
+    /// Succeeds unless an unfinished load of `name` that had `key` was retracted after `as_of`.
+    ///
+    /// That frees the key. Parts that linger could otherwise make the load whole after all, or
+    /// take their places in the next one that has the key.
+    pub(crate) fn check_not_given_up(&self, name: &str, key: &str, as_of: Version) -> Result<()> {
+        match self.last_given_up.get(&(name.to_owned(), key.to_owned())).filter(|at| **at > as_of) {
+            None => Ok(()),
+            Some(at) => Err(Error::Unavailable(format!(
+                "load '{key}' of catalog '{name}' was given up at version {at}; send it again to begin it anew"
+            ))),
+        }
+    }
+
+    /// Whether any catalog called `name` that is still remembered has taken `key` after `as_of`.
+    pub(crate) fn has_taken(&self, name: &str, key: &str, as_of: Version) -> bool {
+        let named = self.by_creation.values().filter(|catalog| catalog.name == name);
+        named.filter_map(|catalog| catalog.batches.get(key)).any(|batch| batch.version > as_of)
+    }
+
+    /// Succeeds if a new batch, whose sender knew of version `as_of`, can be matched with `name`.
+    ///
+    /// An attempt may linger after another was told that there is no such catalog. That refusal
+    /// would be no verdict, if a catalog that was created later could let the first one commit.
+    pub fn check_matchable(&self, name: &str, as_of: Version) -> Result<()> {
+        let catalog = self.at(name, self.version)?;
+        catalog.check_has_positions()?;
+        if catalog.created > as_of {
+            return Err(Error::outdated(format!(
+                "catalog '{name}' is newer than the batch that is to be matched with it; send the batch again"
+            )));
+        }
+        Ok(())
+    }
+
     /// Succeeds if `name` can be given to a result that `is_saved`, or else can take a batch.
     pub fn check_name(&self, name: &str, is_saved: bool) -> Result<()> {
         let catalog = self.get(name);
-        // Only a drop frees the name, and that voids every attempt from before. So this is final.
-        if is_saved && catalog.is_some() {
-            return Err(Error::Conflict(format!(
-                "the name '{name}' is taken; choose another, or drop what has it"
-            )));
-        }
-        if is_saved && self.loads().any(|(loaded, _)| loaded == name) {
-            return Err(Error::Unavailable(format!(
-                "a catalog '{name}' is being loaded in parts; choose another name"
-            )));
+        // Whatever frees the name voids every attempt from before. So this is final.
+        if is_saved && (catalog.is_some() || self.loads().any(|(loaded, _)| loaded == name)) {
+            return Err(taken(name));
         }
         if catalog.is_some_and(|catalog| catalog.layout.is_saved()) {
             return Err(invalid!(
@@ -154,14 +183,14 @@ impl Catalogs {
     }
 
     pub(crate) fn contents(&self, cluster: ClusterId, horizon: Version) -> Contents {
-        let Self { version, by_creation, loads: _, last_dropped } = self.clone();
+        let Self { version, by_creation, last_dropped, .. } = self.clone();
         let catalogs = by_creation.into_iter().map(|(_, catalog)| catalog).collect();
         Contents { origin: Origin { cluster, version }, horizon, catalogs, last_dropped }
     }
 
     pub(crate) fn restored(Contents { origin, catalogs, last_dropped, .. }: Contents) -> Self {
         let by_creation = catalogs.into_iter().map(|catalog| (catalog.created, catalog)).collect();
-        Self { version: origin.version, by_creation, loads: OrdMap::new(), last_dropped }
+        Self { version: origin.version, by_creation, last_dropped, ..Self::default() }
     }
 
     pub(crate) fn segments_mut(&mut self, owner: Version) -> Option<&mut SegmentIndex> {
@@ -175,9 +204,9 @@ impl Catalogs {
     /// Adds a batch or a part whose key is unused.
     pub(crate) fn commit(&mut self, commit: Commit) -> Result<Version> {
         let layout = self.layout_for(&commit)?;
-        let Commit { catalog, key, part, fingerprint, segments, matches, .. } = commit;
+        let Commit { catalog, key, part, fingerprint, segments, matches, as_of, .. } = commit;
         for (matched, _) in matches.iter().filter(|(matched, _)| *matched != catalog) {
-            self.at(matched, self.version)?.check_has_positions()?;
+            self.check_matchable(matched, as_of)?;
         }
         let version = self.next_version();
         let footprint = Vec::new();
@@ -220,6 +249,10 @@ impl Catalogs {
             }
         };
         self.check_name(name, layout.is_saved())?;
+        let mut given_up = self.last_given_up.iter().filter(|((loaded, _), _)| loaded == name);
+        if layout.is_saved() && given_up.any(|(_, at)| *at > commit.as_of) {
+            return Err(taken(name));
+        }
         let joined = [catalog.map(|of| &of.layout), self.load(name, key).map(|of| &of.layout)];
         match joined.into_iter().flatten().find(|theirs| *theirs != layout) {
             None => Ok(layout.clone()),
@@ -257,7 +290,9 @@ impl Catalogs {
     ) -> Result<(Version, Vec<Segment>)> {
         if self.load(name, key).is_some_and(|load| load.created <= as_of) {
             let freed = self.give_up_loads(name, as_of, |other| other == key);
-            return Ok((self.next_version(), freed));
+            let version = self.next_version();
+            self.last_given_up.insert((name.to_owned(), key.to_owned()), version);
+            return Ok((version, freed));
         }
         let catalog = self.at(name, as_of)?;
         let batch = catalog.batches.get(key).map(|batch| batch.version);
@@ -277,13 +312,15 @@ impl Catalogs {
         let loads = self.loads.len();
         let freed = self.give_up_loads(name, as_of, |_| true);
         let version = match self.at(name, as_of) {
+            Ok(Catalog { dropped: Some(_), .. }) | Err(_) if self.loads.len() < loads => {
+                self.next_version()
+            }
             Ok(Catalog { dropped: Some(earlier), .. }) => *earlier,
             Ok(&Catalog { created, .. }) => {
                 let version = self.next_version();
                 self.by_creation[&created].dropped = Some(version);
                 version
             }
-            Err(_) if self.loads.len() < loads => self.next_version(),
             // An earlier attempt may have dropped what has been forgotten since.
             Err(absent) => {
                 *self.last_dropped.get(name).filter(|last| **last > as_of).ok_or(absent)?
@@ -328,6 +365,10 @@ impl Catalogs {
         self.version.0 += 1;
         self.version
     }
+}
+
+fn taken(name: &str) -> Error {
+    Error::Conflict(format!("the name '{name}' is taken; choose another, or drop what has it"))
 }
 
 /// The error for a key that is sent with other data than it was first.

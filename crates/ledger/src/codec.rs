@@ -8,7 +8,7 @@ use skyweave_error::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Followers must agree on what every entry does, so this rises with any change to that, too.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 9;
 
 pub(crate) fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
     let mut bytes = postcard::to_extend(value, vec![FORMAT]).map_err(Error::internal)?;
@@ -43,6 +43,13 @@ mod tests {
             damaged[place] ^= 4;
             assert!(decode::<(u64, String)>(&damaged, "it").is_err());
         }
+    }
+
+    #[test]
+    fn a_log_from_before_pods_is_refused_and_not_replayed_to_other_nodes() {
+        let mut older = vec![2, 7];
+        older.extend(xxh3_64(&older).to_le_bytes());
+        assert!(decode::<u8>(&older, "it").unwrap_err().to_string().contains("an older Skyweave"));
     }
 
     #[test]

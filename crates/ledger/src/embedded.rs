@@ -1,7 +1,7 @@
 //! The log of an embedded store, in a SQLite file that several processes may share.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
@@ -46,6 +46,7 @@ const LONGEST_REST: Duration = Duration::from_millis(100);
 pub struct EmbeddedLog {
     path: PathBuf,
     connection: Arc<Mutex<Connection>>,
+    lock: Option<Weak<dyn Send + Sync>>,
 }
 
 impl EmbeddedLog {
@@ -68,7 +69,14 @@ impl EmbeddedLog {
                 "the ledger {path} is in format {format}, not {FORMAT}; {remedy}"
             ));
         }
-        Ok(Self { path: path.to_owned(), connection: Arc::new(Mutex::new(connection)) })
+        Ok(Self { path: path.to_owned(), connection: Arc::new(Mutex::new(connection)), lock: None })
+    }
+
+    /// The same log, whose entries land only while `lock` is held. An append outlives a caller who
+    /// gives up, so it holds the lock itself until it has ended.
+    #[must_use]
+    pub fn under(self, lock: &Arc<impl Send + Sync + 'static>) -> Self {
+        Self { lock: Some(Arc::downgrade(lock) as _), ..self }
     }
 
     async fn store(&self, Checkpoint { position, state }: Checkpoint) -> Result<()> {
@@ -138,7 +146,10 @@ impl Log for EmbeddedLog {
     }
 
     async fn append(&self, entry: Vec<u8>) -> Result<Position> {
+        let closed = || Error::Unavailable("the store has been closed; open it again".into());
+        let lock = self.lock.as_ref().map(|lock| lock.upgrade().ok_or_else(closed)).transpose()?;
         let appended = self.with(move |connection| {
+            let _held = lock;
             let transaction = connection.transaction_with_behavior(Immediate)?;
             transaction.execute("INSERT INTO log (entry) VALUES (?)", [entry])?;
             let position = Position(transaction.last_insert_rowid() as u64);

@@ -5,13 +5,14 @@
 
 use std::iter::Sum;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skyweave_sky::{Cell, Radius};
 use skyweave_store::{ClusterId, Epoch};
 
 use crate::{
-    Beat, Contents, Holders, Layout, Member, NodeId, Nodes, Segment, SegmentKey, Term, Version,
+    Beat, Contents, Holders, Ids, Layout, Member, NodeId, Nodes, Segment, SegmentKey, Term, Version,
 };
 
 /// Something that is proposed.
@@ -35,6 +36,8 @@ pub enum Entry {
     Decide(u64, Decision),
     /// Makes a back-up visible, if there is no version yet. Its segments were staged in this epoch.
     Restore(Contents, Epoch),
+    /// The senders of the batches with these versions waited so long for their receipts.
+    Waits(Vec<(Version, Duration)>),
 }
 
 /// A batch whose segments, margins included, are all safely staged.
@@ -79,19 +82,30 @@ pub enum Target {
 }
 
 /// A summary of a batch's values and their order, blind to how they were chunked.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Eq, Serialize, Deserialize)]
 pub struct Fingerprint {
     /// How many rows the batch has.
     pub rows: u64,
     /// The sum of a hash of each row with its place.
     pub hash: u64,
+    /// The range of its ids. Older back-ups lack this.
+    #[serde(default)]
+    pub ids: Ids,
+}
+
+/// The hash covers the ids, whether or not their range is known.
+impl PartialEq for Fingerprint {
+    fn eq(&self, other: &Self) -> bool {
+        (self.rows, self.hash) == (other.rows, other.hash)
+    }
 }
 
 impl Sum for Fingerprint {
     fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
-        parts.fold(Self::default(), |sum, part| Self {
+        parts.fold(Self { rows: 0, hash: 0, ids: Ids::NONE }, |sum, part| Self {
             rows: sum.rows + part.rows,
             hash: sum.hash.wrapping_add(part.hash),
+            ids: sum.ids.spanning(part.ids),
         })
     }
 }

@@ -7,6 +7,8 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_store::{DiskId, Epoch};
 use smallvec::SmallVec;
 
+use crate::Pods;
+
 /// A node's number, given in the order of joining.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u32);
@@ -70,6 +72,7 @@ pub struct Members {
     /// How many nodes have not left: in all, and in each rack.
     size: usize,
     nodes_in_rack: Vec<usize>,
+    pods: Pods,
 }
 
 impl Members {
@@ -96,6 +99,11 @@ impl Members {
     /// The nodes that take cells.
     pub fn serving(&self) -> impl Iterator<Item = NodeId> {
         self.iter().map(|(node, _)| node).filter(|&node| self.status(node) == Status::Serving)
+    }
+
+    /// The groups of nodes within which cells are shared.
+    pub fn pods(&self) -> &Pods {
+        &self.pods
     }
 
     /// How many racks have nodes that take cells.
@@ -128,21 +136,29 @@ impl Members {
             && copies.iter().all(|&node| survives_without(self.rack(node)))
     }
 
-    /// Adds nodes to `copies` until they are safe, and says whether that was possible. It takes the
-    /// cheapest serving node of the least used racks, and never one that has no `cost`.
-    pub fn make_safe<Cost: Ord>(
+    /// Adds nodes to `copies` until they are safe, and says whether that was possible. Of the least
+    /// used racks it takes the cheapest serving node, a `preferred` one if there is any, and never
+    /// one that has no `cost`.
+    pub fn make_safe<'a, Cost: Ord>(
         &self,
         copies: &mut Nodes,
+        preferred: impl IntoIterator<Item = &'a NodeId> + Clone,
         cost: impl Fn(NodeId) -> Option<Cost>,
     ) -> bool {
         while !self.is_safe(copies) {
-            // A third copy in a rack adds nothing, unless that rack is nearly the whole cluster.
-            let is_useful = |node| copies.len() < 3 || self.copies_in(self.rack(node), copies) < 2;
-            let others = self.serving().filter(|&node| !copies.contains(&node) && is_useful(node));
-            let offers = others.filter_map(|node| {
-                Some((self.copies_in(self.rack(node), copies), cost(node)?, node))
-            });
-            let Some((_, _, node)) = offers.min() else { return false };
+            let offer = |node: NodeId, is_other: bool| {
+                let in_rack = self.copies_in(self.rack(node), copies);
+                // A third copy in a rack adds nothing, unless that rack is nearly the whole cluster.
+                let is_useful = (copies.len() < 3 || in_rack < 2) && !copies.contains(&node);
+                let cost = (is_useful && self.status(node) == Status::Serving).then(|| cost(node));
+                Some((in_rack, is_other, cost??, node))
+            };
+            let mut best = preferred.clone().into_iter().filter_map(|&of| offer(of, false)).min();
+            // Nothing beats a preferred node in an unused rack, so the rest are seldom looked at.
+            if !matches!(best, Some((0, ..))) {
+                best = self.serving().filter_map(|node| offer(node, true)).chain(best).min();
+            }
+            let Some((.., node)) = best else { return false };
             copies.push(node);
         }
         true
@@ -180,12 +196,13 @@ impl Members {
         }
         (node.status, node.last_open) = (Status::Draining, now);
         let loses_a_needed_rack = after.racks() < self.racks().min(3);
-        if loses_a_needed_rack || !after.make_safe(&mut Nodes::new(), |_| Some(())) {
+        if loses_a_needed_rack || !after.make_safe(&mut Nodes::new(), &[], |_| Some(())) {
             return Err(invalid!(
                 "the other nodes could not keep every row safe without '{name}'; join another first"
             ));
         }
         *self = after;
+        self.count();
         Ok(())
     }
 
@@ -223,6 +240,8 @@ impl Members {
             self.nodes_in_rack[node.rack] += usize::from(node.status != Status::Left);
         }
         self.size = self.nodes_in_rack.iter().sum();
+        let rack = |node: &Node| (node.status == Status::Serving).then_some(node.rack);
+        self.pods.arrange(&Vec::from_iter(self.nodes.iter().map(rack)));
     }
 }
 
@@ -291,8 +310,9 @@ mod tests {
                 let usable = |node: &NodeId| start.contains(node) || open.contains(node);
                 let all: Nodes = members.iter().map(|(node, _)| node).filter(usable).collect();
                 let mut copies = start.clone();
-                let is_made =
-                    members.make_safe(&mut copies, |node| open.contains(&node).then_some(0));
+                let near = [NodeId(members.iter().len() as u32 / 2)];
+                let cost = |node| open.contains(&node).then_some(0);
+                let is_made = members.make_safe(&mut copies, &near, cost);
                 assert_eq!(is_made, survives(&members, &all), "{start:?}, {open:?} of {members:?}");
                 assert_eq!(is_made, survives(&members, &copies));
                 assert!(copies.starts_with(&start) && copies.iter().all(usable));
@@ -304,7 +324,7 @@ mod tests {
     fn three_racks_need_three_copies_and_two_need_four() {
         for (racks, expected) in [(&[3, 3, 3][..], &[8, 5, 2][..]), (&[3, 3], &[5, 2, 4, 1])] {
             let mut copies = Nodes::new();
-            Members::in_racks(racks).make_safe(&mut copies, |node| Some(9 - node.0));
+            Members::in_racks(racks).make_safe(&mut copies, &[], |node| Some(9 - node.0));
             assert_eq!(copies.iter().map(|node| node.0).collect::<Vec<_>>(), expected);
         }
     }

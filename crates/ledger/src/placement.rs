@@ -4,22 +4,29 @@
 //! out the same nodes from the same entries, and so any number can load at once without contending.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::Epoch;
+use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Members, NodeId, Nodes};
+use crate::{Fill, Members, NodeId, Nodes};
 
 /// Announcing this much at once is the sign of a bulk load.
 const BYTES_OF_A_LOAD: u64 = 32 << 20;
 
-/// Disjoint cells and their nodes. When a cell splits, its children stay where it is.
+/// A load that brings a part of a cell this many times what it had gives it nodes afresh. Whoever
+/// placed the cell may have seen only its edge, or only have had a margin there.
+const DWARFING: u64 = 4;
+
+/// Disjoint cells and their nodes. When a cell splits, its children mostly stay where it is.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Placement {
-    cells: OrdMap<Cell, Nodes>,
+    /// With the bytes that have been announced for each.
+    cells: OrdMap<Cell, (Nodes, u64)>,
     bytes_on_node: Vector<u64>,
     last_load: Option<Epoch>,
 }
@@ -30,10 +37,21 @@ impl Placement {
 
     /// The nodes of `cell`, if it lies within one placed cell.
     pub fn nodes(&self, cell: Cell) -> Option<&Nodes> {
-        self.cells
-            .get_prev(&cell)
-            .filter(|(placed, _)| placed.contains(cell))
-            .map(|(_, nodes)| nodes)
+        self.around(cell).map(|(_, (nodes, _))| nodes)
+    }
+
+    fn around(&self, cell: Cell) -> Option<(&Cell, &(Nodes, u64))> {
+        self.cells.get_prev(&cell).filter(|(placed, _)| placed.contains(cell))
+    }
+
+    /// Divides the placed cell that `cell` lies in, if any, until `cell` is one of the parts.
+    fn single_out(&mut self, cell: Cell) -> Option<&mut (Nodes, u64)> {
+        let order = self.around(cell)?.0.order();
+        for ancestor in cell.ancestors().skip(order.into()) {
+            let (nodes, bytes) = self.cells.remove(&ancestor)?;
+            self.cells.extend(ancestor.children().map(|child| (child, (nodes.clone(), bytes / 4))));
+        }
+        self.cells.get_mut(&cell)
     }
 
     /// A fixed order of the nodes for each cell, which settles ties and picks stand-ins. It differs
@@ -49,7 +67,7 @@ impl Placement {
 
     /// Whether any cell is on `node`.
     pub(crate) fn names(&self, node: NodeId) -> bool {
-        self.cells.values().any(|nodes| nodes.contains(&node))
+        self.cells.values().any(|(nodes, _)| nodes.contains(&node))
     }
 
     /// Puts cells on other nodes. The rest of a larger cell that one lies in stays where it is.
@@ -60,12 +78,7 @@ impl Placement {
         tiling: &mut Tiling,
     ) {
         for (cell, nodes) in cells {
-            for ancestor in cell.ancestors() {
-                if let Some(theirs) = self.cells.remove(&ancestor) {
-                    self.cells.extend(ancestor.children().map(|child| (child, theirs.clone())));
-                }
-            }
-            if let Some(placed) = self.cells.get_mut(&cell) {
+            if let Some((placed, _)) = self.single_out(cell) {
                 *placed = nodes;
                 tiling.refine_to(cell);
             }
@@ -73,43 +86,65 @@ impl Placement {
         self.bytes_on_node = bytes_on_node.into();
     }
 
-    /// Gives each unplaced cell, the fullest first, the emptiest nodes that make it safe.
+    /// Gives each unplaced cell, the fullest first, the emptiest nodes of the emptiest pod that make
+    /// it safe.
+    ///
+    /// Gives the nodes that have lost a cell.
     pub(crate) fn place(
         &mut self,
         announced: Vec<(Cell, u64)>,
         now: Epoch,
         tiling: &mut Tiling,
         members: &Members,
-    ) {
-        if announced.iter().map(|(_, bytes)| bytes).sum::<u64>() >= BYTES_OF_A_LOAD {
+    ) -> BTreeSet<NodeId> {
+        let is_load = announced.iter().map(|(_, bytes)| bytes).sum::<u64>() >= BYTES_OF_A_LOAD;
+        if is_load {
             self.last_load = Some(now);
         }
         announced.iter().for_each(|&(cell, _)| tiling.refine_to(cell));
-        // Another loader may have split a cell since this one chose it.
-        let mut cells = Vec::new();
-        for (whole, bytes) in announced {
-            let parts = tiling.cells(|cell| cell.contains(whole) || whole.contains(cell));
-            cells.extend(parts.map(|cell| (cell, bytes >> (2 * (cell.order() - whole.order())))));
+        let mut coming: BTreeMap<Cell, u64> = BTreeMap::new();
+        for (cell, bytes) in announced.into_iter().flat_map(|whole| parts(tiling, whole)) {
+            *coming.entry(cell).or_default() += bytes;
         }
-        cells.sort_unstable_by_key(|&(cell, bytes)| {
-            (self.nodes(cell).is_none(), Reverse(bytes), cell)
-        });
-
-        let mut load: Vec<u64> = self.bytes_on_node.iter().copied().collect();
-        load.resize(members.iter().len(), 0);
-        for (cell, mut bytes) in cells {
-            if self.nodes(cell).is_none() {
-                let mut nodes = Nodes::new();
-                members.make_safe(&mut nodes, |node| {
-                    Some((load[node.0 as usize], Self::affinity(cell, node)))
-                });
-                self.cells.insert(cell, nodes);
-                bytes += Self::BYTES_OF_AN_EMPTY_CELL;
+        let mut fill = Fill::new(members, self.bytes_on_node.iter().copied());
+        let stays = |&(cell, bytes): &(Cell, u64)| {
+            self.around(cell).is_some_and(|(placed, (_, had))| {
+                let share = had >> (2 * (cell.order() - placed.order()));
+                !is_load || bytes <= DWARFING * share.max(Self::BYTES_OF_AN_EMPTY_CELL)
+            })
+        };
+        let (staying, mut unplaced): (Vec<_>, Vec<_>) = coming.into_iter().partition(stays);
+        let mut vacated = BTreeSet::new();
+        for (cell, bytes) in &mut unplaced {
+            vacated.extend(self.single_out(*cell).iter().flat_map(|(nodes, _)| nodes));
+            *bytes += Self::BYTES_OF_AN_EMPTY_CELL;
+        }
+        for (cell, bytes) in staying {
+            if let Some((_, (nodes, had))) = self.cells.get_prev_mut(&cell) {
+                fill.add(nodes, bytes);
+                *had += bytes;
             }
-            self.nodes(cell).into_iter().flatten().for_each(|node| load[node.0 as usize] += bytes);
         }
-        self.bytes_on_node = load.into();
+        unplaced.sort_by_key(|&(_, bytes)| Reverse(bytes));
+        for (cell, bytes) in unplaced {
+            let mut nodes = Nodes::new();
+            members.make_safe(&mut nodes, fill.emptiest_pod(|_| true), |node| {
+                Some((fill.of(node), Self::affinity(cell, node)))
+            });
+            fill.add(&nodes, bytes);
+            self.cells.insert(cell, (nodes, bytes));
+        }
+        self.bytes_on_node = fill.into_bytes().into();
+        vacated
     }
+}
+
+/// Another loader may have split a cell since this one chose it. Its parts then share its bytes.
+fn parts(tiling: &Tiling, (cell, bytes): (Cell, u64)) -> SmallVec<[(Cell, u64); 1]> {
+    if !tiling.is_split(cell) {
+        return smallvec![(cell, bytes)];
+    }
+    cell.children().flat_map(|child| parts(tiling, (child, bytes / 4))).collect()
 }
 
 #[cfg(test)]
@@ -123,7 +158,7 @@ mod tests {
         };
         let cells: Vec<_> =
             (0..3072).map(|index| (Cell::new(4, index).unwrap(), rows(index))).collect();
-        for racks in [&[4, 4, 4][..], &[5, 4, 3, 2, 1], &[6, 6], &[9]] {
+        for racks in [&[4, 4, 4][..], &[5, 4, 3, 2, 1], &[6, 6], &[9], &[17, 14, 12, 9, 7, 3, 1]] {
             let (members, mut placement) = (Members::in_racks(racks), Placement::default());
             for of_loader in cells.chunks(1024) {
                 placement.place(of_loader.to_vec(), Epoch(0), &mut Tiling::default(), &members);
@@ -131,12 +166,23 @@ mod tests {
             let mut load = vec![0; members.iter().len()];
             for &(cell, rows) in &cells {
                 let nodes = placement.nodes(cell).unwrap();
-                assert!(members.is_safe(nodes));
+                assert!(members.is_safe(nodes) && members.pods().hold_together(nodes));
                 nodes.iter().for_each(|node| load[node.0 as usize] += rows);
             }
             let (least, most) = (load.iter().min().unwrap(), load.iter().max().unwrap());
             assert!(most - least <= most / 20, "{racks:?} holds {load:?}");
         }
+    }
+
+    #[test]
+    fn a_pod_that_lacks_a_rack_borrows_it() {
+        let (members, mut placement) = (Members::in_racks(&[30, 30, 2]), Placement::default());
+        let cells = || (0..192).map(|index| Cell::new(2, index).unwrap());
+        let announced = cells().map(|cell| (cell, 1000)).collect();
+        placement.place(announced, Epoch(0), &mut Tiling::default(), &members);
+        let nodes = || cells().map(|cell| placement.nodes(cell).unwrap());
+        assert!(nodes().all(|nodes| nodes.len() == 3 && members.is_safe(nodes)));
+        assert!(nodes().any(|nodes| !members.pods().hold_together(nodes)));
     }
 
     #[test]
@@ -153,6 +199,20 @@ mod tests {
         );
         assert!(cell.children().all(|child| placement.nodes(child) == Some(&nodes)));
         assert_eq!(placement.nodes(Cell::new(2, 8).unwrap()), None);
+    }
+
+    #[test]
+    fn a_load_spreads_over_a_cell_of_which_another_saw_only_the_edge() {
+        let (members, mut tiling) = (Members::in_racks(&[4, 4, 4]), Tiling::default());
+        let (cell, mut placement) = (Cell::new(2, 7).unwrap(), Placement::default());
+        let mut place = |cells| placement.place(cells, Epoch(0), &mut tiling, &members);
+        place(vec![(cell, 1000)]);
+        let vacated = place(cell.children().skip(1).map(|child| (child, 20 << 20)).collect());
+        let grandchildren = cell.children().skip(1).flat_map(Cell::children);
+        assert!(place(grandchildren.map(|of| (of, 15 << 20)).collect()).is_empty());
+        let nodes = Vec::from_iter(cell.children().map(|child| placement.nodes(child).unwrap()));
+        assert_eq!(vacated, nodes[0].iter().copied().collect());
+        assert_eq!(nodes.into_iter().flatten().collect::<BTreeSet<_>>().len(), 12);
     }
 
     #[test]

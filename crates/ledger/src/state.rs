@@ -9,8 +9,9 @@ use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{ClusterId, Epoch, SegmentId};
 
 use crate::{
-    Calendar, Catalog, Catalogs, Change, Commit, Contents, Decision, Entry, Holders, Members, Move,
-    NodeId, Origin, Placement, Position, Replacement, Segment, Status, Target, Version, conflict,
+    Arrival, Calendar, Catalog, Catalogs, Change, Commit, Contents, Decision, Entry, Holders,
+    Members, Move, NodeId, Origin, Part, Placement, Position, Replacement, Segment, Status, Target,
+    Tonight, Version, conflict,
 };
 
 /// Everything in the log up to a position. Cloning is cheap, and any older snapshot is a filter.
@@ -32,6 +33,8 @@ pub struct State {
     pub calendar: Calendar,
     /// Who the steward is.
     pub term: Term,
+    /// The latest batches, for whoever watches them come.
+    pub tonight: Tonight,
     /// The back-up that the catalogs began as, if any.
     pub(crate) restored_from: Option<Origin>,
     /// Copies that no new query reads, but that one which began by then may still be reading.
@@ -72,6 +75,25 @@ impl State {
         self.change(change.clone(), as_of).map(|_| self)
     }
 
+    /// Refuses an attempt at a batch whose catalog was dropped, or whose load given up, after `as_of`.
+    ///
+    /// The refusal is a verdict on all attempts at the batch if none can have committed before the
+    /// drop. A sender in doubt could not otherwise go on.
+    pub fn check_attempt(
+        &self,
+        name: &str,
+        key: &str,
+        part: Option<Part>,
+        as_of: Version,
+    ) -> Result<()> {
+        self.catalogs.check_not_dropped(name, as_of).map_err(|refusal| {
+            let is_remembered = part.is_none() && self.calendar.horizon <= as_of;
+            let is_verdict = is_remembered && !self.catalogs.has_taken(name, key, as_of);
+            if is_verdict { Error::outdated(refusal) } else { refusal }
+        })?;
+        self.catalogs.check_not_given_up(name, key, as_of)
+    }
+
     /// About how many rows of all catalogs are at home in `cell`.
     pub fn estimate_rows(&self, cell: Cell) -> u64 {
         self.catalogs.iter().map(|catalog| catalog.estimate_rows(cell)).sum()
@@ -81,9 +103,14 @@ impl State {
     ///
     /// A node keeps what it has confirmed on any of its disks, for an earlier one may come back.
     pub fn kept(&self) -> impl Iterator<Item = (NodeId, SegmentId)> {
+        self.kept_segments().flat_map(|(id, holders)| holders.iter().map(move |of| (of.node, id)))
+    }
+
+    /// The same, a segment at a time.
+    pub fn kept_segments(&self) -> impl Iterator<Item = (SegmentId, &Holders)> {
         let live = self.catalogs.segments().map(|(_, segment)| (segment.id, &segment.holders));
         let retired = self.retired.iter().map(|(_, id, holders)| (*id, holders));
-        live.chain(retired).flat_map(|(id, holders)| holders.iter().map(move |of| (of.node, id)))
+        live.chain(retired)
     }
 
     /// Whether `node` is draining and holds nothing, nor can have been given any batch in flight.
@@ -107,12 +134,19 @@ impl State {
             Entry::Found(cluster) => self.cluster = self.cluster.or(Some(cluster)),
             Entry::Join(members) => Arc::make_mut(&mut self.members).join(members),
             Entry::Place(cells) => {
-                self.placement.place(cells, self.calendar.now, &mut self.tiling, &self.members);
+                let Self { placement, calendar, tiling, members, .. } = self;
+                let vacated = placement.place(cells, calendar.now, tiling, members);
+                if !vacated.is_empty() {
+                    Arc::make_mut(members).note_open(vacated.iter(), calendar.now);
+                }
             }
             Entry::Commit(commit) => return self.commit(commit),
             Entry::Change(change, as_of) => return self.change(change, as_of),
             Entry::Restore(contents, epoch) => return self.restore(contents, epoch),
             Entry::Hold(since) => self.calendar.hold(since),
+            Entry::Waits(waits) => {
+                waits.into_iter().for_each(|(version, wait)| self.tonight.note_wait(version, wait));
+            }
             Entry::Claim(name, seen) if seen == self.term => {
                 let number = seen.number + 1;
                 self.term = Term { number, steward: Some(name), last_heard: position };
@@ -127,7 +161,7 @@ impl State {
 
     fn commit(&mut self, commit: Commit) -> Result<Version> {
         let Commit { catalog, key, part, segments, as_of, .. } = &commit;
-        self.catalogs.check_not_dropped(catalog, *as_of)?;
+        self.check_attempt(catalog, key, *part, *as_of)?;
         match self.catalogs.earlier(catalog, key, *part)? {
             Some((version, fingerprint)) if fingerprint == commit.fingerprint => {
                 return Ok(version);
@@ -138,7 +172,12 @@ impl State {
         self.check_safe(segments)?;
         let is_saved = matches!(&commit.target, Target::Like(layout) if layout.is_saved());
         let cells: Vec<Cell> = segments.iter().filter(|_| !is_saved).map(|of| of.cell).collect();
+        let name = (part.is_none() && !is_saved).then(|| (catalog.clone(), key.clone()));
+        let (rows, at) = (commit.fingerprint.rows, self.calendar.now);
         let version = self.catalogs.commit(commit)?;
+        if let Some((catalog, key)) = name {
+            self.tonight.arrive(Arrival { version, catalog, key, rows, at, wait: None });
+        }
         cells.into_iter().for_each(|cell| self.tiling.refine_to(cell));
         Ok(version)
     }
@@ -197,6 +236,7 @@ impl State {
                 let fence = self.calendar.fence;
                 let unneeded = self.retired.iter().take_while(|(since, ..)| *since < fence).count();
                 self.retired = self.retired.skip(unneeded);
+                self.tonight.age(self.calendar.now);
                 self.expire(horizon);
             }
             Decision::Move(epoch, moves) => {

@@ -8,7 +8,7 @@ use arrow::datatypes::Schema;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
     Beat, Change, Commit, Decision, Entry, Fingerprint, Holder, Holders, Layout, Member, Move,
-    NodeId, Position, Replacement, Segment, State, Status, Target, Version, Versions,
+    NodeId, Part, Position, Replacement, Segment, State, Status, Target, Version, Versions,
 };
 use skyweave_sky::{Cell, Radius};
 use skyweave_store::{DiskId, Epoch, SegmentId, StagingId};
@@ -48,7 +48,7 @@ impl Cluster {
             part: None,
             as_of: self.0.version(),
             target: Target::Like(Arc::new(layout)),
-            fingerprint: Fingerprint { rows: 1, hash: 7 },
+            fingerprint: Fingerprint { rows: 1, hash: 7, ..Fingerprint::default() },
             epoch: self.0.calendar.now,
             segments: vec![segment(&[0, 1, 2])],
             matches: Vec::new(),
@@ -140,6 +140,92 @@ fn a_late_attempt_neither_revives_a_dropped_catalog_nor_drops_its_successor() {
 }
 
 #[test]
+fn a_drop_is_a_verdict_on_attempts_at_a_key_only_if_none_can_have_got_in_before_it() {
+    let mut cluster = Cluster::new();
+    cluster.commit("a");
+    cluster.commit("b");
+    cluster.apply(Entry::Change(Change::Drop("stars".into()), Version(2))).unwrap();
+    let is_verdict = |cluster: &Cluster, key| {
+        cluster.0.check_attempt("stars", key, None, Version(1)).unwrap_err().is_outdated()
+    };
+    assert_eq!(["a", "b", "c"].map(|key| is_verdict(&cluster, key)), [true, false, true]);
+    let part = Some(Part { index: 0, count: 2 });
+    let refusal = cluster.0.check_attempt("stars", "c", part, Version(1)).unwrap_err();
+    assert!(!refusal.is_outdated(), "a load that was dropped leaves no trace of its parts");
+    cluster.apply(Entry::Change(Change::Expire(Version(3)), Version(3))).unwrap();
+    assert!(!is_verdict(&cluster, "b"), "though the catalog is forgotten");
+}
+
+#[test]
+fn a_late_repeat_of_an_earlier_drop_lets_no_attempt_past_a_later_one() {
+    let mut cluster = Cluster::new();
+    let drop = |as_of| Entry::Change(Change::Drop("stars".into()), Version(as_of));
+    cluster.commit("a");
+    cluster.apply(drop(1)).unwrap();
+    let late_commit = Entry::Commit(cluster.staged("b"));
+    cluster.commit("b");
+    assert_eq!([3, 1].map(|as_of| cluster.apply(drop(as_of))), [Ok(Version(4)), Ok(Version(2))]);
+    assert!(cluster.apply(late_commit).is_err());
+}
+
+#[test]
+fn a_batch_that_was_cut_for_a_dropped_catalog_does_not_join_its_successor() {
+    let mut cluster = Cluster::new();
+    cluster.commit("a");
+    cluster.apply(Entry::Change(Change::Drop("stars".into()), Version(1))).unwrap();
+    cluster.commit("a");
+    let is_taken = [1, 3].map(|created| {
+        let target = Target::Existing(Version(created));
+        cluster.apply(Entry::Commit(Commit { target, ..cluster.staged("b") })).is_ok()
+    });
+    assert_eq!(is_taken, [false, true]);
+}
+
+#[test]
+fn an_attempt_is_outdated_by_a_catalog_to_match_that_its_sender_cannot_have_known() {
+    let mut cluster = Cluster::new();
+    let matches = vec![("stars".into(), Radius::ZERO)];
+    let visit = Commit { catalog: "visits".into(), matches, ..cluster.staged("visit") };
+    assert!(matches!(cluster.apply(Entry::Commit(visit.clone())), Err(Error::NotFound(_))));
+    cluster.commit("a");
+    assert!(cluster.apply(Entry::Commit(visit.clone())).unwrap_err().is_outdated());
+    assert_eq!(cluster.apply(Entry::Commit(Commit { as_of: Version(1), ..visit })), Ok(Version(2)));
+}
+
+#[test]
+fn batches_that_are_retracted_in_a_row_are_one_stretch_but_only_from_then_on() {
+    let mut cluster = Cluster::new();
+    for key in ["f", "e", "d", "c", "b", "a"] {
+        cluster.commit(key);
+    }
+    for key in ["e", "c", "a", "d"] {
+        let retract = Change::Retract { catalog: "stars".into(), key: key.into() };
+        cluster.apply(Entry::Change(retract, Version(6))).unwrap();
+    }
+    let stretches = |at, oldest, newest| {
+        let snapshot = cluster.0.catalogs.get("stars").unwrap().at(Version(at));
+        let among = Versions { oldest: Version(oldest), newest: Version(newest) };
+        Vec::from_iter(snapshot.retracted_among(among).iter().map(|of| (of.oldest.0, of.newest.0)))
+    };
+    assert_eq!(stretches(9, 1, 6), [(2, 2), (4, 4), (6, 6)]);
+    assert_eq!(stretches(10, 1, 6), [(2, 4), (6, 6)]);
+    assert_eq!([stretches(10, 4, 5), stretches(10, 5, 5)], [vec![(2, 4)], vec![]]);
+}
+
+#[test]
+fn a_late_retraction_or_drop_spares_the_batches_and_loads_that_came_after_it() {
+    let mut cluster = Cluster::new();
+    cluster.commit("a");
+    cluster.commit("b");
+    let part = Some(Part { index: 0, count: 2 });
+    cluster.apply(Entry::Commit(Commit { part, ..cluster.staged("load") })).unwrap();
+    let retract = Change::Retract { catalog: "stars".into(), key: "b".into() };
+    assert!(matches!(cluster.apply(Entry::Change(retract, Version(1))), Err(Error::NotFound(_))));
+    cluster.apply(Entry::Change(Change::Drop("stars".into()), Version(2))).unwrap();
+    assert!(cluster.0.catalogs.load("stars", "load").is_some());
+}
+
+#[test]
 fn a_drop_that_is_sent_again_succeeds_though_the_catalog_is_forgotten() {
     let mut cluster = Cluster::new();
     cluster.commit("a");
@@ -208,11 +294,58 @@ fn a_draining_node_leaves_only_when_it_holds_nothing() {
     let mut cluster = Cluster::new();
     cluster.apply(Entry::Change(Change::Drain("0".into()), Version(0))).unwrap();
     let segment = cluster.commit("a");
+    cluster.pass_a_lease();
     cluster.decide(Decision::Release(NodeId(0))).unwrap();
     assert_eq!(cluster.0.members.status(NodeId(0)), Status::Draining);
-    cluster.decide(Decision::Move(Epoch(0), moving(&segment, &[3], &[0]))).unwrap();
+    cluster.decide(Decision::Move(cluster.0.calendar.now, moving(&segment, &[3], &[0]))).unwrap();
     cluster.pass_a_lease();
     cluster.decide(Decision::Release(NodeId(0))).unwrap();
     assert_eq!(cluster.0.members.status(NodeId(0)), Status::Left);
     assert!(cluster.apply(Entry::Commit(cluster.staged("b"))).is_err());
+}
+
+#[test]
+fn a_draining_node_stays_while_a_cell_is_placed_on_it() {
+    let (mut cluster, cell) = (Cluster::new(), Cell::new(0, 0).unwrap());
+    cluster.apply(Entry::Place(vec![(cell, 50)])).unwrap();
+    let node = cluster.0.placement.nodes(cell).unwrap()[0];
+    cluster.apply(Entry::Change(Change::Drain(node.0.to_string()), Version(0))).unwrap();
+    cluster.pass_a_lease();
+    assert!(!cluster.0.may_release(node));
+}
+
+#[test]
+fn a_save_that_was_refused_the_name_of_a_load_cannot_land_when_the_load_is_given_up() {
+    let mut cluster = Cluster::new();
+    let part = Some(Part { index: 0, count: 2 });
+    let as_of = cluster.apply(Entry::Commit(Commit { part, ..cluster.staged("load") })).unwrap();
+    let target = Target::Like(Arc::new(Layout::saved(Arc::new(Schema::empty()))));
+    let save = Commit { target, ..cluster.staged("save") };
+    assert!(matches!(cluster.apply(Entry::Commit(save.clone())), Err(Error::Conflict(_))));
+    let retract = Change::Retract { catalog: "stars".into(), key: "load".into() };
+    let as_of = cluster.apply(Entry::Change(retract, as_of)).unwrap();
+    assert!(matches!(cluster.apply(Entry::Commit(save.clone())), Err(Error::Conflict(_))));
+    cluster.apply(Entry::Commit(Commit { as_of, ..save })).unwrap();
+}
+
+#[test]
+fn a_part_from_before_a_load_was_given_up_neither_reopens_it_nor_joins_the_next() {
+    let mut cluster = Cluster::new();
+    let part = |cluster: &Cluster, key, index| {
+        Entry::Commit(Commit { part: Some(Part { index, count: 2 }), ..cluster.staged(key) })
+    };
+    let (lingering, unrelated) =
+        ([0, 1].map(|index| part(&cluster, "load", index)), part(&cluster, "other", 0));
+    let as_of = cluster.apply(lingering[0].clone()).unwrap();
+    let retract = Change::Retract { catalog: "stars".into(), key: "load".into() };
+    cluster.apply(Entry::Change(retract, as_of)).unwrap();
+    let refusals = lingering.clone().map(|part| cluster.apply(part));
+    assert!(cluster.0.catalogs.get("stars").is_none(), "the retracted rows are visible");
+    assert!(matches!(refusals, [Err(Error::Unavailable(_)), Err(Error::Unavailable(_))]));
+    cluster.apply(unrelated).unwrap();
+
+    cluster.apply(part(&cluster, "load", 0)).unwrap();
+    assert!(matches!(cluster.apply(lingering[1].clone()), Err(Error::Unavailable(_))));
+    cluster.apply(part(&cluster, "load", 1)).unwrap();
+    assert!(cluster.0.catalogs.get("stars").is_some());
 }

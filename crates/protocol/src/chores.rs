@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use skyweave_sky::Cell;
-use skyweave_store::{DiskId, Epoch, SegmentId, Usage};
+use skyweave_store::{DiskId, Epoch, SegmentId, StagingId, Usage};
 
 use crate::Addresses;
 
@@ -30,6 +30,8 @@ pub struct Errand<Item> {
     pub items: Vec<Item>,
     /// Where the holders of the segments to read are.
     pub addresses: Addresses,
+    /// Whether so much is waiting for this node that it should not rest, nor give way to queries.
+    pub is_pressing: bool,
 }
 
 /// A segment that a node has made.
@@ -55,5 +57,42 @@ pub struct Sweep {
     /// Whatever was written before this is garbage,
     pub fence: Epoch,
     /// unless it is one of these.
-    pub kept: Vec<SegmentId>,
+    pub kept: SegmentList,
+}
+
+/// The names of many segments. Those of one staging that come together take a byte or two each.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SegmentList(Vec<(StagingId, Vec<u32>)>);
+
+impl SegmentList {
+    /// Adds one at the end.
+    pub fn push(&mut self, SegmentId { staging, number }: SegmentId) {
+        match self.0.last_mut() {
+            Some((last, numbers)) if *last == staging => numbers.push(number),
+            _ => self.0.push((staging, vec![number])),
+        }
+    }
+
+    /// All of them, as they were added.
+    pub fn iter(&self) -> impl Iterator<Item = SegmentId> {
+        self.0.iter().flat_map(|(staging, numbers)| numbers.iter().map(|&at| staging.segment(at)))
+    }
+
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        self.0.iter().map(|(_, numbers)| numbers.len()).sum()
+    }
+
+    /// About how large the list is on the wire.
+    pub fn bytes(&self) -> usize {
+        18 * self.0.len() + 2 * self.count()
+    }
+}
+
+impl FromIterator<SegmentId> for SegmentList {
+    fn from_iter<I: IntoIterator<Item = SegmentId>>(segments: I) -> Self {
+        let mut list = Self::default();
+        segments.into_iter().for_each(|segment| list.push(segment));
+        list
+    }
 }

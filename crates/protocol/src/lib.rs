@@ -5,22 +5,31 @@
 
 mod backup;
 mod chores;
+mod direct;
 mod health;
+mod hedge;
 mod node;
 mod peer;
 mod priority;
 mod running;
+mod seal;
 mod service;
 mod timings;
 mod user;
 
 pub use backup::{SegmentRows, Shipment};
-pub use chores::{Errand, Made, Stock, Sweep};
+pub use chores::{Errand, Made, SegmentList, Stock, Sweep};
+pub use direct::{
+    Access, Brief, Chart, Delivered, Delivery, Handover, Order, Outline, Remainder, Route, Stop,
+    Visit, Voucher,
+};
 pub use health::{Health, Metrics, NodeHealth};
+pub use hedge::Hedge;
 pub use node::{Addresses, Connect, Destination, Greeting, Hello, Node, Stage, Wanted, Work};
 pub use peer::{Patience, Peer, Ping, race};
 pub use priority::Priority;
 pub use running::Running;
+pub use seal::{Seal, Sealable, Sealed};
 pub use service::{
     CatalogSummary, Heading, Ingest, MOST_ROWS_OF_A_VISIT, Matches, Prepared, Receipt, Reply, Rows,
     Run, Save, Service, Want,

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use async_trait::async_trait;
@@ -10,15 +11,28 @@ use skyweave_batch::Recipe;
 use skyweave_error::Result;
 use skyweave_ledger::{NodeId, Position, Segment};
 use skyweave_query::{Piece, Task, Unit};
-use skyweave_store::{ClusterId, DiskId, Epoch, SegmentId, StagingId};
+use skyweave_store::{ClusterId, DiskId, Epoch, SegmentId, StagingId, Usage};
 
-use crate::{Errand, Made, Ping, Stock, Sweep, User};
+use crate::{Delivered, Delivery, Errand, Made, Ping, SegmentList, Stock, Sweep, User};
 
 /// A node, near or far. It knows nothing of the ledger or of other nodes but what a call tells it.
 #[async_trait]
 pub trait Node: Ping {
     /// Asks who the node is. It refuses if its disk belongs to another cluster or another node.
     async fn greet(&self, hello: Hello) -> Result<Greeting>;
+
+    /// Whether every connection to it stands, as greetings see to. If not, it may have restarted.
+    fn is_linked(&self) -> bool {
+        true
+    }
+
+    /// Opens every link that a visit would use, so that none has to wait for that.
+    async fn warm(&self) -> Result<()> {
+        self.ping().await
+    }
+
+    /// Carries out an order of the [direct route](crate::Chart), for a sender or another node.
+    async fn deliver(&self, delivery: Delivery) -> Result<Delivered>;
 
     /// Stores segments, so that they survive a loss of power.
     async fn stage(&self, stage: Stage) -> Result<()>;
@@ -33,14 +47,14 @@ pub trait Node: Ping {
     /// Columns of a segment on this node's disk.
     async fn read(&self, wanted: Wanted) -> Result<Vec<ArrayRef>>;
 
-    /// Every column of each of these segments that is on this node's disk and sound.
-    async fn read_all(&self, segments: Vec<SegmentId>) -> Result<Vec<Option<Vec<ArrayRef>>>>;
+    /// The same for each of several segments that is on this node's disk and sound.
+    async fn read_all(&self, segments: Vec<Wanted>) -> Result<Vec<Option<Vec<ArrayRef>>>>;
 
     /// For each segment, whether those columns are on this node's disk and sound right now.
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>>;
 
     /// How the node's disk is, given the segments that should be on it.
-    async fn take_stock(&self, expected: Vec<SegmentId>) -> Result<Stock>;
+    async fn take_stock(&self, expected: SegmentList) -> Result<Stock>;
 
     /// Fetches whole segments from their holders, and says which of them it now has durably.
     async fn copy(&self, errand: Errand<Segment>) -> Result<Vec<bool>>;
@@ -68,6 +82,8 @@ pub struct Hello {
     pub cluster: ClusterId,
     /// A position that its ledger has reached.
     pub position: Position,
+    /// Nothing that began before this can be committed any more.
+    pub fence: Epoch,
 }
 
 /// Who a node is.
@@ -83,6 +99,8 @@ pub struct Greeting {
     pub incarnation: u64,
     /// The highest position that it has ever been told of.
     pub highest_position: Position,
+    /// How full its disk was a few seconds ago at most.
+    pub usage: Usage,
 }
 
 /// Segments to store.
@@ -113,6 +131,8 @@ pub struct Work {
     pub user: User,
     /// Which of that user's queries it is for.
     pub job: u64,
+    /// About how long one core would take over the whole of that query. Short ones go first.
+    pub expected_time: Duration,
     /// Where to store the piece, if the answer is being saved.
     pub destination: Option<Destination>,
 }

@@ -42,8 +42,18 @@ impl Patience {
         while_busy: Duration::ZERO,
     };
 
+    /// For a call of a visit that is small, so that making it twice costs next to nothing.
+    pub const SHORT: Self = Self { silence: Duration::from_millis(200), ..Self::BRIEF };
+
     /// For a bulk load. It makes its peers slow to answer, and sending it twice makes them slower.
     pub const LONG: Self = Self { silence: Duration::from_secs(4), ..Self::BRIEF };
+
+    /// The same, for a call that has `bytes` to store. A node that answers pings is slow only after
+    /// a second, and two more for each megabyte: during a bulk load, many share its link.
+    #[must_use]
+    pub fn storing(self, bytes: u64) -> Self {
+        Self { at_most: Duration::from_secs(1) + Duration::from_micros(2 * bytes), ..self }
+    }
 }
 
 /// Something that can be asked whether it is there.
@@ -85,6 +95,11 @@ impl<Far: Ping + ?Sized> Peer<Far> {
     /// Whether it has been silent for longer than `patience` allows, and has not answered since.
     pub fn is_suspect(&self, patience: Patience) -> bool {
         Duration::from_millis(self.silence_ms.load(Relaxed)) >= patience.silence
+    }
+
+    /// Where it is.
+    pub fn address(&self) -> &str {
+        &self.address
     }
 
     /// How many of our calls it is working on.
@@ -166,6 +181,18 @@ impl<Far: Ping + ?Sized> Peer<Far> {
         }
     }
 
+    /// Pings it in the background, and suspects it unless it answers something within `patience`.
+    pub(crate) fn follow_up(self: &Arc<Self>, patience: Patience) {
+        let (peer, replies) = (self.clone(), self.replies.load(Relaxed));
+        self.probe();
+        tokio::spawn(async move {
+            sleep(patience.silence).await;
+            if peer.replies.load(Relaxed) == replies {
+                peer.note_silence(patience.silence);
+            }
+        });
+    }
+
     fn note_reply(&self) {
         self.replies.fetch_add(1, Relaxed);
         if self.silence_ms.swap(0, Relaxed) > 0 {
@@ -206,6 +233,20 @@ pub async fn race<Far: Ping + ?Sized, T, Call: Future<Output = Result<T>>>(
     patience: Patience,
     call: impl Fn(Arc<Peer<Far>>) -> Call,
 ) -> Result<T> {
+    race_until(peers, |peer| async move { peer.overdue(patience).await }, call).await
+}
+
+/// The same, where a call is overdue once `overdue` of its peer has ended.
+pub(crate) async fn race_until<
+    Far: Ping + ?Sized,
+    T,
+    Call: Future<Output = Result<T>>,
+    Overdue: Future<Output = ()>,
+>(
+    peers: Vec<Arc<Peer<Far>>>,
+    overdue: impl Fn(Arc<Peer<Far>>) -> Overdue,
+    call: impl Fn(Arc<Peer<Far>>) -> Call,
+) -> Result<T> {
     let mut untried = peers.iter();
     let mut running = FuturesUnordered::new();
     let mut failure = None;
@@ -218,7 +259,7 @@ pub async fn race<Far: Ping + ?Sized, T, Call: Future<Output = Result<T>>>(
         }
         let overdue = async {
             match newest {
-                Some(peer) if untried.len() > 0 => peer.overdue(patience).await,
+                Some(peer) if untried.len() > 0 => overdue(peer.clone()).await,
                 _ => std::future::pending().await,
             }
         };

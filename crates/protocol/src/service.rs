@@ -16,7 +16,10 @@ use skyweave_query::Question;
 use skyweave_sky::{EVERY_KEY, Key, Radius};
 use skyweave_store::SegmentId;
 
-use crate::{Health, Metrics, Ping, Running, Shipment, Timings, User};
+use crate::{
+    Chart, Handover, Health, Metrics, Outline, Ping, Remainder, Route, Running, Shipment, Timings,
+    User,
+};
 
 /// A batch with more rows than this is a bulk load, for which throughput matters and waits do not.
 pub const MOST_ROWS_OF_A_VISIT: u64 = 1_000_000;
@@ -27,6 +30,15 @@ pub trait Service: Ping {
     /// Stores a batch atomically, durably and once for its key, and matches it.
     async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Receipt>;
 
+    /// What it takes to send the visits of `catalog` straight to the nodes, if that is allowed.
+    async fn chart(self: Arc<Self>, catalog: String) -> Result<Option<Chart>>;
+
+    /// Where each part of such a visit is to go. This changes nothing.
+    async fn route(self: Arc<Self>, outline: Outline) -> Result<Route>;
+
+    /// Commits a visit that has gone there, once for its key, as [`Service::ingest`] would.
+    async fn hand_over(self: Arc<Self>, handover: Handover) -> Result<Remainder>;
+
     /// The receipt of the batch that has `key`, if it has been committed so far.
     async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>>;
 
@@ -35,6 +47,9 @@ pub trait Service: Ping {
 
     /// The latest version.
     async fn version(self: Arc<Self>) -> Result<Version>;
+
+    /// The latest version, or the error that making `change` there would give. This changes nothing.
+    async fn rehearse(self: Arc<Self>, change: Change) -> Result<Version>;
 
     /// Changes what there was at version `as_of`, and gives the first version that shows it.
     async fn change(self: Arc<Self>, change: Change, as_of: Version) -> Result<Version>;
@@ -111,6 +126,8 @@ pub struct Ingest {
     pub part: Option<Part>,
     /// Any version that the sender knows of. If the catalog was dropped since, this is refused.
     pub as_of: Version,
+    /// How long its sender has been at it already. This is only ever shown.
+    pub waited: Duration,
 }
 
 /// Proof that a batch is stored, with its matches.
@@ -128,7 +145,7 @@ pub struct Receipt {
     pub matches: Vec<Matches>,
     /// Whether its version has expired, so that it has no matches any more.
     pub has_expired: bool,
-    /// Where the gateway's time went.
+    /// Where the time went, on the gateway and on the direct route.
     pub timings: Timings,
 }
 
@@ -152,6 +169,8 @@ pub struct CatalogSummary {
     pub name: String,
     /// Its columns and margin.
     pub layout: Arc<Layout>,
+    /// The first version that has it.
+    pub created: Version,
     /// The version of its newest batch.
     pub version: Version,
     /// How many batches it has, besides those that were retracted.

@@ -35,7 +35,12 @@ impl Stopwatch {
         self.timings.0.push((phase.to_owned(), self.phase_began - began));
     }
 
-    /// The phases that have ended, which are also added to the histogram called `metric`.
+    /// The phases that have ended.
+    pub fn stop(self) -> Timings {
+        self.timings
+    }
+
+    /// The same, and they are added to the histogram called `metric`.
     pub fn finish(self, metric: &'static str) -> Timings {
         for (phase, took) in &self.timings.0 {
             metrics::histogram!(metric, "phase" => phase.clone()).record(*took);

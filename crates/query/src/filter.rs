@@ -33,7 +33,7 @@ pub(crate) struct Filter {
     /// As the caller wrote it, unless it is part of a statement.
     sql: Option<String>,
     schema: SchemaRef,
-    test: Arc<dyn PhysicalExpr>,
+    pub(crate) test: Arc<dyn PhysicalExpr>,
 }
 
 impl Filter {

@@ -7,10 +7,12 @@
 
 mod answer;
 mod backlog;
+mod effort;
 mod failure;
 mod filter;
 mod functions;
 mod grammar;
+mod ids;
 mod numbers;
 mod pace;
 mod plan;
@@ -23,7 +25,8 @@ mod task;
 mod unit;
 
 pub use answer::PIECE_BYTES;
-pub use backlog::{Backlog, Share};
+pub use backlog::{Assignment, Backlog};
+pub use effort::Efforts;
 pub use failure::{broke, carry, explain};
 pub use functions::{Positions, SkyFunction};
 pub use numbers::{NumberFunction, as_written, comparable, exactly};
@@ -32,7 +35,7 @@ pub use plan::Plan;
 pub use portion::Portion;
 pub use pushdown::{Pushdown, Stage, Test, relabel};
 pub use query::{Condition, Find, Join, Keep, Query, Side, Source};
-pub use question::{Question, Statement};
+pub use question::{Language, Question, Statement};
 pub use schedule::schedule;
 pub use task::{Binding, Output, Task};
-pub use unit::{Piece, Segments, Shown, Slice, Unit};
+pub use unit::{Piece, Segments, Shown, Slice, Unit, slices_of, units_in_a_turn};

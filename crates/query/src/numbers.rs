@@ -1,7 +1,8 @@
 //! Arithmetic that does not wrap round, and floats that compare as they do in PostgreSQL.
 //!
 //! Arrow orders floats by their bits: a NaN whose sign is set, as that of 0/0 is, comes before every
-//! number, and -0.0 before 0.0. So a float that is to be compared is first made canonical.
+//! number, and -0.0 before 0.0. So a float that is to be compared is first made canonical. So is an
+//! interval, for Arrow puts one day above any number of hours.
 
 use std::sync::{Arc, LazyLock};
 
@@ -10,9 +11,10 @@ use arrow::compute::kernels::numeric::{add, mul, sub};
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Field, FieldRef, Float16Type, Float32Type, Float64Type,
-    Int64Type, UInt64Type,
+    Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, UInt64Type,
 };
 use arrow::error::ArrowError;
+use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use datafusion::common::{DFSchema, Result, ScalarValue, internal_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
@@ -27,7 +29,8 @@ use crate::carry;
 /// A function that is put into plans, and that no statement can name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum NumberFunction {
-    /// The same float, but with one NaN, which is above every number, and one zero.
+    /// The same float, but with one NaN, which is above every number, and one zero. An
+    /// interval comes to whole days and a rest, with 30 days to a month.
     Canonical,
     /// An integer for a canonical float, such that the two are in the same order.
     Ordinal,
@@ -75,14 +78,14 @@ impl NumberFunction {
     }
 }
 
-/// `value`, made canonical if it is a float that may not be.
+/// `value`, made canonical if it is a float or an interval that may not be.
 pub fn comparable(value: Expr, schema: &DFSchema) -> Result<Expr> {
     let is_canonical = match &value {
         Expr::Literal(ScalarValue::Float64(number), _) => number.is_none_or(is_canonical),
         Expr::Literal(ScalarValue::Float32(number), _) => number.is_none_or(is_canonical),
         _ => !std::ptr::eq(as_written(&value), &value),
     };
-    if is_canonical || !is_float(&value.get_type(schema)?) {
+    if is_canonical || !has_canonical_form(&value.get_type(schema)?) {
         return Ok(value);
     }
     Ok(NumberFunction::Canonical.call([value]))
@@ -157,8 +160,11 @@ fn is_integer(value: &Expr, schema: &DFSchema) -> Result<bool> {
         || value.get_type(schema)?.is_integer())
 }
 
-fn is_float(of: &DataType) -> bool {
-    of.is_floating() || matches!(of, DataType::Dictionary(_, values) if values.is_floating())
+fn has_canonical_form(of: &DataType) -> bool {
+    match of {
+        DataType::Dictionary(_, values) => has_canonical_form(values),
+        _ => of.is_floating() || *of == DataType::Interval(IntervalUnit::MonthDayNano),
+    }
 }
 
 /// No NaN is taken to be, which spares looking at its bits.
@@ -184,12 +190,24 @@ fn canonical(values: &ArrayRef) -> ArrayRef {
         DataType::Float16 => {
             of::<Float16Type>(values, <Float16Type as ArrowPrimitiveType>::Native::NAN)
         }
+        DataType::Interval(IntervalUnit::MonthDayNano) => {
+            let intervals = values.as_primitive::<IntervalMonthDayNanoType>();
+            Arc::new(intervals.unary::<_, IntervalMonthDayNanoType>(in_days))
+        }
         DataType::Dictionary(..) => {
             let dictionary = values.as_any_dictionary();
             dictionary.with_values(canonical(dictionary.values()))
         }
         _ => values.clone(),
     }
+}
+
+fn in_days(
+    IntervalMonthDayNano { months, days, nanoseconds }: IntervalMonthDayNano,
+) -> IntervalMonthDayNano {
+    let carried = nanoseconds.div_euclid(NANOSECONDS_IN_DAY) as i32;
+    let days = months.saturating_mul(30).saturating_add(days).saturating_add(carried);
+    IntervalMonthDayNano::new(0, days, nanoseconds.rem_euclid(NANOSECONDS_IN_DAY))
 }
 
 /// Reverses the order of the negative numbers, and so is its own inverse.

@@ -27,15 +27,27 @@ pub struct Plan {
 impl Plan {
     /// The cells that may have left rows in the region.
     pub fn cells(&self) -> Vec<Cell> {
+        self.cells_but(|_| false)
+    }
+
+    /// The same, without those in any cell that `is_left_out`.
+    pub fn cells_but(&self, is_left_out: impl Fn(Cell) -> bool) -> Vec<Cell> {
+        self.each_cell(is_left_out).collect()
+    }
+
+    pub(crate) fn each_cell(
+        &self,
+        is_left_out: impl Fn(Cell) -> bool,
+    ) -> impl Iterator<Item = Cell> {
         let region = self.task.binding().query.region.as_ref();
-        let is_wanted = |cell| {
-            region.is_none_or(|region| region.overlap(cell) != Overlap::None)
+        let is_wanted = move |cell| {
+            !is_left_out(cell)
+                && region.is_none_or(|region| region.overlap(cell) != Overlap::None)
                 && self.sources[Side::Left as usize].segments.overlapping(cell).next().is_some()
         };
         self.tiling
             .cells(is_wanted)
-            .filter(|&cell| region.is_none_or(|region| region.may_touch(cell)))
-            .collect()
+            .filter(move |&cell| region.is_none_or(|region| region.may_touch(cell)))
     }
 
     /// The units of `cell` in bundles, so that the many small ones of a night share a request.
@@ -43,7 +55,8 @@ impl Plan {
         let mut bundles: Vec<Vec<Unit>> = Vec::new();
         let mut room = 0;
         for unit in self.units(cell) {
-            let size = unit.left.rows.len() + ROWS_PER_SLICE * unit.slices().count();
+            let size =
+                unit.left.rows.len() + ROWS_PER_SLICE * (1 + unit.right.len() + unit.rivals.len());
             match bundles.last_mut() {
                 Some(bundle) if size <= room => bundle.push(unit),
                 _ => {
@@ -74,6 +87,7 @@ impl Plan {
                 _ => &[false],
             };
         }
+        let (right, rivals) = (Arc::<[_]>::from(right), Arc::<[_]>::from(rivals));
         let unit = |left: &Slice, is_for_unmatched| Unit {
             left: left.clone(),
             right: right.clone(),
@@ -85,8 +99,8 @@ impl Plan {
 
     /// The segments that may have left rows at home in `cell`. A saved result's are points in it.
     pub(crate) fn left_segments(&self, cell: Cell) -> impl Iterator<Item = &Segment> {
-        let overlapping = self.sources[Side::Left as usize].segments.overlapping(cell);
-        overlapping.filter(|segment| segment.home_rows > 0)
+        let left = &self.sources[Side::Left as usize];
+        left.segments.overlapping(cell).filter(|of| of.home_rows > 0 && left.may_show(of))
     }
 
     /// Slices that hold every row of a side within `distance` of `cell`, and no row twice.
@@ -117,14 +131,14 @@ impl Plan {
         let snapshot = &self.sources[side as usize];
         let slice = |segment: &Segment| {
             let versions = snapshot.versions.shared_with(segment.versions)?;
-            let retracted =
-                snapshot.retracted.iter().filter(|&&version| versions.contains(version));
-            let shown = Shown { versions, retracted: retracted.copied().collect() };
-            let is_whole = versions == segment.versions && shown.retracted.is_empty();
-            (versions.is_mixed() || shown.retracted.is_empty()).then(|| Slice {
+            let retracted = snapshot.retracted_among(versions);
+            let is_whole = versions == segment.versions && retracted.is_empty();
+            let is_gone = retracted.first().is_some_and(|of| of.spanning(versions) == *of);
+            (!is_gone).then(|| Slice {
                 segment: segment.id,
                 versions: segment.versions,
-                shown: (!is_whole).then(|| Box::new(shown)),
+                shown: (!is_whole)
+                    .then(|| Box::new(Shown { versions, retracted: retracted.to_vec() })),
                 keys: keys(segment),
                 rows: 0..segment.rows(),
                 holders: segment.holders.clone(),

@@ -2,16 +2,24 @@
 //!
 //! These are guesses. They decide who does what, and never what the answer is.
 
+use std::time::Duration;
+
 use skyweave_ledger::{Members, NodeId, Nodes, Segment};
 use skyweave_sky::Cell;
 
 use crate::{Find, Plan, Side};
 
-/// Costs are in rows swept by the join, about 12 ns each. Its checksums pass this many rows in that.
+/// Costs are in rows swept by the join, each of which takes about this long.
+const NANOSECONDS_PER_SWEPT: u64 = 12;
+
+/// Checksums pass this many rows in that time.
 const ROWS_CHECKED_PER_SWEPT: u64 = 6;
 
 /// Looking one row up in a much larger run costs as much as sweeping this many.
 const SWEPT_PER_PROBE: u64 = 20;
+
+/// Finding and measuring the candidates for one pair costs as much as sweeping this many.
+const SWEPT_PER_PAIR: u64 = 4;
 
 /// Opening a segment costs as much as sweeping this many.
 const SWEPT_PER_SEGMENT: u64 = 50;
@@ -22,11 +30,17 @@ const WORDS_OF_A_VARYING_VALUE: usize = 4;
 /// Each part of a cell checks its whole segments again, so that must stay a small share of its cost.
 const LEAST_COST_PER_CHECKING: u64 = 8;
 
-/// Less than this many of the least requests is done in a few milliseconds.
-const LEAST_REQUESTS_DIVIDED: u64 = 5;
+/// Less than this many of the least requests is done in a dozen milliseconds.
+const LEAST_REQUESTS_DIVIDED: u64 = 12;
+
+/// Weighing this many cells takes a few milliseconds.
+const MOST_CELLS_WEIGHED: usize = 4096;
 
 /// With fewer requests than this for each that is under way at once, the last would finish alone.
-pub(crate) const ROUNDS: u64 = 4;
+const ROUNDS: u64 = 4;
+
+/// A request costs a small gateway most of a millisecond, so more would make it the slowest part.
+const MOST_REQUESTS: u64 = 384;
 
 /// The left rows that are at home in one cell, which may be smaller than the tiling's.
 #[derive(Clone, Debug)]
@@ -35,6 +49,8 @@ pub struct Portion {
     pub cell: Cell,
     /// About how much work it is, in rows swept.
     pub cost: u64,
+    /// About how many words travel for it: of uploads, and of an answer that is sent or stored.
+    pub words: u64,
     /// The nodes that have most of what it reads. None has anything of an upload.
     pub nodes: Nodes,
     /// How much of its cost each of its parts would bear in full.
@@ -46,23 +62,28 @@ impl Plan {
     fn portion(&self, cell: Cell, members: &Members) -> Portion {
         let join = self.task.binding().query.join.as_ref();
         let mut rows_held: Vec<(NodeId, u64)> = Vec::new();
-        let mut checking = 0;
-        let mut rows_in_cell = |segment: &Segment| {
+        let (mut checking, mut carried) = (0, 0_u64);
+        let mut rows_in_cell = |side: Side, segment: &Segment| {
             let rows = u64::from(segment.rows());
             checking += SWEPT_PER_SEGMENT + rows / ROWS_CHECKED_PER_SWEPT;
+            if segment.holders.is_empty() {
+                carried += segment.bytes / 8;
+            }
             for node in members.having(&segment.holders) {
                 match rows_held.iter_mut().find(|(of, _)| *of == node) {
                     Some((_, held)) => *held += rows,
                     None => rows_held.push((node, rows)),
                 }
             }
-            rows >> (2 * cell.order().saturating_sub(segment.cell.order()))
+            let shown = self.sources[side as usize].estimate_rows(segment);
+            shown >> (2 * cell.order().saturating_sub(segment.cell.order()))
         };
-        let left: u64 = self.left_segments(cell).map(&mut rows_in_cell).sum();
+        let left: u64 = self.left_segments(cell).map(|of| rows_in_cell(Side::Left, of)).sum();
         let (mut swept, mut answered) = (0, left);
         if let Some(join) = join {
-            let index = &self.sources[Side::Right as usize].segments;
-            let right: u64 = index.containing(cell).map(rows_in_cell).sum();
+            let source = &self.sources[Side::Right as usize];
+            let shown = source.segments.containing(cell).filter(|of| source.may_show(of));
+            let right: u64 = shown.map(|of| rows_in_cell(Side::Right, of)).sum();
             let fewer = left.min(right);
             swept = (left + right).min(SWEPT_PER_PROBE * fewer);
             // Each row of the sparser side is taken to have a counterpart, besides those of chance.
@@ -74,11 +95,14 @@ impl Plan {
                 Find::Nearest(count) => pairs.min(left * u64::from(count.get())),
                 Find::Mutual => pairs.min(left),
             };
+            swept = swept.saturating_add(answered.saturating_mul(SWEPT_PER_PAIR));
         }
         let most = rows_held.iter().map(|(_, held)| *held).max();
         let nodes = rows_held.iter().filter(|(_, held)| Some(*held) == most).map(|(node, _)| *node);
-        let cost = (checking + swept).saturating_add(answered.saturating_mul(self.words_per_row()));
-        Portion { cell, cost, nodes: nodes.collect(), checking }
+        let built = answered.saturating_mul(self.words_per_row());
+        let cost = checking.saturating_add(swept).saturating_add(built);
+        let words = carried.saturating_add(if self.task.binding().is_count { 0 } else { built });
+        Portion { cell, cost, words, nodes: nodes.collect(), checking }
     }
 
     /// The left rows of `cells`, in portions none of which is much of the work for `width` at once.
@@ -90,8 +114,7 @@ impl Plan {
         members: &Members,
     ) -> Vec<Portion> {
         let mut pending: Vec<_> = cells.iter().map(|&cell| self.portion(cell, members)).collect();
-        let limit = (LEAST_REQUESTS_DIVIDED * least_request_cost)
-            .max(total_cost(&pending) / (ROUNDS * width as u64));
+        let limit = (LEAST_REQUESTS_DIVIDED * least_request_cost).max(fair_cost(&pending, width));
         let region = self.task.binding().query.region.as_ref();
         let mut divided = Vec::new();
         while let Some(portion) = pending.pop() {
@@ -112,11 +135,30 @@ impl Plan {
         divided
     }
 
+    /// What is left of `allowed` once one core has done all of it, unless that is too little or the
+    /// cells are too many to tell quickly.
+    pub fn time_left_of(&self, allowed: Duration, members: &Members) -> Option<Duration> {
+        let mut cells = self.each_cell(|_| false);
+        let spend =
+            |left: Duration, cell| left.checked_sub(time_of(self.portion(cell, members).cost));
+        let left = cells.by_ref().take(MOST_CELLS_WEIGHED).try_fold(allowed, spend)?;
+        cells.next().is_none().then_some(left)
+    }
+
     fn words_per_row(&self) -> u64 {
         let widths = self.task.schema().fields().iter().map(|of| of.data_type().primitive_width());
         let words = widths.map(|bytes| bytes.map_or(WORDS_OF_A_VARYING_VALUE, |of| of.div_ceil(8)));
         if self.task.binding().is_count { 1 } else { words.sum::<usize>().max(1) as u64 }
     }
+}
+
+pub(crate) fn time_of(cost: u64) -> Duration {
+    Duration::from_nanos(cost.saturating_mul(NANOSECONDS_PER_SWEPT))
+}
+
+/// What each request should cost, for `width` of them to be under way at once.
+pub(crate) fn fair_cost(portions: &[Portion], width: usize) -> u64 {
+    total_cost(portions) / (ROUNDS * width as u64).min(MOST_REQUESTS)
 }
 
 pub(crate) fn total_cost(portions: &[Portion]) -> u64 {

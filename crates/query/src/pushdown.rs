@@ -44,7 +44,7 @@ const SLICE_ROWS: usize = 8192;
 /// What a stage's groups and best rows may hold. Past this, it is given half as many rows.
 const WORKING_BYTES: usize = 128 << 20;
 
-/// So it is past this many slices' worth of computing, which is a second or two.
+/// It is also given half as many past this many slices' worth of computing, a second or two.
 const MOST_PAUSES: usize = 128;
 
 static CONTEXT: LazyLock<Arc<TaskContext>> = LazyLock::new(|| {

@@ -23,12 +23,23 @@ pub struct Statement {
     pub uploads: Vec<String>,
     /// The snapshot to ask; the latest if none.
     pub at: Option<Version>,
+    /// How its text is read.
+    pub language: Language,
+}
+
+/// What a statement may be written in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Language {
+    /// DataFusion's SQL, with the sky's functions.
+    Sql,
+    /// The Virtual Observatory's dialect, which has `TOP` and shapes.
+    Adql,
 }
 
 impl Statement {
     /// A statement about the latest version of what is stored.
     pub fn new(text: impl Into<String>) -> Self {
-        Self { text: text.into(), uploads: Vec::new(), at: None }
+        Self { text: text.into(), uploads: Vec::new(), at: None, language: Language::Sql }
     }
 }
 

@@ -6,6 +6,7 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Layout, Version};
+use skyweave_sky::Radius;
 
 use crate::filter::Filter;
 use crate::grammar::check_size;
@@ -52,7 +53,7 @@ impl Output {
     pub fn schema(outputs: &[Self], layouts: &[Arc<Layout>]) -> Result<SchemaRef> {
         let field = |output: &Self| {
             let Self::Column(side, column) = *output else {
-                return Some(Field::new("sep_arcsec", DataType::Float64, true));
+                return Some(separation_field());
             };
             let field = layouts.get(side as usize)?.schema.fields().get(column)?.as_ref().clone();
             let prefix = if layouts.len() > 1 { format!("{side}_") } else { String::new() };
@@ -62,6 +63,12 @@ impl Output {
         let fields: Option<Vec<_>> = outputs.iter().map(field).collect();
         Ok(Arc::new(Schema::new(fields.ok_or_else(|| Error::internal("no such column"))?)))
     }
+}
+
+fn separation_field() -> Field {
+    let metadata = [("unit", "arcsec"), ("ucd", "pos.angDistance")];
+    let metadata = metadata.map(|(key, value)| (key.to_owned(), value.to_owned()));
+    Field::new("sep_arcsec", DataType::Float64, true).with_metadata(metadata.into())
 }
 
 impl Task {
@@ -104,6 +111,24 @@ impl Task {
             choose_columns(query, &sides)?.into_iter().unzip();
         let schema = Arc::new(Schema::new(fields));
         Ok(Self { binding, filters, pair_test: None, outputs, built: schema.clone(), schema })
+    }
+
+    /// All the pairs between a batch and a catalog, for its receipt. Each side is a catalog's name
+    /// and layout, and the batch is no older than `since`.
+    pub fn of_receipt(
+        left: (&str, &Arc<Layout>),
+        right: (&str, &Arc<Layout>),
+        radius: Radius,
+        since: Version,
+    ) -> Result<Self> {
+        let source = |name: &str| Source::Catalog(name.to_owned());
+        Self::new(Binding {
+            query: Query::all_pairs(source(left.0), source(right.0), radius),
+            layouts: vec![left.1.clone(), right.1.clone()],
+            left_since: since,
+            is_count: false,
+            pushdown: None,
+        })
     }
 
     /// What the task was made from.
@@ -186,26 +211,23 @@ impl Task {
 }
 
 fn choose_columns(query: &Query, sides: &[(Side, &Layout)]) -> Result<Vec<(Output, Field)>> {
-    let mut chosen = Vec::new();
-    let mut choose = |output: Output, field: Field| {
-        match chosen.iter().find(|(_, other): &&(Output, Field)| other.name() == field.name()) {
-            None => chosen.push((output, field)),
-            Some((other, _)) if *other == output => {}
-            // A column called "id" that is not the catalog's id would otherwise be a second "left_id".
-            Some(_) => {
-                let field = field.clone().with_name(format!("{}_", field.name()));
-                if !chosen.contains(&(output, field.clone())) {
-                    chosen.push((output, field));
-                }
+    let mut chosen: Vec<(Output, Field)> = Vec::new();
+    let mut choose = |output: Output, mut field: Field| {
+        while let Some((other, _)) = chosen.iter().find(|(_, of)| of.name() == field.name()) {
+            if *other == output {
+                return;
             }
+            // A column called "id" that is not the catalog's id would otherwise be a second "left_id".
+            field.set_name(format!("{}_", field.name()));
         }
+        chosen.push((output, field));
     };
     if query.join.is_some() {
         for &(side, layout) in sides {
             let id = layout.schema.field(layout.id).clone();
             choose(Output::Column(side, layout.id), id.with_name(format!("{side}_id")));
         }
-        choose(Output::Separation, Field::new("sep_arcsec", DataType::Float64, true));
+        choose(Output::Separation, separation_field());
     }
     let everything = ["*".to_owned()];
     let is_bare_search = query.join.is_none() && query.columns.is_empty();
@@ -242,4 +264,22 @@ fn columns_called<'a>(name: &str, sides: &[(Side, &'a Layout)]) -> Vec<(Side, us
         found.extend(called.map(|(column, field)| (side, column, field.as_ref())));
     }
     found
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_column_of_a_match_comes_once_and_has_a_name_of_its_own() {
+        let fields = ["source", "ra", "dec", "id_", "id"];
+        let fields = fields.map(|name| Field::new(name, DataType::Float64, true));
+        let schema = Arc::new(Schema::new(fields.to_vec()));
+        let layout = Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::ZERO };
+        let mut query = Query::all_pairs(Source::Upload(0), Source::Upload(1), Radius::ZERO);
+        query.columns = ["left_id_", "left_id", "left_id"].map(String::from).into();
+        let chosen = choose_columns(&query, &[(Side::Left, &layout), (Side::Right, &layout)]);
+        let names = Vec::from_iter(chosen.unwrap().into_iter().map(|(_, of)| of.name().clone()));
+        assert_eq!(names, ["left_id", "right_id", "sep_arcsec", "left_id_", "left_id__"]);
+    }
 }

@@ -1,6 +1,8 @@
 //! Units: the bounded shares of a task, which name every segment that they read.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use serde::{Deserialize, Serialize};
@@ -10,6 +12,9 @@ use skyweave_sky::{Cell, Key};
 use skyweave_store::SegmentId;
 
 use crate::Side;
+
+/// Matching this many keeps a core for some tens of milliseconds, as long as another user then waits.
+const ROWS_PER_TURN: usize = 1_000_000;
 
 /// The rows of a segment that are in a range of keys and also in a range of rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,13 +38,15 @@ pub struct Slice {
 pub struct Shown {
     /// These,
     pub versions: Versions,
-    /// but not these, which are in order.
-    pub retracted: Vec<Version>,
+    /// but not these, which are in order and apart.
+    pub retracted: Vec<Versions>,
 }
 
 impl Shown {
     pub(crate) fn contains(&self, version: Version) -> bool {
-        self.versions.contains(version) && self.retracted.binary_search(&version).is_err()
+        let next = self.retracted.partition_point(|stretch| stretch.newest < version);
+        self.versions.contains(version)
+            && self.retracted.get(next).is_none_or(|of| !of.contains(version))
     }
 }
 
@@ -51,9 +58,9 @@ pub struct Unit {
     /// The left rows.
     pub left: Slice,
     /// The right rows within the radius of the cell, each once, and perhaps more.
-    pub right: Vec<Slice>,
+    pub right: Arc<[Slice]>,
     /// For a mutual match, the left rows within twice the radius.
-    pub rivals: Vec<Slice>,
+    pub rivals: Arc<[Slice]>,
     /// When all pairs and the rows without any are both wanted, the latter are units of their own.
     pub is_for_unmatched: bool,
 }
@@ -66,11 +73,38 @@ impl Unit {
         Cell::containing(start, Cell::DEEPEST_ORDER.saturating_sub(spare_orders))
     }
 
-    /// Every slice that the unit reads, with the side whose source it is from.
-    pub fn slices(&self) -> impl Iterator<Item = (Side, &Slice)> {
-        let left = std::iter::once(&self.left).chain(&self.rivals).map(|slice| (Side::Left, slice));
-        left.chain(self.right.iter().map(|slice| (Side::Right, slice)))
+    /// Whether both have the very same `right` and `rivals`, as those of one cell do. Many segments on
+    /// each side would cost as their product, if each unit named and opened those for itself.
+    pub fn searches_like(&self, other: &Self) -> bool {
+        let is_same =
+            |a: &Arc<[Slice]>, b: &Arc<[Slice]>| Arc::ptr_eq(a, b) || a.is_empty() && b.is_empty();
+        is_same(&self.right, &other.right) && is_same(&self.rivals, &other.rivals)
     }
+}
+
+/// Every slice that `units` read, with the side whose source it is from. Neighbours that search alike
+/// give those slices once.
+pub fn slices_of(units: &[Unit]) -> impl Iterator<Item = (Side, &Slice)> {
+    units.chunk_by(Unit::searches_like).flat_map(|alike| {
+        let left = alike.iter().map(|unit| &unit.left).chain(&*alike[0].rivals);
+        left.map(|slice| (Side::Left, slice))
+            .chain(alike[0].right.iter().map(|slice| (Side::Right, slice)))
+    })
+}
+
+/// How many of the first `units` to answer in one turn at a core, which is one at least. Those of a
+/// cell go together, for they read the same segments, which are checked once in each turn.
+pub fn units_in_a_turn(units: &[Unit]) -> usize {
+    let (mut count, mut rows) = (0, 0);
+    for of_cell in units.chunk_by(|a, b| a.left.keys == b.left.keys) {
+        let read = of_cell.iter().map(|unit| &unit.left).chain(&*of_cell[0].right);
+        rows += read.map(|slice| slice.rows.len()).sum::<usize>();
+        if count > 0 && rows > ROWS_PER_TURN {
+            break;
+        }
+        count += of_cell.len();
+    }
+    count
 }
 
 /// What some units came to. It is whole or it does not exist, so it is its own end mark.
@@ -84,6 +118,8 @@ pub struct Piece {
     pub rest: Vec<Unit>,
     /// The segment that has the rows, if they were stored instead of being sent.
     pub stored: Option<Segment>,
+    /// For a piece of a saved result, its node's processor time for each core, before and after.
+    pub clock: Option<Range<Duration>>,
 }
 
 /// Wherever a unit's segments are read from.

@@ -15,8 +15,8 @@ use rustls_pki_types::ServerName;
 use skyweave_error::{Error, Result, invalid};
 
 use crate::layout::{
-    CLIENTS_AUTHORITY, GATEWAY_NAME, GATEWAY_TO_CLIENTS, GATEWAY_TO_LEDGER, GATEWAY_TO_NODES,
-    LEDGER, LEDGER_NAME, NODE, NODE_NAME, TOKEN_KEY, TOKEN_KEY_BYTES,
+    CLIENTS_AUTHORITY, GATEWAY_NAME, GATEWAY_SEAL_KEY, GATEWAY_TO_CLIENTS, GATEWAY_TO_LEDGER,
+    GATEWAY_TO_NODES, KEY_BYTES, LEDGER, LEDGER_NAME, NODE, NODE_NAME, NODE_SEAL_KEY, TOKEN_KEY,
 };
 
 /// Fills `dir`, which must be new or empty, with the secrets of a new cluster.
@@ -37,9 +37,11 @@ pub fn create_secrets(dir: &Path, hosts: &[String]) -> Result<()> {
         ));
     }
     let mut files = certificate_files(dir, hosts).map_err(Error::internal)?;
-    let mut token_key = vec![0; TOKEN_KEY_BYTES];
-    SystemRandom::new().fill(&mut token_key).map_err(Error::internal)?;
-    files.push((dir.join(TOKEN_KEY), token_key));
+    for copies in [&[TOKEN_KEY][..], &[GATEWAY_SEAL_KEY, NODE_SEAL_KEY]] {
+        let mut key = vec![0; KEY_BYTES];
+        SystemRandom::new().fill(&mut key).map_err(Error::internal)?;
+        files.extend(copies.iter().map(|name| (dir.join(name), key.clone())));
+    }
 
     fs::create_dir_all(dir)
         .and_then(|()| fs::set_permissions(dir, Permissions::from_mode(0o700)))

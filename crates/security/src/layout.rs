@@ -9,7 +9,9 @@ pub(crate) const GATEWAY_NAME: &str = "gateway.skyweave.internal";
 
 pub(crate) const CLIENTS_AUTHORITY: &str = "authority.pem";
 pub(crate) const TOKEN_KEY: &str = "gateway/tokens.key";
-pub(crate) const TOKEN_KEY_BYTES: usize = 32;
+pub(crate) const GATEWAY_SEAL_KEY: &str = "gateway/seal.key";
+pub(crate) const NODE_SEAL_KEY: &str = "node/seal.key";
+pub(crate) const KEY_BYTES: usize = 32;
 pub(crate) const REVOKED: &str = "gateway/revoked";
 
 pub(crate) const NODE: Holder = Holder("node/node");

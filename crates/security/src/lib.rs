@@ -14,5 +14,7 @@ pub use create::create_secrets;
 pub use exposure::check_exposure;
 pub use layout::LEDGER_NAME;
 pub use role::Role;
-pub use secrets::{Credentials, GatewaySecrets, LedgerSecrets, NodeSecrets, client_tls};
-pub use tokens::{Caller, Right, Tokens};
+pub use secrets::{
+    Credentials, GatewaySecrets, LedgerSecrets, NodeSecrets, client_tls, sender_tls,
+};
+pub use tokens::{Caller, Right, Tokens, token_in};

@@ -8,7 +8,7 @@ use crate::layout::{GATEWAY_NAME, NODE_NAME};
 /// What a process proved itself to be when it connected to a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// Another node, which may fetch segments.
+    /// Another node, which may fetch segments and pass deliveries on.
     Node,
     /// A gateway, which may also send plans and batches.
     Gateway,

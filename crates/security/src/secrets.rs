@@ -10,8 +10,8 @@ use tonic::transport::{Certificate, ClientTlsConfig, Identity, ServerTlsConfig};
 
 use crate::Tokens;
 use crate::layout::{
-    GATEWAY_TO_CLIENTS, GATEWAY_TO_LEDGER, GATEWAY_TO_NODES, Holder, LEDGER, NODE, NODE_NAME,
-    REVOKED, TOKEN_KEY, TOKEN_KEY_BYTES,
+    GATEWAY_SEAL_KEY, GATEWAY_TO_CLIENTS, GATEWAY_TO_LEDGER, GATEWAY_TO_NODES, Holder, KEY_BYTES,
+    LEDGER, NODE, NODE_NAME, NODE_SEAL_KEY, REVOKED, TOKEN_KEY,
 };
 
 /// One end of a mutual TLS connection.
@@ -57,24 +57,56 @@ impl fmt::Debug for Credentials {
     }
 }
 
+/// A symmetric key.
+#[derive(Clone)]
+struct Key(Vec<u8>);
+
+impl Key {
+    fn load(dir: &Path, name: &str) -> Result<Self> {
+        read(&dir.join(name), |key| key.len() == KEY_BYTES).map(Self)
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Key").finish_non_exhaustive()
+    }
+}
+
 /// What a node holds.
 #[derive(Clone, Debug)]
-pub struct NodeSecrets(Credentials);
+pub struct NodeSecrets {
+    credentials: Credentials,
+    seal_key: Key,
+}
 
 impl NodeSecrets {
     /// Reads `node/` in the secrets folder `dir`.
     pub fn load(dir: &Path) -> Result<Self> {
-        Credentials::load(dir, NODE).map(Self)
+        Ok(Self {
+            credentials: Credentials::load(dir, NODE)?,
+            seal_key: Key::load(dir, NODE_SEAL_KEY)?,
+        })
     }
 
-    /// For a listener that admits only this cluster's nodes and gateways.
+    /// For a listener that knows this cluster's nodes and gateways by their certificates. Senders
+    /// have none, so whoever serves it must ask for a [`Role`](crate::Role) or for their pass.
     pub fn server_tls(&self) -> ServerTlsConfig {
-        ServerTlsConfig::new().identity(self.0.identity()).client_ca_root(self.0.authority())
+        let (identity, authority) = (self.credentials.identity(), self.credentials.authority());
+        ServerTlsConfig::new()
+            .identity(identity)
+            .client_ca_root(authority)
+            .client_auth_optional(true)
     }
 
     /// For calling other nodes. Never log the result: tonic's `Debug` prints its key.
     pub fn to_nodes(&self) -> ClientTlsConfig {
-        self.0.to_nodes()
+        self.credentials.to_nodes()
+    }
+
+    /// The key that seals what senders carry between gateways and nodes.
+    pub fn seal_key(&self) -> &[u8] {
+        &self.seal_key.0
     }
 }
 
@@ -85,17 +117,19 @@ pub struct GatewaySecrets {
     to_nodes: Credentials,
     to_ledger: Credentials,
     tokens: Tokens,
+    seal_key: Key,
 }
 
 impl GatewaySecrets {
     /// Reads `gateway/` in the secrets folder `dir`.
     pub fn load(dir: &Path) -> Result<Self> {
-        let token_key = read(&dir.join(TOKEN_KEY), |key| key.len() == TOKEN_KEY_BYTES)?;
+        let token_key = Key::load(dir, TOKEN_KEY)?;
         Ok(Self {
             to_clients: Credentials::load(dir, GATEWAY_TO_CLIENTS)?,
             to_nodes: Credentials::load(dir, GATEWAY_TO_NODES)?,
             to_ledger: Credentials::load(dir, GATEWAY_TO_LEDGER)?,
-            tokens: Tokens::new(&token_key, dir.join(REVOKED)),
+            tokens: Tokens::new(&token_key.0, dir.join(REVOKED)),
+            seal_key: Key::load(dir, GATEWAY_SEAL_KEY)?,
         })
     }
 
@@ -112,6 +146,16 @@ impl GatewaySecrets {
     /// For calling nodes. Never log the result: tonic's `Debug` prints its key.
     pub fn to_nodes(&self) -> ClientTlsConfig {
         self.to_nodes.to_nodes()
+    }
+
+    /// The authority by which a sender knows the nodes.
+    pub fn nodes_authority_pem(&self) -> Vec<u8> {
+        self.to_nodes.authority_pem.clone()
+    }
+
+    /// The key that seals what senders carry between gateways and nodes.
+    pub fn seal_key(&self) -> &[u8] {
+        &self.seal_key.0
     }
 
     /// For calling the ledger.
@@ -155,6 +199,13 @@ pub fn client_tls(authority: Option<&Path>) -> Result<ClientTlsConfig> {
     };
     let pem = read(path, holds::<CertificateDer>)?;
     Ok(ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)))
+}
+
+/// For a sender that calls nodes, which `authority_pem` vouches for.
+pub fn sender_tls(authority_pem: &[u8]) -> ClientTlsConfig {
+    ClientTlsConfig::new()
+        .ca_certificate(Certificate::from_pem(authority_pem))
+        .domain_name(NODE_NAME)
 }
 
 fn holds<T: PemObject>(pem: &[u8]) -> bool {

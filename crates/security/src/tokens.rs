@@ -10,7 +10,7 @@ use std::str::FromStr;
 use std::{fmt, fs};
 
 use base64::Engine;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+use base64::engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD as BASE64};
 use ring::hmac;
 use skyweave_error::{Error, Result, invalid};
 
@@ -61,6 +61,20 @@ impl FromStr for Right {
 pub struct Caller {
     /// The name that the token was issued to.
     pub user: String,
+}
+
+/// The token in an `Authorization` header: a bearer's, or the password of any user name.
+pub fn token_in(authorization: &str) -> Option<String> {
+    let (scheme, credentials) = authorization.split_once(' ')?;
+    match scheme.to_ascii_lowercase().as_str() {
+        "bearer" => Some(credentials.to_owned()),
+        "basic" => {
+            // Some drivers pad their base64, and some don't.
+            let pair = STANDARD_NO_PAD.decode(credentials.trim_end_matches('=')).ok()?;
+            Some(String::from_utf8(pair).ok()?.rsplit_once(':')?.1.to_owned())
+        }
+        _ => None,
+    }
 }
 
 /// Issues and checks one cluster's tokens.

@@ -90,11 +90,11 @@ async fn a_node_tells_gateways_from_nodes() {
 }
 
 #[tokio::test]
-async fn a_node_refuses_everyone_else() {
+async fn a_node_refuses_plaintext_and_other_certificates_and_gives_no_role_without_one() {
     let ours = Cluster::new();
     let nameless = || ours.trusting("node/node-authority.pem", NODE_NAME);
     assert_eq!(call(ours.node.server_tls(), None).await, Refused);
-    assert_eq!(call(ours.node.server_tls(), nameless()).await, Refused);
+    assert_eq!(call(ours.node.server_tls(), nameless()).await, Served(None));
     for stranger in [
         Cluster::new().identity("gateway/to-nodes"),
         ours.identity("ledger/ledger"),

@@ -56,6 +56,7 @@ impl Cluster {
                     scratch,
                     Workers::inline(),
                     connect,
+                    world.setup.settings.direct.clone().map(|direct| direct.seal),
                 );
                 world.nodes.lock().insert(number, (node.clone(), disk));
                 node.keep_house().boxed()

@@ -23,6 +23,7 @@ mod links;
 mod network;
 mod process;
 mod requests;
+mod routes;
 mod setup;
 mod stars;
 mod statements;
@@ -44,6 +45,7 @@ use tracing_subscriber::fmt::time::FormatTime;
 
 pub use crate::checkers::Promise;
 use crate::dice::Dice;
+pub use crate::setup::FIRST_LARGE_SEED;
 pub use crate::trace::Outcome;
 use crate::trace::Trace;
 
@@ -56,6 +58,10 @@ pub enum Bug {
     AcknowledgesEarly,
     /// Now and then a node is sent one unit fewer than was planned.
     DropsUnit,
+    /// A gateway takes it that nothing has changed since it routed a visit.
+    TrustsOldPairs,
+    /// A node vouches for copies that it has not yet passed on.
+    VouchesEarly,
 }
 
 /// Runs one seed. With a `filter` such as `info`, it prints what every process logs.

@@ -3,13 +3,17 @@
 use std::fmt;
 use std::time::Duration;
 
-use skyweave_cluster::{Limits, Settings, Upkeep};
+use skyweave_cluster::{DirectRoute, Limits, Settings, Upkeep};
+use skyweave_protocol::Seal;
 use skyweave_sky::{Radius, TilingPolicy};
 
 use crate::dice::Dice;
 
 pub(crate) const ETCD_MEMBERS: usize = 5;
 pub(crate) const CLIENTS: usize = 2;
+
+/// From this seed on, clusters are greeted in turns, and have two pods or are one node short.
+pub const FIRST_LARGE_SEED: u64 = 1_000_000;
 
 /// A machine. Each runs one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,7 +67,7 @@ pub(crate) struct Setup {
 }
 
 impl Setup {
-    pub(crate) fn draw(dice: &Dice) -> Self {
+    pub(crate) fn draw(dice: &Dice, is_large: bool) -> Self {
         let scenario = match dice.within(0..20) {
             0 => Scenario::Calm,
             1 => Scenario::Blips,
@@ -72,7 +76,7 @@ impl Setup {
             _ => Scenario::Storm,
         };
         let racks = dice.within(3..6);
-        let founders = dice.within(racks..9);
+        let founders = dice.within(if is_large { 39..41 } else { racks..9 });
         let seconds = |choices: &[u64]| Duration::from_secs(dice.pick(choices));
         let upkeep = Upkeep {
             repair_after: seconds(if scenario == Scenario::Blips { &[24] } else { &[2, 5, 12] }),
@@ -101,8 +105,11 @@ impl Setup {
             most_batches: if is_cramped { 3 } else { 256 },
             limits: if is_cramped { cramped } else { roomy },
             accepts_weaker_promise: true,
+            direct: (!dice.one_in(5))
+                .then(|| DirectRoute { seal: Seal::new(b"simulated"), authority_pem: Vec::new() }),
         };
-        let (nodes, gateways) = (founders + dice.within(0..3), dice.within(2..4));
+        let latecomers = dice.within(if is_large { 3..8 } else { 0..3 });
+        let (nodes, gateways) = (founders + latecomers, dice.within(2..4));
         Self { scenario, racks, nodes, gateways, settings, working_ms: dice.within(40_000..70_000) }
     }
 

@@ -45,8 +45,13 @@ impl Stars {
     /// New rows in one field or, less often, in all.
     pub(crate) fn visit(&self, dice: &Dice, count: usize) -> Vec<Source> {
         let corners = if dice.one_in(4) { self.fields.concat() } else { dice.pick(&self.fields) };
+        self.around(dice, &corners, count)
+    }
+
+    /// New rows, each near one of `corners`.
+    pub(crate) fn around(&self, dice: &Dice, corners: &[Position], count: usize) -> Vec<Source> {
         let row = |_| {
-            let at = scatter(dice, dice.pick(&corners), 2.0 * self.margin_arcsec);
+            let at = scatter(dice, dice.pick(corners), 2.0 * self.margin_arcsec);
             // Ids follow neither the order of the batches nor that of the rows.
             let id = self.ids.fetch_add(1, Relaxed) * 7919 % 1_000_003;
             Source::new(id, at.ra_deg(), at.dec_deg())

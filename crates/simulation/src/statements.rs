@@ -49,7 +49,7 @@ impl Select {
                 }
             }
         });
-        Statement { text, uploads: uploads.collect(), at: query.at }
+        Statement { uploads: uploads.collect(), at: query.at, ..Statement::new(text) }
     }
 
     /// The rows of the true answer in order, unless they are the pairs themselves.

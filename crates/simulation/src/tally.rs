@@ -7,6 +7,10 @@ use crate::world::World;
 
 pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &Step) {
     let (trace, position, version) = (&world.trace, after.position, after.version());
+    let [pods_before, pods] = [before, after].map(|state| state.members.pods().iter().len());
+    if pods > pods_before.max(1) {
+        trace.note(if version.0 == 0 { "pods at the start" } else { "pods formed later" }, pods);
+    }
     match entry {
         Entry::Commit(commit) if world.history.lock().keepsake_of(commit).is_some() => {
             let what = match (*is_void, version > before.version()) {
@@ -43,7 +47,7 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
             tracing::debug!("{decision:?}");
             on_decision(world, decision, before, after);
         }
-        Entry::Found(_) | Entry::Place(_) | Entry::Restore(..) => {}
+        Entry::Found(_) | Entry::Place(_) | Entry::Restore(..) | Entry::Waits(_) => {}
     }
 }
 

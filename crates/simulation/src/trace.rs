@@ -12,7 +12,7 @@ use crate::checkers::Promise;
 /// What came of one seed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outcome {
-    /// Of every message's time and ends, every entry of the ledger, and every result.
+    /// Of the order and time of every message, every entry of the ledger, and every result.
     pub hash: u64,
     /// How often each thing of note happened.
     pub counts: BTreeMap<&'static str, u64>,

@@ -1,6 +1,6 @@
 //! All that lies outside the processes, and that the checkers may therefore look at.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -14,7 +14,7 @@ use crate::etcd::Etcd;
 use crate::history::History;
 use crate::network::Network;
 use crate::requests::Requests;
-use crate::setup::{Host, Setup};
+use crate::setup::{FIRST_LARGE_SEED, Host, Setup};
 use crate::trace::Trace;
 
 /// There is only one thread. The locks are for the sake of traits that demand `Sync`.
@@ -34,6 +34,8 @@ pub(crate) struct World {
     pub(crate) troubled_until_ms: Mutex<Vec<u64>>,
     pub(crate) ambush: Mutex<Ambush>,
     pub(crate) requests: Mutex<Requests>,
+    /// The keys of visits that have had orders, and have not been relayed since.
+    pub(crate) routed: Mutex<BTreeSet<String>>,
 }
 
 /// A fault that waits for a process to be in the middle of something, which chance seldom finds.
@@ -48,12 +50,13 @@ pub(crate) enum Ambush {
 impl World {
     pub(crate) fn new(seed: u64, bug: Option<Bug>, trace: Arc<Trace>) -> Arc<Self> {
         let dice = Dice::new(seed);
-        let setup = Setup::draw(&dice);
+        let setup = Setup::draw(&dice, seed >= FIRST_LARGE_SEED);
         Arc::new(Self {
             disks: Mutex::new(Disks::new(setup.nodes, bug)),
             troubled_until_ms: Mutex::new(vec![0; setup.gateways]),
             ambush: Mutex::new(Ambush::None),
             requests: Mutex::default(),
+            routed: Mutex::default(),
             network: Mutex::default(),
             etcd: Mutex::default(),
             history: Mutex::default(),

@@ -1,4 +1,4 @@
-//! A few hundred seeds keep every promise, reach what they are for, and replay exactly.
+//! Some thousands of seeds keep every promise, reach what they are for, and replay exactly.
 
 #![cfg(test)]
 
@@ -6,72 +6,82 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::process::Command;
 
-use skyweave_simulation::{Bug, Outcome, Promise, reach, run, run_all};
+use skyweave_simulation::{Bug, FIRST_LARGE_SEED, Outcome, Promise, reach, run, run_all};
 
-/// What must happen in at least so many of 300 runs. Each is about half of what is usual.
+/// What must happen in at least so many of 3,300 runs. Most are about half of what is usual.
 const REACHED: &[(&str, u64)] = &[
-    ("commits", 150),
-    ("commits repeated", 22),
-    ("commits otherwise void", 120),
-    ("commits fenced", 5),
-    ("ingests in doubt", 150),
-    ("ingests unavailable", 90),
-    ("ingests in conflict", 120),
-    ("queries answered", 150),
-    ("queries answered in part", 14),
-    ("queries refused", 55),
-    ("replies that outlasted a lease", 35),
-    ("requests that outlasted a lease", 10),
-    ("segments fetched", 120),
-    ("merges", 145),
-    ("divisions", 130),
-    ("splits for traffic", 70),
-    ("cells moved", 140),
-    ("copies sent home", 140),
-    ("copies made on stand-ins", 125),
-    ("copies mended in place", 70),
-    ("copies let go", 145),
-    ("copies collected", 135),
-    ("nodes drained", 80),
-    ("expiries", 100),
-    ("folds", 150),
-    ("checkpoints loaded", 90),
-    ("decisions of former stewards", 27),
-    ("recoveries from harm", 110),
-    ("reports of good health", 150),
-    ("reports of ill health", 105),
-    ("power cuts in mid-write", 30),
-    ("stale reads of etcd", 25),
-    ("transactions applied late", 75),
-    ("calls doubled", 40),
-    ("one-way partitions", 55),
-    ("clock jumps", 45),
-    ("old disks", 45),
-    ("short outages", 3),
-    ("rollbacks", 8),
-    ("saves acknowledged", 145),
-    ("saves acknowledged again", 60),
-    ("saves in doubt", 145),
-    ("saves unavailable", 100),
-    ("saves in conflict", 125),
-    ("saves cancelled", 7),
-    ("commits of saves otherwise void", 65),
-    ("saved results checked", 145),
-    ("saved results read at the end", 110),
-    ("saved segments made on nodes", 100),
-    ("saved segments gathered", 110),
-    ("saved segments in no placed cell", 110),
-    ("copies of saved segments changed", 115),
-    ("ingests that met a saved result", 12),
-    ("requests of several cells", 75),
-    ("requests of divided cells", 25),
-    ("failovers of several cells", 45),
-    ("failovers of divided cells", 5),
-    ("failovers of storing", 65),
-    ("statements checked", 145),
-    ("sums checked", 120),
-    ("queries cancelled", 50),
-    ("queries past their deadlines", 40),
+    ("commits", 1650),
+    ("commits repeated", 242),
+    ("commits otherwise void", 1320),
+    ("commits fenced", 55),
+    ("ingests in doubt", 1650),
+    ("ingests unavailable", 990),
+    ("ingests in conflict", 1320),
+    ("queries answered", 1650),
+    ("queries answered in part", 154),
+    ("queries refused", 605),
+    ("replies that outlasted a lease", 385),
+    ("requests that outlasted a lease", 110),
+    ("segments fetched", 1320),
+    ("merges", 1595),
+    ("divisions", 1430),
+    ("splits for traffic", 770),
+    ("cells moved", 1540),
+    ("copies sent home", 1540),
+    ("copies made on stand-ins", 1375),
+    ("copies mended in place", 770),
+    ("copies let go", 1595),
+    ("copies collected", 1485),
+    ("nodes drained", 880),
+    ("expiries", 1100),
+    ("folds", 1650),
+    ("checkpoints loaded", 990),
+    ("decisions of former stewards", 297),
+    ("recoveries from harm", 1210),
+    ("reports of good health", 1650),
+    ("reports of ill health", 1155),
+    ("power cuts in mid-write", 330),
+    ("stale reads of etcd", 275),
+    ("transactions applied late", 825),
+    ("calls doubled", 440),
+    ("one-way partitions", 605),
+    ("clock jumps", 495),
+    ("old disks", 495),
+    ("short outages", 33),
+    ("rollbacks", 88),
+    ("saves acknowledged", 1595),
+    ("saves acknowledged again", 660),
+    ("saves in doubt", 1595),
+    ("saves unavailable", 1100),
+    ("saves in conflict", 1375),
+    ("saves cancelled", 77),
+    ("commits of saves otherwise void", 715),
+    ("saved results checked", 1595),
+    ("saved results read at the end", 1210),
+    ("saved segments made on nodes", 1100),
+    ("saved segments gathered", 1210),
+    ("saved segments in no placed cell", 1210),
+    ("copies of saved segments changed", 1265),
+    ("ingests that met a saved result", 132),
+    ("requests of several cells", 825),
+    ("requests of divided cells", 275),
+    ("failovers of several cells", 495),
+    ("failovers of divided cells", 55),
+    ("failovers of storing", 715),
+    ("statements checked", 1595),
+    ("sums checked", 1320),
+    ("queries cancelled", 550),
+    ("queries past their deadlines", 440),
+    ("handovers taken", 1265),
+    ("handovers fenced", 66),
+    ("orders whose pairs stood", 1100),
+    ("orders matched again", 660),
+    ("orders that their node could not match", 220),
+    ("routes that needed a finer chart", 1100),
+    ("copies passed to spares", 440),
+    ("copies passed to rack mates", 319),
+    ("deliveries with too few copies", 550),
+    ("visits relayed after a route", 770),
 ];
 
 fn outcomes(seeds: Range<u64>, bug: Option<Bug>) -> BTreeMap<u64, Outcome> {
@@ -79,19 +89,36 @@ fn outcomes(seeds: Range<u64>, bug: Option<Bug>) -> BTreeMap<u64, Outcome> {
 }
 
 fn assert_mostly_breaks(bug: Bug, promise: Promise) {
+    assert_breaks(bug, promise, 10);
+}
+
+fn assert_breaks(bug: Bug, promise: Promise, least_of_twenty: usize) {
     let outcomes = outcomes(0..20, Some(bug)).into_values();
     let broken: Vec<_> = outcomes.filter_map(|outcome| Some(outcome.violation?.0)).collect();
-    assert!(broken.iter().filter(|&&first| first == promise).count() >= 10, "{broken:?}");
+    assert!(
+        broken.iter().filter(|&&first| first == promise).count() >= least_of_twenty,
+        "{broken:?}"
+    );
 }
 
 #[test]
-fn three_hundred_seeds_keep_every_promise_and_reach_what_they_are_for() {
-    let outcomes = outcomes(0..300, None);
+fn thousands_of_seeds_keep_every_promise_and_reach_what_they_are_for() {
+    assert_keep_promises_and_reach(0..3300, REACHED);
+}
+
+#[test]
+fn clusters_of_two_pods_keep_every_promise_too() {
+    let reached = [("pods at the start", 15), ("pods formed later", 2), ("cells moved", 28)];
+    assert_keep_promises_and_reach(FIRST_LARGE_SEED..FIRST_LARGE_SEED + 60, &reached);
+}
+
+fn assert_keep_promises_and_reach(seeds: Range<u64>, reached: &[(&str, u64)]) {
+    let outcomes = outcomes(seeds, None);
     for (seed, outcome) in &outcomes {
         assert_eq!(outcome.violation, None, "replay it with `make simulate SEEDS={seed}`");
     }
     let reach = reach(outcomes.values());
-    for (what, least) in REACHED {
+    for (what, least) in reached {
         let (runs, _) = reach.get(what).copied().unwrap_or_default();
         assert!(runs >= *least, "only {runs} runs had {what}");
     }
@@ -123,4 +150,14 @@ fn a_gateway_that_acknowledges_before_it_commits_is_caught() {
 #[test]
 fn a_unit_that_is_dropped_is_caught() {
     assert_mostly_breaks(Bug::DropsUnit, Promise::Completeness);
+}
+
+#[test]
+fn a_gateway_that_trusts_pairs_from_before_a_change_is_caught() {
+    assert_breaks(Bug::TrustsOldPairs, Promise::Completeness, 4);
+}
+
+#[test]
+fn a_node_that_vouches_before_its_copies_are_made_is_caught() {
+    assert_breaks(Bug::VouchesEarly, Promise::Durability, 3);
 }

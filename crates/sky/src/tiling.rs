@@ -55,6 +55,11 @@ impl Tiling {
         cell
     }
 
+    /// The tiling's cells that share any key with `cell`, in order.
+    pub fn cells_in(&self, cell: Cell) -> impl Iterator<Item = Cell> + use<> {
+        self.cells(move |other| other.contains(cell) || cell.contains(other))
+    }
+
     /// The tiling's cells in order of key, leaving out all under any cell that is not `wanted`.
     pub fn cells<W: FnMut(Cell) -> bool>(
         &self,
@@ -101,6 +106,12 @@ impl TilingPolicy {
         (1..=Cell::DEEPEST_ORDER).take_while(fits).last().unwrap_or(0)
     }
 
+    /// Whether `cell` should give way to its children, now that it gets some and so has `rows`.
+    pub fn splits(&self, cell: Cell, rows: impl FnOnce() -> u64) -> bool {
+        cell.order() < self.deepest_order()
+            && (cell.order() < self.shallowest_order || rows() > self.rows_per_cell)
+    }
+
     /// The tiling to cut a batch by, given its rows and the rows already stored in any cell.
     pub fn refine(
         &self,
@@ -108,12 +119,10 @@ impl TilingPolicy {
         new_rows: impl Fn(Cell) -> u64,
         stored_rows: impl Fn(Cell) -> u64,
     ) -> Tiling {
-        let deepest_order = self.deepest_order();
         let mut refined = tiling.clone();
         let mut pending: Vec<Cell> = tiling.cells(|cell| new_rows(cell) > 0).collect();
         while let Some(cell) = pending.pop() {
-            let is_full = || new_rows(cell) + stored_rows(cell) > self.rows_per_cell;
-            if cell.order() < deepest_order && (cell.order() < self.shallowest_order || is_full()) {
+            if self.splits(cell, || new_rows(cell) + stored_rows(cell)) {
                 refined.split.insert(cell);
                 pending.extend(cell.children().filter(|&child| new_rows(child) > 0));
             }

@@ -135,7 +135,7 @@ fn catalog(scan: &Scan, side: Side) -> Option<&Catalog> {
 }
 
 /// The cells that a scan reads or, if its left rows are fed, that they could reach.
-pub(crate) fn cells(scan: &Scan) -> impl Iterator<Item = Cell> {
+fn cells(scan: &Scan) -> impl Iterator<Item = Cell> {
     let catalog = catalog(scan, Side::Left).or(catalog(scan, Side::Right));
     let (region, _) = scan.conditions(Side::Left);
     let roughly = region.clone();

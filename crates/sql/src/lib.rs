@@ -3,13 +3,15 @@
 //! DataFusion plans and runs a statement on the gateway, but the leaves of its plan are queries
 //! that the nodes answer. On the way from text to rows:
 //!
-//! 1. `guard` refuses what is not safe to plan, and `tables` gives names their meaning.
+//! 1. `guard` allows only what is safe to plan, and `tables` gives names their meaning. A statement
+//!    in `adql` is first rewritten as SQL.
 //! 2. `subqueries` become joins, and DataFusion optimises. Then `cells::matching` makes each join on
 //!    a distance into a match, and `joins` refuses those of the rest that would not fit in memory.
 //!    `exact` stands in for those of DataFusion's rules that would change a value or an order.
 //! 3. `cells::absorb` moves what it can of the operators above each leaf to the nodes.
 //! 4. [`Planned`] runs what is left, in slices, and asks a [`Cluster`] for the leaves' rows.
 
+mod adql;
 mod cells;
 mod context;
 mod estimate;

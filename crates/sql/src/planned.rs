@@ -19,14 +19,14 @@ use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Result, invalid};
 use skyweave_protocol::{Reply, Want};
-use skyweave_query::{Task, broke, carry, execute_paced, explain, relabel};
+use skyweave_query::{Language, Statement, Task, broke, carry, execute_paced, explain, relabel};
 use skyweave_sky::Key;
 
 use crate::cells::{CellsExec, physical_plan};
 use crate::joins::place_joins;
 use crate::session::session;
 use crate::tables::Tables;
-use crate::{Context, estimate, exact, guard, subqueries};
+use crate::{Context, adql, exact, guard, subqueries};
 
 /// A list of ten thousand ids is no help to whoever reads a plan.
 const LONGEST_LINE_BYTES: usize = 1000;
@@ -43,19 +43,16 @@ pub struct Planned {
 }
 
 impl Planned {
-    /// Plans `text`, without reading a row. This and all that follows can keep a thread busy.
-    pub async fn new(text: &str, context: Arc<Context>, want: Want) -> Result<Self> {
-        let planned = AssertUnwindSafe(Self::plan(text, context, want)).catch_unwind().await;
+    /// Plans `statement`, without reading a row. This and all that follows can keep a thread busy.
+    pub async fn new(statement: &Statement, context: Arc<Context>, want: Want) -> Result<Self> {
+        let planned = AssertUnwindSafe(Self::plan(statement, context, want)).catch_unwind().await;
         planned.map_err(|_| broke())?.map_err(explain)
     }
 
-    async fn plan(text: &str, context: Arc<Context>, want: Want) -> SqlResult<Self> {
+    async fn plan(statement: &Statement, context: Arc<Context>, want: Want) -> SqlResult<Self> {
         let session = session(&context.memory)?;
         context.progress.send_replace(Vec::new());
-        let (mut plan, is_explain) = analyse(text, &context, &session)?;
-        let nullable = |field: &Arc<Field>| field.as_ref().clone().with_nullable(true);
-        let mut schema =
-            Arc::new(Schema::new(Vec::from_iter(plan.schema().fields().iter().map(nullable))));
+        let (mut plan, mut schema, is_explain) = analyse(statement, &context, &session)?;
         let is_count = want == Want::Count && !is_explain;
         if is_count {
             plan =
@@ -86,17 +83,17 @@ impl Planned {
         leaf.map(CellsExec::task).transpose()
     }
 
-    /// Whether all of its leaves together read no more than so many cells.
-    pub fn reads_at_most(&self, cells: usize) -> bool {
-        let (mut pending, mut read) = (vec![&self.plan], 0);
+    /// The task of each of its leaves. One that is fed rows has an upload among its sources.
+    pub fn tasks(&self) -> Result<Vec<Task>> {
+        let (mut pending, mut tasks) = (vec![&self.plan], Vec::new());
         while let Some(operator) = pending.pop() {
             pending.extend(operator.children());
             if let Some(leaf) = operator.downcast_ref::<CellsExec>() {
                 pending.extend(&leaf.fed);
-                read += estimate::cells(&leaf.scan).take(cells + 1).count();
+                tasks.push(leaf.task()?);
             }
         }
-        read <= cells
+        Ok(tasks)
     }
 
     /// Succeeds if leaving cells out would only leave their rows out, and change no other.
@@ -157,20 +154,29 @@ impl Planned {
     }
 }
 
-/// The statement's plan with its types settled, and whether it is only to be explained.
+/// The statement's plan with its types settled, its answer's columns, and whether it is only to be explained.
 fn analyse(
-    text: &str,
+    Statement { text, language, .. }: &Statement,
     context: &Arc<Context>,
     session: &SessionState,
-) -> SqlResult<(LogicalPlan, bool)> {
+) -> SqlResult<(LogicalPlan, SchemaRef, bool)> {
     let tables = Tables { context, options: session.config_options() };
-    let (mut statement, is_explain) = guard::parse(text, &tables.all()).map_err(carry)?;
+    let (mut statement, is_explain) =
+        guard::parse(text, *language, &tables.all()).map_err(carry)?;
+    exact::qualify_shared_columns(&mut statement).map_err(carry)?;
+    exact::rephrase(&mut statement).map_err(carry)?;
+    exact::name_subqueries_in_sorts(&mut statement).map_err(carry)?;
     exact::name_apart(&mut statement);
     let plan = SqlToRel::new(&tables).sql_statement_to_plan(statement)?;
-    guard::check_plan(&plan)?;
-    guard::check_joins(&plan)?;
+    guard::check_weight(&plan)?;
+    guard::check_types(&plan)?;
+    let mixed_units = exact::MixedUnits::of(&plan)?;
+    let plan = if *language == Language::Adql { adql::double_backslashes(plan)? } else { plan };
     let plan = session.analyzer().execute_and_check(plan, tables.options, |_, _| {})?;
-    Ok((plainly(subqueries::as_joins(plan)?)?, is_explain))
+    let plan = plainly(subqueries::as_joins(plan)?)?;
+    let declare = |field: &Arc<Field>| mixed_units.strip(Field::clone(field)).with_nullable(true);
+    let schema = Schema::new(Vec::from_iter(plan.schema().fields().iter().map(declare)));
+    Ok((plan, Arc::new(schema), is_explain))
 }
 
 /// The same rows as any library can take them: text is `Utf8`, and `a.id, b.id` are `a_id, b_id`.

@@ -5,24 +5,26 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::catalog::{MemTable, TableProvider};
+use datafusion::common::utils::datafusion_strsim::levenshtein;
 use datafusion::common::{Result, TableReference};
 use datafusion::config::ConfigOptions;
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionStateDefaults as Defaults;
 use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner};
 use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
+use skyweave_error::invalid;
 use skyweave_query::{SkyFunction, carry};
 
 use crate::Context;
 use crate::cells::Scan;
-use crate::exact::Named;
+use crate::exact::{NAMED, Named};
 use crate::uniqueness::ForgetUniqueness;
 use crate::upload::UploadTable;
 
 /// None of these makes a value much larger than it is given, or depends on chance or the clock.
 const SCALARS: &str = "abs acos acosh asin asinh atan atan2 atanh cbrt ceil cos cosh cot degrees \
     exp floor isnan iszero ln log log10 log2 nanvl pi power radians round signum sin sinh sqrt tan \
-    tanh trunc coalesce greatest least nullif nvl btrim character_length contains ends_with left \
+    tanh trunc coalesce greatest least nullif btrim character_length contains ends_with left \
     lower ltrim right rtrim split_part starts_with strpos substr upper date_part date_trunc";
 
 const AGGREGATES: &str = "avg bit_and bit_or bit_xor bool_and bool_or corr count covar_pop \
@@ -105,6 +107,49 @@ fn answers_to(name: &str, own: &str, aliases: &[String]) -> bool {
     own.eq_ignore_ascii_case(name) || aliases.iter().any(|alias| alias.eq_ignore_ascii_case(name))
 }
 
+fn scalar(name: &str) -> Option<&'static Arc<ScalarUDF>> {
+    // DataFusion's own would make a float of a `uint64`, and so change an id.
+    let is_nvl = ["nvl", "ifnull"].iter().any(|other| other.eq_ignore_ascii_case(name));
+    let name = if is_nvl { "coalesce" } else { name };
+    FUNCTIONS.scalars.iter().find(|of| answers_to(name, of.name(), of.aliases()))
+}
+
+fn aggregate(name: &str) -> Option<&'static Arc<AggregateUDF>> {
+    FUNCTIONS.aggregates.iter().find(|of| answers_to(name, of.name(), of.aliases()))
+}
+
+fn window(name: &str) -> Option<&'static Arc<WindowUDF>> {
+    FUNCTIONS.windows.iter().find(|of| answers_to(name, of.name(), of.aliases()))
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Kind {
+    Scalar,
+    Aggregate,
+    Window,
+}
+
+/// The own name of the function that a statement calls so, and its kind.
+pub(crate) fn find_function(
+    name: &str,
+    has_window: bool,
+) -> skyweave_error::Result<(&'static str, Kind)> {
+    match (scalar(name), aggregate(name), window(name)) {
+        (Some(found), _, _) if found.name() != NAMED => Ok((found.name(), Kind::Scalar)),
+        (_, _, Some(found)) if has_window => Ok((found.name(), Kind::Window)),
+        (_, Some(found), _) => Ok((found.name(), Kind::Aggregate)),
+        (_, _, Some(_)) => Err(invalid!("{name} needs a window; add 'OVER (ORDER BY ...)'")),
+        _ => {
+            let known = FUNCTIONS.scalars.iter().map(|of| of.name()).filter(|&of| of != NAMED);
+            let known = known.chain(FUNCTIONS.aggregates.iter().map(|of| of.name()));
+            let known = known.chain(FUNCTIONS.windows.iter().map(|of| of.name()));
+            let name = format!("{name:.80}").to_lowercase();
+            let nearest = known.min_by_key(|known| levenshtein(known, &name)).unwrap_or_default();
+            Err(invalid!("there is no function '{name}'; write another, such as '{nearest}'"))
+        }
+    }
+}
+
 impl ContextProvider for Tables<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
         self.table(&name).map(provider_as_source)
@@ -119,15 +164,15 @@ impl ContextProvider for Tables<'_> {
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
-        FUNCTIONS.scalars.iter().find(|of| answers_to(name, of.name(), of.aliases())).cloned()
+        scalar(name).cloned()
     }
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
-        FUNCTIONS.aggregates.iter().find(|of| answers_to(name, of.name(), of.aliases())).cloned()
+        aggregate(name).cloned()
     }
 
     fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
-        FUNCTIONS.windows.iter().find(|of| answers_to(name, of.name(), of.aliases())).cloned()
+        window(name).cloned()
     }
 
     fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {

@@ -15,7 +15,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use futures::stream::{self, BoxStream, TryStreamExt};
-use skyweave_batch::{check_unpacked, stored_type, unpacked_bytes};
+use skyweave_batch::{check_unpacked, convertible, stored_type, unpacked_bytes};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_query::carry;
 use skyweave_store::{Scratch, detach};
@@ -89,7 +89,7 @@ pub(crate) fn stored_columns(columns: &[ArrayRef], schema: &Schema) -> Result<Ve
     check_unpacked(bytes.fold(0, usize::saturating_add))?;
     let strictly = CastOptions { safe: false, ..CastOptions::default() };
     let convert = |(column, field): (&ArrayRef, &FieldRef)| {
-        cast_with_options(column, field.data_type(), &strictly).map_err(|cause| {
+        cast_with_options(&convertible(column)?, field.data_type(), &strictly).map_err(|cause| {
             invalid!("cannot use column '{}' ({cause}); convert it or leave it out", field.name())
         })
     };

@@ -27,3 +27,4 @@ pub use reading::Reading;
 pub use scratch::{Charge, Quota, Scratch};
 pub use size::{array_bytes, batch_bytes};
 pub use store::{Store, Usage};
+pub use sweep::Progress;

@@ -10,7 +10,7 @@ use skyweave_error::{Error, Result};
 use crate::pack::{Column, Pack, damaged};
 use crate::packs::{Contents, PackName, Packs};
 use crate::reader::Reader;
-use crate::{SegmentId, Store, detach};
+use crate::{SegmentId, Store, Usage, detach};
 
 /// One listing can miss both a pack that another process is rewriting and its successor.
 const LISTINGS_AT_A_MISS: usize = 2;
@@ -84,32 +84,52 @@ impl Store {
         })?
     }
 
-    /// Those of `segments` that are absent, or known to be damaged in every copy. Reads no column.
+    /// Those of `segments` that are absent, or known to be damaged in every copy, in order. Reads no column.
     pub fn lacks(&self, segments: &[SegmentId]) -> Vec<SegmentId> {
-        let mut lacking: BTreeSet<_> = segments.iter().copied().collect();
-        let mut surveyed = BTreeSet::new();
+        self.look_for(segments).0
+    }
+
+    /// The same, and the usage. A file that has changed counts as unchecked there, unless the scrub
+    /// had found its damage in time for that to count as lacking.
+    pub fn take_stock(&self, segments: &[SegmentId]) -> (Vec<SegmentId>, Usage) {
+        let ((lacking, unchecked_bytes), usage) = (self.look_for(segments), self.usage());
+        (lacking, Usage { unchecked_bytes: unchecked_bytes.max(usage.unchecked_bytes), ..usage })
+    }
+
+    /// What is lacking, and how much of what was looked at was unchecked just then.
+    fn look_for(&self, segments: &[SegmentId]) -> (Vec<SegmentId>, u64) {
+        let mut sorted = segments.to_vec();
+        sorted.sort_unstable();
+        sorted.dedup();
+        let mut is_held = vec![false; sorted.len()];
+        let (mut surveyed, mut unchecked_bytes) = (BTreeSet::new(), 0);
         // A sweep may replace packs meanwhile, so this goes on until no new one turns up.
         for listings in 0.. {
             let known = surveyed.len();
             for name in self.packs.names() {
-                if lacking.range(name.span()).next().is_none() || !surveyed.insert(name) {
+                let span = sorted.partition_point(|of| of < name.span().start())
+                    ..sorted.partition_point(|of| of <= name.span().end());
+                let (wanted, is_held) = (&sorted[span.clone()], &mut is_held[span]);
+                if !is_held.contains(&false) || !surveyed.insert(name) {
                     continue;
                 }
                 let Some(notes) = self.packs.survey(name) else { continue };
+                unchecked_bytes += if notes.is_unchecked { notes.stamp.bytes } else { 0 };
                 if matches!(notes.contents, Contents::Unknown) {
                     // An error that may pass is no evidence. If it lasts, the scrub says so.
-                    lacking.extract_if(name.span(), |_| true).for_each(drop);
+                    is_held.fill(true);
                 }
-                for number in notes.sound() {
-                    lacking.remove(&name.staging.segment(number));
-                }
+                let place = |number| wanted.binary_search_by_key(&number, |of| of.number).ok();
+                notes.sound().filter_map(place).for_each(|place| is_held[place] = true);
             }
-            if lacking.is_empty() || (listings >= LISTINGS_AT_A_MISS && surveyed.len() == known) {
+            let is_settled = listings >= LISTINGS_AT_A_MISS && surveyed.len() == known;
+            if is_settled || !is_held.contains(&false) {
                 break;
             }
             let _ = self.packs.list();
         }
-        segments.iter().copied().filter(|segment| lacking.contains(segment)).collect()
+        let lacking = sorted.into_iter().zip(is_held).filter(|(_, is_held)| !is_held);
+        (lacking.map(|(segment, _)| segment).collect(), unchecked_bytes)
     }
 
     /// What `attempt` makes of the first copy on which it succeeds.

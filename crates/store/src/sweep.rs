@@ -16,11 +16,30 @@ use crate::{Epoch, SegmentId, Store};
 /// A pack is rewritten once more than one part in this many is dead.
 const PARTS: u64 = 8;
 
+/// How far a sweep has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    /// How many packs it has to deal with in all.
+    pub packs: usize,
+    /// How much it has freed so far.
+    pub freed_bytes: u64,
+}
+
 impl Store {
     /// Frees what is in packs from before `fence` and not in `keep`, and says how many bytes that was.
     ///
     /// A pack that gives any trouble is left as it is, for the next sweep.
     pub fn sweep(&self, fence: Epoch, keep: &BTreeSet<SegmentId>) -> Result<u64> {
+        self.sweep_with_rests(fence, keep, |_| true)
+    }
+
+    /// The same, but between packs it calls `rest`, which says whether to go on.
+    pub fn sweep_with_rests(
+        &self,
+        fence: Epoch,
+        keep: &BTreeSet<SegmentId>,
+        mut rest: impl FnMut(Progress) -> bool,
+    ) -> Result<u64> {
         // Two sweeps at once could each delete one copy in favour of the other.
         let _alone = self.sweeping.lock();
         let disk = &self.packs.disk;
@@ -42,7 +61,14 @@ impl Store {
         old.retain(|(name, notes)| sweep.verdict(*name, notes) != Verdict::Leave);
         // Deleting comes first, because it makes the room that rewriting needs.
         old.sort_by_cached_key(|(name, notes)| sweep.verdict(*name, notes));
-        Ok(old.into_iter().filter_map(|(name, _)| sweep.shrink(name).ok()).sum())
+        let mut freed_bytes = 0;
+        for (done, (name, _)) in old.iter().enumerate() {
+            if done > 0 && !rest(Progress { packs: old.len(), freed_bytes }) {
+                break;
+            }
+            freed_bytes += sweep.shrink(*name).unwrap_or(0);
+        }
+        Ok(freed_bytes)
     }
 }
 

@@ -34,4 +34,5 @@ pub use row::schema;
 pub use selection::{BATCH_ROWS, Selection};
 pub use sky::{Catalog, Sky};
 pub use sphere::Cone;
+pub use tiles::{IDS_PER_TILE, Outline};
 pub use visit::{Pointing, Visit, ids_of_night};

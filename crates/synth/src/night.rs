@@ -1,5 +1,6 @@
 //! A night's schedule: where the telescope points, when, and how many detections each visit has.
 
+use std::f64::consts::TAU;
 use std::time::Duration;
 
 use libm::{pow, sin};
@@ -100,13 +101,18 @@ impl Night {
             if density(other) < density(sparsest) { other } else { sparsest }
         });
         let bulge_quarter = draws.below(4) as usize;
+        // The same path every night would find its cells warm.
+        let address = [self.number.into(), 1];
+        let weave_rad = Draws::at(self.sky.seed, Purpose::Schedule, address).between(0.0, TAU);
         for quarter in 0..4 {
             let length = count * if quarter == bulge_quarter { 12 } else { 6 } / 100;
             let start = quarter * count / 4 + draws.below((count / 4 - length) as u64) as usize;
             for (step, pointing) in pointings[start..start + length].iter_mut().enumerate() {
                 *pointing = match (quarter == bulge_quarter, self.patch) {
                     (false, _) => (Pointing::SparseRun, sparse),
-                    (true, None) => (Pointing::BulgeRun, in_bulge(step as f64 / length as f64)),
+                    (true, None) => {
+                        (Pointing::BulgeRun, in_bulge(step as f64 / length as f64, weave_rad))
+                    }
                     (true, Some(_)) => (Pointing::BulgeRun, pointing.1),
                 };
             }
@@ -116,8 +122,8 @@ impl Night {
 }
 
 /// A path that weaves along the plane through the galactic centre as `progress` goes from 0 to 1.
-fn in_bulge(progress: f64) -> Position {
-    from_galactic(20.0 * progress - 10.0, 4.0 * sin(40.0 * progress))
+fn in_bulge(progress: f64, weave_rad: f64) -> Position {
+    from_galactic(20.0 * progress - 10.0, 4.0 * sin(40.0 * progress + weave_rad))
 }
 
 fn density(centre: Position) -> f64 {

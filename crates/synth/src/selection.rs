@@ -8,7 +8,7 @@ use skyweave_error::{Result, invalid};
 use crate::row::{Row, batch};
 use crate::sky::{Catalog, Sky};
 use crate::sphere::Cone;
-use crate::tiles::Tile;
+use crate::tiles::{Outline, Tile};
 
 /// The most rows in a batch of a catalog.
 pub const BATCH_ROWS: usize = 65_536;
@@ -41,6 +41,11 @@ impl Selection {
     /// How many rows must be made: exactly a whole catalog's, and more than a patch keeps.
     pub fn candidates(&self) -> u64 {
         self.tiles.last().map_or(0, |(_, numbers)| numbers.end)
+    }
+
+    /// The tiles that the rows come from.
+    pub fn outlines(&self) -> impl Iterator<Item = Outline> {
+        self.tiles.iter().map(|(tile, _)| tile.outline(self.catalog))
     }
 
     /// All the rows, in the order of their ids. No batch is empty.

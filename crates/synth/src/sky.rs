@@ -73,7 +73,7 @@ impl Sky {
     }
 
     pub(crate) fn row(self, catalog: Catalog, tile: &Tile, index: u64) -> Row {
-        let id = ((catalog as u64) << 40 | tile.number << 20 | index) as i64;
+        let id = tile.first_id(catalog) + index as i64;
         let purpose = match catalog {
             Catalog::Optical => Purpose::Optical,
             Catalog::Infrared => Purpose::Infrared,

@@ -2,12 +2,14 @@
 //!
 //! An even density is what lets a row be made from its tile and its index alone.
 
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use libm::{asin, sin};
 
 use crate::draws::Draws;
 use crate::galaxy::{CLUSTERS, Cluster, rows_per_deg2};
+use crate::sky::Catalog;
 use crate::sphere::{Cone, Position};
 
 const LARGEST_SIDE_DEG: f64 = 2.5;
@@ -32,6 +34,24 @@ pub(crate) static TILES: LazyLock<Vec<Tile>> = LazyLock::new(|| {
     tiles
 });
 
+/// The rows of a catalog in one tile have ids from a multiple of this, and have fewer than it.
+pub const IDS_PER_TILE: i64 = 1 << 20;
+
+/// Where a tile is. It holds all its optical rows, though a counterpart may be scattered out of it.
+#[derive(Clone, Debug)]
+pub struct Outline {
+    /// The id of its first row.
+    pub first_id: i64,
+    /// From its western edge to its eastern.
+    pub ra_deg: Range<f64>,
+    /// From its southern edge to its northern.
+    pub dec_deg: Range<f64>,
+    /// A circle that holds it.
+    pub surroundings: Cone,
+    /// Its density of optical rows at scale 1.
+    pub rows_per_deg2: f64,
+}
+
 pub(crate) struct Tile {
     pub(crate) number: u64,
     pub(crate) square: Square,
@@ -41,6 +61,22 @@ pub(crate) struct Tile {
 }
 
 impl Tile {
+    pub(crate) fn first_id(&self, catalog: Catalog) -> i64 {
+        ((catalog as i64) << 40) + self.number as i64 * IDS_PER_TILE
+    }
+
+    pub(crate) fn outline(&self, catalog: Catalog) -> Outline {
+        let Square { centre, side_deg } = self.square;
+        let around = |middle_deg: f64| middle_deg - side_deg / 2.0..middle_deg + side_deg / 2.0;
+        Outline {
+            first_id: self.first_id(catalog),
+            ra_deg: around(centre.ra_deg),
+            dec_deg: around(centre.dec_deg),
+            surroundings: Cone::around(centre, 0.71 * side_deg),
+            rows_per_deg2: self.rows / (side_deg * (self.sin_dec.1 - self.sin_dec.0).to_degrees()),
+        }
+    }
+
     /// A position drawn evenly from inside.
     pub(crate) fn draw(&self, draws: &mut Draws) -> Position {
         let ra_deg = self.square.centre.ra_deg + self.square.side_deg * (draws.unit() - 0.5);

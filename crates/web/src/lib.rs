@@ -1,72 +1,82 @@
-//! A gateway's HTTP port. Every page needs a token with the read right, unless reading is open.
+//! A gateway's HTTP port. All its data needs a token with the read right, unless reading is open.
+//!
+//! A handler takes a `Caller`, who asks the gateway as that user, and the request's
+//! `Parameters`. It sends an `Answer` through an `Encoder`, or fails with a `Refusal`.
 
+mod answer;
+mod caller;
+mod cone_search;
+mod console;
+mod encoders;
 mod metrics;
-mod tls;
+mod origin;
+mod parameters;
+mod port;
+mod refusal;
+mod stock;
+mod tap;
+mod upload;
+mod xmatch;
 
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::{Request, State};
-use axum::http::{StatusCode, header};
-use axum::middleware::{self, Next};
-use axum::response::{IntoResponse, Response};
+use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::get;
+use skyweave_cluster::Gateway;
 use skyweave_error::{Error, Result};
-use skyweave_protocol::Service;
-use skyweave_security::{Right, Tokens, check_exposure};
+use skyweave_protocol::{Priority, User};
+use skyweave_security::{Tokens, check_exposure};
 use tokio::net::TcpListener;
+use tokio_util::task::AbortOnDropHandle;
+
+use answer::{Answer, Encoder, Ending};
+use caller::Caller;
+use origin::BaseUrl;
+use parameters::Parameters;
+use refusal::Refusal;
 
 /// Who may read the pages.
-pub enum Readers {
-    /// Whoever can reach the port.
-    Anyone,
-    /// Holders of one of these tokens, if it has the read right.
-    Holding(Tokens),
+pub struct Readers {
+    /// The holders of these tokens may, if theirs has the read right.
+    pub tokens: Tokens,
+    /// Whether those who show no token may too. They all count as one user.
+    pub may_be_anonymous: bool,
 }
 
-/// Serves `gateway`'s pages for good. `tls` is a certificate and its key in PEM; without them, the
-/// listener must be on loopback.
+/// What all requests share.
+struct Site {
+    gateway: Arc<Gateway>,
+    readers: Readers,
+    is_encrypted: bool,
+    bodies: Arc<parameters::Bodies>,
+    uploads: Arc<stock::Stock<User>>,
+    jobs: Arc<tap::Jobs>,
+}
+
+/// Serves `gateway`'s pages for good, on low threads. `tls` is a certificate and its key in PEM;
+/// without them, the listener must be on loopback.
 pub async fn serve_web(
     listener: TcpListener,
-    gateway: Arc<dyn Service>,
+    gateway: Arc<Gateway>,
     readers: Readers,
     tls: Option<(Vec<u8>, Vec<u8>)>,
 ) -> Result<()> {
-    check_exposure(listener.local_addr().map_err(Error::internal)?, tls.is_some())?;
-    let pages = Router::new().route("/metrics", get(metrics::page)).with_state(gateway);
-    let pages = match readers {
-        Readers::Anyone => pages,
-        Readers::Holding(tokens) => pages.layer(middleware::from_fn_with_state(tokens, admit)),
-    };
-    let served = match tls {
-        Some((certificate, key)) => {
-            axum::serve(tls::Listener::new(listener, &certificate, &key)?, pages).await
-        }
-        None => axum::serve(listener, pages).await,
-    };
-    served.map_err(Error::internal)
-}
-
-async fn admit(State(tokens): State<Tokens>, request: Request, page: Next) -> Response {
-    let given = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let token = given.and_then(|value| value.strip_prefix("Bearer "));
-    match tokens.check(token, Right::Read) {
-        Ok(_) => page.run(request).await,
-        Err(Error::Denied(reason)) if tokens.identify(token).is_err() => {
-            let challenge = [(header::WWW_AUTHENTICATE, "Bearer")];
-            (StatusCode::UNAUTHORIZED, challenge, reason + "\n").into_response()
-        }
-        Err(error) => refusal(error).into_response(),
-    }
-}
-
-fn refusal(error: Error) -> (StatusCode, String) {
-    let status = match error {
-        Error::InvalidInput(_) => StatusCode::BAD_REQUEST,
-        Error::NotFound(_) => StatusCode::NOT_FOUND,
-        Error::Denied(_) => StatusCode::FORBIDDEN,
-        Error::Conflict(_) | Error::Cancelled(_) => StatusCode::CONFLICT,
-        Error::Unavailable(_) | Error::OutcomeUnknown(_) => StatusCode::SERVICE_UNAVAILABLE,
-    };
-    (status, format!("{error}\n"))
+    let is_encrypted = tls.is_some();
+    check_exposure(listener.local_addr().map_err(Error::internal)?, is_encrypted)?;
+    let (bodies, uploads, jobs) = (parameters::bodies(), upload::places(), tap::Jobs::start());
+    let site = Arc::new(Site { gateway, readers, is_encrypted, bodies, uploads, jobs });
+    let pages = Router::new()
+        .route("/metrics", get(metrics::page))
+        .route("/scs/{catalog}", get(cone_search::page).post(cone_search::page))
+        .merge(console::routes())
+        .merge(tap::routes())
+        .merge(xmatch::routes());
+    // Admitting comes before routing, for it may take a token out of the path.
+    let pages =
+        Router::new().fallback_service(pages).layer(from_fn_with_state(site, caller::admit));
+    let pages = console::files().fallback_service(pages).layer(from_fn(port::announce_parting));
+    let listener = listener.into_std().map_err(Error::internal)?;
+    let port = Priority::Low.runtime().spawn(port::serve(listener, pages, tls));
+    AbortOnDropHandle::new(port).await.map_err(Error::internal)?
 }

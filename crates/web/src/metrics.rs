@@ -1,24 +1,15 @@
 //! `/metrics`: the metrics of many processes, as one Prometheus exposition.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use axum::extract::{Query, State};
 use axum::http::header;
-use axum::response::{IntoResponse, Result};
-use serde::Deserialize;
-use skyweave_protocol::{Metrics, Service};
+use axum::response::IntoResponse;
+use skyweave_protocol::Metrics;
 
-#[derive(Deserialize)]
-pub(crate) struct Wanted {
-    nodes: Option<bool>,
-}
+use crate::{Caller, Parameters, Refusal};
 
-pub(crate) async fn page(
-    State(gateway): State<Arc<dyn Service>>,
-    Query(wanted): Query<Wanted>,
-) -> Result<impl IntoResponse> {
-    let processes = gateway.metrics(wanted.nodes.unwrap_or(true)).await.map_err(crate::refusal)?;
+pub(crate) async fn page(caller: Caller, wanted: Parameters) -> Result<impl IntoResponse, Refusal> {
+    let processes = caller.gateway().metrics(wanted.get("nodes")?.unwrap_or(true)).await?;
     Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], merge(&processes)))
 }
 

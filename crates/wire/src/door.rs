@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::stream::{BoxStream, StreamExt};
-use hyper_util::rt::TokioIo;
 use skyweave_error::{Error, Result};
 use skyweave_protocol::Priority;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -31,13 +30,13 @@ pub(crate) type Incoming = BoxStream<'static, io::Result<Counted>>;
 
 type Sockets = UnboundedSender<std::net::TcpStream>;
 
-pub(crate) async fn connect(address: String, priority: Priority) -> io::Result<TokioIo<TcpStream>> {
+pub(crate) async fn connect(address: String, priority: Priority) -> io::Result<TcpStream> {
     let mut socket = TcpStream::connect(address).await?;
     socket.set_nodelay(true)?;
     if priority == Priority::High {
         socket.write_u8(HIGH_MARK).await?;
     }
-    Ok(TokioIo::new(socket))
+    Ok(socket)
 }
 
 /// Runs a `server` for each priority, on its threads and with its connections, until one fails.

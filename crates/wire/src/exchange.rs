@@ -82,6 +82,11 @@ pub(crate) async fn call(
     Ok(Inbox { from: to.to_owned(), parcels: response.into_inner(), broken })
 }
 
+/// The token that a caller shows.
+pub(crate) fn bearer<T>(request: &Request<T>) -> Option<&str> {
+    request.metadata().get("authorization")?.to_str().ok()?.strip_prefix("Bearer ")
+}
+
 fn failure(peer: &str, status: &Status, broken: fn(String) -> Error) -> Error {
     if status.code() == Code::Unauthenticated {
         return Error::Denied(status.message().to_owned());

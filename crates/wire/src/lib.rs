@@ -1,7 +1,6 @@
 //! The protocol's calls on the wire.
 //!
-//! Every call is one Arrow Flight exchange of parcels, except that units travel as a DataFusion
-//! plan to the node's `datafusion-distributed` worker. Nothing here retries or decides anything:
+//! Every call is one Arrow Flight exchange of parcels. Nothing here retries or decides anything:
 //! a failure of the link is an error like any other, and the caller knows what to do about it.
 //! Flight's other methods, on a gateway's port only, are Flight SQL.
 
@@ -10,9 +9,10 @@ mod exchange;
 mod flight_sql;
 mod gateway;
 mod link;
+mod narrow;
 mod node;
 mod parcel;
 
 pub use gateway::{RemoteGateway, serve_gateway};
 pub use link::listen;
-pub use node::{connect_to_nodes, serve_node};
+pub use node::{connect_as_sender, connect_to_nodes, serve_node};

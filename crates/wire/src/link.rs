@@ -3,9 +3,13 @@
 use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use futures::TryFutureExt;
+use hyper_util::rt::TokioIo;
 use metrics::Counter;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::Priority;
@@ -39,6 +43,7 @@ pub(crate) struct Link {
     low: Channel,
     /// Pings have a connection of their own, so that a busy peer is not taken for a dead one.
     pub(crate) pings: Channel,
+    open: Arc<AtomicUsize>,
 }
 
 impl Link {
@@ -57,11 +62,17 @@ impl Link {
         if let Some(tls) = tls {
             endpoint = endpoint.tls_config(tls.clone()).map_err(bad)?;
         }
+        let open = Arc::new(AtomicUsize::new(0));
         let connect = |endpoint: &Endpoint, priority: Priority| {
             // A channel's tasks stay on the runtime in which it is made.
             let (runtime, address) = (priority.runtime(), address.to_owned());
             let _entered = runtime.enter();
-            let connector = service_fn(move |_| door::connect(address.clone(), priority));
+            let open = open.clone();
+            let connector = service_fn(move |_| {
+                let open = open.clone();
+                let count = move |socket| TokioIo::new(Counted::among(socket, open));
+                door::connect(address.clone(), priority).map_ok(count)
+            });
             endpoint.connect_with_connector_lazy(connector)
         };
         let data = endpoint.clone().keep_alive_timeout(KEEP_ALIVE_TIMEOUT);
@@ -72,7 +83,13 @@ impl Link {
             high: connect(&data, Priority::High),
             low: connect(&data, Priority::Low),
             pings: connect(&pings, Priority::High),
+            open,
         })
+    }
+
+    /// Whether all three connections stand.
+    pub(crate) fn is_open(&self) -> bool {
+        self.open.load(Relaxed) >= 3
     }
 
     pub(crate) fn data(&self, priority: Priority) -> &Channel {
@@ -103,15 +120,30 @@ pub(crate) fn server(tls: Option<ServerTlsConfig>) -> Result<Server> {
     tls.into_iter().try_fold(server, Server::tls_config).map_err(Error::internal)
 }
 
-/// Every connection has exactly one accepting end, so these counts add up to all the traffic.
+/// A socket whose bytes are counted where it was accepted, so that the counts add up to all the
+/// traffic. Where it was opened, it is itself counted for as long as it stands.
 pub(crate) struct Counted {
     socket: TcpStream,
     bytes: Counter,
+    open: Option<Arc<AtomicUsize>>,
 }
 
 impl Counted {
     pub(crate) fn new(socket: TcpStream) -> Self {
-        Self { socket, bytes: metrics::counter!("skyweave_network_bytes_total") }
+        Self { socket, bytes: metrics::counter!("skyweave_network_bytes_total"), open: None }
+    }
+
+    fn among(socket: TcpStream, open: Arc<AtomicUsize>) -> Self {
+        open.fetch_add(1, Relaxed);
+        Self { socket, bytes: Counter::noop(), open: Some(open) }
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        if let Some(open) = &self.open {
+            open.fetch_sub(1, Relaxed);
+        }
     }
 }
 

@@ -4,35 +4,48 @@ use arrow::array::RecordBatch;
 use arrow::buffer::Buffer;
 use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamDecoder;
-use arrow::ipc::root_as_message;
-use arrow::ipc::writer::StreamWriter;
+use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
+use arrow::ipc::{MetadataVersion, root_as_message};
 use arrow_flight::FlightData;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use skyweave_error::{Error, Result, contain, invalid};
 use skyweave_store::batch_bytes;
 
+use crate::narrow::{Narrower, widen};
+
 /// Far above the largest parcel that is ever made: a group of segments, or a piece of an answer.
 pub(crate) const LARGEST_PARCEL_BYTES: usize = 1 << 30;
 
 /// The first byte of every note. Two processes that differ in it refuse each other.
-const PROTOCOL: u8 = 4;
+const PROTOCOL: u8 = 13;
 
-/// Packs a note and its batches. Neighbouring batches with one schema share an Arrow stream.
+/// Arrow's usual 64 would add about 600 bytes to every segment, however few its rows.
+const ALIGNMENT_BYTES: usize = 8;
+
+/// Packs a note and its batches.
 pub(crate) fn pack(note: &impl Serialize, batches: &[RecordBatch]) -> Result<FlightData> {
-    let bytes: usize = batches.iter().map(|batch| batch_bytes(batch) + 2048).sum();
-    let mut body = Vec::with_capacity(bytes.min(LARGEST_PARCEL_BYTES));
-    let mut stream_ends = Vec::new();
-    for alike in batches.chunk_by(|a, b| a.schema_ref() == b.schema_ref()) {
-        let mut writer =
-            StreamWriter::try_new(&mut body, alike[0].schema_ref()).map_err(Error::internal)?;
-        alike.iter().try_for_each(|batch| writer.write(batch)).map_err(Error::internal)?;
-        writer.finish().map_err(Error::internal)?;
-        stream_ends.push(body.len());
-    }
-    let label = postcard::to_extend(&Result::<_>::Ok((stream_ends, note)), vec![PROTOCOL])
-        .map_err(Error::internal)?;
+    let label =
+        postcard::to_extend(&Result::<_>::Ok(note), vec![PROTOCOL]).map_err(Error::internal)?;
+    let body = write_body(batches).map_err(Error::internal)?;
     Ok(FlightData::new().with_app_metadata(label).with_data_body(body))
+}
+
+/// Neighbouring batches with one schema share an Arrow stream.
+fn write_body(batches: &[RecordBatch]) -> Result<Vec<u8>, ArrowError> {
+    if batches.is_empty() {
+        return Ok(Vec::new());
+    }
+    let bytes: usize = batches.iter().map(|batch| batch_bytes(batch) * 33 / 32 + 2048).sum();
+    let mut body = Narrower::with_capacity(bytes.min(LARGEST_PARCEL_BYTES));
+    for alike in batches.chunk_by(|a, b| a.schema_ref() == b.schema_ref()) {
+        let options = IpcWriteOptions::try_new(ALIGNMENT_BYTES, false, MetadataVersion::V5)?;
+        let mut writer =
+            StreamWriter::try_new_with_options(&mut body, alike[0].schema_ref(), options)?;
+        alike.iter().try_for_each(|batch| writer.write(batch))?;
+        writer.finish()?;
+    }
+    Ok(body.finish())
 }
 
 /// The parcel itself, or one that carries the error to the other end.
@@ -46,11 +59,6 @@ pub(crate) fn or_error(parcel: Result<FlightData>) -> FlightData {
 /// A parcel's note and batches, or the error that it carries.
 type Contents<Note> = Result<(Note, Vec<RecordBatch>)>;
 
-/// The contents of a parcel. One that cannot be read makes the call unavailable.
-pub(crate) fn unpack<Note: DeserializeOwned>(parcel: FlightData) -> Contents<Note> {
-    open(parcel).map_err(Error::Unavailable)?
-}
-
 /// The contents of a parcel, or why it cannot be read. That is no verdict of its sender's.
 pub(crate) fn open<Note: DeserializeOwned>(parcel: FlightData) -> Result<Contents<Note>, String> {
     let (&protocol, label) =
@@ -60,49 +68,48 @@ pub(crate) fn open<Note: DeserializeOwned>(parcel: FlightData) -> Result<Content
             "the other end speaks protocol {protocol}, and this Skyweave {PROTOCOL}; upgrade the older of the two"
         )));
     }
-    let (stream_ends, note): (Vec<usize>, Note) =
-        match contain(|| postcard::from_bytes(label)).map_err(garbled)? {
-            Ok(label) => label,
-            Err(error) => return Ok(Err(error)),
-        };
-    let (body, mut batches, mut start) = (Buffer::from(parcel.data_body), Vec::new(), 0);
-    for end in stream_ends {
-        if end < start || end > body.len() {
-            return Err(garbled("a stream lies outside its parcel"));
+    let note = match contain(|| postcard::from_bytes(label)).map_err(garbled)? {
+        Ok(note) => note,
+        Err(error) => return Ok(Err(error)),
+    };
+    if parcel.data_body.is_empty() {
+        return Ok(Ok((note, Vec::new())));
+    }
+    let streams = widen(&parcel.data_body, LARGEST_PARCEL_BYTES)
+        .ok_or_else(|| garbled("its body is malformed or too large"))?;
+    Ok(Ok((note, contain(|| read_streams(streams)).map_err(garbled)?)))
+}
+
+/// The batches of a stranger's Arrow streams. It may panic, so it must be contained.
+pub(crate) fn read_streams(mut streams: Buffer) -> Result<Vec<RecordBatch>, ArrowError> {
+    let mut batches = Vec::new();
+    while !streams.is_empty() {
+        let mut stream = streams.slice_with_length(0, checked_length(&streams)?);
+        streams = streams.slice(stream.len());
+        let mut decoder = StreamDecoder::new();
+        while !stream.is_empty() {
+            batches.extend(decoder.decode(&mut stream)?);
         }
-        let stream = body.slice_with_length(start, end - start);
-        contain(|| read_stream(stream, &mut batches)).map_err(garbled)?;
-        start = end;
+        decoder.finish()?;
     }
-    Ok(Ok((note, batches)))
+    Ok(batches)
 }
 
-/// Adds the batches of a stranger's Arrow stream. It may panic, so it must be contained.
-pub(crate) fn read_stream(
-    mut stream: Buffer,
-    batches: &mut Vec<RecordBatch>,
-) -> Result<(), ArrowError> {
-    check_sizes(&stream)?;
-    let mut decoder = StreamDecoder::new();
-    while !stream.is_empty() {
-        batches.extend(decoder.decode(&mut stream)?);
-    }
-    decoder.finish()
-}
-
+/// The length of the first stream, if it is safe to decode.
+///
 /// The decoder allocates whatever a compressed buffer declares, copies each buffer that is out of
 /// line even if all are the same bytes, and joins growing dictionaries. `pack` makes none of these.
-fn check_sizes(mut stream: &[u8]) -> Result<(), ArrowError> {
+fn checked_length(streams: &[u8]) -> Result<usize, ArrowError> {
+    let mut rest = streams;
     let refuse = |problem: &str| ArrowError::IpcError(problem.into());
-    let mut take =
-        |bytes: usize| stream.split_off(..bytes).ok_or_else(|| refuse("it is cut short"));
+    let mut take = |bytes: usize| rest.split_off(..bytes).ok_or_else(|| refuse("it is cut short"));
     loop {
         let &[0xff, 0xff, 0xff, 0xff, a, b, c, d] = take(8)? else {
             return Err(refuse("a mark is missing"));
         };
         let header = take(u32::from_le_bytes([a, b, c, d]) as usize)?;
         if header.is_empty() {
-            return Ok(());
+            return Ok(streams.len() - rest.len());
         }
         let message = root_as_message(header).map_err(|_| refuse("a header is malformed"))?;
         let (body, dictionary) =
@@ -122,4 +129,58 @@ fn check_sizes(mut stream: &[u8]) -> Result<(), ArrowError> {
 
 fn garbled(cause: impl std::fmt::Display) -> String {
     format!("a message was garbled ({cause}); try again")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{
+        ArrayRef, Decimal128Array, Float32Array, Float64Array, Int64Array, StringArray,
+        StringViewArray,
+    };
+
+    use super::*;
+
+    const ROWS: i64 = 10_000;
+
+    fn noise() -> impl Iterator<Item = i64> {
+        (1..=ROWS).map(|row| (row * row).wrapping_mul(0x5851_f42d_4c95_7f2d))
+    }
+
+    fn table(column: ArrayRef) -> RecordBatch {
+        RecordBatch::try_from_iter([("x", column)]).unwrap()
+    }
+
+    fn bytes_a_row(column: ArrayRef) -> f64 {
+        pack(&(), &[table(column)]).unwrap().data_body.len() as f64 / ROWS as f64
+    }
+
+    #[test]
+    fn a_column_takes_little_more_than_the_bits_in_which_its_values_differ() {
+        let ids = noise().map(|noise| (7 << 44) + (noise >> 44));
+        assert!(bytes_a_row(Arc::new(Int64Array::from_iter_values(ids))) < 2.7);
+        let degrees = noise().map(|noise| 266.0 + noise as f64 / 1e20);
+        assert!(bytes_a_row(Arc::new(Float64Array::from_iter_values(degrees))) < 5.5);
+        let magnitudes = noise().map(|noise| 20.0 + noise as f32 / 1e19);
+        assert!(bytes_a_row(Arc::new(Float32Array::from_iter_values(magnitudes))) < 2.7);
+        assert!(bytes_a_row(Arc::new(Int64Array::from_iter_values(noise()))) < 8.1);
+    }
+
+    #[test]
+    fn batches_of_any_type_come_back_whole_sliced_or_empty() {
+        let some = || noise().map(|noise| (noise % 7 != 0).then_some(noise >> 40));
+        let nans = noise().map(|noise| f64::from_bits(f64::NAN.to_bits() | noise as u64 >> 20));
+        let texts = || some().map(|number| number.map(|number| format!("Gaia DR3 {number}")));
+        let columns: [ArrayRef; 5] = [
+            Arc::new(Int64Array::from_iter(some())),
+            Arc::new(Float64Array::from_iter_values(nans)),
+            Arc::new(Decimal128Array::from_iter(some().map(|number| number.map(i128::from)))),
+            Arc::new(StringArray::from_iter(texts())),
+            Arc::new(StringViewArray::from_iter(texts())),
+        ];
+        let parts = |whole: RecordBatch| [whole.slice(3, 777), whole.slice(5, 0), whole];
+        let batches: Vec<_> = columns.into_iter().map(table).flat_map(parts).collect();
+        assert_eq!(open(pack(&7, &batches).unwrap()), Ok(Ok((7, batches))));
+    }
 }

@@ -5,6 +5,7 @@
 
 mod answer;
 mod call;
+mod grid;
 mod region;
 mod sky;
 mod table;
@@ -17,9 +18,10 @@ mod _native {
     #[pymodule_export]
     use crate::{
         answer::{Answer, Rows},
+        grid::cells_of_grid,
         region::Region,
         sky::Sky,
-        table::{Feed, Table, position_columns},
+        table::{Feed, Table, is_part_of, position_columns},
     };
 
     #[pymodule_export]

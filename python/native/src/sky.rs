@@ -123,6 +123,22 @@ impl Sky {
         Ok(waiter.wait(python, || self.0.expire(Version(oldest), waiter.call()))?.0)
     }
 
+    fn export(
+        &self,
+        catalog: String,
+        path: PathBuf,
+        at: Option<u64>,
+        margin_arcsec: Option<f64>,
+        rows_per_partition: Option<u64>,
+        waiter: Waiter,
+    ) -> PyResult<(u64, u64)> {
+        let (at, margin) = (at.map(Version), margin_arcsec.map(radius).transpose()?);
+        let export = client::Export { catalog, path, at, margin, rows_per_partition };
+        let (version, rows) =
+            Python::attach(|python| waiter.wait(python, || self.0.export(&export, waiter.call())))?;
+        Ok((version.0, rows))
+    }
+
     fn query(
         &self,
         python: Python<'_>,
@@ -134,7 +150,7 @@ impl Sky {
         let question: client::Question = match question {
             Asked::Query(query) => query.into_query()?.into(),
             Asked::Statement { text, uploads, at } => {
-                Statement { text, uploads, at: at.map(Version) }.into()
+                Statement { uploads, at: at.map(Version), ..Statement::new(text) }.into()
             }
         };
         let uploads = uploads.iter().map(|table| table.get().0.clone()).collect();

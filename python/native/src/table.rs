@@ -33,7 +33,7 @@ impl Table {
     #[staticmethod]
     fn of_path(python: Python<'_>, path: PathBuf, names: Names) -> PyResult<Self> {
         let table = python.detach(|| client::Table::open(path)).map_err(raise)?;
-        Ok(Self(Input { table, names: names.into() }))
+        Input::new(table, names.into()).map(Self).map_err(raise)
     }
 
     #[staticmethod]
@@ -55,6 +55,11 @@ impl Table {
         let table = client::Table::from_stream(reader);
         (Self(Input { table, names: names.into() }), Feed(Some(sender)))
     }
+
+    /// The columns that its RA and declination will be read from, unless it has none.
+    fn position_columns(&self) -> Option<[String; 2]> {
+        positions(&self.0.table.schema(), &self.0.names).ok()
+    }
 }
 
 /// Where a Python thread puts a stream's batches, so that the engine's threads never run Python.
@@ -74,11 +79,21 @@ impl Feed {
     }
 }
 
+/// Whether `file` exists, and is `input`, lies in that folder or matches that pattern.
+#[pyfunction]
+pub(crate) fn is_part_of(python: Python<'_>, file: PathBuf, input: PathBuf) -> bool {
+    python.detach(|| client::is_part_of(&file, &input))
+}
+
 /// The columns that a table with this schema would have its RA and declination read from.
 #[pyfunction]
 pub(crate) fn position_columns(schema: PyArrowType<Schema>, names: Names) -> PyResult<[String; 2]> {
+    positions(&schema.0, &names.into())
+}
+
+fn positions(schema: &Schema, names: &ColumnNames) -> PyResult<[String; 2]> {
     let purpose = Purpose::Upload(Radius::USUAL_MARGIN);
-    let layout = Intake::new(&schema.0, &names.into(), purpose).map_err(raise)?.layout;
+    let layout = Intake::new(schema, names, purpose).map_err(raise)?.layout;
     Ok([layout.ra, layout.dec].map(|column| layout.schema.field(column).name().clone()))
 }
 

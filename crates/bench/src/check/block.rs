@@ -45,6 +45,19 @@ impl Block {
         within(self.west_deg, ra_deg) && within(self.south_deg, dec_deg.min(90_f64.next_down()))
     }
 
+    /// Says whether a position may be the partner of a row in the box. It errs towards yes.
+    pub(super) fn vicinity(&self) -> impl Fn(f64, f64) -> bool + use<> {
+        let half_deg = self.side_deg / 2.0;
+        let (middle_ra, middle_dec) = (self.west_deg + half_deg, self.south_deg + half_deg);
+        let farthest_dec_deg = (middle_dec.abs() + half_deg + PADDING_DEG).min(90.0);
+        let half_width_deg = half_deg + PADDING_DEG / farthest_dec_deg.to_radians().cos();
+        move |ra_deg, dec_deg| {
+            let east_deg = (ra_deg - middle_ra).abs();
+            (dec_deg - middle_dec).abs() <= half_deg + PADDING_DEG
+                && east_deg.min(360.0 - east_deg) <= half_width_deg
+        }
+    }
+
     pub(super) fn is_inside(&self, cone: &Cone) -> bool {
         distance_deg(&self.surroundings, cone) + self.surroundings.radius_deg() < cone.radius_deg()
     }

@@ -3,6 +3,7 @@
 //! A pair belongs to the block that owns its left row. So each block is made and indexed once,
 //! however many visits and queries fall on it, and memory does not grow with their fields.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -10,11 +11,12 @@ use arrow::array::RecordBatch;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_reference::{Id, Question, Region, Source, TOLERANCE_ARCSEC};
-use skyweave_synth::{Catalog, Cone};
+use skyweave_synth::{Catalog, Cone, IDS_PER_TILE};
 
 use super::block::{Block, touch};
 use super::truth::Truth;
 use crate::bench::{CATALOGS, Survey};
+use crate::crowd::JOIN_RADIUS_ARCSEC;
 use crate::digest::{Digest, rows};
 use crate::threads::several_at_once;
 
@@ -27,6 +29,8 @@ const SMALLEST_SIDE_DEG: f64 = 0.05;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Left {
     Optical,
+    /// The optical rows of the tile with this first id.
+    Tile(i64),
     /// One of the sweep's tables.
     Table(usize),
 }
@@ -44,6 +48,17 @@ pub(super) struct Wanted {
     /// The right catalog and the radius in arcseconds; none for a search.
     pub(super) join: Option<(Catalog, f64)>,
 }
+
+impl Wanted {
+    /// All of optical with infrared.
+    pub(super) fn whole_join() -> Result<Self> {
+        let (field, join) = (Cone::new(0.0, 90.0, 180.0)?, (Catalog::Infrared, JOIN_RADIUS_ARCSEC));
+        Ok(Self { left: vec![Left::Optical], field, is_cut_to_field: false, join: Some(join) })
+    }
+}
+
+/// A row of an answer: its left row's place in the block, its separation and its digest.
+type Found = (usize, f64, Digest);
 
 pub(super) struct Sweep<'a> {
     pub(super) survey: &'a Survey,
@@ -85,8 +100,8 @@ impl Sweep<'_> {
         Ok(blocks)
     }
 
-    /// Tells `found` the block's share of each answer.
-    fn search(&self, block: &Block, found: impl Fn(usize, Truth)) -> Result<()> {
+    /// Gives `tell` the block's share of each answer.
+    fn search(&self, block: &Block, tell: impl Fn(usize, &Truth)) -> Result<()> {
         let optical = self.generate(Catalog::Optical, block)?;
         for right in CATALOGS.map(Some).into_iter().chain([None]) {
             let is_against = |wanted: &Wanted| wanted.join.map(|(catalog, _)| catalog) == right;
@@ -95,39 +110,40 @@ impl Sweep<'_> {
             if left.is_empty() {
                 continue;
             }
-            let infrared;
-            let right = match right {
-                None => &[][..],
-                Some(Catalog::Optical) => &optical,
-                Some(Catalog::Infrared) => {
-                    infrared = self.generate(Catalog::Infrared, block)?;
-                    &infrared
-                }
-            };
             let radii = here.iter().filter_map(|(_, wanted)| Some(wanted.join?.1));
             let reach_arcsec = radii.fold(0.0, f64::max) + TOLERANCE_ARCSEC;
-            let pairs = Question::between(&left, right, reach_arcsec).answer();
+            let found = match right {
+                None => each_row(&left)?,
+                Some(Catalog::Optical) => pairs(&left, &optical, reach_arcsec)?,
+                Some(catalog) => pairs(&left, &self.generate(catalog, block)?, reach_arcsec)?,
+            };
+            let vectors = LazyCell::new(|| {
+                left.iter().map(|row| vector((row.ra_deg, row.dec_deg))).collect::<Vec<_>>()
+            });
+            // Many queries hold the whole block, or share a famous field, and so share a truth.
+            let mut known = BTreeMap::new();
             for (at, wanted) in here {
-                let (is_selected, mut truth) = (selector(wanted, block), Truth::default());
-                for range in wanted.left.iter().map(|side| ranges[side].clone()) {
-                    let Some((_, radius_arcsec)) = wanted.join else {
-                        for row in left[range].iter().filter(|row| is_selected(row)) {
-                            truth.certain += Digest::of_row(id(row)?, row.ra_deg, row.dec_deg);
+                let radius_arcsec = wanted.join.map_or(f64::INFINITY, |(_, radius)| radius);
+                let edge = Some(wanted.field);
+                let edge = edge.filter(|field| wanted.is_cut_to_field && !block.is_inside(field));
+                let edge_bits = edge.map(|cone| {
+                    [cone.centre_deg().0, cone.centre_deg().1, cone.radius_deg()].map(f64::to_bits)
+                });
+                for side in &wanted.left {
+                    let find = || {
+                        let place = |row| found.partition_point(|found| found.0 < row);
+                        let rows = &found[place(ranges[side].start)..place(ranges[side].end)];
+                        let (holds, mut truth) = (edge.map(holder), Truth::default());
+                        for &(row, sep_arcsec, digest) in rows {
+                            if holds.as_ref().is_none_or(|holds| holds(&left[row], vectors[row])) {
+                                truth.add_pair(digest, sep_arcsec - radius_arcsec);
+                            }
                         }
-                        continue;
+                        truth
                     };
-                    let from = pairs.partition_point(|pair| pair.left < range.start);
-                    for pair in pairs[from..].iter().take_while(|pair| pair.left < range.end) {
-                        if let (Some(partner), Some(sep_arcsec)) = (pair.right, pair.sep_arcsec)
-                            && is_selected(&left[pair.left])
-                        {
-                            let ids = (id(&left[pair.left])?, id(&right[partner])?);
-                            let digest = Digest::of_pair(ids.0, ids.1, sep_arcsec);
-                            truth.add_pair(digest, sep_arcsec - radius_arcsec);
-                        }
-                    }
+                    let question = (side, radius_arcsec.to_bits(), edge_bits);
+                    tell(at, known.entry(question).or_insert_with(find));
                 }
-                found(at, truth);
             }
         }
         Ok(())
@@ -142,13 +158,16 @@ impl Sweep<'_> {
     ) -> Result<(Vec<Source>, Ranges)> {
         let sides: BTreeSet<_> = wanted.iter().flat_map(|(_, wanted)| &wanted.left).collect();
         let (mut left, mut ranges) = (Vec::new(), BTreeMap::new());
+        let is_owned = |row: &&Source| block.owns(row.ra_deg, row.dec_deg);
         for &side in sides {
             let start = left.len();
             match side {
-                Left::Optical => {
-                    left.extend(
-                        optical.iter().filter(|row| block.owns(row.ra_deg, row.dec_deg)).cloned(),
-                    );
+                Left::Optical => left.extend(optical.iter().filter(is_owned).cloned()),
+                Left::Tile(first_id) => {
+                    // The generator gives rows in the order of their ids.
+                    let place = |id: i64| optical.partition_point(|row| row.id < id.into());
+                    let rows = &optical[place(first_id)..place(first_id + IDS_PER_TILE)];
+                    left.extend(rows.iter().filter(is_owned).cloned());
                 }
                 Left::Table(at) => {
                     left.extend(sources(&self.tables[at], |ra, dec| block.owns(ra, dec))?)
@@ -161,7 +180,8 @@ impl Sweep<'_> {
 
     /// The rows that were loaded in and around a block.
     fn generate(&self, catalog: Catalog, block: &Block) -> Result<Vec<Source>> {
-        let is_loaded = |ra, dec| self.survey.patch.is_none_or(|patch| patch.holds(ra, dec));
+        let (is_near, patch) = (block.vicinity(), self.survey.patch);
+        let is_loaded = |ra, dec| is_near(ra, dec) && patch.is_none_or(|it| it.holds(ra, dec));
         let mut made = Vec::new();
         for batch in self.survey.sky()?.patch(catalog, block.surroundings).batches() {
             made.extend(sources(&batch, is_loaded)?);
@@ -170,12 +190,37 @@ impl Sweep<'_> {
     }
 }
 
-/// Says whether a left row of the block counts, with no geometry if they all do.
-fn selector(wanted: &Wanted, block: &Block) -> impl Fn(&Source) -> bool + use<> {
-    let Wanted { field, is_cut_to_field, .. } = *wanted;
+/// Every pair within reach, in the order of the left rows.
+fn pairs(left: &[Source], right: &[Source], reach_arcsec: f64) -> Result<Vec<Found>> {
+    let rows = Question::between(left, right, reach_arcsec).answer().into_iter();
+    let pairs = rows.filter_map(|row| Some((row.left, row.right?, row.sep_arcsec?)));
+    let found = |(at, partner, sep_arcsec): (usize, usize, f64)| {
+        Ok((at, sep_arcsec, Digest::of_pair(id(&left[at])?, id(&right[partner])?, sep_arcsec)))
+    };
+    pairs.map(found).collect()
+}
+
+fn each_row(rows: &[Source]) -> Result<Vec<Found>> {
+    let found = |(at, row): (usize, &Source)| {
+        Ok((at, 0.0, Digest::of_row(id(row)?, row.ra_deg, row.dec_deg)))
+    };
+    rows.iter().enumerate().map(found).collect()
+}
+
+/// Says whether a row is in a field. Its vector settles that, unless it is on the very edge.
+fn holder(field: Cone) -> impl Fn(&Source, [f64; 3]) -> bool {
     let region = Region::Cone { centre_deg: field.centre_deg(), radius_deg: field.radius_deg() };
-    let takes_all = !is_cut_to_field || block.is_inside(&field);
-    move |row| takes_all || region.contains(row.ra_deg, row.dec_deg)
+    let ([x, y, z], edge) = (vector(field.centre_deg()), field.radius_deg().to_radians().cos());
+    move |row, at| match x * at[0] + y * at[1] + z * at[2] - edge {
+        inwards if inwards.abs() > 1e-12 => inwards > 0.0,
+        _ => region.contains(row.ra_deg, row.dec_deg),
+    }
+}
+
+fn vector((ra_deg, dec_deg): (f64, f64)) -> [f64; 3] {
+    let ((sin_ra, cos_ra), (sin_dec, cos_dec)) =
+        (ra_deg.to_radians().sin_cos(), dec_deg.to_radians().sin_cos());
+    [cos_dec * cos_ra, cos_dec * sin_ra, sin_dec]
 }
 
 fn sources(

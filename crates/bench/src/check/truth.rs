@@ -2,8 +2,7 @@
 
 use skyweave_reference::TOLERANCE_ARCSEC;
 
-use crate::digest::Digest;
-use crate::play::Claim;
+use crate::digest::{Claim, Digest};
 
 /// Every subset of the borderline pairs is tried. Even a billion pairs have only a few.
 const MOST_BORDERLINE: usize = 20;
@@ -24,9 +23,9 @@ impl Truth {
         }
     }
 
-    pub(super) fn merge(&mut self, other: Self) {
+    pub(super) fn merge(&mut self, other: &Self) {
         self.certain += other.certain;
-        self.borderline.extend(other.borderline);
+        self.borderline.extend(&other.borderline);
     }
 
     /// What is wrong with a claim, if anything.

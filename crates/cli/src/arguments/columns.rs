@@ -17,6 +17,10 @@ pub(crate) struct ColumnOptions {
 }
 
 impl ColumnOptions {
+    pub(crate) fn is_given(&self) -> bool {
+        self.id.is_some() || self.ra.is_some() || self.dec.is_some()
+    }
+
     /// These names, but for any of id, RA and declination that `own` has.
     pub(crate) fn names(&self, own: [&Option<String>; 3]) -> ColumnNames {
         let [id, ra, dec] = own.map(Option::clone);

@@ -17,6 +17,9 @@ pub(crate) struct GatewayOptions {
     /// Take batches with fewer than the five racks that survive a rack and one more machine
     #[arg(long)]
     pub(crate) accept_weaker_promise: bool,
+    /// Take every visit through a gateway, and tell senders nothing of the nodes. This is slower
+    #[arg(long)]
+    pub(crate) relay_visits: bool,
     /// Split cells that have more rows than this. It tunes speed, and changes no answer
     #[arg(long, value_name = "ROWS", value_parser = clap::value_parser!(u64).range(1..))]
     pub(crate) rows_per_cell: Option<u64>,

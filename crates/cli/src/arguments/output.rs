@@ -11,10 +11,10 @@ use skyweave_formats::write_csv;
 use crate::watch::{Bar, Watch};
 use crate::{pages, signals, terminal};
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 #[command(next_help_heading = "Output")]
 pub(crate) struct OutputOptions {
-    /// Write a .parquet, .csv or .tsv file. Without this, a terminal gets a table and a pipe CSV
+    /// Write a .parquet, .fits, .vot, .ecsv or .csv file. Else a terminal gets a table, a pipe CSV
     #[arg(short, long, value_name = "FILE")]
     output: Option<PathBuf>,
     /// Print only the number of rows
@@ -31,6 +31,10 @@ pub(crate) struct OutputOptions {
 impl OutputOptions {
     pub(crate) fn file(&self) -> Option<&Path> {
         self.output.as_deref()
+    }
+
+    pub(crate) fn is_saved(&self) -> bool {
+        self.save.is_some()
     }
 
     /// Computes `answer` while a bar says `doing`, and describes what became of it.

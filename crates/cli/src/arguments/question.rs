@@ -1,14 +1,13 @@
 //! What a match asks: all that decides which pairs are in its answer.
 
 use std::num::NonZeroU16;
-use std::path::Path;
 
 use skyweave_client::{Answer, Condition, Find, Join, Keep, Query, Radius, Side, Version};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::Format;
 
 use super::sides::{SideOptions, Sides};
-use super::{RegionOptions, StoreOptions, values};
+use super::{OutputOptions, RegionOptions, StoreOptions, values};
 use crate::watch::Watch;
 
 #[derive(clap::Args)]
@@ -67,16 +66,16 @@ pub(crate) struct Asked {
 }
 
 impl QuestionOptions {
-    /// Asks for the pairs with these extra `columns`, to be written to `output`.
+    /// Asks for the pairs with these extra `columns`, to go to `output`.
     pub(crate) fn ask(
         &self,
         columns: Vec<String>,
-        output: Option<&Path>,
+        output: &OutputOptions,
         watch: &Watch,
     ) -> Result<Asked> {
         // These fail in no time, whereas opening a CSV file reads all of it.
         let (find, region) = (self.find()?, self.region.for_engine()?);
-        output.map(Format::of).transpose()?;
+        output.file().map(Format::of).transpose()?;
 
         let sides = self.sides.open(&self.store, output, watch)?;
         let [left, right] = sides.sources.clone();

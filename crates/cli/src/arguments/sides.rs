@@ -1,21 +1,21 @@
 //! The two sides of a match: which are files and which are catalogs, and the store that they need.
 
 use std::env;
-use std::path::{Path, PathBuf};
+use std::path::{Path, PathBuf, absolute};
 
 use skyweave_batch::Purpose;
 use skyweave_client::{Input, Radius, Side, Sky, Source, Table};
 use skyweave_error::{Result, invalid};
-use skyweave_formats::Format;
+use skyweave_formats::{Format, is_part_of};
 
-use super::{ColumnOptions, StoreOptions};
+use super::{ColumnOptions, OutputOptions, StoreOptions};
 use crate::input::InputFile;
 use crate::signals::TemporaryFolder;
 use crate::watch::Watch;
 
 #[derive(clap::Args)]
 pub(crate) struct SideOptions {
-    /// A Parquet or CSV file, a folder of them, or a catalog of the store
+    /// A file, a folder, a quoted pattern, an s3:// address, or a catalog of the store
     #[arg(help_heading = None)]
     left: PathBuf,
     /// Likewise. The same as LEFT makes a self-match, which pairs no row with itself
@@ -54,18 +54,25 @@ pub(crate) struct Sides {
 }
 
 impl SideOptions {
-    /// Two files need no store of the user's, and get a temporary one near `output`.
+    /// Two files get a temporary store near the output, unless their answer is to be saved.
     pub(crate) fn open(
         &self,
         store: &StoreOptions,
-        output: Option<&Path>,
+        output: &OutputOptions,
         watch: &Watch,
     ) -> Result<Sides> {
         let may_be_stored = store.is_given() && (is_bare(&self.left) || is_bare(&self.right));
-        let sky = may_be_stored.then(|| store.open()).transpose()?;
+        let sky = (may_be_stored || output.is_saved()).then(|| store.open()).transpose()?;
+        let output = output.file();
         let mut files = Vec::new();
         let mut source = |side| self.source(side, sky.as_ref(), output, &mut files, watch);
         let sources = [source(Side::Left)?, source(Side::Right)?];
+        if files.is_empty() && self.both.is_given() {
+            return Err(invalid!(
+                "both sides are catalogs, whose id, ra and dec are fixed; \
+                 leave out --id, --ra and --dec"
+            ));
+        }
         files.iter().for_each(InputFile::announce);
         let (sky, _folder) = match sky {
             Some(sky) => (sky, None),
@@ -98,7 +105,7 @@ impl SideOptions {
         check_output(output, path)?;
         let twin = files.first().filter(|left| is_same_file(&left.path, path));
         let table = twin.map_or_else(|| Table::open(path), |twin| Ok(twin.input.table.clone()))?;
-        let input = Input { table, names: self.both.names(own) };
+        let input = Input::new(table, self.both.names(own))?;
         let file = InputFile::new(path, input, Purpose::Upload(Radius::USUAL_MARGIN))?;
         let (id, position) = file.columns();
         // One file with two sets of positions is two tables.
@@ -126,21 +133,18 @@ fn is_bare(path: &Path) -> bool {
     !path.to_string_lossy().contains('/') && Format::of(path).is_err()
 }
 
+/// A pattern or an address has no canonical form, and is compared as an absolute path.
 fn is_same_file(one: &Path, other: &Path) -> bool {
-    matches!((one.canonicalize(), other.canonicalize()), (Ok(one), Ok(other)) if one == other)
+    let resolve = |path: &Path| path.canonicalize().or_else(|_| absolute(path));
+    matches!((resolve(one), resolve(other)), (Ok(one), Ok(other)) if one == other)
 }
 
 pub(crate) fn check_output(output: Option<&Path>, input: &Path) -> Result<()> {
-    if output.is_some_and(|output| is_within(output, input)) {
+    if output.is_some_and(|output| is_part_of(output, input)) {
         let input = input.display();
         return Err(invalid!("the output would overwrite the input {input}; choose another name"));
     }
     Ok(())
-}
-
-/// Whether `file` is `input`, or is already one of the files in that folder.
-fn is_within(file: &Path, input: &Path) -> bool {
-    matches!((file.canonicalize(), input.canonicalize()), (Ok(file), Ok(input)) if file.starts_with(&input))
 }
 
 /// A large match spills to its store, and the system's temporary folder is often memory.

@@ -32,6 +32,9 @@ pub(crate) enum Cluster {
         /// How many gateways [default: one in each of up to five racks]
         #[arg(long, value_name = "N")]
         gateways: Option<usize>,
+        /// Keep each process to one core, as on a small machine. This needs taskset
+        #[arg(long)]
+        pin: bool,
         #[command(flatten)]
         options: GatewayOptions,
         /// Print JSON instead of a table
@@ -80,7 +83,7 @@ pub(crate) struct Place {
 impl Cluster {
     pub(crate) fn run(self) -> Result<()> {
         match self {
-            Self::Up { place, nodes, racks, gateways, options, json, limits } => {
+            Self::Up { place, nodes, racks, gateways, pin, options, json, limits } => {
                 let cluster = LocalCluster::up(&place.dir, |shape| {
                     let nodes = nodes.unwrap_or(shape.nodes);
                     let margin_arcsec = options.margin.map(|margin| margin.angle().arcsec());
@@ -92,6 +95,7 @@ impl Cluster {
                         anonymous_read: options.anonymous_read || shape.anonymous_read,
                         accepts_weaker_promise: options.accept_weaker_promise
                             || shape.accepts_weaker_promise,
+                        relays_visits: options.relay_visits || shape.relays_visits,
                         rows_per_cell: options.rows_per_cell.or(shape.rows_per_cell),
                         margin_arcsec: margin_arcsec.or(shape.margin_arcsec),
                         traffic_per_cell: options.traffic_per_cell.or(shape.traffic_per_cell),
@@ -100,7 +104,7 @@ impl Cluster {
                             .collect_after
                             .unwrap_or(shape.collect_after_seconds),
                         keep_versions: options.keep_versions.or(shape.keep_versions),
-                        is_pinned: shape.is_pinned,
+                        is_pinned: pin || shape.is_pinned,
                         limits: limits.flags().or(shape.limits),
                     }
                 })?;

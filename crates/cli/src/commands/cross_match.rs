@@ -7,7 +7,7 @@ use crate::arguments::{OutputOptions, QuestionOptions};
 
 const EXAMPLES: &str = "\
 The answer has left_id, right_id and sep_arcsec, in no particular order.
-Two files need no store. Their temporary one is in TMPDIR, or else beside the output.
+Two files need no store, except to --save. Their temporary one is in TMPDIR, or else beside the output.
 
 Examples:
   skyweave match gaia.parquet targets.csv --radius 1 -o pairs.parquet
@@ -30,7 +30,7 @@ pub(crate) struct Match {
 impl Match {
     pub(crate) fn run(self) -> Result<()> {
         let watch = self.question.store.watch();
-        let asked = self.question.ask(self.columns, self.output.file(), &watch)?;
+        let asked = self.question.ask(self.columns, &self.output, &watch)?;
         let delivered = self.output.deliver(asked.answer.clone(), "matching", &watch);
         let mut done = delivered.map_err(|error| asked.blame(error))?;
         if asked.sides.sources.iter().any(|source| matches!(source, Source::Catalog(_))) {

@@ -9,7 +9,7 @@ use skyweave_client::{Batch, Input, Matches, Part, Radius, Receipt, Table};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::write_file;
 
-use crate::arguments::{ColumnOptions, StoreOptions, values};
+use crate::arguments::{ColumnOptions, StoreOptions, check_output, values};
 use crate::input::InputFile;
 use crate::{signals, terminal};
 
@@ -27,7 +27,7 @@ Examples:
 pub(crate) struct Ingest {
     /// The catalog, which its first batch creates
     catalog: String,
-    /// A Parquet or CSV file, or a folder of them
+    /// A Parquet, FITS, VOTable, ECSV or CSV file, a folder, a quoted pattern or an s3:// address
     path: PathBuf,
     /// A name for the batch. Sending the same rows with the same key again adds nothing
     #[arg(long)]
@@ -54,9 +54,13 @@ pub(crate) struct Ingest {
 impl Ingest {
     pub(crate) fn run(self) -> Result<()> {
         let watch = self.store.watch();
-        let matches = self.matches.iter().map(|text| self.match_of(text)).collect::<Result<_>>()?;
-        let input =
-            Input { table: Table::open(&self.path)?, names: self.columns.names([&None; 3]) };
+        let matches = self.matches.iter().map(|text| self.match_of(text));
+        let matches = matches.collect::<Result<Vec<_>>>()?;
+        for (catalog, _) in &matches {
+            let output = self.output.as_ref().map(|folder| pairs_file(folder, catalog));
+            check_output(output.as_deref(), &self.path)?;
+        }
+        let input = Input::new(Table::open(&self.path)?, self.columns.names([&None; 3]))?;
         let sky = self.store.open_or_create()?;
         let catalogs = match sky.catalogs(watch.call()) {
             // A token may have the right to ingest and not to read.
@@ -69,6 +73,9 @@ impl Ingest {
         };
         let file = InputFile::new(&self.path, input, purpose)?;
         file.announce();
+
+        // A receipt is the same however often it is given. This look only words the summary.
+        let version_before = self.key.as_ref().and_then(|_| sky.version(watch.call()).ok());
 
         // An interrupted ingest must live to say which key would settle it.
         signals::defer();
@@ -86,7 +93,13 @@ impl Ingest {
             let key = &receipt.key;
             Error::OutcomeUnknown(format!("the rows are stored, but {error}, with --key {key}"))
         })?;
+        if receipt.has_expired {
+            terminal::note(format_args!("version {version} has expired, and its matches with it"));
+        }
         watch.summarize(match receipt.parts_awaited {
+            0 if Some(version) <= version_before => {
+                format!("added nothing to '{catalog}', for the key was used at version {version},")
+            }
             0 => format!("stored {rows} in '{catalog}' at version {version}"),
             parts => {
                 format!("staged {rows} for '{catalog}', which awaits {parts} more of its parts,")
@@ -105,10 +118,14 @@ impl Ingest {
     }
 }
 
+fn pairs_file(folder: &Path, catalog: &str) -> PathBuf {
+    folder.join(format!("{catalog}.parquet"))
+}
+
 fn write_matches(folder: &Path, matches: &[Matches]) -> Result<()> {
     fs::create_dir_all(folder).map_err(|cause| Error::writing(folder, &cause))?;
     matches.iter().try_for_each(|Matches { catalog, schema, batches }| {
-        let path = folder.join(format!("{catalog}.parquet"));
+        let path = pairs_file(folder, catalog);
         write_file(&path, schema.clone(), batches.iter().cloned().map(Ok)).map(drop)
     })
 }
@@ -127,6 +144,7 @@ fn to_json(catalog: &str, receipt: &Receipt) -> Value {
         "rows": receipt.rows,
         "parts_awaited": receipt.parts_awaited,
         "matches": pairs.collect::<Map<_, _>>(),
+        "expired": receipt.has_expired,
         "timings": timings.collect::<Map<_, _>>(),
     })
 }

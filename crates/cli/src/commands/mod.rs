@@ -6,6 +6,7 @@ mod catalogs;
 mod change;
 mod cluster;
 mod cross_match;
+mod export;
 mod ingest;
 mod nodes;
 mod queries;
@@ -26,6 +27,8 @@ pub(crate) enum Command {
     Ingest(ingest::Ingest),
     Search(search::Search),
     Sql(sql::Sql),
+    Serve(servers::Serve),
+    Export(export::Export),
     Catalogs(catalogs::Catalogs),
     Queries(queries::Queries),
     Cancel(queries::Cancel),
@@ -60,6 +63,8 @@ impl Command {
             Self::Ingest(command) => command.run()?,
             Self::Search(command) => command.run()?,
             Self::Sql(command) => command.run()?,
+            Self::Serve(command) => command.run()?,
+            Self::Export(command) => command.run()?,
             Self::Catalogs(command) => command.run()?,
             Self::Queries(command) => command.run()?,
             Self::Cancel(command) => command.run()?,

@@ -3,14 +3,14 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use skyweave_client::{Input, Statement, Table, Version};
+use skyweave_client::{ColumnNames, Input, Statement, Table, Version};
 use skyweave_error::{Result, invalid};
 use skyweave_formats::Format;
 
 use crate::arguments::{OutputOptions, StoreOptions, check_output, temporary_store};
 
 const EXAMPLES: &str = "\
-Files alone need no store. Their temporary one is in TMPDIR, or else beside the output.
+Files alone need no store, except to --save. Their temporary one is in TMPDIR, or else beside the output.
 
 Examples:
   skyweave sql 'SELECT floor(mag) AS mag, count(*) FROM optical GROUP BY 1 ORDER BY 1' --store sky
@@ -24,7 +24,7 @@ pub(crate) struct Sql {
     /// The statement, a file that holds it, or - for standard input
     #[arg(allow_hyphen_values = true)]
     statement: String,
-    /// Let it call a Parquet or CSV file, or a folder of them, by this name. Nothing is stored
+    /// Let it call a file, a folder, a pattern or an s3:// address by this name. Nothing is stored
     #[arg(long = "table", value_name = "NAME=FILE", value_parser = named_file)]
     tables: Vec<(String, PathBuf)>,
     /// Ask the store as it was at this version
@@ -43,15 +43,16 @@ impl Sql {
         output.map(Format::of).transpose()?;
         let open = |(name, path): &(String, PathBuf)| {
             check_output(output, path)?;
-            Ok((name.clone(), Input::from(Table::open(path)?)))
+            Ok((name.clone(), Input::new(Table::open(path)?, ColumnNames::default())?))
         };
         let (uploads, inputs) = self.tables.iter().map(open).collect::<Result<_>>()?;
-        let (folder, sky) = if self.store.is_given() || self.tables.is_empty() {
+        let needs_store = self.tables.is_empty() || self.output.is_saved();
+        let (folder, sky) = if self.store.is_given() || needs_store {
             (None, self.store.open()?)
         } else {
             temporary_store(output).map(|(sky, folder)| (Some(folder), sky))?
         };
-        let statement = Statement { text, uploads, at: self.at.map(Version) };
+        let statement = Statement { uploads, at: self.at.map(Version), ..Statement::new(text) };
         let answer = sky.query(statement, inputs, watch.call())?;
         let version = answer.version();
         let done = self.output.deliver(answer, "querying", &watch)?;

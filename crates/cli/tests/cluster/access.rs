@@ -1,14 +1,12 @@
 //! Who is served on each port of a cluster, and who is not.
 
-use std::collections::HashMap;
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
 
-use skyweave_client::{Call, Error, Query, Sky, Source, Version};
+use skyweave_client::{Call, Error, Sky};
 use skyweave_ledger::{EtcdAccess, EtcdLog, EtcdTls, Log};
-use skyweave_protocol::{Stage, Sweep, Work};
-use skyweave_query::{Binding, Task};
+use skyweave_protocol::{SegmentList, Stage, Sweep};
 use skyweave_security::{Credentials, GatewaySecrets, NodeSecrets};
 use skyweave_store::{Epoch, StagingId};
 use skyweave_wire::connect_to_nodes;
@@ -114,23 +112,7 @@ fn a_nodes_certificate_brings_no_plan_or_batch_to_a_node_and_does_not_open_the_l
     let site = Site::with_cluster(SMALL);
     let sky = Sky::connect(text(&site.cluster, "url"), site.cluster["token"].as_str(), None);
     let catalog = sky.unwrap().catalogs(Call::default()).unwrap().remove(0);
-    let task = Task::new(Binding {
-        query: Query::search(Source::Catalog(catalog.name)),
-        layouts: vec![catalog.layout.clone()],
-        left_since: Version(0),
-        is_count: false,
-        pushdown: None,
-    });
-    let task = Arc::new(task.unwrap());
-    let work = Work {
-        task,
-        units: Vec::new(),
-        carried: HashMap::new(),
-        addresses: Vec::new(),
-        user: "mallory".into(),
-        job: 0,
-        destination: None,
-    };
+    let work = crate::passes::empty_work(&catalog.name, catalog.layout.clone());
     let [node, member] = ["node-0", "ledger-0"].map(|name| site.process(name));
     let gateway_secrets = GatewaySecrets::load(&site.path("c/secrets")).unwrap();
     let node_secrets = NodeSecrets::load(&site.path("c/secrets")).unwrap();
@@ -138,14 +120,14 @@ fn a_nodes_certificate_brings_no_plan_or_batch_to_a_node_and_does_not_open_the_l
     Runtime::new().unwrap().block_on(async {
         let [as_gateway, as_node] = [gateway_secrets.to_nodes(), node_secrets.to_nodes()]
             .map(|tls| connect_to_nodes(tls)(text(&node, "address")).unwrap());
-        let disk = as_gateway.take_stock(Vec::new()).await.unwrap().disk;
+        let disk = as_gateway.take_stock(SegmentList::default()).await.unwrap().disk;
         let stage =
             Stage { disk, epoch: Epoch(0), staging: StagingId::fresh(), segments: Vec::new() };
         as_gateway.stage(stage.clone()).await.unwrap();
         as_gateway.answer(work.clone()).await.unwrap();
         as_node.ping().await.unwrap();
         assert!(matches!(as_node.stage(stage).await, Err(Error::Denied(_))));
-        let sweep = Sweep { disk, fence: Epoch(u64::MAX), kept: Vec::new() };
+        let sweep = Sweep { disk, fence: Epoch(u64::MAX), kept: SegmentList::default() };
         assert!(matches!(as_node.sweep(sweep).await, Err(Error::Denied(_))));
         let refusal = as_node.answer(work).await.err().unwrap().to_string();
         assert!(refusal.contains("from gateways only"), "{refusal}");

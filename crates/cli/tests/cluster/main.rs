@@ -5,6 +5,7 @@
 mod access;
 mod flight_sql;
 mod lifecycle;
+mod passes;
 mod ports;
 mod priority;
 mod servers;

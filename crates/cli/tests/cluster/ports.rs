@@ -13,7 +13,7 @@ use arrow_flight::{Action, Criteria, Empty, FlightDescriptor, Ticket};
 use skyweave_client::{Error, Query, Source};
 use skyweave_ledger::{Change, Contents, Origin, Version};
 use skyweave_protocol::Shipment;
-use skyweave_protocol::{Heading, Ingest, Rows, Run, Service, Want};
+use skyweave_protocol::{Heading, Ingest, Outline, Rows, Run, Service, Want};
 use skyweave_security::{LEDGER_NAME, client_tls};
 use skyweave_store::ClusterId;
 use skyweave_wire::RemoteGateway;
@@ -25,32 +25,34 @@ use tonic::transport::Endpoint;
 use tonic::{Code, Request};
 
 use crate::access::{get, trusting};
+use crate::passes::{Forgery, check_passes};
 use crate::{SMALL, Site, processes, text};
 
 const HTTP_1: &[u8] = b"GET /version HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n";
 const HTTP_2: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
 const TLS_ALERT: u8 = 21;
 
-/// A port that takes only the holders of some certificates.
+/// A port that refuses all certificates but some.
 struct Mutual {
     name: &'static str,
     authority: &'static str,
     greeting: &'static [u8],
-    admits: [&'static str; 2],
+    /// None stands for showing no certificate.
+    admits: &'static [Option<&'static str>],
 }
 
 const NODE: Mutual = Mutual {
     name: "node.skyweave.internal",
     authority: "node/node-authority.pem",
     greeting: HTTP_2,
-    admits: ["node/node.key", "gateway/to-nodes.key"],
+    admits: &[Some("node/node.key"), Some("gateway/to-nodes.key"), None],
 };
 
 const LEDGER: Mutual = Mutual {
     name: LEDGER_NAME,
     authority: "ledger/ledger-authority.pem",
     greeting: HTTP_1,
-    admits: ["ledger/ledger.key", "gateway/to-ledger.key"],
+    admits: &[Some("ledger/ledger.key"), Some("gateway/to-ledger.key")],
 };
 
 #[test]
@@ -71,7 +73,10 @@ fn no_port_serves_a_caller_without_credentials() {
                 let (role, is_encrypted) = (text(process, "role"), !options.is_empty());
                 assert!(!answers_plain_text(address) || (role == "gateway" && !is_encrypted));
                 match role {
-                    "node" => check_certificates(&site, address, &NODE),
+                    "node" => {
+                        check_certificates(&site, address, &NODE);
+                        check_passes(&site, address);
+                    }
                     "ledger" => check_certificates(&site, address, &LEDGER),
                     _ => tokens.into_iter().for_each(|token| {
                         let verdicts = if address == text(process, "address") {
@@ -184,10 +189,10 @@ fn check_certificates(site: &Site, address: &str, port: &Mutual) {
         keys.map(Some).chain([None]).partition(is_served);
     assert_eq!(
         served,
-        port.admits.map(|key| Some(site.path("c/secrets").join(key))).into(),
+        port.admits.iter().map(|&key| Some(site.path("c/secrets").join(key?))).collect(),
         "{address}"
     );
-    assert!(refused.len() >= 9, "{refused:?}");
+    assert!(refused.iter().flatten().count() >= 8, "{refused:?}");
 }
 
 /// For each call that a gateway has, whether it got past the check of `token`.
@@ -197,17 +202,22 @@ fn served_calls(site: &Site, address: &str, is_encrypted: bool, token: Option<&s
     let query = Query::search(Source::Catalog("optical".into()));
     let run = Run::new(query.clone(), Want::Count);
     let (catalog, key, as_of) = ("new".into(), "k".into(), Version(0));
-    let ingest = Ingest { catalog, key, matches: Vec::new(), part: None, as_of };
+    let ingest =
+        Ingest { catalog, key, matches: Vec::new(), part: None, as_of, waited: Default::default() };
     let heading = Heading { schema: Arc::new(Schema::empty()), names: Default::default() };
     let rows = Rows { heading, batches: Box::pin(futures::stream::empty()) };
     let origin = Origin { cluster: ClusterId::fresh(), version: as_of };
     let (catalogs, last_dropped) = Default::default();
     let contents = Contents { origin, horizon: as_of, catalogs, last_dropped };
     let shipment = Shipment { contents, segments: Box::pin(futures::stream::empty()) };
+    let forged = Forgery::new();
     let refusals = Runtime::new().unwrap().block_on(async {
         let gateway = Arc::new(RemoteGateway::new(address, tls.as_ref(), token).unwrap());
         [
             gateway.clone().ingest(ingest, rows).await.err(),
+            gateway.clone().chart("optical".into()).await.err(),
+            gateway.clone().route(Outline { visit: forged.visit(), cuts: Vec::new() }).await.err(),
+            gateway.clone().hand_over(forged.handover()).await.err(),
             gateway.clone().receipt("optical".into(), "k".into()).await.err(),
             gateway.clone().catalogs().await.err(),
             gateway.clone().version().await.err(),

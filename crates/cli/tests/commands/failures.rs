@@ -23,9 +23,12 @@ fn misuse_is_invalid_input() {
         ("match left.csv right.csv -r 1 -o nowhere/pairs.csv", "nowhere"),
         ("match left.csv left.csv -r 1 --left-id mag", "left.csv"),
         ("match left right -r 1 --store sky --left-ra mag", "--left-ra"),
+        ("match left right -r 1 --store sky --ra mag", "--ra"),
         ("ingest more left.csv --store sky --match right", "--radius"),
         ("ingest more left.csv --store sky --key k --part 2/2", "from 0"),
         ("ingest more left.csv", "--store"),
+        ("export left one.csv --store sky --margin 5", "is one file"),
+        ("export left one.csv --store sky --rows-per-partition 5", "is one file"),
         ("synth sky data --scale 2", "scale"),
     ] {
         folder.fail(arguments, 2, &[word]);
@@ -36,9 +39,17 @@ fn misuse_is_invalid_input() {
 #[test]
 fn a_match_never_overwrites_its_own_input() {
     let folder = Folder::new();
-    for sides in ["right.csv left.csv", "left.csv ./right.csv", "left.csv ."] {
+    for sides in ["right.csv left.csv", "left.csv ./right.csv", "left.csv .", "left.csv 'r*.csv'"] {
         folder.fail(&format!("match {sides} -r 1 -o right.csv"), 2, &["overwrite the input"]);
     }
+}
+
+#[test]
+fn an_ingest_never_overwrites_its_own_input_with_its_pairs() {
+    let folder = Folder::with_store();
+    folder.succeed("export left right.parquet --store sky");
+    let ingest = "ingest more right.parquet --store sky --match right=1 -o .";
+    folder.fail(ingest, 2, &["overwrite the input"]);
 }
 
 #[test]
@@ -66,7 +77,7 @@ fn an_error_about_columns_names_the_file() {
     let folder = Folder::with_store();
     folder.write("odd.csv", "id,x,y\n1,2,3\n");
     folder.write("text.csv", "id,ra,dec\n1,007,3\n");
-    folder.fail("match left.csv odd.csv -r 1", 2, &["odd.csv", "'ra'", "id, x, y"]);
+    folder.fail("match left.csv odd.csv -r 1", 2, &["odd.csv", "'ra'", ": x, y"]);
     folder.fail("match left.csv text.csv -r 1", 2, &["text.csv", "'ra'"]);
     folder.fail("ingest new odd.csv --store sky", 2, &["odd.csv", "'ra'"]);
     folder.fail("ingest new text.csv --store sky", 2, &["text.csv", "'ra'"]);

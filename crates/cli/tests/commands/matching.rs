@@ -74,6 +74,11 @@ fn one_file_by_two_names_is_a_self_match() {
 }
 
 #[test]
+fn one_pattern_on_both_sides_is_a_self_match() {
+    assert_eq!(Folder::new().succeed("match 'l*.csv' './l*.csv' -r 2").pairs(), ["2,3"]);
+}
+
+#[test]
 fn one_file_with_two_sets_of_positions_is_two_tables() {
     let folder = Folder::new();
     folder.write("moved.csv", "id,ra,dec,new_dec\n1,5,5,5.0001\n");

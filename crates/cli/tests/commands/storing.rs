@@ -21,6 +21,29 @@ fn a_receipt_has_the_matches_and_comes_again_for_the_same_key() {
 }
 
 #[test]
+fn a_receipt_whose_matches_have_expired_says_so() {
+    let folder = Folder::new();
+    let ingest = "ingest left left.csv --store sky --key k --match left=2";
+    assert_eq!(folder.succeed(ingest).json()["expired"], false);
+    folder.succeed("ingest right right.csv --store sky");
+    folder.succeed("expire --before 2 --store sky");
+    let again = folder.succeed(ingest);
+    assert_eq!(again.json()["expired"], true);
+    assert!(again.errors.contains("has expired"), "{}", again.errors);
+}
+
+#[test]
+fn a_retracted_key_that_is_sent_again_is_not_said_to_be_stored() {
+    let folder = Folder::new();
+    folder.succeed("ingest left left.csv --store sky");
+    let ingest = "ingest left left.csv --store sky --key k";
+    assert!(folder.succeed(ingest).errors.contains("stored 4 rows"));
+    folder.succeed("retract left k --store sky");
+    let again = folder.succeed(ingest).errors;
+    assert!(again.contains("added nothing") && again.contains("at version 2"), "{again}");
+}
+
+#[test]
 fn a_load_appears_only_with_its_last_part() {
     let folder = Folder::new();
     let part =
@@ -63,6 +86,19 @@ fn catalogs_match_as_their_files_do_even_beside_a_folder_of_the_same_name() {
 }
 
 #[test]
+fn an_answer_about_files_alone_is_saved_in_the_store_that_is_named_and_needs_one() {
+    let folder = Folder::with_store();
+    for (name, asking) in [
+        ("pairs", "match left.csv right.csv -r 1"),
+        ("stars", "sql 'SELECT * FROM t' --table t=left.csv"),
+    ] {
+        folder.succeed(&format!("{asking} --save {name} --store sky"));
+        assert_eq!(folder.succeed(&format!("search {name} --count --store sky")).out, "4\n");
+        folder.fail(&format!("{asking} --save {name}"), 2, &["--store"]);
+    }
+}
+
+#[test]
 fn catalogs_are_listed_as_a_table_or_as_json() {
     let folder = Folder::with_store();
     folder.succeed("ingest left left.csv --store sky");
@@ -76,4 +112,22 @@ fn catalogs_are_listed_as_a_table_or_as_json() {
     assert_eq!((&right["name"], &right["rows"]), (&json!("right"), &json!(4)));
     assert_eq!(right["margin_percent"], right["margin_rows"].as_f64().unwrap() * 25.0);
     assert_eq!(right["columns"][1], json!({"name": "RAJ2000", "type": "Float64"}));
+}
+
+#[test]
+fn a_dropped_catalog_is_not_exported_with_the_roles_of_its_successor() {
+    let folder = Folder::new();
+    folder.write("rows.csv", "star,tile,ra,dec\n1,7,10.0,20.0\n");
+    let ingest =
+        |name, id| folder.succeed(&format!("ingest {name} rows.csv --id {id} --store sky"));
+    ingest("stars", "star");
+    ingest("others", "star");
+    ingest("stars", "star");
+    folder.succeed("export stars before --at 1 --store sky");
+    folder.succeed("drop stars --store sky");
+    ingest("stars", "tile");
+    ingest("stars", "tile");
+    folder.fail("export stars after --at 3 --store sky", 3, &["has been dropped", "to a file"]);
+    folder.succeed("export stars after.csv --at 3 --store sky");
+    folder.succeed("export stars successor --at 5 --store sky");
 }

@@ -49,3 +49,14 @@ fn a_night_is_listed_in_its_schedule_and_sees_the_sky_of_its_seed() {
     };
     assert!(matched("same") > detections * 4 / 5 && matched("other") < detections / 50);
 }
+
+#[test]
+fn a_night_is_not_written_among_the_visits_of_a_longer_one() {
+    let folder = Folder::new();
+    let night = "synth night night --scale 0.001 --visits";
+    folder.succeed(&format!("{night} 2"));
+    folder.succeed(&format!("{night} 2"));
+    let schedule = folder.read("night/_schedule.csv");
+    folder.fail(&format!("{night} 1"), 2, &["night/visit-0001.parquet", "another night"]);
+    assert_eq!((folder.list("night").len(), folder.read("night/_schedule.csv")), (3, schedule));
+}

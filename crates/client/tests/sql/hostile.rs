@@ -66,7 +66,7 @@ fn nothing_makes_a_value_of_any_size() {
         "array_agg(band)",
         "random()",
     ] {
-        assert_refused(&store, &format!("SELECT {call} FROM a"), "Invalid function");
+        assert_refused(&store, &format!("SELECT {call} FROM a"), "no function");
     }
     assert_refused(&store, "SELECT band || band FROM a", "cannot use '||'");
     assert_refused(&store, "SELECT overlay(band PLACING band FROM 1) FROM a", "cannot use");
@@ -91,7 +91,7 @@ fn what_would_take_for_ever_to_plan_is_refused() {
         (select(nest("@ + 1", "id", 10_000)), "words and operators"),
         (select(nest("(@ BETWEEN false AND true)", "true", 15)), "flatten it"),
         (select(nest("coalesce(@, 1)", "mag", 15)), "flatten it"),
-        (select(nest("(@ IN (id = 1, id = 2, id = 3))", "mag > 1", 14)), "written out"),
+        (select(nest("(@ IN (id = 1, id = 2, id = 3))", "(mag > 1)", 14)), "written out"),
         (select(format!("greatest({})", list(30_000, ",", |n| n.to_string()))), "shorten it"),
         (steps("SELECT * FROM @ UNION ALL SELECT * FROM @", 40), "each use of a WITH"),
         (steps("SELECT x + x + x + x + x + x + x + x + x AS x FROM @", 8), "written out"),

@@ -22,8 +22,7 @@ impl Gateway {
         self: Arc<Self>,
         wanted: BoxStream<'static, Result<SegmentId>>,
     ) -> Result<Shipment> {
-        self.enrol().await?;
-        let state = self.roster.latest().await?;
+        let state = self.latest().await?;
         let lease = self.roster.lease(&state);
         let contents = state.contents()?;
         let known: HashMap<_, _> = (contents.segments())

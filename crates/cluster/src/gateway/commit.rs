@@ -1,7 +1,9 @@
 //! The one ledger entry that makes a batch visible.
 
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Commit, Entry, State, Version};
+use skyweave_ledger::{Commit, Entry, Fingerprint, Segment, State, Target, Version};
+use skyweave_protocol::Ingest;
+use skyweave_store::Epoch;
 
 use super::Gateway;
 use super::staging::{Fate, Staging};
@@ -13,6 +15,18 @@ pub(super) struct Stored {
     /// The first version that has it.
     pub(super) version: Version,
     pub(super) rows: u64,
+}
+
+/// The commit of `ingest`, whose segments were staged in `epoch`, by either route.
+pub(super) fn commit_of(
+    ingest: &Ingest,
+    target: Target,
+    fingerprint: Fingerprint,
+    epoch: Epoch,
+    segments: Vec<Segment>,
+) -> Commit {
+    let Ingest { catalog, key, matches, part, as_of, .. } = ingest.clone();
+    Commit { catalog, key, part, as_of, target, fingerprint, epoch, segments, matches }
 }
 
 impl Gateway {

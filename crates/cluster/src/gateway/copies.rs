@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt};
 use skyweave_error::{Error, Result};
@@ -14,10 +13,6 @@ use tokio::task::JoinHandle;
 use super::Gateway;
 use super::staging::Staging;
 use crate::peers::NodePeer;
-
-/// A node that answers greetings is slow only after a second, plus this long for each megabyte:
-/// during a bulk load, it shares its link among many loaders.
-const PATIENCE_PER_MEGABYTE: Duration = Duration::from_secs(2);
 
 /// Where the copies of one segment stand.
 struct Copies {
@@ -33,7 +28,8 @@ impl Copies {
     }
 
     /// Whom else to ask, so that the copies will be safe: the cell's own nodes while they answer,
-    /// then stand-ins, and only if all that falls short, nodes that have been silent.
+    /// then stand-ins, from their pod if it has any, and only if all that falls short, nodes that
+    /// have been silent.
     fn next(
         &self,
         cell: Cell,
@@ -55,10 +51,20 @@ impl Copies {
             let cost = |node| {
                 is_open(node).then(|| (!own.contains(&node), Placement::affinity(cell, node)))
             };
-            members.make_safe(&mut planned, cost);
+            members.make_safe(&mut planned, own.iter().chain(members.pods().around(own)), cost);
         }
         planned[counted..].into()
     }
+}
+
+/// Whom to ask first for the copies of a new segment of `cell`.
+pub(super) fn first_choice(
+    cell: Cell,
+    own: &[NodeId],
+    members: &Members,
+    is_suspect: impl Fn(NodeId) -> bool,
+) -> Nodes {
+    Copies::on(Nodes::new()).next(cell, own, members, is_suspect)
 }
 
 /// News of a request to one node for some of a group's segments.
@@ -70,6 +76,10 @@ struct News {
 }
 
 impl Gateway {
+    pub(super) fn is_suspect(&self, members: &Members, node: NodeId, patience: Patience) -> bool {
+        self.roster.peer(members, node).map_or(true, |peer| peer.is_suspect(patience))
+    }
+
     /// The same segments, with holders that are safe. `request` has a node store some of them.
     pub(super) async fn secure<Stored: Future<Output = Result<()>> + Send + 'static>(
         &self,
@@ -80,8 +90,7 @@ impl Gateway {
         request: impl Fn(NodeId, NodePeer, &[usize]) -> Stored,
     ) -> Result<Vec<Segment>> {
         let members = &state.members;
-        let is_suspect =
-            |node| self.roster.peer(members, node).map_or(true, |peer| peer.is_suspect(patience));
+        let is_suspect = |node| self.is_suspect(members, node, patience);
 
         let mut copies: Vec<_> =
             group.iter().map(|of| Copies::on(members.having(&of.holders))).collect();
@@ -111,18 +120,9 @@ impl Gateway {
             }
             for (node, segments) in asks {
                 let peer = self.roster.peer(members, node)?;
-                let megabytes =
-                    segments.iter().map(|&of| group[of].bytes).sum::<u64>() as f64 / 1e6;
-                let at_most = Duration::from_secs(1) + PATIENCE_PER_MEGABYTE.mul_f64(megabytes);
+                let patience = patience.storing(segments.iter().map(|&of| group[of].bytes).sum());
                 let stored = request(node, peer.clone(), &segments);
-                requests.push(ask(
-                    staging,
-                    node,
-                    peer,
-                    stored,
-                    segments,
-                    Patience { at_most, ..patience },
-                ));
+                requests.push(ask(staging, node, peer, stored, segments, patience));
             }
             let Some(News { node, segments, outcome }) = requests.next().await else {
                 let failure = failure

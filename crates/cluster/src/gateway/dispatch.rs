@@ -1,7 +1,8 @@
 //! Carrying out a plan: sharing its cells among the nodes, and asking for no more than is read.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use futures::future::TryFutureExt;
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
@@ -9,7 +10,7 @@ use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Members, NodeId, State};
 use skyweave_protocol::Reply;
-use skyweave_query::{Backlog, PIECE_BYTES, Piece, Plan, Share, Unit, schedule};
+use skyweave_query::{Assignment, Backlog, PIECE_BYTES, Piece, Plan, Unit, schedule, slices_of};
 use skyweave_sky::Cell;
 use skyweave_store::{SegmentId, batch_bytes};
 
@@ -19,6 +20,7 @@ use super::sharing::{Room, Ticket, Window};
 use crate::leases::Lease;
 use crate::peers::PATIENCE;
 use crate::shelf::Kept;
+use crate::turns::Asker;
 use crate::workers::start;
 
 /// More pieces of rows than this would only queue for the gateway's link.
@@ -35,10 +37,18 @@ pub(super) struct Job {
     pub(super) ticket: Arc<Ticket>,
     /// Set if the nodes are to store their pieces.
     pub(super) saving: Option<Arc<Saving>>,
+    /// Known once its cells have been weighed.
+    expected_time: OnceLock<Duration>,
     _lease: Lease,
 }
 
 impl Job {
+    /// Whose turns its work takes, and how large it is.
+    pub(super) fn asker(&self) -> Asker {
+        let expected_time = self.expected_time.get().copied().unwrap_or_default();
+        Asker { expected_time, ..self.ticket.asker() }
+    }
+
     /// The same job, whose pieces the nodes store for `saving` if they can as they are.
     pub(super) fn storing_for(self, saving: Option<Arc<Saving>>) -> Self {
         Self { saving: saving.filter(|saving| saving.takes(self.plan.task.schema())), ..self }
@@ -49,12 +59,12 @@ impl Job {
 struct Bundle {
     units: Vec<Unit>,
     /// What the backlog handed out. Units without go to the least busy node that has them.
-    share: Option<Share>,
+    assignment: Option<Assignment>,
 }
 
 impl From<Unit> for Bundle {
     fn from(unit: Unit) -> Self {
-        Self { units: vec![unit], share: None }
+        Self { units: vec![unit], assignment: None }
     }
 }
 
@@ -62,7 +72,8 @@ impl Gateway {
     /// A job whose segments, as `state` has them, stay where they are for as long as it lives.
     pub(super) fn job(&self, plan: Plan, state: &State, ticket: Arc<Ticket>) -> Job {
         let (members, uploads) = (state.members.clone(), HashMap::new());
-        Job { plan, members, uploads, ticket, saving: None, _lease: self.roster.lease(state) }
+        let (expected_time, _lease) = (OnceLock::new(), self.roster.lease(state));
+        Job { plan, members, uploads, ticket, saving: None, expected_time, _lease }
     }
 
     /// The answer for the left rows of `cells`.
@@ -79,7 +90,9 @@ impl Gateway {
         let window = Arc::new(job.ticket.window(if sends_rows { PIECE_BYTES } else { 0 }));
         let (gateway, job) = (self.clone(), Arc::new(job));
         let replies = async move {
-            let backlog = Arc::new(Mutex::new(gateway.backlog(&job, cells, width).await?));
+            let backlog = gateway.backlog(&job, cells, width).await?;
+            job.expected_time.get_or_init(|| backlog.expected_time());
+            let backlog = Arc::new(Mutex::new(backlog));
             let bundles = gateway.bundles(&job, &backlog);
             let answer =
                 move |bundle| start(gateway.clone().answer(job.clone(), window.clone(), bundle));
@@ -126,13 +139,20 @@ impl Gateway {
     ) -> impl Iterator<Item = Bundle> + use<> {
         let (gateway, job, backlog) = (self.clone(), job.clone(), backlog.clone());
         let bundles = std::iter::from_fn(move || {
-            let share = backlog.lock().take(|node| gateway.load_of(&job, node).is_none())?;
-            let bundles = match share.cells[..] {
+            let mut efforts = job.saving.as_ref().map(|saving| saving.efforts.lock());
+            let is_silent = |node| gateway.load_of(&job, node).is_none();
+            let assignment = backlog.lock().take(is_silent, efforts.as_deref_mut())?;
+            drop(efforts);
+            let bundles = match assignment.cells[..] {
                 [cell] => job.plan.bundles(cell),
-                _ => vec![share.cells.iter().flat_map(|&cell| job.plan.units(cell)).collect()],
+                _ => vec![assignment.cells.iter().flat_map(|&cell| job.plan.units(cell)).collect()],
             };
-            let mut share = Some(share);
-            Some(bundles.into_iter().map(move |units| Bundle { units, share: share.take() }))
+            let mut assignment = Some(assignment);
+            Some(
+                bundles
+                    .into_iter()
+                    .map(move |units| Bundle { units, assignment: assignment.take() }),
+            )
         });
         bundles.flatten().filter(|bundle| !bundle.units.is_empty())
     }
@@ -141,15 +161,15 @@ impl Gateway {
         self: Arc<Self>,
         job: Arc<Job>,
         window: Arc<Window>,
-        Bundle { units, share }: Bundle,
+        Bundle { units, assignment }: Bundle,
     ) -> Result<(Piece, Room)> {
-        let named = units.iter().flat_map(Unit::slices).map(|(_, slice)| slice.segment);
+        let named = slices_of(&units).map(|(_, slice)| slice.segment);
         let uploads: HashMap<_, _> = named
             .filter_map(|segment| Some((segment, job.uploads.get(&segment)?.clone())))
             .collect();
         let room = window.room(uploads.values().map(|kept| batch_bytes(&kept.rows)).sum()).await;
         let carried = uploads.iter().map(|(segment, kept)| (*segment, kept.rows.clone())).collect();
-        let mut piece = self.send(&job, units, share, carried).await?;
+        let mut piece = self.send(&job, units, assignment, carried).await?;
         if uploads.values().any(|kept| kept.scratch.has_spilled()) {
             let confirm = move || uploads.values().try_for_each(|kept| kept.scratch.confirm());
             self.workers.blocking(confirm).await?;

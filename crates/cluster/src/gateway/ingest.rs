@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use skyweave_batch::{Cuts, Intake, Purpose};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Commit, Entry, Fingerprint, State, Target, Version, conflict};
+use skyweave_ledger::{Entry, Fingerprint, State, Target, Version, conflict};
 use skyweave_protocol::{Heading, Ingest, Receipt, Rows, Stopwatch};
+use skyweave_sky::Radius;
 
 use super::Gateway;
-use super::commit::Stored;
+use super::commit::{Stored, commit_of};
+use super::receipt::Settled;
 use super::sorting::{Incoming, Sorted};
 use super::staging::Staging;
 use crate::turns::Asker;
@@ -34,7 +36,18 @@ impl Gateway {
     ) -> Result<Receipt> {
         let mut stopwatch = Stopwatch::start();
         let stored = self.store(ingest, rows, &mut stopwatch).await?;
-        let receipt = self.receipt_of(ingest, stored).await;
+        self.conclude(ingest, stored, &[], stopwatch).await
+    }
+
+    /// The receipt of a batch that is stored, less the pairs that are `settled`.
+    pub(super) async fn conclude(
+        self: &Arc<Self>,
+        ingest: &Ingest,
+        stored: Stored,
+        settled: Settled<'_>,
+        mut stopwatch: Stopwatch,
+    ) -> Result<Receipt> {
+        let receipt = self.receipt_of(ingest, stored, settled).await;
         stopwatch.lap("match");
         let receipt = receipt.map_err(|error| {
             Error::OutcomeUnknown(format!(
@@ -89,10 +102,7 @@ impl Gateway {
         let segments = self.stage(&staging, &cuts, &state, sorted.is_visit).await?;
         self.confirm(&sorted).await?;
         stopwatch.lap("stage");
-        let Ingest { catalog, key, matches, part, as_of } = ingest.clone();
-        let (fingerprint, epoch) = (sorted.fingerprint, staging.lease.epoch);
-        let commit =
-            Commit { catalog, key, part, as_of, target, fingerprint, epoch, segments, matches };
+        let commit = commit_of(ingest, target, sorted.fingerprint, staging.lease.epoch, segments);
         let stored = self.commit(&staging, commit).await?;
         stopwatch.lap("commit");
         Ok(stored)
@@ -102,14 +112,20 @@ impl Gateway {
     /// again. It may neither refuse one nor take it for a repeat: the catalog may have been dropped.
     async fn admit_batch(&self, ingest: &Ingest, heading: &Heading) -> Result<Admitted> {
         let admit = |state: State| {
-            let Ingest { catalog, key, matches, part, as_of } = ingest;
-            state.catalogs.check_not_dropped(catalog, *as_of)?;
+            let Ingest { catalog, key, matches, part, as_of, .. } = ingest;
+            state.check_attempt(catalog, key, *part, *as_of)?;
             state.catalogs.check_name(catalog, false)?;
             let earlier = state.catalogs.earlier(catalog, key, *part)?;
             for (name, _) in matches.iter().filter(|(name, _)| name != catalog) {
-                let then = earlier.and_then(|(version, _)| state.catalogs.at(name, version).ok());
-                then.map_or_else(|| state.catalogs.at(name, state.version()), Ok)?
-                    .check_has_positions()?;
+                let at = |version| state.catalogs.at(name, version);
+                match earlier {
+                    None => state.catalogs.check_matchable(name, *as_of)?,
+                    // What it was matched with may be forgotten, and `NotFound` would deny the batch.
+                    Some((version, _)) if version < state.calendar.horizon => {}
+                    Some((then, _)) => {
+                        at(then).or_else(|_| at(state.version()))?.check_has_positions()?
+                    }
+                }
             }
             let load = state.catalogs.load(catalog, key).map(|load| &load.layout);
             let known = load.or(state.catalogs.get(catalog).map(|catalog| &catalog.layout));
@@ -163,12 +179,17 @@ pub(super) fn check_names(catalog: &str, key: &str) -> Result<()> {
     Ok(())
 }
 
-fn check(Ingest { catalog, key, matches, part, .. }: &Ingest) -> Result<()> {
+pub(super) fn check_batch(catalog: &str, key: &str, matches: &[(String, Radius)]) -> Result<()> {
     check_names(catalog, key)?;
     let mut named = std::collections::HashSet::new();
     if let Some((twice, _)) = matches.iter().find(|(name, _)| !named.insert(name)) {
         return Err(invalid!("'{twice}' is to be matched twice; name it once"));
     }
+    Ok(())
+}
+
+fn check(Ingest { catalog, key, matches, part, .. }: &Ingest) -> Result<()> {
+    check_batch(catalog, key, matches)?;
     match part {
         Some(part) if part.index >= part.count || part.count > MOST_PARTS => Err(invalid!(
             "there is no part {} of {}; count parts from 0, and have at most {MOST_PARTS}",

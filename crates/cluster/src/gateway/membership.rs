@@ -1,17 +1,16 @@
 //! Taking nodes in, and saying how they are.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::join_all;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Entry, Member, NodeId, State};
 use skyweave_protocol::{Health, Metrics, NodeHealth};
 
 use super::Gateway;
 use crate::census::Census;
-
-/// Greetings notice a node's return, keep idle links open, and tell nodes how far the ledger is.
-const GREET_EVERY: Duration = Duration::from_secs(1);
+use crate::roster::ROUND;
+use crate::stagger::staggered;
 
 /// With fewer, some rack has two of the ledger's five members, and one more makes a majority.
 const RACKS_FOR_THE_FULL_PROMISE: usize = 5;
@@ -20,10 +19,16 @@ impl Gateway {
     pub(super) async fn keep_enrolling(&self) {
         loop {
             match self.roster.call_roll().await.and_then(|state| self.check_founded(&state)) {
-                Ok(()) => drop(self.enrolled.set(())),
+                Ok(()) => {
+                    let _ = self.enrolled.set(());
+                    if !self.roster.is_out_of_touch() {
+                        self.roster.make_rounds(&self.settings.name).await;
+                        continue;
+                    }
+                }
                 Err(error) => tracing::warn!(%error, "not ready for batches"),
             }
-            tokio::time::sleep(GREET_EVERY).await;
+            tokio::time::sleep(ROUND).await;
         }
     }
 
@@ -38,9 +43,9 @@ impl Gateway {
         if state.version().0 > 0 {
             return Ok(());
         }
-        let has_joined =
-            |address: &String| state.members.iter().any(|(_, of)| of.address == *address);
-        if let Some(absent) = self.settings.nodes.iter().find(|&address| !has_joined(address)) {
+        let joined: BTreeSet<_> = state.members.iter().map(|(_, of)| &of.address).collect();
+        if let Some(absent) = self.settings.nodes.iter().find(|&address| !joined.contains(address))
+        {
             let sighting = self.roster.sightings().remove(absent);
             let why = sighting.and_then(|sighting| sighting.answer.err());
             let why = why.map(|error| format!(" ({error})")).unwrap_or_default();
@@ -80,46 +85,55 @@ impl Gateway {
             Some(Metrics { node: Some(members.get(node).name.clone()), text })
         };
         let asks: Vec<_> = members.iter().map(|(node, _)| ask(node)).collect();
-        join_all(asks).await.into_iter().flatten().collect()
+        staggered(asks).await.into_iter().flatten().collect()
     }
 
     /// Asks every node what it has, for the ledger knows only what each once confirmed.
     pub(super) async fn assess(&self) -> Result<Health> {
         let (state, absent_ledger_members) =
             tokio::join!(self.roster.call_roll(), self.roster.ledger.absent_members());
-        let state = state?;
-        self.check_founded(&state)?;
-        let (members, mut census) = (&state.members, Census::default());
-        census.update(&self.roster, &self.roster.sightings(), &state, Duration::ZERO).await;
-        let node_health = |(node, member): (NodeId, &Member)| NodeHealth {
-            member: member.clone(),
-            status: members.status(node),
-            trouble: census.of(node).absence.as_ref().map(|(error, _)| error.to_string()),
-            usage: census.of(node).usage,
-            rows: 0,
-        };
-        let mut health = Health {
-            nodes: members.iter().map(node_health).collect(),
-            absent_ledger_members,
-            steward: state.term.steward.clone(),
-            version: state.version(),
-            oldest_version: state.calendar.horizon,
-            unfinished_loads: state.catalogs.loads().cloned().collect(),
-            segments: 0,
-            endangered_segments: 0,
-            unreachable_segments: 0,
-        };
-        for (_, segment) in state.catalogs.segments() {
-            let sources = census.sources(members, segment);
-            health.segments += 1;
-            health.endangered_segments += u64::from(!members.is_safe(&sources));
-            health.unreachable_segments += u64::from(sources.is_empty());
-            for node in members.having(&segment.holders) {
-                let is_lacking = census.of(node).lacking.contains(&segment.id);
-                health.nodes[node.0 as usize].rows +=
-                    if is_lacking { 0 } else { segment.rows().into() };
-            }
-        }
-        Ok(health)
+        self.check_founded(&state?)?;
+        let (roster, workers) = (self.roster.clone(), self.workers.clone());
+        let assessment = self.assessments.join(async move {
+            let (sightings, state) = (roster.sightings(), roster.ledger.known());
+            let mut census = Census::default();
+            census.update(&roster, &workers, &sightings, &state, Duration::ZERO).await?;
+            workers.in_background(move || Ok(health(&state, &census))).await
+        });
+        Ok(Health { absent_ledger_members, ..assessment.await? })
     }
+}
+
+fn health(state: &State, census: &Census) -> Health {
+    let members = &state.members;
+    let node_health = |(node, member): (NodeId, &Member)| NodeHealth {
+        member: member.clone(),
+        status: members.status(node),
+        trouble: census.of(node).absence.as_ref().map(|(error, _)| error.to_string()),
+        usage: census.of(node).usage,
+        rows: 0,
+    };
+    let mut health = Health {
+        nodes: members.iter().map(node_health).collect(),
+        absent_ledger_members: Vec::new(),
+        steward: state.term.steward.clone(),
+        version: state.version(),
+        oldest_version: state.calendar.horizon,
+        unfinished_loads: state.catalogs.loads().cloned().collect(),
+        segments: 0,
+        endangered_segments: 0,
+        unreachable_segments: 0,
+    };
+    for (_, segment) in state.catalogs.segments() {
+        let sources = census.sources(members, segment);
+        health.segments += 1;
+        health.endangered_segments += u64::from(!members.is_safe(&sources));
+        health.unreachable_segments += u64::from(sources.is_empty());
+        for node in members.having(&segment.holders) {
+            let is_lacking = census.of(node).lacking.contains(&segment.id);
+            health.nodes[node.0 as usize].rows +=
+                if is_lacking { 0 } else { segment.rows().into() };
+        }
+    }
+    health
 }

@@ -4,39 +4,52 @@ mod backup;
 mod commit;
 mod copies;
 mod dispatch;
+mod handover;
 mod ingest;
 mod membership;
+mod orders;
+mod overview;
 mod query;
 mod receipt;
 mod restore;
 mod routing;
 mod save;
 mod sharing;
+mod size;
 mod sorting;
 mod staging;
+mod stand_ins;
 mod statement;
 mod stripes;
+mod summary;
 mod survey;
+mod tally;
+mod waits;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Catalog, Change, Entry, Ledger, State, Version};
+use skyweave_ledger::{Change, Entry, Ledger, State, Version};
 use skyweave_protocol::{
-    CatalogSummary, Connect, Heading, Health, Ingest, Metrics, Ping, Prepared, Priority, Receipt,
-    Reply, Rows, Run, Running, Service, Shipment, User,
+    CatalogSummary, Chart, Connect, Handover, Heading, Health, Ingest, Metrics, Outline, Ping,
+    Prepared, Priority, Receipt, Remainder, Reply, Route, Rows, Run, Running, Service, Shipment,
+    User,
 };
-use skyweave_query::{Query, Question};
-use skyweave_sky::{Overlap, TilingPolicy};
+use skyweave_query::Question;
+use skyweave_sky::TilingPolicy;
 use skyweave_store::{Scratch, SegmentId};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
+pub use self::orders::DirectRoute;
+use self::overview::Lookout;
 use self::sharing::Desk;
 pub use self::sharing::Limits;
+use self::summary::summarise;
+use self::tally::Tally;
+use self::waits::Waits;
 use crate::roster::Roster;
 use crate::steward::Steward;
 use crate::workers::take_turn;
@@ -44,9 +57,6 @@ use crate::{Upkeep, Workers, telemetry};
 
 /// A call waits this long for its turn. After that, its sender had better try another gateway.
 const WAIT_FOR_A_TURN: Duration = Duration::from_secs(1);
-
-/// A query whose region lies within this many cells is small, however crowded the sky is there.
-const CELLS_OF_A_SMALL_QUERY: usize = 16;
 
 /// How a gateway is set up.
 #[derive(Clone, Debug)]
@@ -65,6 +75,8 @@ pub struct Settings {
     pub limits: Limits,
     /// Whether to take batches with too few racks to survive the loss of one rack and one node.
     pub accepts_weaker_promise: bool,
+    /// Without this, every visit is relayed by a gateway.
+    pub direct: Option<DirectRoute>,
 }
 
 /// The one implementation of [`Service`] that does the work.
@@ -77,6 +89,10 @@ pub struct Gateway {
     /// Places for each priority, so that loads and look-ups never take those of visits.
     batches: [Arc<Semaphore>; 2],
     desk: Desk,
+    waits: Waits,
+    lookout: Lookout,
+    assessments: Tally<Health>,
+    summaries: Tally<Vec<CatalogSummary>>,
 }
 
 impl Gateway {
@@ -97,7 +113,20 @@ impl Gateway {
         let roster = Arc::new(Roster::new(ledger, connect, settings.nodes.clone()));
         let batches = [(); 2].map(|()| Arc::new(Semaphore::new(settings.most_batches)));
         let (enrolled, desk) = (OnceCell::new(), Desk::new(settings.limits));
-        Arc::new(Self { roster, workers, scratch, settings, enrolled, batches, desk })
+        let (waits, lookout, assessments, summaries) = Default::default();
+        Arc::new(Self {
+            roster,
+            workers,
+            scratch,
+            settings,
+            enrolled,
+            batches,
+            desk,
+            waits,
+            lookout,
+            assessments,
+            summaries,
+        })
     }
 
     /// Follows the ledger, greets the nodes and stands by to be the steward, while the process lives.
@@ -114,17 +143,6 @@ impl Gateway {
         self.roster.latest().await
     }
 
-    async fn is_small(self: &Arc<Self>, question: &Question) -> Result<bool> {
-        let region = match question {
-            Question::Query(Query { region: Some(region), .. }) => region,
-            Question::Query(_) => return Ok(false),
-            Question::Statement(statement) => return self.is_small_statement(statement).await,
-        };
-        let tiling = self.roster.ledger.known().tiling;
-        let mut cells = tiling.cells(|cell| region.overlap(cell) != Overlap::None);
-        Ok(cells.nth(CELLS_OF_A_SMALL_QUERY).is_none())
-    }
-
     pub(crate) fn steward(&self) -> Steward {
         let Settings { name, tiling, upkeep, .. } = self.settings.clone();
         Steward { name, roster: self.roster.clone(), workers: self.workers.clone(), upkeep, tiling }
@@ -135,6 +153,14 @@ impl Gateway {
         take_turn(calls, 1, WAIT_FOR_A_TURN).await.ok_or_else(|| {
             Error::overloaded("the gateway has too many batches; try again, or send fewer at once")
         })
+    }
+
+    fn check_change(&self, state: State, change: &Change, as_of: Version) -> Result<()> {
+        let after = state.after(change, as_of)?;
+        match change {
+            Change::Drain(_) => self.check_racks(&after).map_err(|error| invalid!("{error}")),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -148,8 +174,24 @@ impl Ping for Gateway {
 #[async_trait]
 impl Service for Gateway {
     async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Receipt> {
+        let timed = self.waits.time(ingest.waited);
         let _admitted = self.admit().await?;
-        self.take_batch(&ingest, rows).await
+        self.take_batch(&ingest, rows).await.inspect(timed)
+    }
+
+    async fn chart(self: Arc<Self>, catalog: String) -> Result<Option<Chart>> {
+        self.draw_chart(&catalog).await
+    }
+
+    async fn route(self: Arc<Self>, outline: Outline) -> Result<Route> {
+        let _admitted = self.admit().await?;
+        self.plan_route(outline).await
+    }
+
+    async fn hand_over(self: Arc<Self>, handover: Handover) -> Result<Remainder> {
+        let timed = self.waits.time(handover.waited);
+        let _admitted = self.admit().await?;
+        self.take_over(handover).await.inspect(|remainder| timed(&remainder.receipt))
     }
 
     async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>> {
@@ -157,11 +199,14 @@ impl Service for Gateway {
         let Some(catalog) = state.catalogs.get(&catalog) else { return Ok(None) };
         let Some(batch) = catalog.batches.get(&key) else { return Ok(None) };
         let _admitted = self.admit().await?;
-        self.receipt_for(&state, catalog, &key, batch, &batch.matches).await.map(Some)
+        self.receipt_for(&state, catalog, &key, batch, &batch.matches, &[]).await.map(Some)
     }
 
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {
-        let mut all: Vec<_> = self.latest().await?.catalogs.iter().map(summarise).collect();
+        self.latest().await?;
+        let (roster, workers) = (self.roster.clone(), self.workers.clone());
+        let sum = move || Ok(roster.ledger.known().catalogs.iter().map(summarise).collect());
+        let mut all = self.summaries.join(async move { workers.in_background(sum).await }).await?;
         all.sort_unstable_by(|a, b| a.name.cmp(&b.name));
         Ok(all)
     }
@@ -170,11 +215,14 @@ impl Service for Gateway {
         Ok(self.latest().await?.version())
     }
 
+    async fn rehearse(self: Arc<Self>, change: Change) -> Result<Version> {
+        let state = self.latest().await?;
+        let version = state.version();
+        self.check_change(state, &change, version).map(|()| version)
+    }
+
     async fn change(self: Arc<Self>, change: Change, as_of: Version) -> Result<Version> {
-        let after = self.latest().await?.after(&change, as_of)?;
-        if let Change::Drain(_) = change {
-            self.check_racks(&after).map_err(|error| invalid!("{error}"))?;
-        }
+        self.check_change(self.latest().await?, &change, as_of)?;
         let (version, _) = self.roster.propose(&Entry::Change(change.clone(), as_of)).await?;
         tracing::info!(?change, version = version.0, "changed");
         Ok(version)
@@ -230,15 +278,16 @@ impl Service for Gateway {
         {
             return Ok(done);
         }
-        let is_small = ticket.guard(self.is_small(&run.question)).await?;
-        let place = ticket.guard(self.desk.admit(&ticket, is_small)).await?;
+        let place = ticket.guard(self.desk.admit(&ticket, uploads.is_empty())).await?;
         let uploads = uploads.into_iter().map(|rows| ticket.receive(rows)).collect();
-        let replies = match run.question.clone() {
+        let (replies, place) = match run.question.clone() {
             Question::Query(query) => {
-                ticket.guard(self.run_query(query, run, uploads, ticket.clone())).await?
+                ticket.guard(self.run_query(query, run, uploads, ticket.clone(), place)).await?
             }
             Question::Statement(statement) => {
-                ticket.guard(self.run_statement(statement, run, uploads, ticket.clone())).await?
+                ticket
+                    .guard(self.run_statement(statement, run, uploads, ticket.clone(), place))
+                    .await?
             }
         };
         Ok(ticket.deliver(replies, place))
@@ -250,20 +299,5 @@ impl Service for Gateway {
 
     async fn cancel(self: Arc<Self>, id: String, whose: Option<User>) -> Result<bool> {
         self.desk.cancel(&id, whose.as_ref())
-    }
-}
-
-fn summarise(catalog: &Catalog) -> CatalogSummary {
-    let batches =
-        || catalog.batches.values().filter(|batch| !catalog.retracted.contains_key(&batch.version));
-    let cells: BTreeSet<_> = catalog.segments.iter().map(|segment| segment.cell).collect();
-    CatalogSummary {
-        name: catalog.name.clone(),
-        layout: catalog.layout.clone(),
-        version: batches().map(|batch| batch.version).max().unwrap_or(catalog.created),
-        batches: batches().count() as u64,
-        rows: batches().map(|batch| batch.fingerprint.rows).sum(),
-        margin_rows: catalog.segments.iter().map(|segment| u64::from(segment.margin_rows)).sum(),
-        cells: cells.len() as u64,
     }
 }

@@ -15,7 +15,8 @@ use skyweave_store::StagingId;
 
 use super::Gateway;
 use super::dispatch::Job;
-use super::sharing::Ticket;
+use super::sharing::{Place, Ticket};
+use super::size::are_small;
 use super::sorting::Incoming;
 use crate::shelf::Kept;
 use crate::workers::start;
@@ -74,12 +75,17 @@ impl Gateway {
         run: Run,
         uploads: Vec<Rows>,
         ticket: Arc<Ticket>,
-    ) -> Result<BoxStream<'static, Result<Reply>>> {
+        mut place: Place,
+    ) -> Result<(BoxStream<'static, Result<Reply>>, Place)> {
         let mut stopwatch = Stopwatch::start();
         let (state, version) = self.pin(query.at).await?;
         stopwatch.lap("pin");
         let headings: Vec<_> = uploads.iter().map(|rows| rows.heading.clone()).collect();
         let (task, _) = self.bind(query, &headings, &state, version, run.want)?;
+        let task = Arc::new(task);
+        if place.is_for_small && !are_small([task.clone()], &state, version) {
+            place = self.desk.readmit(&ticket, place).await?;
+        }
         let reading = Reading {
             state: &state,
             version,
@@ -87,7 +93,7 @@ impl Gateway {
             missing: &run.missing,
             save: run.save,
         };
-        self.run_task(Arc::new(task), uploads, reading, ticket, stopwatch).await
+        Ok((self.run_task(task, uploads, reading, ticket, stopwatch).await?, place))
     }
 
     /// The answer to a query that is bound already, whether it came alone or in a statement.
@@ -116,9 +122,12 @@ impl Gateway {
             uploaded.push(self.upload(incoming, state, &mut job).await?);
         }
         stopwatch.lap("upload");
-        for source in job.plan.task.binding().query.sources() {
+        let task = job.plan.task.clone();
+        for (source, side) in task.binding().query.sources().zip([Side::Left, Side::Right]) {
             job.plan.sources.push(match source {
-                Source::Catalog(name) => state.catalogs.at(name, version)?.at(version),
+                Source::Catalog(name) => {
+                    state.catalogs.at(name, version)?.having(task.ids(side), version)
+                }
                 Source::Upload(number) => {
                     Snapshot { segments: uploaded[*number].clone(), ..Snapshot::default() }
                 }

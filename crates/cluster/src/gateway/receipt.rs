@@ -7,12 +7,15 @@ use futures::future::try_join_all;
 use skyweave_error::Result;
 use skyweave_ledger::{Batch, Catalog, Load, Snapshot, State, Version};
 use skyweave_protocol::{Ingest, Matches, Receipt, Timings};
-use skyweave_query::{Binding, Plan, Query, Source, Task};
-use skyweave_sky::Radius;
+use skyweave_query::{Plan, Task};
+use skyweave_sky::{Cell, Radius};
 
 use super::Gateway;
 use super::commit::Stored;
 use super::sharing::Ticket;
+
+/// For each of a batch's matches, the cells whose left rows' pairs its sender has already, in order.
+pub(super) type Settled<'a> = &'a [&'a [Cell]];
 
 impl Gateway {
     /// The receipt for an ingest that has been stored.
@@ -20,6 +23,7 @@ impl Gateway {
         self: &Arc<Self>,
         ingest: &Ingest,
         Stored { state, version, rows }: Stored,
+        settled: Settled<'_>,
     ) -> Result<Receipt> {
         let Ingest { catalog: name, key, matches, part, .. } = ingest;
         // A part is older than the catalog that its load goes on to create.
@@ -28,7 +32,7 @@ impl Gateway {
         match (catalog.and_then(|of| Some((of, of.batches.get(key)?))), part) {
             (Some((catalog, batch)), _) => {
                 let matches = if matches.is_empty() { &batch.matches } else { matches };
-                self.receipt_for(&state, catalog, key, batch, matches).await
+                self.receipt_for(&state, catalog, key, batch, matches, settled).await
             }
             (None, Some(part)) => {
                 let load = state.catalogs.load(name, key);
@@ -46,6 +50,7 @@ impl Gateway {
         key: &str,
         batch: &Batch,
         matches: &[(String, Radius)],
+        settled: Settled<'_>,
     ) -> Result<Receipt> {
         let receipt = bare(key, batch.version, batch.fingerprint.rows);
         if batch.version < state.calendar.horizon {
@@ -55,10 +60,11 @@ impl Gateway {
             return Ok(receipt);
         }
         let left = catalog.only(batch);
-        let with = |(right, radius): &(String, Radius)| {
-            self.match_batch(state, catalog, left.clone(), right.clone(), *radius)
+        let with = |(number, (right, radius)): (usize, &(String, Radius))| {
+            let settled = settled.get(number).copied().unwrap_or_default();
+            self.match_batch(state, catalog, left.clone(), right.clone(), *radius, settled)
         };
-        let matches: Vec<_> = matches.iter().map(with).collect();
+        let matches: Vec<_> = matches.iter().enumerate().map(with).collect();
         Ok(Receipt { matches: try_join_all(matches).await?, ..receipt })
     }
 
@@ -69,24 +75,24 @@ impl Gateway {
         batch: Snapshot,
         name: String,
         radius: Radius,
+        settled: &[Cell],
     ) -> Result<Matches> {
         let version = batch.versions.newest;
         // A key that is sent again may name a catalog that came later. It has no matches with that.
         let later = |_| state.catalogs.at(&name, state.version());
         let right = state.catalogs.at(&name, version).or_else(later)?;
-        let sources = [&catalog.name, &name].map(|name| Source::Catalog(name.clone()));
-        let [left_source, right_source] = sources;
-        let task = Arc::new(Task::new(Binding {
-            query: Query::all_pairs(left_source, right_source, radius),
-            layouts: vec![catalog.layout.clone(), right.layout.clone()],
-            left_since: version,
-            is_count: false,
-            pushdown: None,
-        })?);
+        let sides = [catalog, right].map(|of| (&of.name[..], &of.layout));
+        let task = Arc::new(Task::of_receipt(sides[0], sides[1], radius, version)?);
         let schema = task.schema().clone();
-        let plan =
+        let mut plan =
             Plan { task, tiling: state.tiling.clone(), sources: vec![batch, right.at(version)] };
-        let cells = plan.cells();
+        // Another attempt may have committed the batch, and cut it less finely.
+        settled.iter().for_each(|&cell| plan.tiling.refine_to(cell));
+        let is_settled = |cell: Cell| {
+            let before = &settled[..settled.partition_point(|&of| of <= cell)];
+            before.last().is_some_and(|of| of.contains(cell))
+        };
+        let cells = plan.cells_but(is_settled);
         let replies = self.dispatch(self.job(plan, state, Ticket::unlimited()), cells);
         let batches = replies.map_ok(|reply| reply.batches).try_concat().await?;
         Ok(Matches { catalog: name, schema, batches })

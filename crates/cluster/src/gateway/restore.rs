@@ -22,8 +22,7 @@ impl Gateway {
         self: &Arc<Self>,
         Shipment { contents, segments }: Shipment,
     ) -> Result<Version> {
-        self.enrol().await?;
-        let state = self.roster.latest().await?;
+        let state = self.latest().await?;
         if !state.awaits_restore(contents.origin)? {
             return Ok(contents.origin.version);
         }
@@ -74,7 +73,7 @@ fn cells_to_place(
     let tiling = policy.refine(&tiling, rows, |_| 0);
     let mut cells: BTreeMap<Cell, u64> = BTreeMap::new();
     for (whole, bytes) in bytes_cut_for {
-        for part in tiling.cells(|cell| cell.contains(whole) || whole.contains(cell)) {
+        for part in tiling.cells_in(whole) {
             *cells.entry(part).or_default() += bytes >> (2 * (part.order() - whole.order()));
         }
     }

@@ -8,7 +8,7 @@ use arrow::array::RecordBatch;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{NodeId, Placement};
 use skyweave_protocol::{Patience, Work, race};
-use skyweave_query::{Piece, Share, Unit};
+use skyweave_query::{Assignment, Piece, Unit, slices_of};
 use skyweave_sky::Cell;
 use skyweave_store::SegmentId;
 
@@ -23,25 +23,34 @@ use crate::turns::Asker;
 const MOST_ATTEMPTS: usize = 4;
 
 impl Gateway {
-    /// The piece for `units`, from the node that `share` names if it can give it.
+    /// The piece for `units`, from the node that `assignment` names if it can give it.
     pub(super) async fn send(
         &self,
         job: &Job,
         units: Vec<Unit>,
-        share: Option<Share>,
+        assignment: Option<Assignment>,
         carried: HashMap<SegmentId, RecordBatch>,
     ) -> Result<Piece> {
-        let chosen = share.as_ref().and_then(|share| share.node);
+        let chosen = assignment.as_ref().and_then(|assignment| assignment.node);
         let (task, holders) = (job.plan.task.clone(), self.rank(job, &units, chosen)?);
         let Some((first, first_peer)) = holders.first() else {
-            let lane = self.workers.lane(false).on_behalf_of(&job.ticket.asker());
+            let lane = self.workers.lane(false).on_behalf_of(&job.asker());
             return Shelf::new(None, carried, Fetched::new()).answer(lane, task, units).await;
         };
         let sky = units.first().map_or(0..0, |unit| unit.left.keys.clone());
         let address = |(node, _): &(NodeId, _)| (*node, job.members.get(*node).address.clone());
         let addresses = holders.iter().map(address).collect();
-        let Asker { user, job: number } = job.ticket.asker();
-        let work = Work { task, units, carried, addresses, user, job: number, destination: None };
+        let Asker { user, job: number, expected_time } = job.asker();
+        let work = Work {
+            task,
+            units,
+            carried,
+            addresses,
+            user,
+            job: number,
+            expected_time,
+            destination: None,
+        };
         let call = async |peer: NodePeer| {
             let holder = holders.iter().find(|(_, of)| Arc::ptr_eq(of, &peer));
             match job.saving.as_ref().zip(holder) {
@@ -56,7 +65,7 @@ impl Gateway {
         };
 
         // No other node has all of several cells. If the chosen one fails, each goes its own way.
-        if share.as_ref().is_some_and(|share| share.cells.len() > 1) {
+        if assignment.as_ref().is_some_and(|assignment| assignment.cells.len() > 1) {
             if chosen == Some(*first)
                 && let Some(answered) =
                     try_once(first_peer, patience, call(first_peer.clone())).await
@@ -84,7 +93,7 @@ impl Gateway {
         chosen: Option<NodeId>,
     ) -> Result<Vec<(NodeId, NodePeer)>> {
         let mut rows_held: BTreeMap<NodeId, usize> = BTreeMap::new();
-        for (_, slice) in units.iter().flat_map(Unit::slices) {
+        for (_, slice) in slices_of(units) {
             for &holder in &slice.holders {
                 let is_same_disk = job.members.holder(holder.node) == holder;
                 *rows_held.entry(holder.node).or_default() +=

@@ -21,7 +21,7 @@ use skyweave_ledger::{
     Commit, Entry, Fingerprint, Layout, NodeId, Segment, State, Target, Version,
 };
 use skyweave_protocol::{Destination, Errand, Patience, Reply, Save, Work};
-use skyweave_query::{Piece, Unit};
+use skyweave_query::{Efforts, Piece, Unit};
 use skyweave_sky::{Cell, EVERY_KEY};
 use skyweave_store::{SegmentId, batch_bytes, fresh_id};
 use tokio_util::sync::CancellationToken;
@@ -39,6 +39,10 @@ pub(super) const SAVING_PATIENCE: Patience = Patience {
     ..Patience::BRIEF
 };
 
+/// A node that is slow to copy a piece because it is busy is not helped by more copying.
+const COPYING_PATIENCE: Patience =
+    Patience { while_busy: Duration::from_secs(10), ..SAVING_PATIENCE };
+
 /// Rows that come to the gateway are gathered into segments this many times the least that is stored.
 const GATHERED_PER_LEAST_STORED: usize = 64;
 
@@ -53,8 +57,7 @@ pub(super) struct Saving {
     staging: Arc<Staging>,
     /// Each try at a piece has a number of its own, for two nodes need not make the same rows.
     numbers: AtomicU32,
-    /// How many bytes each node has been chosen to copy.
-    copied_bytes: Mutex<Vec<u64>>,
+    pub(super) efforts: Mutex<Efforts>,
     stored: Mutex<Vec<Segment>>,
 }
 
@@ -74,18 +77,14 @@ impl Saving {
         self.staging.id.segment(self.numbers.fetch_add(1, Relaxed))
     }
 
-    /// Of the cells that a piece was made from, a point in the one whose nodes have copied least.
-    fn choose_point(&self, units: &[Unit], maker: NodeId, bytes: u64) -> Option<Cell> {
-        let mut copied_bytes = self.copied_bytes.lock();
+    /// Of the cells that a piece was made from, a point in the one whose nodes have done least.
+    fn choose_point(&self, units: &[Unit], maker: NodeId) -> Option<Cell> {
         let others = |point| {
             let own = self.state.placement.nodes(point).into_iter().flatten();
-            own.filter(|&&node| node != maker).map(|node| node.0 as usize)
+            own.copied().filter(move |&node| node != maker)
         };
         let points = units.iter().map(|unit| Cell::point(unit.left.keys.start));
-        let point =
-            points.min_by_key(|&of| others(of).map(|node| copied_bytes[node]).sum::<u64>())?;
-        others(point).for_each(|node| copied_bytes[node] += bytes);
-        Some(point)
+        self.efforts.lock().begin_copying(points, others)
     }
 }
 
@@ -113,11 +112,10 @@ impl Gateway {
         }
         state.catalogs.check_not_dropped(&save.name, save.as_of)?;
         state.catalogs.check_name(&save.name, true)?;
-        let copied_bytes = Mutex::new(vec![0; state.members.iter().len()]);
         let saving = Arc::new(Saving {
             staging: Staging::new(self.roster.lease(&state)),
             numbers: AtomicU32::default(),
-            copied_bytes,
+            efforts: Mutex::default(),
             stored: Mutex::default(),
             save,
             layout,
@@ -167,7 +165,7 @@ impl Gateway {
             as_of: save.as_of,
             target: Target::Like(layout.clone()),
             // The key stands for the question and its version, so any two attempts are the same.
-            fingerprint: Fingerprint { rows, hash: 0 },
+            fingerprint: Fingerprint { rows, ..Fingerprint::default() },
             epoch: staging.lease.epoch,
             segments,
             matches: Vec::new(),
@@ -206,8 +204,9 @@ impl Gateway {
         let least_bytes = self.settings.limits.least_stored_bytes;
         let destination = Some(Destination { disk, epoch, segment, least_bytes });
         let mut piece = peer.far.answer(Work { destination, ..work }).await?;
+        saving.efforts.lock().end_making(node, piece.clock.take());
         let Some(mut segment) = piece.stored.take() else { return Ok(piece) };
-        segment.cell = saving.choose_point(&units, node, segment.bytes).unwrap_or(segment.cell);
+        segment.cell = saving.choose_point(&units, node).unwrap_or(segment.cell);
         segment.holders.push(members.holder(node));
 
         // Once the only copy is out of reach, asking one stand-in after another would be in vain.
@@ -217,7 +216,12 @@ impl Gateway {
             let addresses = vec![(node, members.get(node).address.clone())];
             let (disk, items) = (members.get(taker).disk, vec![segment.clone()]);
             async move {
-                if taker_peer.far.copy(Errand { disk, epoch, items, addresses }).await? == [true] {
+                if taker_peer
+                    .far
+                    .copy(Errand { disk, epoch, items, addresses, is_pressing: false })
+                    .await?
+                    == [true]
+                {
                     return Ok(());
                 }
                 if maker.watch(maker.far.holds(vec![(id, None)])).await != Ok(vec![true]) {
@@ -226,11 +230,14 @@ impl Gateway {
                 Err(Error::Unavailable("a node could not fetch a piece from another".into()))
             }
         };
-        let secured = self.secure(staging, vec![segment.clone()], state, SAVING_PATIENCE, copy);
+        let secured = self.secure(staging, vec![segment.clone()], state, COPYING_PATIENCE, copy);
         let secured = is_lost.run_until_cancelled(secured).await.ok_or_else(|| {
             Error::Unavailable(format!("node {} lost a piece", members.get(node).name))
         })?;
-        Ok(Piece { stored: secured?.pop(), ..piece })
+        let stored = secured?.pop();
+        let takers = stored.iter().flat_map(|of| &of.holders).filter(|of| of.node != node);
+        takers.for_each(|taker| saving.efforts.lock().end_copying(taker.node));
+        Ok(Piece { stored, ..piece })
     }
 }
 

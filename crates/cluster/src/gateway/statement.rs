@@ -14,9 +14,10 @@ use skyweave_sql::{Cluster, Context, Memory, Planned, Upload};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
+use super::Gateway;
 use super::query::Reading;
-use super::sharing::Ticket;
-use super::{CELLS_OF_A_SMALL_QUERY, Gateway};
+use super::sharing::{Place, Ticket};
+use super::size::are_small;
 use crate::leases::Lease;
 use crate::workers::relay;
 
@@ -61,49 +62,23 @@ impl Gateway {
         let names = |heading: &Heading| {
             heading.schema.fields().iter().map(|field| field.name().clone()).collect()
         };
-        let look = |planned: &Planned| {
+        let empty = empty_uploads(&statement, uploads.iter())?;
+        let leaves = self.leaves(&statement, Want::Rows, Vec::new(), Ticket::unlimited()).await?;
+        let (state, version) = leaves.pinned.clone();
+        let context = leaves.context(empty, CancellationToken::new());
+        let plan = async move {
+            let planned = Planned::new(&statement, context, Want::Rows).await?;
             // A stripe is a partial answer, which lacks the other stripes.
             let may_be_striped = planned.check_may_be_partial(&[]).is_ok();
-            (
-                planned.schema().clone(),
-                planned.only_task().ok().flatten().filter(|_| may_be_striped),
-            )
+            let striped = planned.only_task().ok().flatten().filter(|_| may_be_striped);
+            Ok((planned.schema().clone(), striped))
         };
-        let ((state, version), (schema, striped)) = self.look_at(statement, uploads, look).await?;
+        let (schema, striped) = self.workers.aside(plan).await?;
         let cuts = striped
             .filter(|_| uploads.is_empty())
             .map(|task| self.cuts_for(&task.binding().query, &state, version));
         let upload_columns = uploads.iter().map(names).collect();
         Ok(Prepared { version, schema, upload_columns, cuts: cuts.unwrap_or_default() })
-    }
-
-    /// Whether `statement` reads so few cells that it need not queue with the large ones.
-    pub(super) async fn is_small_statement(
-        self: &Arc<Self>,
-        statement: &Statement,
-    ) -> Result<bool> {
-        if !statement.uploads.is_empty() {
-            return Ok(false);
-        }
-        let look = |planned: &Planned| planned.reads_at_most(CELLS_OF_A_SMALL_QUERY);
-        Ok(self.look_at(statement.clone(), &[], look).await?.1)
-    }
-
-    /// Plans `statement` as if its uploads were empty, and only to `look` at the plan.
-    async fn look_at<T: Send + 'static>(
-        self: &Arc<Self>,
-        statement: Statement,
-        uploads: &[Heading],
-        look: impl FnOnce(&Planned) -> T + Send + 'static,
-    ) -> Result<((State, Version), T)> {
-        let uploads = empty_uploads(&statement, uploads.iter())?;
-        let leaves = self.leaves(&statement, Want::Rows, Vec::new(), Ticket::unlimited()).await?;
-        let pinned = leaves.pinned.clone();
-        let context = leaves.context(uploads, CancellationToken::new());
-        let plan = async move {
-            Ok((pinned, look(&Planned::new(&statement.text, context, Want::Rows).await?)))
-        };
-        self.workers.aside(plan).await
     }
 
     pub(super) async fn run_statement(
@@ -112,14 +87,16 @@ impl Gateway {
         run: Run,
         rows: Vec<Rows>,
         ticket: Arc<Ticket>,
-    ) -> Result<BoxStream<'static, Result<Reply>>> {
+        mut place: Place,
+    ) -> Result<(BoxStream<'static, Result<Reply>>, Place)> {
         let mut uploads = empty_uploads(&statement, rows.iter().map(|rows| &rows.heading))?;
         let (want, is_partial) = (run.want, run.want == Want::Survey || !run.missing.is_empty());
         let (scratch, is_saved) = (self.scratch.charged_to(ticket.clone()), run.save.is_some());
         let leaves = self.leaves(&statement, want, run.missing.clone(), ticket).await?;
         let stop = CancellationToken::new();
         let stop_when_dropped = stop.clone().drop_guard();
-        let (context, missing) = (leaves.clone(), run.missing);
+        let (context, missing, (state, version)) =
+            (leaves.clone(), run.missing, leaves.pinned.clone());
         let plan = async move {
             for (upload, rows) in uploads.iter_mut().zip(rows) {
                 upload.receive(rows.batches, &scratch).await?;
@@ -127,18 +104,23 @@ impl Gateway {
             let context = context.context(uploads, stop);
             // A count is planned otherwise than its rows, and it is their plan that decides.
             if is_partial && want != Want::Rows {
-                Planned::new(&statement.text, context.clone(), Want::Rows)
+                Planned::new(&statement, context.clone(), Want::Rows)
                     .await?
                     .check_may_be_partial(&missing)?;
             }
-            let planned = Planned::new(&statement.text, context, want).await?;
+            let planned = Planned::new(&statement, context, want).await?;
             if is_partial && want == Want::Rows {
                 planned.check_may_be_partial(&missing)?;
             }
             let only_task = if is_saved { planned.only_task()? } else { None };
-            Ok((planned, only_task, Handle::current()))
+            let is_misplaced = place.is_for_small
+                && !are_small(planned.tasks()?.into_iter().map(Arc::new), &state, version);
+            Ok((planned, only_task, is_misplaced, Handle::current()))
         };
-        let (planned, only_task, aside) = self.workers.aside(plan).await?;
+        let (planned, only_task, is_misplaced, aside) = self.workers.aside(plan).await?;
+        if is_misplaced {
+            place = self.desk.readmit(&leaves.ticket, place).await?;
+        }
         let schema = planned.schema().clone();
         let replies = || relay(&aside, planned.replies());
         let replies = match (run.save, only_task) {
@@ -149,7 +131,7 @@ impl Gateway {
                 self.save(save, &schema, leaves.ticket.clone(), |_| Ok(replies())).await?
             }
         };
-        Ok(replies.inspect(move |_| _ = &stop_when_dropped).boxed())
+        Ok((replies.inspect(move |_| _ = &stop_when_dropped).boxed(), place))
     }
 
     async fn leaves(

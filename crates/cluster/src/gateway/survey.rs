@@ -10,7 +10,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::NodeId;
 use skyweave_protocol::Wanted;
-use skyweave_query::Unit;
+use skyweave_query::slices_of;
 use skyweave_sky::{Cell, Key};
 use skyweave_store::SegmentId;
 
@@ -22,7 +22,7 @@ impl Gateway {
     pub(super) async fn survey(&self, job: &Job, cells: Vec<Cell>) -> Result<Vec<Range<Key>>> {
         let mut asks: BTreeMap<NodeId, BTreeMap<SegmentId, Option<Vec<usize>>>> = BTreeMap::new();
         for &cell in &cells {
-            for (side, slice) in job.plan.units(cell).iter().flat_map(Unit::slices) {
+            for (side, slice) in slices_of(&job.plan.units(cell)) {
                 for holder in &slice.holders {
                     let of_node = asks.entry(holder.node).or_default();
                     of_node
@@ -57,13 +57,7 @@ impl Gateway {
 
         let mut missing: Vec<Range<Key>> = Vec::new();
         for cell in cells {
-            if job
-                .plan
-                .units(cell)
-                .iter()
-                .flat_map(Unit::slices)
-                .any(|(_, slice)| unseen.contains(&slice.segment))
-            {
+            if slices_of(&job.plan.units(cell)).any(|(_, slice)| unseen.contains(&slice.segment)) {
                 let before = missing.pop_if(|last| last.end == cell.keys().start);
                 missing.push(before.unwrap_or(cell.keys()).start..cell.keys().end);
             }

@@ -1,11 +1,11 @@
 //! A node's work for the steward and for itself, all of which gives way to visits.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use futures::future::try_join_all;
+use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_batch::{Recipe, Recut};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Segment;
@@ -14,6 +14,7 @@ use skyweave_store::{Epoch, SegmentId, batch_bytes, nameless};
 use tokio::time::{Instant, sleep};
 
 use super::StorageNode;
+use super::yielding::in_portions;
 
 /// While visits come, a node rests this many times as long as each errand took.
 const REST_PER_COPY: u32 = 1;
@@ -39,6 +40,10 @@ impl StorageNode {
                 outcomes.push(rows.is_ok());
                 segments.extend(rows.map(|rows| (segment.id, rows)));
             }
+            if Priority::current() == Priority::Low {
+                let bytes = segments.iter().map(|(_, rows)| batch_bytes(rows)).sum();
+                self.saving.turn(&self.visits, bytes).await;
+            }
             self.write(errand.epoch, segments).await.map(|()| outcomes)
         };
         self.in_turn(REST_PER_COPY, copy).await
@@ -49,6 +54,7 @@ impl StorageNode {
         errand: Errand<Recipe>,
     ) -> Result<Vec<Option<Vec<Made>>>> {
         self.check_disk(errand.disk)?;
+        let (epoch, is_pressing) = (errand.epoch, errand.is_pressing);
         let recut = async {
             let old = self.gather(&errand).await?;
             let follow = move || {
@@ -64,21 +70,37 @@ impl StorageNode {
                 }
                 Ok((outcomes, segments))
             };
-            let (outcomes, segments) = self.workers.as_chore(follow).await?;
-            self.write(errand.epoch, segments).await.map(|()| outcomes)
+            if is_pressing {
+                self.workers.in_background(follow).await
+            } else {
+                self.workers.as_chore(follow).await
+            }
         };
-        self.in_turn(REST_PER_RECUT, recut).await
+        let rest = if is_pressing { 0 } else { REST_PER_RECUT };
+        let (outcomes, segments) = self.in_turn(rest, recut).await?;
+        // Every node of a round comes to this at the same moment, and some may share a disk.
+        let write = async |(bytes, portion)| {
+            if !is_pressing {
+                self.recutting.turn(&self.visits, bytes).await;
+            }
+            self.write(epoch, portion).await
+        };
+        let portions = in_portions(segments, |(_, rows)| batch_bytes(rows));
+        let writes = stream::iter(portions).map(Ok);
+        writes.try_for_each_concurrent(WRITES_AT_ONCE, write).await.map(|()| outcomes)
     }
 
     pub(super) async fn free_garbage(&self, Sweep { disk, fence, kept }: Sweep) -> Result<()> {
         self.check_disk(disk)?;
         // The next sweep will do whatever this one would have.
-        let Ok(alone) = self.sweeps.clone().try_acquire_owned() else { return Ok(()) };
-        let store = self.store.clone();
+        let Ok(mut sweeping) = self.sweeping.clone().try_lock_owned() else { return Ok(()) };
+        let (store, workers, visits) =
+            (self.store.clone(), self.workers.clone(), self.visits.clone());
         let sweep = move || {
-            let freed = store.sweep(fence, &BTreeSet::from_iter(kept))?;
+            let mut next_rest = sweeping.begin(&visits, store.usage());
+            let rest = |progress| next_rest(progress).map(|time| workers.pause(time)).is_some();
+            let freed = store.sweep_with_rests(fence, &BTreeSet::from_iter(kept.iter()), rest)?;
             metrics::counter!("skyweave_bytes_collected_total").increment(freed);
-            drop(alone);
             Ok(())
         };
         self.workers.as_chore(sweep).await
@@ -101,13 +123,13 @@ impl StorageNode {
     }
 
     /// Does one errand at a time, and rests after it if there were visits meanwhile. The copies
-    /// of a saved result are made on low threads, so they need no rest, and must hold up no repair.
+    /// of a saved result are made on low threads, a few at a time, and only their writes rest.
     async fn in_turn<T>(&self, rest: u32, errand: impl Future<Output = Result<T>>) -> Result<T> {
         let priority = Priority::current();
         let _turn = self.errands[priority as usize].acquire().await.map_err(Error::internal)?;
-        let (began, visits) = (Instant::now(), self.visits.load(Relaxed));
+        let began = Instant::now();
         let outcome = errand.await?;
-        if priority == Priority::High && self.visits.load(Relaxed) != visits {
+        if priority == Priority::High && self.visits.any_since(began) {
             sleep(LONGEST_REST.min(began.elapsed() * rest)).await;
         }
         Ok(outcome)
@@ -116,7 +138,7 @@ impl StorageNode {
     /// Every old segment of every recipe in order, from this disk or else from another.
     async fn gather(&self, errand: &Errand<Recipe>) -> Result<Vec<Result<Vec<ArrayRef>>>> {
         let old = || errand.items.iter().flat_map(|recipe| &recipe.old);
-        let here = self.read_all(old().map(|segment| segment.id).collect()).await?;
+        let here = self.read_all(old().map(|segment| (segment.id, None)).collect()).await?;
         let lacking = old().zip(&here).filter(|(_, here)| here.is_none());
         let lacking: Vec<_> = lacking.map(|(segment, _)| segment).collect();
         let mut fetched = self.fetcher.fetch_whole(&lacking, &errand.addresses).await.into_iter();

@@ -11,18 +11,22 @@ use quick_cache::sync::Cache;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{NodeId, Segment};
 use skyweave_protocol::{Addresses, Connect, Node, Patience, Wanted, Work};
-use skyweave_query::Slice;
+use skyweave_query::{Slice, slices_of};
 use skyweave_store::{Scratch, SegmentId, batch_bytes, nameless};
 
 use super::StorageNode;
 use crate::Workers;
-use crate::peers::{PATIENCE, Peers, read_from};
+use crate::peers::{NodePeer, PATIENCE, Peers, read_from};
 use crate::shelf::{Fetched, Kept};
 
 /// Other nodes' segments are kept on disk up to this size, since neighbouring units want the same.
 const FETCHED_BYTES: u64 = 1 << 30;
 
 const FETCHES_AT_ONCE: usize = 4;
+
+/// A night leaves many tiny segments in a cell, and a call for each would be nearly all of the cost
+/// of a wide match. Together they are kept to less than one large segment.
+const MOST_ROWS_TOGETHER: u64 = 100_000;
 
 /// Segments this small stay in memory when fetched: a file for each would cost more than it saves.
 const SMALL_SEGMENT_BYTES: usize = 1 << 20;
@@ -31,7 +35,7 @@ const SMALL_SEGMENT_BYTES: usize = 1 << 20;
 type Columns = (SegmentId, Vec<usize>);
 
 pub(super) struct Fetcher {
-    peers: Peers,
+    pub(super) peers: Peers,
     spill: Scratch,
     workers: Workers,
     fetched: Cache<Columns, Arc<Kept>, ByCost>,
@@ -54,6 +58,11 @@ impl Fetcher {
         Self { peers: Peers::new(connect), spill, workers, fetched }
     }
 
+    /// None if the request gave no address for `node`.
+    fn peer(&self, node: NodeId, addresses: &Addresses) -> Option<Result<NodePeer>> {
+        addresses.iter().find(|(of, _)| *of == node).map(|(_, address)| self.peers.get(address))
+    }
+
     /// Every column of each segment. Most are small, so each holder that is first for any is asked
     /// once for all of those, and only what that does not bring is asked for one by one.
     pub(super) async fn fetch_whole(
@@ -61,24 +70,11 @@ impl Fetcher {
         segments: &[&Segment],
         addresses: &Addresses,
     ) -> Vec<Result<Vec<ArrayRef>>> {
-        let mut asks: BTreeMap<NodeId, Vec<SegmentId>> = BTreeMap::new();
-        for (segment, first) in segments.iter().filter_map(|of| Some((of, of.holders.first()?))) {
-            asks.entry(first.node).or_default().push(segment.id);
-        }
-        let ask = |(node, ids): (NodeId, Vec<SegmentId>)| async move {
-            let peer = self.peers.get(&addresses.iter().find(|(of, _)| *of == node)?.1).ok()?;
-            let read = peer.watch(peer.far.read_all(ids.clone()));
-            let read = tokio::select! {
-                biased;
-                read = read => read.ok()?,
-                () = peer.overdue(Patience { at_most: 2 * PATIENCE.at_most, ..Patience::LONG }) => return None,
-            };
-            Some(ids.into_iter().zip(read))
-        };
-        let mut read: BTreeMap<_, _> =
-            join_all(asks.into_iter().map(ask)).await.into_iter().flatten().flatten().collect();
+        let firsts =
+            segments.iter().filter_map(|of| Some((of.holders.first()?.node, (of.id, None))));
+        let mut read = self.read_together(firsts, addresses, Patience::LONG).await;
         let complete = |&segment: &&Segment| {
-            let (id, rows, read) = (segment.id, segment.rows(), read.remove(&segment.id).flatten());
+            let (id, rows, read) = (segment.id, segment.rows(), read.remove(&segment.id));
             let holders = segment.holders.iter().map(|holder| holder.node).collect();
             async move {
                 let arrays = match read {
@@ -95,6 +91,28 @@ impl Fetcher {
         stream::iter(completed).buffered(FETCHES_AT_ONCE).collect().await
     }
 
+    /// Whatever comes of asking each node once, for all that is `wanted` of it.
+    async fn read_together(
+        &self,
+        wanted: impl Iterator<Item = (NodeId, Wanted)>,
+        addresses: &Addresses,
+        patience: Patience,
+    ) -> BTreeMap<SegmentId, Vec<ArrayRef>> {
+        let mut asks: BTreeMap<NodeId, Vec<Wanted>> = BTreeMap::new();
+        wanted.for_each(|(node, wanted)| asks.entry(node).or_default().push(wanted));
+        let ask = |(node, wanted): (NodeId, Vec<Wanted>)| async move {
+            let peer = self.peer(node, addresses)?.ok()?;
+            let read = peer.watch(peer.far.read_all(wanted.clone()));
+            let read = tokio::select! {
+                biased;
+                read = read => read.ok()?,
+                () = peer.overdue(Patience { at_most: 2 * PATIENCE.at_most, ..patience }) => return None,
+            };
+            Some(wanted.into_iter().zip(read).filter_map(|((id, _), read)| Some((id, read?))))
+        };
+        join_all(asks.into_iter().map(ask)).await.into_iter().flatten().flatten().collect()
+    }
+
     /// Reads from the first of `holders` that can answer.
     async fn fetch(
         &self,
@@ -102,8 +120,7 @@ impl Fetcher {
         holders: Vec<NodeId>,
         addresses: &Addresses,
     ) -> Result<Vec<ArrayRef>> {
-        let known = |holder| addresses.iter().find(|(node, _)| *node == holder);
-        let peers = holders.into_iter().filter_map(known).map(|(_, at)| self.peers.get(at));
+        let peers = holders.into_iter().filter_map(|holder| self.peer(holder, addresses));
         read_from(peers.collect::<Result<_>>()?, &wanted).await
     }
 
@@ -114,11 +131,42 @@ impl Fetcher {
         }
     }
 
-    async fn keep(&self, work: &Work, slice: &Slice, columns: Vec<usize>) -> Result<Arc<Kept>> {
-        let mut holders: Vec<_> = work.addresses.iter().map(|(node, _)| *node).collect();
-        holders.retain(|node| slice.holders.iter().any(|holder| holder.node == *node));
-        let rows =
-            nameless(self.fetch((slice.segment, Some(columns)), holders, &work.addresses).await?)?;
+    /// The smallest of the `lacking` that are not kept yet, from one call to each of their holders.
+    async fn read_small(
+        &self,
+        work: &Work,
+        lacking: &[(&Slice, Vec<usize>)],
+    ) -> BTreeMap<SegmentId, Vec<ArrayRef>> {
+        let mut small: Vec<_> = lacking.iter().collect();
+        small.retain(|(slice, columns)| {
+            !self.fetched.contains_key(&(slice.segment, columns.clone()))
+        });
+        small.sort_by_key(|(slice, _)| slice.rows.end);
+        let mut rows = 0;
+        small.retain(|(slice, _)| {
+            rows += u64::from(slice.rows.end);
+            rows <= MOST_ROWS_TOGETHER
+        });
+        let is_answering = |&node: &NodeId| matches!(self.peer(node, &work.addresses), Some(Ok(peer)) if !peer.is_suspect(PATIENCE));
+        let wanted = small.into_iter().filter_map(|(slice, columns)| {
+            let holder = holders_of(slice, work).into_iter().find(is_answering)?;
+            Some((holder, (slice.segment, Some(columns.clone()))))
+        });
+        self.read_together(wanted, &work.addresses, PATIENCE).await
+    }
+
+    /// Keeps columns of a slice's segment, which it fetches unless they have been `read`.
+    async fn keep(
+        &self,
+        work: &Work,
+        (slice, columns): (&Slice, Vec<usize>),
+        read: Option<Vec<ArrayRef>>,
+    ) -> Result<Arc<Kept>> {
+        let (wanted, holders) = ((slice.segment, Some(columns)), holders_of(slice, work));
+        let rows = nameless(match read {
+            Some(arrays) => arrays,
+            None => self.fetch(wanted, holders, &work.addresses).await?,
+        })?;
         metrics::counter!("skyweave_rows_fetched_total").increment(rows.num_rows() as u64);
         let scratch = self.spill.share();
         if batch_bytes(&rows) <= SMALL_SEGMENT_BYTES {
@@ -128,21 +176,30 @@ impl Fetcher {
     }
 }
 
+/// The likeliest to answer first.
+fn holders_of(slice: &Slice, work: &Work) -> Vec<NodeId> {
+    let nodes = work.addresses.iter().map(|(node, _)| *node);
+    nodes.filter(|node| slice.holders.iter().any(|holder| holder.node == *node)).collect()
+}
+
 impl StorageNode {
     /// Fetches whichever of the work's segments this node's disk lacks or has damaged.
     pub(super) async fn fetch_lacking(&self, work: &Work) -> Result<Fetched> {
         let mut seen = BTreeSet::new();
-        let slices = work.units.iter().flat_map(|unit| unit.slices());
+        let slices = slices_of(&work.units);
         let stored = slices.filter(|(_, of)| !of.holders.is_empty() && seen.insert(of.segment));
         let stored: Vec<_> =
             stored.map(|(side, of)| (of, work.task.columns_of(side, of))).collect();
         let wanted = stored.iter().map(|(slice, columns)| (slice.segment, Some(columns.clone())));
         let held = self.holds(wanted.collect()).await?;
-        let mut fetches = Vec::new();
-        for ((slice, columns), _) in stored.into_iter().zip(held).filter(|(_, is_held)| !is_held) {
+        let lacking = stored.into_iter().zip(held).filter(|(_, is_held)| !is_held);
+        let lacking: Vec<_> = lacking.map(|(lacking, _)| lacking).collect();
+        let (mut small, mut fetches) = (self.fetcher.read_small(work, &lacking).await, Vec::new());
+        for (slice, columns) in lacking {
+            let read = small.remove(&slice.segment);
             fetches.push(async move {
                 let name = (slice.segment, columns.clone());
-                let fetch = self.fetcher.keep(work, slice, columns);
+                let fetch = self.fetcher.keep(work, (slice, columns), read);
                 let kept = self.fetcher.fetched.get_or_insert_async(&name, fetch).await?;
                 Ok((slice.segment, (name.1, kept)))
             });

@@ -1,30 +1,39 @@
 //! A node: it stores segments and answers units from them.
 
 mod chores;
+mod delivery;
 mod fetch;
+mod greeting;
+mod stocktaking;
+mod strangers;
 mod traffic;
+mod yielding;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::concat_batches;
 use async_trait::async_trait;
 use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Segment};
 use skyweave_protocol::{
-    Connect, Destination, Errand, Greeting, Hello, Made, Node, Ping, Priority, Stage, Stock, Sweep,
-    Wanted, Work,
+    Connect, Delivered, Delivery, Destination, Errand, Greeting, Hedge, Hello, Made, Node, Ping,
+    Priority, Seal, SegmentList, Stage, Stock, Sweep, Wanted, Work,
 };
-use skyweave_query::Piece;
+use skyweave_query::{PIECE_BYTES, Piece, units_in_a_turn};
 use skyweave_sky::Cell;
-use skyweave_store::{DiskId, Scratch, SegmentId, StagingId, Store, batch_bytes, fresh_id};
-use tokio::sync::Semaphore;
+use skyweave_store::{DiskId, Epoch, Scratch, SegmentId, StagingId, Store, batch_bytes, fresh_id};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 use self::fetch::Fetcher;
+use self::greeting::Greetings;
+use self::stocktaking::Stocktaking;
+use self::strangers::Guards;
 use self::traffic::Traffic;
+use self::yielding::{Sweeping, Visits, Yielding};
 use crate::lane::Lane;
 use crate::shelf::{Fetched, Shelf};
 use crate::turns::Asker;
@@ -37,6 +46,9 @@ const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
 
 /// Each request that waits holds a thread, so none counts for less than this.
 const LEAST_WAITING_KIB: usize = 8 << 10;
+
+/// Some are fetched while others wait for their sync, which they then share.
+const COPIES_OF_PIECES_AT_ONCE: usize = 4;
 
 /// Past this many requests for a core, those of whoever has most are refused.
 const MOST_WAITING_WORK: usize = 4096;
@@ -51,17 +63,28 @@ pub struct StorageNode {
     fetcher: Fetcher,
     /// Room among the requests that wait for the disk, for each priority.
     free_kib: [Arc<Semaphore>; 2],
+    seal: Option<Seal>,
+    guards: Guards,
+    /// The latest fence that a gateway has told it of.
+    fence: AtomicU64,
+    passing_on: Hedge,
     traffic: Traffic,
-    /// How many times it has worked for a visit. Chores give way while this rises.
-    visits: AtomicU64,
-    greetings: Arc<Semaphore>,
+    /// Chores give way while these come.
+    visits: Arc<Visits>,
+    /// Each has its own, so that the steward's rounds never wait behind a user's save.
+    saving: Yielding,
+    recutting: Yielding,
+    greetings: Greetings,
+    stocktaking: Stocktaking,
     /// One for each priority.
     errands: [Semaphore; 2],
-    sweeps: Arc<Semaphore>,
+    /// Held through a sweep.
+    sweeping: Arc<Mutex<Sweeping>>,
 }
 
 impl StorageNode {
     /// A node that fetches the segments that it lacks through `connect`, and keeps them in `spill`.
+    /// With a `seal`, it takes visits straight from their senders.
     pub fn new(
         name: &str,
         rack: &str,
@@ -69,6 +92,7 @@ impl StorageNode {
         spill: Scratch,
         workers: Workers,
         connect: Connect,
+        seal: Option<Seal>,
     ) -> Arc<Self> {
         Arc::new(Self {
             name: name.to_owned(),
@@ -78,11 +102,18 @@ impl StorageNode {
             fetcher: Fetcher::new(connect, spill, workers.clone()),
             workers,
             free_kib: [(); 2].map(|()| Arc::new(Semaphore::new(MOST_WAITING_KIB))),
+            seal,
+            guards: Guards::new(),
+            fence: AtomicU64::default(),
+            passing_on: delivery::hedge(),
             traffic: Traffic::default(),
-            visits: AtomicU64::default(),
-            greetings: Arc::new(Semaphore::new(1)),
-            errands: [1, 1].map(Semaphore::new),
-            sweeps: Arc::new(Semaphore::new(1)),
+            visits: Arc::default(),
+            saving: Yielding::default(),
+            recutting: Yielding::default(),
+            greetings: Greetings::default(),
+            stocktaking: Stocktaking::default(),
+            errands: [1, COPIES_OF_PIECES_AT_ONCE].map(Semaphore::new),
+            sweeping: Arc::default(),
         })
     }
 
@@ -97,35 +128,65 @@ impl StorageNode {
         bytes: usize,
         work: impl FnOnce(&Store) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let kib = (bytes >> 10).clamp(LEAST_WAITING_KIB, MOST_WAITING_KIB) as u32;
-        let free_kib = &self.free_kib[Priority::current() as usize];
-        let room = take_turn(free_kib, kib, WAIT_FOR_ROOM).await.ok_or_else(|| {
-            let name = &self.name;
-            Error::Unavailable(format!("the disk of node {name} is not keeping up; try again"))
-        })?;
-        let store = self.store.clone();
+        let (room, store) = (self.room_for(bytes).await?, self.store.clone());
         self.workers.blocking(move || work(&store).inspect(|_| drop(room))).await
     }
 
-    fn check_disk(&self, disk: DiskId) -> Result<()> {
-        if disk == self.store.disk() {
-            return Ok(());
-        }
-        let name = &self.name;
-        Err(Error::Unavailable(format!("node {name} has another disk than the ledger knows")))
+    async fn room_for(&self, bytes: usize) -> Result<OwnedSemaphorePermit> {
+        let kib = (bytes >> 10).clamp(LEAST_WAITING_KIB, MOST_WAITING_KIB) as u32;
+        let free_kib = &self.free_kib[Priority::current() as usize];
+        take_turn(free_kib, kib, WAIT_FOR_ROOM).await.ok_or_else(|| {
+            let name = &self.name;
+            Error::Unavailable(format!("the disk of node {name} is not keeping up; try again"))
+        })
     }
 
+    async fn stage_by(
+        &self,
+        Stage { disk, epoch, staging, segments }: Stage,
+        write: impl FnOnce(&Store, Epoch, &[(SegmentId, RecordBatch)]) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        self.check_disk(disk)?;
+        self.visits.note();
+        let rows: usize = segments.iter().map(|(_, rows)| rows.num_rows()).sum();
+        let bytes = segments.iter().map(|(_, rows)| batch_bytes(rows)).sum();
+        let named = segments.into_iter().map(|(number, rows)| (staging.segment(number), rows));
+        let segments: Vec<_> = named.collect();
+        self.on_disk(bytes, move |store| write(store, epoch, &segments)).await?;
+        metrics::counter!("skyweave_rows_staged_total").increment(rows as u64);
+        Ok(())
+    }
+
+    fn check_disk(&self, disk: DiskId) -> Result<()> {
+        if disk == self.store.disk() { Ok(()) } else { Err(self.other_disk()) }
+    }
+
+    fn other_disk(&self) -> Error {
+        Error::Unavailable(format!("node {} has another disk than the ledger knows", self.name))
+    }
+
+    /// Answers a few cells in each turn, so that a large request keeps nobody waiting for long.
     async fn answer_from(&self, work: &Work, fetched: Fetched) -> Result<Piece> {
-        let shelf = Shelf::new(Some(self.store.clone()), work.carried.clone(), fetched);
-        shelf.answer(self.lane_for(work), work.task.clone(), work.units.clone()).await
+        let (mut whole, mut bytes, mut units) = (Piece::default(), 0, &work.units[..]);
+        while !units.is_empty() && whole.rest.is_empty() && bytes < PIECE_BYTES {
+            let (turn, later) = units.split_at(units_in_a_turn(units));
+            let shelf = Shelf::new(Some(self.store.clone()), work.carried.clone(), fetched.clone());
+            let piece = shelf.answer(self.lane_for(work), work.task.clone(), turn.to_vec()).await?;
+            bytes += piece.batches.iter().map(batch_bytes).sum::<usize>();
+            whole.batches.extend(piece.batches);
+            (whole.rows, whole.rest, units) = (whole.rows + piece.rows, piece.rest, later);
+        }
+        whole.rest.extend_from_slice(units);
+        Ok(whole)
     }
 
     fn lane_for(&self, work: &Work) -> Lane {
-        let asker = Asker { user: work.user.clone(), job: work.job };
+        let asker =
+            Asker { user: work.user.clone(), job: work.job, expected_time: work.expected_time };
         self.workers.lane(work.task.is_receipt()).on_behalf_of(&asker)
     }
 
-    /// Gateways limit visits. An embedded store's queries have nowhere else to go.
+    /// Gateways limit the receipts that they ask for. An embedded store's queries have nowhere else to go.
     fn check_room(&self, work: &Work) -> Result<()> {
         if Priority::current() == Priority::High || self.lane_for(work).has_room(MOST_WAITING_WORK)
         {
@@ -152,6 +213,7 @@ impl StorageNode {
             }
         };
         piece.stored = Some(Segment::saved(to.segment, Cell::point(unit.left.keys.start), &rows));
+        self.saving.turn(&self.visits, bytes).await;
         self.on_disk(bytes, move |store| store.stage(to.epoch, &[(to.segment, rows)])).await?;
         Ok(piece)
     }
@@ -167,29 +229,15 @@ impl Ping for StorageNode {
 #[async_trait]
 impl Node for StorageNode {
     async fn greet(&self, hello: Hello) -> Result<Greeting> {
-        let (name, rack, incarnation) = (self.name.clone(), self.rack.clone(), self.incarnation);
-        let greet = move |store: &Store| {
-            store.claim(hello.cluster, &name)?;
-            store.note_position(hello.position.0);
-            let highest_position = Position(store.highest_position());
-            Ok(Greeting { name, rack, disk: store.disk(), incarnation, highest_position })
-        };
-        // A greeting must not wait behind writes, for a node that is only busy has not failed.
-        let turn = self.greetings.clone().acquire_owned().await.map_err(Error::internal)?;
-        let store = self.store.clone();
-        self.workers.blocking(move || greet(&store).inspect(|_| drop(turn))).await
+        self.answer_greeting(hello).await
     }
 
-    async fn stage(&self, Stage { disk, epoch, staging, segments }: Stage) -> Result<()> {
-        self.check_disk(disk)?;
-        self.visits.fetch_add(1, Relaxed);
-        let rows: usize = segments.iter().map(|(_, rows)| rows.num_rows()).sum();
-        let bytes = segments.iter().map(|(_, rows)| batch_bytes(rows)).sum();
-        let named = segments.into_iter().map(|(number, rows)| (staging.segment(number), rows));
-        let segments: Vec<_> = named.collect();
-        self.on_disk(bytes, move |store| store.stage(epoch, &segments)).await?;
-        metrics::counter!("skyweave_rows_staged_total").increment(rows as u64);
-        Ok(())
+    async fn deliver(&self, delivery: Delivery) -> Result<Delivered> {
+        self.take_delivery(delivery).await
+    }
+
+    async fn stage(&self, stage: Stage) -> Result<()> {
+        self.stage_by(stage, Store::stage).await
     }
 
     fn settle(&self, staging: StagingId, position: Option<Position>) {
@@ -201,8 +249,11 @@ impl Node for StorageNode {
 
     async fn answer(&self, work: Work) -> Result<Piece> {
         self.check_room(&work)?;
+        let began = work.destination.and_then(|_| self.workers.clock());
         metrics::counter!("skyweave_units_total").increment(work.units.len() as u64);
-        self.visits.fetch_add(work.task.is_receipt().into(), Relaxed);
+        if work.task.is_receipt() {
+            self.visits.note();
+        }
         self.traffic.count(&work.task, &work.units, &work.user);
         // Nearly always everything is here, so what is lacking is only worked out after a failure.
         let piece = match self.answer_from(&work, Fetched::new()).await {
@@ -215,20 +266,21 @@ impl Node for StorageNode {
             }
             answered => answered,
         }?;
-        match work.destination {
-            Some(destination) => self.store_piece(piece, &work, destination).await,
-            None => Ok(piece),
-        }
+        let Some(destination) = work.destination else { return Ok(piece) };
+        let piece = self.store_piece(piece, &work, destination).await?;
+        Ok(Piece { clock: began.zip(self.workers.clock()).map(|(from, to)| from..to), ..piece })
     }
 
     async fn read(&self, (segment, columns): Wanted) -> Result<Vec<ArrayRef>> {
         self.on_disk(0, move |store| store.copy(segment, columns.as_deref())).await
     }
 
-    async fn read_all(&self, segments: Vec<SegmentId>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
-        let read =
-            |store: &Store| segments.into_iter().map(|id| store.copy(id, None).ok()).collect();
-        self.on_disk(0, |store| Ok(read(store))).await
+    async fn read_all(&self, segments: Vec<Wanted>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
+        let read = move |store: &Store| {
+            let copy = |(id, columns): &Wanted| store.copy(*id, columns.as_deref()).ok();
+            Ok(segments.iter().map(copy).collect())
+        };
+        self.on_disk(0, read).await
     }
 
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>> {
@@ -239,16 +291,13 @@ impl Node for StorageNode {
         self.on_disk(0, check).await
     }
 
-    async fn take_stock(&self, expected: Vec<SegmentId>) -> Result<Stock> {
-        let traffic = self.traffic.busiest();
-        let take = move |store: &Store| {
-            // The first look notices files that have changed. Whenever the scrub then reaches one,
-            // its damage counts as unchecked or as lacking.
-            store.lacks(&expected);
-            let usage = store.usage();
-            Ok(Stock { disk: store.disk(), lacking: store.lacks(&expected), usage, traffic })
+    async fn take_stock(&self, expected: SegmentList) -> Result<Stock> {
+        let (traffic, store) = (self.traffic.busiest(), self.store.clone());
+        let look = move |expected: &[SegmentId]| {
+            let (lacking, usage) = store.take_stock(expected);
+            Stock { disk: store.disk(), lacking, usage, traffic }
         };
-        self.on_disk(0, take).await
+        self.stocktaking.join(&self.workers, expected, look).await
     }
 
     async fn copy(&self, errand: Errand<Segment>) -> Result<Vec<bool>> {

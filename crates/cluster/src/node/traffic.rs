@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_protocol::User;
-use skyweave_query::{Task, Unit};
+use skyweave_query::{Task, Unit, slices_of};
 use skyweave_sky::Cell;
 
 /// Longer than any one query keeps a cell busy.
@@ -52,7 +52,7 @@ impl Traffic {
     fn count_cell(&self, units: &[Unit], user: Option<&User>) {
         let Some(cell) = units.first().map(Unit::cell) else { return };
         let mut seen = BTreeSet::new();
-        let slices = units.iter().flat_map(Unit::slices).filter(|(_, of)| seen.insert(of.segment));
+        let slices = slices_of(units).filter(|(_, of)| seen.insert(of.segment));
         let rows: u64 = slices.map(|(_, slice)| slice.rows.len() as u64).sum();
         let mut so_far = self.rows_so_far.lock();
         let Rows { for_visits, for_users } = so_far.entry(cell).or_default();
@@ -98,7 +98,7 @@ mod tests {
         let task = Task::new(Binding { query, layouts, left_since, is_count, pushdown }).unwrap();
         let (segment, keys) = (SegmentId::LOWEST, EVERY_KEY);
         let left = Slice { segment, versions, shown, keys, rows: 0..1000, holders };
-        let unit = Unit { left, right: Vec::new(), rivals: Vec::new(), is_for_unmatched: false };
+        let unit = Unit { left, right: [].into(), rivals: [].into(), is_for_unmatched: false };
         let traffic = Traffic::default();
         traffic.count(&task, &[unit], &User::default());
         assert!(traffic.rows_so_far.lock().is_empty());

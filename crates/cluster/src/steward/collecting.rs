@@ -2,56 +2,79 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::TryFutureExt;
 use skyweave_error::Result;
-use skyweave_ledger::{Checkpoint, State};
+use skyweave_ledger::{Checkpoint, Holders};
 use skyweave_protocol::Sweep;
-use tokio::time::{Instant, timeout};
+use tokio::time::{sleep, timeout};
 
-use super::{Shift, Steward};
+use super::{REST_PER_LISTING, Steward};
+use crate::census::{list_by_node, sighted};
+use crate::stagger::staggered_by_size;
 
 /// A node goes on with a long sweep by itself, and nothing depends on the result.
 const SWEEP_TIMEOUT: Duration = Duration::from_secs(2);
 
-impl Shift<'_> {
-    pub(super) async fn collect(&mut self, state: &State) -> Result<()> {
-        if self.last_swept.elapsed() >= self.steward.upkeep.collect_after / 2 {
-            self.last_swept = Instant::now();
-            self.sweep(state).await?;
-            // A ledger that cannot be folded is no reason to put off repairs.
-            if let Err(error) = self.fold().await {
+impl Steward {
+    /// Apart from the rounds, since a sweep names every segment and nothing is in a hurry for it.
+    pub(super) async fn keep_sweeping(&self) {
+        let mut took = Duration::ZERO;
+        loop {
+            sleep((self.upkeep.collect_after / 2).max(took * REST_PER_LISTING)).await;
+            took = self.sweep().await.unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot sweep");
+                Duration::ZERO
+            });
+        }
+    }
+
+    /// Says how much processor time it took to list what stays.
+    async fn sweep(&self) -> Result<Duration> {
+        let Steward { roster, workers, .. } = self;
+        let sightings = roster.sightings();
+        let state = roster.latest().await?;
+        let (members, fence) = (state.members.clone(), state.calendar.fence);
+        let list = move || {
+            let nodes = |holders: &Holders| holders.iter().map(|holder| holder.node).collect();
+            let kept = state.kept_segments().map(|(id, holders)| (id, nodes(holders)));
+            list_by_node(&state.members, kept)
+        };
+        let (kept, took) = workers.costed_in_background(list).await?;
+        // This may have been paused for any time since it looked at the ledger.
+        roster.latest().await?;
+        if roster.is_out_of_touch() {
+            return Ok(took);
+        }
+        let mut sweeps = Vec::new();
+        for ((node, member), kept) in members.iter().zip(kept) {
+            if sighted(member, members.status(node), &sightings).is_ok() {
+                let peer = roster.peer(&members, node)?;
+                let sweep = Sweep { disk: member.disk, fence, kept };
+                // And the later sweeps may be sent after another pause.
+                sweeps.push((sweep.kept.bytes(), async move {
+                    if !roster.is_out_of_touch() {
+                        let _ = timeout(SWEEP_TIMEOUT, peer.far.sweep(sweep)).await;
+                    }
+                }));
+            }
+        }
+        staggered_by_size(sweeps).await;
+        Ok(took)
+    }
+
+    /// A large checkpoint is stored slowly, and that is no reason to put off repairs.
+    pub(super) async fn keep_folding(&self) {
+        loop {
+            sleep(self.upkeep.collect_after / 2).await;
+            // Like any write, a fold must not go to a ledger that has lost entries.
+            if let Err(error) = self.roster.latest().and_then(|_| self.fold()).await {
                 tracing::warn!(%error, "cannot fold the ledger");
             }
         }
-        Ok(())
-    }
-
-    async fn sweep(&mut self, state: &State) -> Result<()> {
-        let kept = self.plan(state, |scene| {
-            let mut kept = vec![Vec::new(); scene.state.members.iter().len()];
-            scene.state.kept().for_each(|(node, segment)| kept[node.0 as usize].push(segment));
-            kept
-        });
-        let (kept, roster) = (kept.await?, &self.steward.roster);
-        // The round may have been paused for any time since it looked at the ledger.
-        roster.latest().await?;
-        if roster.is_out_of_touch() {
-            return Ok(());
-        }
-        let mut sweeps = Vec::new();
-        for ((node, member), kept) in state.members.iter().zip(kept) {
-            if self.census.of(node).absence.is_none() {
-                let peer = roster.peer(&state.members, node)?;
-                let sweep = Sweep { disk: member.disk, fence: state.calendar.fence, kept };
-                sweeps.push(timeout(SWEEP_TIMEOUT, async move { peer.far.sweep(sweep).await }));
-            }
-        }
-        join_all(sweeps).await;
-        Ok(())
     }
 
     pub(super) async fn fold(&self) -> Result<()> {
-        let Steward { roster, workers, upkeep, .. } = self.steward;
+        let Steward { roster, workers, upkeep, .. } = self;
         let Some(state) = roster.ledger.due_for_folding(upkeep.least_fold_bytes) else {
             return Ok(());
         };

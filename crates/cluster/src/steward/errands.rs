@@ -24,7 +24,13 @@ pub(super) fn errand<'a, Item>(
     let holders: BTreeSet<_> = read.flat_map(|of| &of.holders).map(|holder| holder.node).collect();
     let address = |node| (node, state.members.get(node).address.clone());
     let addresses = holders.into_iter().map(address).collect();
-    Errand { disk: state.members.get(node).disk, epoch: state.calendar.now, items, addresses }
+    Errand {
+        disk: state.members.get(node).disk,
+        epoch: state.calendar.now,
+        items,
+        addresses,
+        is_pressing: false,
+    }
 }
 
 /// The result of a `call` that has about this many `bytes` to read or write.

@@ -5,6 +5,7 @@
 //! segments, and only then propose an entry, which is void if what it assumed no longer holds.
 
 mod collecting;
+mod deciding;
 mod errands;
 mod office;
 mod pace;
@@ -15,13 +16,14 @@ mod repairing;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use skyweave_error::Result;
-use skyweave_ledger::{Decision, Entry, State, Version};
+use skyweave_ledger::{Decision, Entry, NodeId, State, Version};
 use skyweave_sky::TilingPolicy;
 use tokio::time::{Instant, sleep};
 
 use self::pace::Pace;
-use self::plan::Scene;
+use self::plan::{Mood, Scene};
 use self::repairing::Repairs;
 use crate::Workers;
 use crate::census::Census;
@@ -35,6 +37,15 @@ const REWRITES_OF_A_BACKLOG: usize = 32;
 
 /// The steward shares a machine, so it rests this many times as long as it took to plan.
 const REST_PER_PLANNING: u32 = 10;
+
+/// Listing every segment, for a census or a sweep, gets only this part of its processor time.
+const REST_PER_LISTING: u32 = 50;
+
+/// Cells are seldom in the wrong place, so looking for any gets only this part of its time.
+const REST_PER_REARRANGING: u32 = 100;
+
+/// Moves that are made in haste get this long to show their effect, before any more.
+const REST_AFTER_A_RELIEF: Duration = Duration::from_secs(30);
 
 /// How the steward keeps a cluster. None of this changes an answer.
 #[derive(Clone, Copy, Debug)]
@@ -81,15 +92,32 @@ struct Shift<'a> {
     census: Census,
     /// The latest version a round ago. A cell with newer rows may be about to get more.
     settled: Version,
-    last_swept: Instant,
+    /// What the last census cost.
+    listing: Duration,
+    next_entry: Mutex<Instant>,
+    next_rearranging: Instant,
     recutting: Pace,
+    /// The nodes on which merging was far behind, when that was last planned.
+    behind: Vec<NodeId>,
     planning: Duration,
 }
 
 impl<'a> Shift<'a> {
     fn new(steward: &'a Steward, term: u64) -> Self {
-        let (census, settled, recutting, planning) = Default::default();
-        Self { steward, term, census, settled, last_swept: Instant::now(), recutting, planning }
+        let (census, settled, listing, recutting, planning) = Default::default();
+        let now = Instant::now();
+        Self {
+            steward,
+            term,
+            census,
+            settled,
+            listing,
+            next_entry: Mutex::new(now),
+            next_rearranging: now,
+            recutting,
+            behind: Vec::new(),
+            planning,
+        }
     }
 
     async fn work(mut self) {
@@ -108,28 +136,57 @@ impl<'a> Shift<'a> {
     async fn round(&mut self) -> Result<bool> {
         let state = self.look().await?;
         let _lease = self.steward.roster.lease(&state);
-        self.collect(&state).await?;
-        let Repairs { is_repairing, is_urgent } = self.repair(&state).await?;
+        let Repairs { is_repairing, is_urgent, has_last_copies } = self.repair(&state).await?;
         if is_urgent {
+            // Cells that visits keep adding to are still merged, or their queries would grow ever slower.
+            if !has_last_copies && let Err(error) = self.recut(&state, Version(0), false).await {
+                tracing::warn!(%error, "cannot merge");
+            }
             return Ok(true);
         }
-        let is_recutting = self.recut(&state, true).await? >= REWRITES_OF_A_BACKLOG;
+        let is_recutting = self.recut(&state, self.settled, true).await? >= REWRITES_OF_A_BACKLOG;
         self.settled = state.version();
-        let decisions = self.plan(&state, move |of| plan::rearrange(of, !is_repairing)).await?;
-        let is_rearranging = !decisions.is_empty();
+        let mood = if !self.behind.is_empty() {
+            Mood::Behind
+        } else if is_repairing {
+            Mood::Repairing
+        } else {
+            Mood::Calm
+        };
+        let is_rearranging = self.rearrange(&state, mood).await?;
+        Ok(is_repairing || is_recutting || is_rearranging)
+    }
+
+    async fn rearrange(&mut self, state: &State, mood: Mood) -> Result<bool> {
+        let began = Instant::now();
+        if began < self.next_rearranging {
+            return Ok(false);
+        }
+        let decisions = self.plan(state, move |scene| plan::rearrange(scene, mood)).await?;
+        if decisions.is_empty() {
+            let rest = began.elapsed() * REST_PER_REARRANGING;
+            self.next_rearranging = began + rest.min(self.steward.upkeep.collect_after / 4);
+            return Ok(false);
+        }
         for decision in decisions {
             self.decide(decision).await?;
         }
-        Ok(is_repairing || is_recutting || is_rearranging)
+        if mood == Mood::Behind {
+            self.next_rearranging = began + REST_AFTER_A_RELIEF;
+        }
+        Ok(true)
     }
 
     /// The latest state, with the census brought up to it.
     async fn look(&mut self) -> Result<State> {
-        let Steward { roster, upkeep, .. } = self.steward;
+        let Steward { roster, workers, upkeep, .. } = self.steward;
         // In this order, no node counts as answering unless the ledger has all that it has heard of.
         let sightings = roster.sightings();
         let state = roster.latest().await?;
-        self.census.update(roster, &sightings, &state, upkeep.collect_after / 4).await;
+        let lasts =
+            (self.listing * REST_PER_LISTING).clamp(upkeep.collect_after / 4, upkeep.collect_after);
+        let took = self.census.update(roster, workers, &sightings, &state, lasts).await?;
+        self.listing = took.unwrap_or(self.listing);
         Ok(state)
     }
 
@@ -147,10 +204,6 @@ impl<'a> Shift<'a> {
         self.planning += now.elapsed();
         planned
     }
-
-    async fn decide(&self, decision: Decision) -> Result<State> {
-        self.steward.roster.record(&Entry::Decide(self.term, decision)).await
-    }
 }
 
 impl Steward {
@@ -167,12 +220,11 @@ impl Steward {
         let mut shift = Shift::new(self, term.number);
         loop {
             let state = shift.look().await?;
-            shift.settled = state.version();
-            if shift.recut(&state, false).await? == 0 {
+            if shift.recut(&state, state.version(), false).await? == 0 {
                 break;
             }
         }
         let state = shift.decide(Decision::Beat(self.beat(1, 0))).await?;
-        shift.fold().await.map(|()| state)
+        self.fold().await.map(|()| state)
     }
 }

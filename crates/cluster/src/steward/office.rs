@@ -36,6 +36,8 @@ impl Steward {
                 tokio::select! {
                     biased;
                     () = self.keep_beating(term) => tracing::info!(term, "is the steward no longer"),
+                    () = self.keep_folding() => {}
+                    () = self.keep_sweeping() => {}
                     () = Shift::new(self, term).work() => {}
                 }
             }

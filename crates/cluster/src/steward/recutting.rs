@@ -2,27 +2,37 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::join_all;
 use skyweave_batch::Recipe;
 use skyweave_error::Result;
-use skyweave_ledger::{Decision, NodeId, Replacement, Segment, State};
-use skyweave_protocol::Made;
+use skyweave_ledger::{Decision, NodeId, Replacement, Segment, State, Version};
+use skyweave_protocol::{Errand, Made};
 use skyweave_store::StagingId;
 use tokio::time::Instant;
 
 use super::Shift;
 use super::errands::{attend, errand};
-use super::plan::{self, Rewrite, Scope};
+use super::plan::{self, Rewrite, Rewrites, Scope};
+use crate::stagger::staggered_by_size;
 
-/// Keeps each entry small enough not to hold up commits.
-const REPLACEMENTS_PER_ENTRY: usize = 256;
+/// A recipe carries its catalog's columns.
+const BYTES_PER_RECIPE: usize = 1280;
+
+/// Errands may then take this many times as long, or most of a round would go on looking and planning.
+const LONGER_WHILE_BEHIND: u32 = 3;
 
 impl Shift<'_> {
-    /// Says how many rewrites took effect. Cells that have split are divided only if it `divides`.
-    pub(super) async fn recut(&mut self, state: &State, divides: bool) -> Result<usize> {
-        let (settled, staging) = (self.settled, StagingId::fresh());
+    /// Says how many rewrites took effect. See [`Scope`] for `settled` and `divides`.
+    pub(super) async fn recut(
+        &mut self,
+        state: &State,
+        settled: Version,
+        divides: bool,
+    ) -> Result<usize> {
+        let staging = StagingId::fresh();
         let scope = Scope { settled, divides, per_node: self.recutting.items };
-        let rewrites = self.plan(state, move |scene| plan::recut(scene, scope, staging)).await?;
+        let Rewrites { all: rewrites, behind } =
+            self.plan(state, move |scene| plan::recut(scene, scope, staging)).await?;
+        self.behind = behind;
         if rewrites.is_empty() {
             return Ok(0);
         }
@@ -31,13 +41,21 @@ impl Shift<'_> {
             rewrite.nodes.iter().for_each(|&node| shares.entry(node).or_default().push(number));
         }
         let divisions = rewrites.iter().filter(|rewrite| rewrite.recipe.new.len() > 1).count();
-        tracing::info!(merges = rewrites.len() - divisions, divisions, "rewriting");
+        tracing::info!(
+            merges = rewrites.len() - divisions,
+            divisions,
+            behind = self.behind.len(),
+            "rewriting"
+        );
         let run = |(&node, numbers): (&NodeId, &Vec<usize>)| {
-            self.run(state, node, numbers.iter().map(|&at| &rewrites[at].recipe).collect())
+            let recipes = numbers.iter().map(|&at| &rewrites[at].recipe).collect();
+            (numbers.len() * BYTES_PER_RECIPE, self.run(state, node, recipes))
         };
         let calls: Vec<_> = shares.iter().map(run).collect();
-        let (sent, all_outcomes) = (Instant::now(), join_all(calls).await);
-        self.recutting.note(shares.values().map(Vec::len).max().unwrap_or(0), sent.elapsed());
+        let (sent, all_outcomes) = (Instant::now(), staggered_by_size(calls).await);
+        let longer = if divides && !self.behind.is_empty() { LONGER_WHILE_BEHIND } else { 1 };
+        self.recutting
+            .note(shares.values().map(Vec::len).max().unwrap_or(0), sent.elapsed() / longer);
         let mut made: Vec<Vec<Vec<Made>>> = vec![Vec::new(); rewrites.len()];
         for ((&node, numbers), outcomes) in shares.iter().zip(all_outcomes) {
             self.census.of_mut(node).note_errand(outcomes.is_err());
@@ -53,12 +71,13 @@ impl Shift<'_> {
         let agreed =
             rewrites.iter().zip(&made).filter_map(|(of, made)| replacement(state, of, made));
         let replacements: Vec<_> = agreed.collect();
-        for some in replacements.chunks(REPLACEMENTS_PER_ENTRY) {
-            self.decide(Decision::Replace(state.calendar.now, some.to_vec())).await?;
-            let replaced = some.iter().map(|replacement| replacement.old.len() as u64).sum();
-            metrics::counter!("skyweave_segments_replaced_total").increment(replaced);
-        }
-        Ok(replacements.len())
+        let (count, epoch) = (replacements.len(), state.calendar.now);
+        let replaced = replacements.iter().map(|of| of.old.len() as u64).sum();
+        // A new segment takes about twice the bytes that naming an old one does.
+        let size = |of: &Replacement| of.old.len() + 2 * of.new.len();
+        self.decide_each(replacements, size, |some| Decision::Replace(epoch, some)).await?;
+        metrics::counter!("skyweave_segments_replaced_total").increment(replaced);
+        Ok(count)
     }
 
     async fn run(
@@ -69,6 +88,7 @@ impl Shift<'_> {
     ) -> Result<Vec<Option<Vec<Made>>>> {
         let old = || recipes.iter().flat_map(|recipe| &recipe.old);
         let errand = errand(state, node, recipes.iter().copied().cloned().collect(), old());
+        let errand = Errand { is_pressing: self.behind.contains(&node), ..errand };
         let peer = self.steward.roster.peer(&state.members, node)?;
         attend(&peer, old().map(|segment| segment.bytes).sum(), peer.far.recut(errand)).await
     }

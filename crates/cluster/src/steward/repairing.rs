@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::future::join_all;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Decision, Holders, Move, NodeId, Segment, State};
 use skyweave_store::SegmentId;
@@ -13,12 +12,16 @@ use super::Shift;
 use super::errands::{attend, errand};
 use super::pace::Pace;
 use super::plan::{self, Mend};
+use crate::stagger::staggered;
 
 /// An errand takes a node's link for a fifth of a second, so that no visit waits long behind it.
 const BYTES_PER_ERRAND: u64 = 8 << 20;
 
 /// After this long the steward looks again, for another fault may have changed what is most urgent.
 const COPYING_PER_ROUND: Duration = Duration::from_secs(5);
+
+/// If nothing is in danger, merges that are far behind go first. They too put segments in their places.
+const COPYING_WHILE_BEHIND: Duration = Duration::from_secs(1);
 
 /// How much of one node's disk is checked in a round, before other copies are let go.
 const BYTES_CHECKED_PER_ROUND: u64 = 256 << 20;
@@ -31,6 +34,8 @@ pub(super) struct Repairs {
     pub(super) is_repairing: bool,
     /// Whether an endangered segment was among them, so that more may be waiting.
     pub(super) is_urgent: bool,
+    /// Whether a segment that had only one copy is still waiting.
+    pub(super) has_last_copies: bool,
 }
 
 impl Shift<'_> {
@@ -48,28 +53,36 @@ impl Shift<'_> {
         if !queues.is_empty() {
             tracing::info!(segments = mends.len(), endangered, nodes = queues.len(), "repairing");
         }
-        let fills: Vec<_> = queues.iter().map(|(&node, of)| self.fill(state, node, of)).collect();
+        let can_wait = endangered == 0 && !self.behind.is_empty();
+        let time = if can_wait { COPYING_WHILE_BEHIND } else { COPYING_PER_ROUND };
+        let fills: Vec<_> =
+            queues.iter().map(|(&node, of)| self.fill(state, node, of, time)).collect();
         let mut all_copied = BTreeSet::new();
-        for (node, (copied, has_failed)) in queues.keys().zip(join_all(fills).await) {
+        for (node, (copied, has_failed)) in queues.keys().zip(staggered(fills).await) {
             let finding = self.census.of_mut(*node);
             copied.iter().for_each(|segment| _ = finding.lacking.remove(segment));
             finding.note_errand(has_failed);
             all_copied.extend(copied);
         }
         let is_urgent = mends[..endangered].iter().any(|of| all_copied.contains(&of.segment.id));
+        let is_alone =
+            |of: &Mend| of.segment.holders.len() == 1 && !all_copied.contains(&of.segment.id);
+        let has_last_copies = mends[..endangered].iter().any(is_alone);
         let has_released = !is_urgent && self.release(state, &mends).await?;
-        Ok(Repairs { is_repairing: has_released || !all_copied.is_empty(), is_urgent })
+        let is_repairing = has_released || !all_copied.is_empty();
+        Ok(Repairs { is_repairing, is_urgent, has_last_copies })
     }
 
-    /// Has `node` fetch as much of `queue` as it has time for. Gives that, and whether it failed.
+    /// Has `node` fetch as much of `queue` as it has `time` for. Gives that, and whether it failed.
     async fn fill(
         &self,
         state: &State,
         node: NodeId,
         mut queue: &[&Mend],
+        time: Duration,
     ) -> (Vec<SegmentId>, bool) {
         let (began, mut pace, mut copied) = (Instant::now(), Pace::default(), Vec::new());
-        while !queue.is_empty() && began.elapsed() < COPYING_PER_ROUND {
+        while !queue.is_empty() && began.elapsed() < time {
             let mut bytes = 0;
             let fitting = queue.iter().take(pace.items).take_while(|mend| {
                 bytes += mend.segment.bytes;
@@ -88,7 +101,7 @@ impl Shift<'_> {
                 }
             };
             let segments: Vec<_> = moves.iter().map(|moved| moved.segment.1).collect();
-            if self.decide(Decision::Move(state.calendar.now, moves)).await.is_err() {
+            if self.decide_moves(state, moves).await.is_err() {
                 break;
             }
             copied.extend(segments);
@@ -138,7 +151,7 @@ impl Shift<'_> {
             }
         };
         let calls: Vec<_> = checks.iter().map(check).collect();
-        for ((node, (_, segments)), held) in checks.iter().zip(join_all(calls).await) {
+        for ((node, (_, segments)), held) in checks.iter().zip(staggered(calls).await) {
             for (index, segment) in segments.iter().enumerate() {
                 let is_held = held.as_ref().ok().and_then(|held| held.get(index).copied());
                 if is_held != Some(true) {
@@ -159,6 +172,10 @@ impl Shift<'_> {
             removed: mend.spare.clone(),
         };
         let moves = releasing.into_values().map(release).collect();
-        self.decide(Decision::Move(state.calendar.now, moves)).await.map(|_| true)
+        self.decide_moves(state, moves).await.map(|()| true)
+    }
+
+    async fn decide_moves(&self, state: &State, moves: Vec<Move>) -> Result<()> {
+        self.decide_each(moves, |_| 1, |some| Decision::Move(state.calendar.now, some)).await
     }
 }

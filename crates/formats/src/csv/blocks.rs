@@ -2,15 +2,17 @@
 
 use std::borrow::Cow;
 use std::fmt::Display;
-use std::io::{Read, Seek, SeekFrom};
+use std::io::Read;
 use std::iter;
 
+use arrow::datatypes::Field;
 use memchr::memchr_iter;
 use skyweave_error::{Error, Result, invalid};
 
 use super::delimiter_of;
 use super::records::{Records, whole_records_bytes};
-use crate::files::{InputFile, unreadable};
+use crate::ecsv;
+use crate::input::{Contents, InputFile};
 
 const BLOCK_BYTES: usize = 2 << 20;
 
@@ -18,27 +20,26 @@ const BLOCK_BYTES: usize = 2 << 20;
 const RECORD_BYTES: usize = 64 << 20;
 
 /// A run of whole records.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Block {
-    offset: u64,
-    pub(super) bytes: usize,
+pub(crate) struct Block {
+    pub(crate) text: Vec<u8>,
     first_line: u64,
 }
 
 /// A file whose header has been read.
-pub(super) struct Sheet {
-    pub(super) file: InputFile,
-    pub(super) names: Vec<String>,
+pub(crate) struct Sheet {
+    pub(crate) file: InputFile,
+    pub(crate) names: Vec<String>,
+    /// The columns, if the comments before the header are those of ECSV.
+    pub(crate) declared: Option<Vec<Field>>,
     delimiter: u8,
-    /// An empty block just after the header.
-    header_end: Block,
+    header_bytes: usize,
+    first_line: u64,
 }
 
 impl Sheet {
-    pub(super) fn open(file: InputFile) -> Result<Self> {
+    pub(crate) fn open(file: InputFile) -> Result<Self> {
         let mut head = Vec::new();
-        let start = Block { offset: 0, bytes: BLOCK_BYTES, first_line: 1 };
-        start.load(&file, &mut head)?;
+        let is_all = fill(&mut head, BLOCK_BYTES, &mut file.contents()?, &file)?;
         let mut rest = head.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&head);
         while let Some(line) = rest.split_inclusive(|&byte| byte == b'\n').next()
             && matches!(line.trim_ascii(), [] | [b'#', ..])
@@ -50,16 +51,20 @@ impl Sheet {
 
         // Bytes that aren't text are reported with their own line, when their block is parsed.
         let text = rest.utf8_chunks().next().map_or("", |chunk| chunk.valid());
-        let delimiter = delimiter_of(&file.path);
+        let ecsv = ecsv_header(&head[..comments_bytes], &file)?;
+        let delimiter = ecsv.as_ref().map_or(delimiter_of(&file.path), |ecsv| ecsv.delimiter);
+        let declared = ecsv.map(|ecsv| ecsv.fields);
         let (mut records, mut names) = (Records::new(text, delimiter), Vec::new());
         records.next_into(&mut names).map_err(|flaw| flawed(&file, line, flaw))?;
         let header_bytes = comments_bytes + records.position;
         let header = &text[..records.position];
-        if !header.ends_with('\n') && (header_bytes as u64) < file.size_bytes() {
+        if !header.ends_with('\n') && (header_bytes < head.len() || !is_all) {
             return Err(flawed(&file, line, NOT_TEXT));
         } else if !header.contains('"') && header.trim_end().contains('\r') {
             return Err(flawed(&file, line, "ends in CR alone; end the lines with LF or CRLF"));
-        } else if names.iter().all(|name| name.parse::<f64>().is_ok()) {
+        } else if declared.is_some() && !header.ends_with('\n') {
+            return Err(file.cut_short());
+        } else if declared.is_none() && names.iter().all(|name| name.parse::<f64>().is_ok()) {
             return Err(invalid!(
                 "{file} has no header; name the columns on the first line that has no `#`"
             ));
@@ -70,44 +75,37 @@ impl Sheet {
             name => name.to_owned(),
         };
         let names = names.iter().enumerate().map(name).collect();
-        Ok(Self { file, names, delimiter, header_end: start.after(&head[..header_bytes]) })
+        let first_line = 1 + newlines(&head[..header_bytes]);
+        Ok(Self { file, names, declared, delimiter, header_bytes, first_line })
     }
 
     /// The blocks of rows, up to the first error.
-    pub(super) fn blocks(&self) -> impl Iterator<Item = Result<Block>> {
-        let (mut next, mut buffer) = (Some(self.header_end), Vec::new());
+    pub(crate) fn blocks(&self) -> impl Iterator<Item = Result<Block>> + Send + use<> {
+        let (file, delimiter) = (self.file.clone(), self.delimiter);
+        let start = file.contents().and_then(|mut contents| {
+            fill(&mut Vec::new(), self.header_bytes, &mut contents, &file)?;
+            Ok((contents, Block { text: Vec::new(), first_line: self.first_line }))
+        });
+        let mut state = Some(start);
         iter::from_fn(move || {
-            let start = next.take().filter(|start| start.offset < self.file.size_bytes())?;
-            let block = self.block_at(start, &mut buffer);
-            next = block.as_ref().ok().map(|block| block.after(&buffer[..block.bytes]));
-            Some(block)
+            let block = state.take()?.and_then(|(mut contents, mut block)| {
+                state =
+                    block.extend(&mut contents, delimiter, &file)?.map(|next| Ok((contents, next)));
+                Ok(block)
+            });
+            Some(block).filter(|block| !matches!(block, Ok(block) if block.text.is_empty()))
         })
     }
 
-    fn block_at(&self, start: Block, buffer: &mut Vec<u8>) -> Result<Block> {
-        let mut block = Block { bytes: BLOCK_BYTES, ..start };
-        while block.bytes <= RECORD_BYTES {
-            block.load(&self.file, buffer)?;
-            if buffer.len() < block.bytes {
-                return Ok(Block { bytes: buffer.len(), ..block });
-            } else if let Some(bytes) = whole_records_bytes(buffer, self.delimiter) {
-                return Ok(Block { bytes, ..block });
-            }
-            block.bytes *= 2;
-        }
-        Err(flawed(&self.file, block.first_line, "does not end; look for an unclosed quote"))
-    }
-
     /// Calls `visit` with the fields of each row of a block, and a way to find the row's line.
-    pub(super) fn parse(
+    pub(crate) fn parse(
         &self,
-        block: Block,
+        block: &Block,
         mut visit: impl FnMut(&[Cow<str>], &dyn Fn() -> u64) -> Result<()>,
     ) -> Result<()> {
-        let mut bytes = Vec::new();
-        block.load(&self.file, &mut bytes)?;
+        let bytes = &block.text;
         let line_at = |position: usize| block.first_line + newlines(&bytes[..position]);
-        let text = str::from_utf8(&bytes)
+        let text = str::from_utf8(bytes)
             .map_err(|cause| flawed(&self.file, line_at(cause.valid_up_to()), NOT_TEXT))?;
         let (mut records, mut fields) = (Records::new(text, self.delimiter), Vec::new());
         loop {
@@ -130,25 +128,52 @@ impl Sheet {
 }
 
 impl Block {
-    /// Fills `buffer` with this block, or with as much as there is before the end of the file.
-    fn load(&self, file: &InputFile, buffer: &mut Vec<u8>) -> Result<()> {
-        let left_bytes = file.size_bytes().saturating_sub(self.offset);
-        buffer.resize(left_bytes.min(self.bytes as u64) as usize, 0);
-        let mut opened = file.open()?;
-        opened
-            .seek(SeekFrom::Start(self.offset))
-            .and_then(|_| opened.read_exact(buffer))
-            .map_err(|cause| unreadable(&file.path, &cause))
-    }
-
-    /// An empty block after the `text` that this one starts with.
-    fn after(&self, text: &[u8]) -> Self {
-        let offset = self.offset + text.len() as u64;
-        Self { offset, bytes: 0, first_line: self.first_line + newlines(text) }
+    /// Reads on to make this a whole block, and returns the start of the next unless it is the last.
+    fn extend(
+        &mut self,
+        contents: &mut Contents,
+        delimiter: u8,
+        file: &InputFile,
+    ) -> Result<Option<Self>> {
+        while self.text.len() < RECORD_BYTES {
+            let more_bytes = BLOCK_BYTES.max(self.text.len());
+            if fill(&mut self.text, more_bytes, contents, file)? {
+                return Ok(None);
+            } else if let Some(bytes) = whole_records_bytes(&self.text, delimiter) {
+                let text = self.text.split_off(bytes);
+                return Ok(Some(Self { text, first_line: self.first_line + newlines(&self.text) }));
+            }
+        }
+        Err(flawed(file, self.first_line, "does not end; look for an unclosed quote"))
     }
 }
 
-const NOT_TEXT: &str = "is not a line of UTF-8 text; save the file as UTF-8, uncompressed";
+/// Adds `bytes` to `buffer`, or else all that is left, and says whether it was the latter.
+fn fill(
+    buffer: &mut Vec<u8>,
+    bytes: usize,
+    contents: &mut Contents,
+    file: &InputFile,
+) -> Result<bool> {
+    buffer.reserve_exact(bytes);
+    let added = contents.take(bytes as u64).read_to_end(buffer);
+    Ok(added.map_err(|cause| file.unreadable(&cause))? < bytes)
+}
+
+fn ecsv_header(comments: &[u8], file: &InputFile) -> Result<Option<ecsv::Header>> {
+    let comments = String::from_utf8_lossy(comments);
+    let lines =
+        comments.trim_start_matches('\u{feff}').lines().filter(|line| !line.starts_with("##"));
+    let mut lines = lines.map(|line| line.strip_prefix("# ").unwrap_or_default());
+    if !lines.next().is_some_and(|line| line.starts_with("%ECSV")) {
+        return Ok(None);
+    }
+    let header = ecsv::Header::parse(&lines.collect::<Vec<_>>().join("\n"));
+    header.map(Some).ok_or_else(|| invalid!("{file} has an unsound ECSV header; write it again"))
+}
+
+const NOT_TEXT: &str =
+    "is not a line of UTF-8 text; save it as UTF-8, with .gz in its name if it is gzipped";
 
 fn newlines(text: &[u8]) -> u64 {
     memchr_iter(b'\n', text).count() as u64

@@ -4,6 +4,7 @@
 //! ignored. An empty field is null.
 
 mod blocks;
+mod memory;
 mod read;
 mod records;
 mod values;
@@ -11,10 +12,12 @@ mod write;
 
 use std::path::Path;
 
+pub(crate) use blocks::{Block, Sheet};
+pub use memory::read_csv;
 pub(crate) use read::Files;
 pub(crate) use write::write;
+pub use write::{csv_header, csv_rows};
 
 pub(crate) fn delimiter_of(path: &Path) -> u8 {
-    let tabs = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("tsv"));
-    if tabs { b'\t' } else { b',' }
+    if crate::format::extension(path) == "tsv" { b'\t' } else { b',' }
 }

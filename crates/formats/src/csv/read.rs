@@ -11,90 +11,111 @@ use super::blocks::{Block, Sheet};
 use super::values::{Column, Fit};
 use crate::batch::{Batches, assemble};
 use crate::columns;
-use crate::files::InputFile;
+use crate::input::InputFile;
 use crate::parallel::{Job, in_order};
 use crate::source::{Selection, Source};
 
 pub(crate) struct Files {
     schema: SchemaRef,
-    pieces: Vec<Piece>,
+    parts: Vec<Arc<Part>>,
+    /// The rows of each block of each file.
+    rows: Vec<Vec<usize>>,
 }
 
-/// One block of one file of a table.
-#[derive(Clone)]
-struct Piece {
-    sheet: Arc<Sheet>,
+/// One file of a table.
+struct Part {
+    sheet: Sheet,
     /// Where each of the table's columns is in this file.
-    positions: Arc<[usize]>,
-    block: Block,
-    rows: usize,
+    positions: Vec<usize>,
 }
 
 impl Files {
     pub(crate) fn open(files: Vec<InputFile>) -> Result<Self> {
-        let sheets = files.into_iter().map(|file| Sheet::open(file).map(Arc::new));
-        let sheets = sheets.collect::<Result<Vec<_>>>()?;
-        let first = (&sheets[0].file, sheets[0].names.as_slice());
-        let positions = sheets
-            .iter()
-            .map(|sheet| columns::positions(first, (&sheet.file, &sheet.names)).map(Arc::from))
-            .collect::<Result<Vec<Arc<[usize]>>>>()?;
+        let sheets = files.into_iter().map(Sheet::open).collect::<Result<Vec<_>>>()?;
+        let (first, names) = (sheets[0].file.clone(), sheets[0].names.clone());
+        let part = |sheet: Sheet| {
+            let positions = columns::positions((&first, &names), (&sheet.file, &sheet.names))?;
+            Ok(Arc::new(Part { sheet, positions }))
+        };
+        let parts = sheets.into_iter().map(part).collect::<Result<Vec<_>>>()?;
 
-        let jobs = zip(&sheets, &positions).flat_map(|(sheet, positions)| {
-            sheet.blocks().map(|block| match block {
-                Ok(block) => {
-                    let (sheet, positions) = (sheet.clone(), positions.clone());
-                    Job::once(block.bytes, move || Piece::survey(sheet, positions, block))
+        let jobs = parts.iter().enumerate().flat_map(|(index, part)| {
+            part.sheet.blocks().map(move |block| match (block, part.clone()) {
+                (Ok(block), part) => {
+                    Job::once(block.text.len(), move || Ok((index, part.survey(&block)?)))
                 }
-                Err(error) => Job::failed(error),
+                (Err(error), _) => Job::failed(error),
             })
         });
-        let (mut pieces, mut fits) = (Vec::new(), vec![Fit::ANY; first.1.len()]);
+        let (mut rows, mut fits) = (vec![Vec::new(); parts.len()], vec![Fit::ANY; names.len()]);
         for surveyed in in_order(jobs) {
-            let (piece, piece_fits) = surveyed?;
-            zip(&mut fits, piece_fits).for_each(|(fit, piece_fit)| fit.merge(piece_fit));
-            pieces.push(piece);
+            let (index, (block_rows, block_fits)) = surveyed?;
+            zip(&mut fits, block_fits).for_each(|(fit, block_fit)| fit.merge(block_fit));
+            rows[index].push(block_rows);
         }
-        let fields = zip(first.1, fits).map(|(name, fit)| Field::new(name, fit.data_type(), true));
-        Ok(Self { schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())), pieces })
+        let fields = zip(names, fits).map(|(name, fit)| Field::new(name, fit.data_type(), true));
+        Ok(Self { schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())), parts, rows })
     }
 }
 
-impl Piece {
-    fn survey(
-        sheet: Arc<Sheet>,
-        positions: Arc<[usize]>,
-        block: Block,
-    ) -> Result<(Self, Vec<Fit>)> {
-        let (mut rows, mut fits) = (0, vec![Fit::ANY; positions.len()]);
-        sheet.parse(block, |fields, _| {
+impl Part {
+    fn survey(&self, block: &Block) -> Result<(usize, Vec<Fit>)> {
+        let (mut rows, mut fits) = (0, vec![Fit::ANY; self.positions.len()]);
+        self.sheet.parse(block, |fields, _| {
             rows += 1;
-            zip(&mut fits, &*positions).for_each(|(fit, &position)| fit.admit(&fields[position]));
+            zip(&mut fits, &self.positions)
+                .for_each(|(fit, &position)| fit.admit(&fields[position]));
             Ok(())
         })?;
-        Ok((Self { sheet, positions, block, rows }, fits))
+        Ok((rows, fits))
     }
 
-    fn decode(&self, selection: &Selection) -> Result<RecordBatch> {
+    /// A job for each block that the survey found, with the rows that it found there.
+    fn jobs(
+        self: Arc<Self>,
+        rows: Vec<usize>,
+        selection: Arc<Selection>,
+    ) -> impl Iterator<Item = Job<RecordBatch>> {
+        let mut blocks = self.sheet.blocks();
+        rows.into_iter().map(move |rows| match blocks.next() {
+            Some(Ok(block)) => {
+                let bytes = block.text.len() + rows * selection.columns.len() * size_of::<f64>();
+                let (part, selection) = (self.clone(), selection.clone());
+                Job::once(bytes, move || part.decode(&block, rows, &selection))
+            }
+            Some(Err(error)) => Job::failed(error),
+            None => Job::failed(self.sheet.file.changed()),
+        })
+    }
+
+    fn decode(
+        &self,
+        block: &Block,
+        surveyed_rows: usize,
+        selection: &Selection,
+    ) -> Result<RecordBatch> {
         let Selection { columns: selected, schema } = selection;
-        let mut columns: Vec<_> =
-            schema.fields().iter().map(|field| Column::new(field.data_type(), self.rows)).collect();
+        let mut columns: Vec<_> = schema
+            .fields()
+            .iter()
+            .map(|field| Column::new(field.data_type(), surveyed_rows))
+            .collect();
         let mut rows = 0;
-        self.sheet.parse(self.block, |fields, _| {
+        self.sheet.parse(block, |fields, _| {
             rows += 1;
             zip(&mut columns, selected)
                 .try_for_each(|(column, &index)| column.push(&fields[self.positions[index]]))
                 .ok_or_else(|| self.sheet.file.changed())
         })?;
-        if rows != self.rows {
+        if rows != surveyed_rows {
             return Err(self.sheet.file.changed());
         }
         assemble(schema, columns.into_iter().map(Column::finish).collect(), rows)
     }
 
-    fn line_of(&self, row: u64) -> Option<u64> {
+    fn line_of(&self, block: usize, row: u64) -> Option<u64> {
         let (mut rows, mut found) = (0, None);
-        let parsed = self.sheet.parse(self.block, |_, line| {
+        let parsed = self.sheet.parse(&self.sheet.blocks().nth(block)?.ok()?, |_, line| {
             if rows == row {
                 found = Some(line());
             }
@@ -111,24 +132,28 @@ impl Source for Files {
     }
 
     fn rows(&self) -> Option<u64> {
-        Some(self.pieces.iter().map(|piece| piece.rows as u64).sum())
+        Some(self.rows.iter().flatten().map(|&rows| rows as u64).sum())
     }
 
     fn read(&self, selection: Selection) -> Result<Batches> {
-        let selection = Arc::new(selection);
-        Ok(Box::new(in_order(self.pieces.clone().into_iter().map(move |piece| {
-            let values_bytes = piece.rows * selection.columns.len() * size_of::<f64>();
-            let selection = selection.clone();
-            Job::once(piece.block.bytes + values_bytes, move || piece.decode(&selection))
-        }))))
+        let (selection, parts) = (Arc::new(selection), zip(self.parts.clone(), self.rows.clone()));
+        Ok(Box::new(in_order(
+            parts.flat_map(move |(part, rows)| part.jobs(rows, selection.clone())),
+        )))
     }
 
     fn locate(&self, mut row: u64) -> Option<String> {
-        for piece in &self.pieces {
-            if row < piece.rows as u64 {
-                return Some(format!("line {} of {}", piece.line_of(row)?, piece.sheet.file));
+        for (part, rows) in zip(&self.parts, &self.rows) {
+            for (block, &rows) in rows.iter().enumerate() {
+                if row < rows as u64 {
+                    return Some(format!(
+                        "line {} of {}",
+                        part.line_of(block, row)?,
+                        part.sheet.file
+                    ));
+                }
+                row -= rows as u64;
             }
-            row -= piece.rows as u64;
         }
         None
     }

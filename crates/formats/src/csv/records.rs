@@ -36,7 +36,11 @@ impl<'text> Records<'text> {
         loop {
             let quoted = self.skip_padding() == Some(b'"');
             fields.push(if quoted { self.quoted()? } else { self.bare().into() });
+            let field_end = self.position;
             let Some(end) = self.skip_padding() else { return Ok(true) };
+            if self.delimiter == b' ' && end != b'\n' && self.position > field_end {
+                continue;
+            }
             self.position += 1;
             if end == b'\n' {
                 return Ok(true);
@@ -106,7 +110,7 @@ pub(super) fn whole_records_bytes(text: &[u8], delimiter: u8) -> Option<usize> {
         }
         position = quote + 1;
         // A quote inside a field, as in `12.5"`, is an ordinary character.
-        let before = text[..quote].iter().rfind(|&&byte| !is_padding(byte));
+        let before = text[..quote].iter().rfind(|&&byte| byte == delimiter || !is_padding(byte));
         if before.is_none_or(|&byte| byte == delimiter || byte == b'\n') {
             let Some(closing) = closing_quote(text, position) else { return whole_bytes };
             position = closing + 1;

@@ -9,6 +9,7 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_store::batch_bytes;
 
 use crate::parallel::{Job, in_order};
+use crate::printed::{PRINTED_BYTES, print};
 
 /// About how many bytes a batch and its text take together, for each byte of the batch.
 const GROWTH: usize = 4;
@@ -20,13 +21,9 @@ pub(crate) fn write(
     batches: impl Iterator<Item = Result<RecordBatch>>,
     failed: impl Fn(io::Error) -> Error,
 ) -> Result<()> {
-    let mut header = Lines::new(delimiter, schema.fields().len(), 0);
-    for (column, field) in schema.fields().iter().enumerate() {
-        header.push(column, field.name());
-    }
-    out.write_all(&header.text).map_err(&failed)?;
+    out.write_all(&csv_header(schema, delimiter)).map_err(&failed)?;
     let jobs = batches.map(|batch| match batch {
-        Ok(batch) => Job::once(batch_bytes(&batch) * GROWTH, move || print(&batch, delimiter)),
+        Ok(batch) => Job::once(batch_bytes(&batch) * GROWTH, move || csv_rows(&batch, delimiter)),
         Err(error) => Job::failed(error),
     });
     for text in in_order(jobs) {
@@ -35,7 +32,17 @@ pub(crate) fn write(
     out.flush().map_err(failed)
 }
 
-fn print(batch: &RecordBatch, delimiter: u8) -> Result<Vec<u8>> {
+/// The line that names the columns.
+pub fn csv_header(schema: &Schema, delimiter: u8) -> Vec<u8> {
+    let mut header = Lines::new(delimiter, schema.fields().len(), 0);
+    for (column, field) in schema.fields().iter().enumerate() {
+        header.push(column, field.name());
+    }
+    header.text
+}
+
+/// A line for each row, printed on the caller's thread.
+pub fn csv_rows(batch: &RecordBatch, delimiter: u8) -> Result<Vec<u8>> {
     let unprintable = |column, cause| {
         let name = batch.schema_ref().field(column).name();
         invalid!("cannot write the column `{name}` as CSV ({cause}); write Parquet instead")
@@ -50,8 +57,9 @@ fn print(batch: &RecordBatch, delimiter: u8) -> Result<Vec<u8>> {
     let mut field = String::new();
     for row in 0..batch.num_rows() {
         for (column, formatter) in formatters.iter().enumerate() {
-            field.clear();
-            formatter.value(row).write(&mut field).map_err(|cause| unprintable(column, cause))?;
+            let room_bytes = PRINTED_BYTES.saturating_sub(lines.text.len());
+            print(&formatter.value(row), &mut field, room_bytes)
+                .map_err(|cause| unprintable(column, cause))?;
             lines.push(column, &field);
         }
     }

@@ -1,6 +1,7 @@
 //! Decodes row groups side by side, and the columns of large ones too.
 
 use std::iter;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -49,14 +50,20 @@ struct RowGroup {
 
 impl RowGroup {
     fn new(part: Arc<Part>, index: usize, roots: Arc<[usize]>, selection: Arc<Selection>) -> Self {
-        let (group, schema) =
-            (part.footer.metadata().row_group(index), part.footer.parquet_schema());
-        let bytes = (group.columns().iter().zip(0..schema.num_columns()))
-            .filter(|&(_, leaf)| roots.binary_search(&schema.get_column_root_idx(leaf)).is_ok())
-            .map(|(chunk, _)| decoded_bytes(chunk))
-            .fold(1, usize::saturating_add);
-        let rows = group.num_rows() as usize;
-        Self { part, index, roots, selection, rows, bytes }
+        let rows = part.footer.metadata().row_group(index).num_rows() as usize;
+        let group = Self { part, index, roots, selection, rows, bytes: 0 };
+        let bytes = group.chunks(&group.roots).map(decoded_bytes).fold(1, usize::saturating_add);
+        Self { bytes, ..group }
+    }
+
+    fn chunks(&self, roots: &[usize]) -> impl Iterator<Item = &ColumnChunkMetaData> {
+        let schema = self.part.footer.parquet_schema();
+        let chunks = self.part.footer.metadata().row_group(self.index).columns().iter();
+        (chunks.zip(0..schema.num_columns()))
+            .filter(move |&(_, leaf)| {
+                roots.binary_search(&schema.get_column_root_idx(leaf)).is_ok()
+            })
+            .map(|(chunk, _)| chunk)
     }
 
     fn row_bytes(&self) -> usize {
@@ -101,7 +108,7 @@ impl RowGroup {
         let reader = |lane: usize| {
             let roots = &self.roots[lane * columns / lanes..(lane + 1) * columns / lanes];
             // Opened anew, because readers of one descriptor would move each other's position.
-            let opened = file.open()?;
+            let opened = file.open_parts(self.chunks(roots).filter_map(stored_range))?;
             guarded(file, || {
                 let (schema, types) = (footer.parquet_schema(), footer.schema().fields());
                 let wanted = ProjectionMask::roots(schema, roots.to_vec());
@@ -179,4 +186,9 @@ fn decoded_bytes(chunk: &ColumnChunkMetaData) -> usize {
         }
     };
     usize::try_from(expanded.max(chunk.uncompressed_size())).unwrap_or(0)
+}
+
+fn stored_range(chunk: &ColumnChunkMetaData) -> Option<Range<u64>> {
+    let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
+    Some(start.try_into().ok()?..start.checked_add(chunk.compressed_size())?.try_into().ok()?)
 }

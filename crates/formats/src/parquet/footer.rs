@@ -7,6 +7,10 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
+use skyweave_error::Result;
+
+use crate::input::InputFile;
+
 /// A list takes two levels, so this is room for any type that can be stored.
 const DEEPEST: usize = 72;
 
@@ -25,6 +29,15 @@ const STRUCT: u8 = 12;
 // The numbers of a field of `FileMetaData`, and of one of `SchemaElement`.
 const SCHEMA: i64 = 2;
 const CHILDREN: i64 = 5;
+
+/// A file that has at least the footer of `file`.
+pub(super) fn open_footer(file: &InputFile) -> Result<File> {
+    let (size, mut length) = (file.size_bytes(), [0; 4]);
+    let end = size.saturating_sub(8);
+    // What is wrong with a file that is too short is for the decoder to say.
+    let _ = file.open_parts(Some(end..size))?.read_exact_at(&mut length, end);
+    file.open_parts(Some(end.saturating_sub(u32::from_le_bytes(length).into())..size))
+}
 
 /// Refuses a footer that lacks what it declares, or nests too deep. The rest is for the decoder.
 pub(super) fn look_over(file: &File) -> io::Result<()> {

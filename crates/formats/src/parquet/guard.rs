@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use skyweave_error::{Error, Result, contain, invalid};
 
-use crate::files::InputFile;
+use crate::input::InputFile;
 
 pub(super) const MISCOUNTED: &str = "it does not have as many rows as its footer says";
 

@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
-use skyweave_error::{Result, invalid};
+use skyweave_error::Result;
 
 use super::decode;
-use super::footer::look_over;
+use super::footer::{look_over, open_footer};
 use super::guard::{MISCOUNTED, damaged, guarded};
 use crate::batch::Batches;
 use crate::columns;
-use crate::files::InputFile;
+use crate::input::InputFile;
 use crate::parallel::{Job, in_order};
 use crate::source::{Selection, Source};
 
@@ -33,51 +33,17 @@ impl Files {
     pub(crate) fn open(files: Vec<InputFile>) -> Result<Self> {
         let jobs = files.into_iter().map(|file| Job::once(0, || Part::open(file)));
         let mut parts = in_order(jobs).collect::<Result<Vec<_>>>()?;
-        let (first, first_names) = (parts[0].file.clone(), parts[0].names());
-        let mut fields: Vec<Field> =
-            parts[0].footer.schema().fields().iter().map(|field| (**field).clone()).collect();
-        for part in &mut parts {
-            let file = &part.file;
-            part.positions = columns::positions((&first, &first_names), (file, &part.names()))?;
-            for (field, &position) in fields.iter_mut().zip(&part.positions) {
-                let other = part.footer.schema().field(position);
-                let (ours, theirs) = (field.data_type(), other.data_type());
-                if ours != theirs {
-                    if loosened(ours) != loosened(theirs) {
-                        return Err(invalid!(
-                            "the column `{}` is {ours} in {first} but {theirs} in {file}; \
-                             give it one type in every file of the folder",
-                            field.name()
-                        ));
-                    }
-                    field.set_data_type(loosened(ours));
-                }
-                field.set_nullable(field.is_nullable() || other.is_nullable());
-            }
-        }
-        let parts = parts.into_iter().map(Arc::new).collect();
-        Ok(Self { schema: Arc::new(Schema::new(fields)), parts })
-    }
-}
-
-/// The type without what writers choose freely inside it: nullability, metadata and item names.
-fn loosened(data_type: &DataType) -> DataType {
-    let child =
-        |name: &str, old: &FieldRef| Arc::new(Field::new(name, loosened(old.data_type()), true));
-    match data_type {
-        DataType::List(item) => DataType::List(child("item", item)),
-        DataType::LargeList(item) => DataType::LargeList(child("item", item)),
-        DataType::FixedSizeList(item, size) => DataType::FixedSizeList(child("item", item), *size),
-        DataType::Struct(fields) => {
-            DataType::Struct(fields.iter().map(|field| child(field.name(), field)).collect())
-        }
-        other => other.clone(),
+        let schemas: Vec<_> =
+            parts.iter().map(|part| (&part.file, part.footer.schema().clone())).collect();
+        let (schema, positions) = columns::shared(&schemas)?;
+        parts.iter_mut().zip(positions).for_each(|(part, positions)| part.positions = positions);
+        Ok(Self { schema, parts: parts.into_iter().map(Arc::new).collect() })
     }
 }
 
 impl Part {
     fn open(file: InputFile) -> Result<Self> {
-        let opened = file.open()?;
+        let opened = open_footer(&file)?;
         guarded(&file, || look_over(&opened))?;
         let footer =
             guarded(&file, || ArrowReaderMetadata::load(&opened, ArrowReaderOptions::new()))?;
@@ -95,10 +61,6 @@ impl Part {
             return Err(damaged(&file, MISCOUNTED));
         }
         Ok(Self { file, footer, positions: Vec::new(), rows: rows.unsigned_abs() })
-    }
-
-    fn names(&self) -> Vec<String> {
-        self.footer.schema().fields().iter().map(|field| field.name().clone()).collect()
     }
 }
 

@@ -3,8 +3,10 @@
 
 mod csv_files;
 mod damage;
+mod declared_files;
 mod parquet_files;
 mod streams;
+mod votables;
 mod writing;
 
 use std::fs;

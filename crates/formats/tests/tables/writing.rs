@@ -26,7 +26,7 @@ fn floats_and_awkward_text_read_back_exactly() {
     let folder = tempdir().unwrap();
     for columns in [&columns[..], &columns[1..]] {
         let batch = RecordBatch::try_from_iter(iter::zip(["#x", "y"], columns.to_vec())).unwrap();
-        for name in ["a.csv", "a.tsv", "a.parquet"] {
+        for name in ["a.csv", "a.tsv", "a.tsv.gz", "a.parquet"] {
             assert!(
                 load(save(folder.path(), name, &batch)).unwrap().columns() == columns,
                 "{name}"
@@ -37,7 +37,7 @@ fn floats_and_awkward_text_read_back_exactly() {
 
 #[test]
 fn a_failure_leaves_the_older_file_and_nothing_else() {
-    for name in ["a.parquet", "a.csv"] {
+    for name in ["a.parquet", "a.csv", "a.csv.gz", "a.ecsv", "a.fits", "a.vot"] {
         let folder = tempdir().unwrap();
         let path = save(folder.path(), name, &stars(0..10));
         let batches = [Ok(stars(0..600_000)), Err(invalid!("cut off"))];

@@ -12,7 +12,7 @@ use arrow::ipc::CompressionType;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use futures::stream::{self, StreamExt};
 use skyweave_error::{Error, Result};
-use skyweave_fuzz::parcels::{record, refusal};
+use skyweave_fuzz::parcels::{MARK, record, refusal};
 use skyweave_fuzz::site::{ingest, rows, stars, visit};
 use skyweave_protocol::{Rows, Run, Service, Want};
 use skyweave_query::{Query, Source};
@@ -26,6 +26,13 @@ fn search(region: Option<Region>) -> Run {
 fn replace(input: &[u8], old: &[u8], new: &[u8]) -> Vec<u8> {
     let start = input.windows(old.len()).position(|window| window == old).unwrap();
     [&input[..start], new, &input[start + old.len()..]].concat()
+}
+
+/// An ingest of `batch`, with another body in the parcel that had it.
+fn ingest_with_body(batch: RecordBatch, body: &[u8]) -> Vec<u8> {
+    let honest = record(|gateway| gateway.ingest(ingest("new", "a"), rows(batch)));
+    let marks: Vec<_> = (0..honest.len()).filter(|&at| honest[at..].starts_with(MARK)).collect();
+    [&honest[..marks[2]], MARK, body, &honest[marks[3]..]].concat()
 }
 
 fn stars_with(column: ArrayRef) -> RecordBatch {
@@ -174,8 +181,17 @@ fn a_compressed_batch_is_refused_before_its_declared_size_is_believed() {
         writer.write(&batch).and_then(|()| writer.into_inner()).unwrap()
     });
     let frame = |bytes: u64| [&bytes.to_le_bytes()[..], b"\x04\x22\x4d\x18"].concat();
-    let mut boastful = replace(&compressed, &frame(77 * 8), &frame(1 << 50));
-    boastful.resize(plain.len(), 0);
-    let honest = record(|gateway| gateway.ingest(ingest("new", "a"), rows(batch)));
-    assert!(refusal(&replace(&honest, &plain, &boastful)).unwrap().contains("compressed"));
+    let boastful = replace(&compressed, &frame(77 * 8), &frame(1 << 50));
+    let body = |stream: &[u8]| {
+        let length = stream.len().to_le_bytes();
+        [&length, &length[..2], &[0], stream].concat()
+    };
+    assert_eq!(refusal(&ingest_with_body(batch.clone(), &body(&plain))), None);
+    assert!(refusal(&ingest_with_body(batch, &body(&boastful))).unwrap().contains("compressed"));
+}
+
+#[test]
+fn a_narrowed_body_is_refused_before_its_declared_size_is_believed() {
+    let input = ingest_with_body(stars(3), &(1u64 << 50).to_le_bytes());
+    assert!(refusal(&input).unwrap().contains("too large"));
 }

@@ -53,6 +53,16 @@ fn a_damaged_csv_file_is_read_or_refused() {
 }
 
 #[test]
+fn a_damaged_fits_file_is_read_or_refused() {
+    withstands("fits", 3000);
+}
+
+#[test]
+fn a_damaged_votable_is_read_or_refused() {
+    withstands("votable", 3000);
+}
+
+#[test]
 fn damaged_parcels_do_a_gateway_no_harm() {
     withstands("parcels", 1500);
 }
@@ -60,6 +70,11 @@ fn damaged_parcels_do_a_gateway_no_harm() {
 #[test]
 fn senseless_requests_do_a_gateway_no_harm() {
     withstands("requests", 600);
+}
+
+#[test]
+fn dishonest_deliveries_do_a_cluster_no_harm() {
+    withstands("deliveries", 200);
 }
 
 #[test]
@@ -75,4 +90,9 @@ fn damaged_flight_sql_does_a_gateway_no_harm() {
 #[test]
 fn no_damaged_http_request_is_served_without_a_token() {
     withstands("http", 2000);
+}
+
+#[test]
+fn a_damaged_upload_is_matched_or_refused() {
+    withstands("xmatch", 1500);
 }

@@ -47,11 +47,12 @@ impl<'a> Census<'a> {
     /// Begins to answer the others. Having the ports also proves that this member is not running.
     pub(super) async fn open(
         member: &'a LedgerMember,
+        me: &Member,
         credentials: &'a Credentials,
         disk: &Disk,
     ) -> Result<Self> {
-        drop(listen(member.listen).await?);
-        let listener = listen(member.peer_listen).await?;
+        drop(listen(member.listen, member, me, credentials).await?);
+        let listener = listen(member.peer_listen, member, me, credentials).await?;
         let (ledger, contents) = disk.examine();
         let seen = match contents {
             Contents::Nothing => Seen::Blank(Uuid::new_v4().to_string()),
@@ -136,12 +137,31 @@ pub fn voters(members: &[Member], tls: &TlsFiles) -> Result<Vec<String>> {
     Ok(names.into_iter().flatten().collect())
 }
 
-async fn listen(address: SocketAddr) -> Result<TcpListener> {
-    TcpListener::bind(address).await.map_err(|cause| {
-        Error::Unavailable(format!(
-            "cannot listen on {address} ({cause}); check that this member is not running already"
-        ))
-    })
+/// The port may be held by a process that is dying, or the address may have yet to be given to this
+/// machine. So only an answer from this very member is a reason to give up.
+async fn listen(
+    address: SocketAddr,
+    member: &LedgerMember,
+    me: &Member,
+    credentials: &Credentials,
+) -> Result<TcpListener> {
+    let mut has_said = false;
+    loop {
+        let cause = match TcpListener::bind(address).await {
+            Ok(listener) => return Ok(listener),
+            Err(cause) => cause,
+        };
+        if ask(credentials, me).await.is_some() {
+            return Err(Error::Unavailable(format!(
+                "this member is running already, at {}; end it before starting it again",
+                me.peer_address
+            )));
+        }
+        if !std::mem::replace(&mut has_said, true) {
+            member.warn(&format!("waiting to listen on {address} ({cause})"));
+        }
+        sleep(POLL).await;
+    }
 }
 
 async fn answer(acceptor: TlsAcceptor, caller: TcpStream, own: Answer) -> io::Result<()> {

@@ -10,6 +10,8 @@ use std::time::Duration;
 use rustix::fs::statvfs;
 use rustix::process::{Pid, Signal, getppid, kill_process};
 
+use super::hang_up;
+
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// etcd sets aside each 64 MB file of its log in one go.
@@ -18,6 +20,7 @@ const RESUME_ABOVE_BYTES: u64 = 80 << 20;
 
 /// Guards the member whose folder is `dir`, for as long as that is this process's `parent`.
 pub fn guard(dir: &Path, parent: u32) {
+    hang_up::ignore();
     let Some(member) = i32::try_from(parent).ok().and_then(Pid::from_raw) else { return };
     let mut is_paused = false;
     while getppid() == Some(member) {

@@ -10,6 +10,7 @@ mod census;
 mod disk;
 mod etcd;
 mod guard;
+mod hang_up;
 mod leader;
 mod plan;
 mod tls;
@@ -96,6 +97,7 @@ impl LedgerMember {
     ///
     /// It blocks, and must not be called from async code.
     pub fn run(self) -> Result<Infallible> {
+        hang_up::ignore();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(Error::internal)?;
         let (me, disk) = (self.me()?, Disk::at(&self.dir)?);
@@ -111,7 +113,7 @@ impl LedgerMember {
     async fn prepare(&self, me: &Member, disk: &Disk, etcd: &mut Command) -> Result<()> {
         let credentials = Credentials::read(&self.tls)?;
         let others = Others::connect(self, me, &credentials).await?;
-        let census = Census::open(self, &credentials, disk).await?;
+        let census = Census::open(self, me, &credentials, disk).await?;
         let mut last_reason = String::new();
         loop {
             let members = &census.take().await?;

@@ -10,27 +10,31 @@ use super::LocalCluster;
 impl LocalCluster {
     /// Keeps this process, and those that it starts, off the cores of the cluster's own.
     pub fn step_aside(&self) -> Result<()> {
-        let spare = allowed_cores()?.into_iter().skip(self.processes().len());
+        let cores = allowed_cores()?;
+        let spare = cores.iter().skip(self.cores_taken(cores.len()));
         let spare = spare.map(|core| core.to_string()).collect::<Vec<_>>().join(",");
         let mut taskset = Command::new("taskset");
         taskset.args(["--all-tasks", "--pid", "--cpu-list", &spare]);
         let status = taskset.arg(std::process::id().to_string()).stdout(Stdio::null()).status();
         match status {
             Ok(status) if status.success() => Ok(()),
-            _ => Err(invalid!("no core is left beside the cluster's; ask for fewer nodes")),
+            _ => Err(invalid!("no core is left beside the cluster's; do not pin it")),
         }
     }
-}
 
-/// A command that runs its arguments on the core of the process with this number.
-pub(super) fn on_own_core(number: usize) -> Result<Command> {
-    let cores = allowed_cores()?;
-    let core = cores.get(number).ok_or_else(|| {
-        invalid!("{} cores are not one for each process; ask for fewer nodes", cores.len())
-    })?;
-    let mut command = Command::new("taskset");
-    command.args(["--cpu-list", &core.to_string()]);
-    Ok(command)
+    /// A command that runs its arguments on the core of the process with this number.
+    pub(super) fn on_one_core(&self, number: usize) -> Result<Command> {
+        let cores = allowed_cores()?;
+        let mut command = Command::new("taskset");
+        command.args(["--cpu-list", &cores[number % self.cores_taken(cores.len())].to_string()]);
+        Ok(command)
+    }
+
+    /// Processes that are too many for a core each share three quarters of the cores.
+    fn cores_taken(&self, cores: usize) -> usize {
+        let processes = self.processes().len();
+        if processes < cores { processes } else { (cores * 3 / 4).max(1) }
+    }
 }
 
 fn allowed_cores() -> Result<Vec<usize>> {

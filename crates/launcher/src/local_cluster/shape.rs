@@ -22,6 +22,9 @@ pub struct Shape {
     pub anonymous_read: bool,
     /// Whether fewer than five racks will do.
     pub accepts_weaker_promise: bool,
+    /// The gateways' `--relay-visits`.
+    #[serde(default)]
+    pub relays_visits: bool,
     /// The gateways' `--rows-per-cell`.
     pub rows_per_cell: Option<u64>,
     /// The gateways' `--margin`.
@@ -34,7 +37,7 @@ pub struct Shape {
     pub collect_after_seconds: u64,
     /// The gateways' `--keep-versions`.
     pub keep_versions: Option<Duration>,
-    /// Whether each process is kept to a core of its own, by `taskset`.
+    /// Whether each process is kept to one core, by `taskset`.
     pub is_pinned: bool,
     /// The gateways' flags for what they share among users, such as `--queries=8`.
     pub limits: Option<Vec<String>>,
@@ -49,6 +52,7 @@ impl Default for Shape {
             tls: false,
             anonymous_read: false,
             accepts_weaker_promise: false,
+            relays_visits: false,
             rows_per_cell: None,
             margin_arcsec: None,
             traffic_per_cell: None,

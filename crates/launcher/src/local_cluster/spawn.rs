@@ -6,7 +6,6 @@ use std::process::{Command, Stdio};
 
 use skyweave_error::{Error, Result};
 
-use super::cores::on_own_core;
 use super::life::Life;
 use super::{LocalCluster, Process, Role, folder};
 use crate::ledger_member::{Member, find_etcd};
@@ -31,8 +30,8 @@ impl LocalCluster {
         let program = env::current_exe().map_err(Error::internal)?;
         let mut command = Command::new(&program);
         if self.shape().is_pinned {
-            command =
-                on_own_core(self.processes().iter().take_while(|of| of.name != *name).count())?;
+            command = self
+                .on_one_core(self.processes().iter().take_while(|of| of.name != *name).count())?;
             command.arg(program);
         }
         command.args([role.name(), "--listen", address]);
@@ -49,6 +48,7 @@ impl LocalCluster {
                 .args(shape.tls.then_some("--tls"))
                 .args(shape.anonymous_read.then_some("--anonymous-read"))
                 .args(shape.accepts_weaker_promise.then_some("--accept-weaker-promise"))
+                .args(shape.relays_visits.then_some("--relay-visits"))
                 .args(shape.rows_per_cell.map(|rows| format!("--rows-per-cell={rows}")))
                 .args(shape.margin_arcsec.map(|arcsec| format!("--margin={arcsec}")))
                 .args(shape.traffic_per_cell.map(|rows| format!("--traffic-per-cell={rows}")))

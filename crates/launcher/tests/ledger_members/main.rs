@@ -9,6 +9,7 @@ mod soak;
 mod writers;
 
 use std::fs;
+use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -213,7 +214,7 @@ async fn members_cut_off_from_the_running_ones_do_not_start_cold() {
     let roll_back = members.back_up(2);
     members.kill(&[3, 4]);
     members.append().await;
-    members.signal(&[0, 1], Signal::STOP);
+    members.pause(&[0, 1]);
     members.kill(&[2]);
     roll_back();
     members.start(&[2, 3, 4], false);
@@ -289,6 +290,43 @@ async fn starting_a_running_member_again_is_refused_and_harms_nothing() {
     assert!(String::from_utf8_lossy(&second.stderr).contains("running already"));
     assert_eq!(members.until_voting(&ALL).await, before);
     members.check().await;
+}
+
+#[tokio::test]
+async fn a_member_waits_for_a_port_that_something_else_holds() {
+    let mut members = Members::founded().await;
+    members.kill(&[0, 1]);
+    let ports = [members.settings[0].listen, members.settings[1].peer_listen];
+    let mut held = Vec::new();
+    for (member, port) in ports.into_iter().enumerate() {
+        until("the port is free", async || TcpListener::bind(port).map(|it| held.push(it)).is_ok())
+            .await;
+        members.start(&[member], false);
+        members.until_said(member, &format!("waiting to listen on {port}")).await;
+    }
+    drop(held);
+    members.until_voting(&ALL).await;
+    members.check().await;
+}
+
+/// The kernel does this to a paused process when the shell that started it ends.
+#[tokio::test]
+async fn a_paused_member_outlives_a_hang_up_both_before_and_after_it_becomes_etcd() {
+    let mut members = Members::unstarted().await;
+    let hang_up = |members: &Members| {
+        members.pause(&ALL);
+        for signal in [Signal::HUP, Signal::CONT] {
+            members.signal(&ALL, signal);
+        }
+    };
+    members.start(&[0], true);
+    members.until_said(0, "waiting for").await;
+    hang_up(&members);
+    members.start(&ALL[1..], true);
+    members.until_voting(&ALL).await;
+    hang_up(&members);
+    members.check().await;
+    members.until_voting(&ALL).await;
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use skyweave_launcher::ledger_member::{LedgerMember, Member, TlsFiles, find_etcd};
 use skyweave_ledger::{EtcdAccess, EtcdLog, EtcdTls, Log, Position};
 use skyweave_security::{Credentials, GatewaySecrets, LedgerSecrets, create_secrets};
@@ -113,6 +113,15 @@ impl Members {
         }
     }
 
+    /// Returns once all their threads have stopped, which on a full machine is not at once.
+    pub(crate) fn pause(&self, members: &[usize]) {
+        self.signal(members, Signal::STOP);
+        let halted = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        for process in members.iter().filter_map(|member| self.processes[*member].as_ref()) {
+            waitid(WaitId::Pid(Pid::from_child(process)), halted).unwrap();
+        }
+    }
+
     fn output(&self, member: usize) -> PathBuf {
         self.folder.path().join(format!("{member}.log"))
     }
@@ -146,7 +155,7 @@ impl Members {
     pub(crate) fn back_up(&self, member: usize) -> impl FnOnce() + use<> {
         let disk = self.settings[member].dir.clone();
         let copy = disk.with_extension("copy");
-        self.signal(&[member], Signal::STOP);
+        self.pause(&[member]);
         assert!(Command::new("cp").arg("-r").args([&disk, &copy]).status().unwrap().success());
         self.signal(&[member], Signal::CONT);
         move || {
@@ -226,8 +235,12 @@ pub(crate) async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
 impl Drop for Members {
     fn drop(&mut self) {
         for member in ALL.into_iter().filter(|_| std::thread::panicking()) {
-            let ended = self.processes[member].as_mut().map(Child::try_wait);
-            eprintln!("m{member}, whose exit is {ended:?}, said:");
+            let state = match self.processes[member].as_mut().map(Child::try_wait) {
+                Some(Ok(Some(status))) => format!("ended by itself ({status})"),
+                Some(_) => "is alive".into(),
+                None => "the test has killed or not started".into(),
+            };
+            eprintln!("m{member}, which {state}, said:");
             // etcd repeats its warnings, so only the last are of use.
             let output = fs::read_to_string(self.output(member)).unwrap_or_default();
             let recent = output.lines().count().saturating_sub(20);

@@ -13,11 +13,12 @@ use skyweave_error::{Error, Result};
 use tokio::time::Instant;
 
 use super::EtcdLog;
+use super::blob::Haste;
 use super::keys::SLACK;
 use super::members::{Answered, Unanswered, deadline};
 use super::protocol::{Operation, Range, Test, Transaction};
 use super::values::{Body, Manifest};
-use crate::Position;
+use crate::{Log, Position};
 
 /// Bounds the size of a page of entries.
 const MOST_INLINE_BYTES: usize = 64 << 10;
@@ -32,9 +33,14 @@ impl EtcdLog {
         let (body, upload) = if entry.len() <= MOST_INLINE_BYTES {
             (Body::Inline(&entry).encode()?, None)
         } else {
-            let upload = self.upload(&entry).await?.ok_or_else(overtaken)?;
+            let upload = self.upload(&entry, Haste::OF_AN_ENTRY).await?.ok_or_else(overtaken)?;
             (Body::Blob(upload.blob.clone()).encode()?, Some(upload))
         };
+        // A member that is paused, cut off or still starting keeps what it is sent and says nothing.
+        // So while the quorum is missed a pin goes first, whose fate does not matter.
+        if self.members.is_quorum_missed() {
+            self.pin().await?;
+        }
         if self.head_seen.lock().is_none_or(|seen| seen.elapsed() > HEAD_KEEPS_FOR) {
             let found = self.members.read(&[Range::key(&self.keys.head())], 0).await?;
             self.see_head(found.revision_in(0));

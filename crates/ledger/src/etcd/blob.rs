@@ -8,8 +8,11 @@
 //! log belongs to a trimmed entry, an outdated checkpoint or an upload that two folds have
 //! overtaken. Revoking it is safe in each case, since the upload can then never be published.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
+use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::EtcdLog;
@@ -17,8 +20,22 @@ use super::protocol::{Operation, Pair, Range, Test, Transaction};
 use super::read::Interruption;
 use crate::Position;
 
-/// Well within etcd's 1.5 MiB for a request, and small enough not to hold up other commits.
-const CHUNK_BYTES: usize = 256 << 10;
+/// How a blob is stored. Other commits wait while the leader sends a chunk to all the members.
+#[derive(Clone, Copy)]
+pub(super) struct Haste {
+    chunk_bytes: usize,
+    /// After each chunk, it rests this many times as long as that took.
+    rest: u32,
+}
+
+impl Haste {
+    /// Somebody is waiting for it. Its chunks are well within etcd's 1.5 MiB for a request.
+    pub(super) const OF_AN_ENTRY: Self = Self { chunk_bytes: 256 << 10, rest: 0 };
+    /// A small machine sends such a chunk to four others in 4 ms.
+    pub(super) const OF_A_CHECKPOINT: Self = Self { chunk_bytes: 64 << 10, rest: 2 };
+}
+
+const LONGEST_REST: Duration = Duration::from_millis(100);
 
 /// How to find a blob and check it.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -53,7 +70,7 @@ pub(super) fn name_in(claim: &Pair) -> String {
 
 impl EtcdLog {
     /// Stores `bytes`, or returns `None` if a fold revokes their claim meanwhile.
-    pub(super) async fn upload(&self, bytes: &[u8]) -> Result<Option<Upload>> {
+    pub(super) async fn upload(&self, bytes: &[u8], haste: Haste) -> Result<Option<Upload>> {
         let key = self.keys.claims() + &self.new_name();
         let stake = Transaction {
             tests: vec![Test::written_at(&key, 0)],
@@ -65,7 +82,8 @@ impl EtcdLog {
             answer.first(0).ok_or_else(|| Error::internal("the ledger mislaid a claim"))?;
         let (name, claim) = (name_in(staked), Test::written_at(&key, staked.revision));
         let mut checksum = Xxh3::new();
-        for (number, chunk) in bytes.chunks(CHUNK_BYTES).enumerate() {
+        for (number, chunk) in bytes.chunks(haste.chunk_bytes).enumerate() {
+            let began = Instant::now();
             checksum.update(chunk);
             let put = Operation::Put { key: self.keys.chunk(&name, number), value: chunk.into() };
             let store =
@@ -73,8 +91,11 @@ impl EtcdLog {
             if !self.members.transact(&store).await?.passed {
                 return Ok(None);
             }
+            if haste.rest > 0 {
+                sleep(LONGEST_REST.min(began.elapsed() * haste.rest)).await;
+            }
         }
-        let chunks = bytes.len().div_ceil(CHUNK_BYTES);
+        let chunks = bytes.len().div_ceil(haste.chunk_bytes);
         Ok(Some(Upload { blob: Blob { name, chunks, checksum: checksum.digest128() }, claim }))
     }
 

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use skyweave_error::{Error, Result};
 
 use super::EtcdLog;
-use super::blob::name_in;
+use super::blob::{Haste, name_in};
 use super::keys::SLACK;
 use super::members::deadline;
 use super::protocol::{Operation, Pair, Range, Test, Transaction, successor};
@@ -33,7 +33,7 @@ impl EtcdLog {
             return Ok(current);
         }
         // A claim is newer than its checkpoint, so only a newer checkpoint can revoke it.
-        let Some(upload) = self.upload(&checkpoint.state).await? else {
+        let Some(upload) = self.upload(&checkpoint.state, Haste::OF_A_CHECKPOINT).await? else {
             return self.newest_manifest().await;
         };
         while current.position < position {

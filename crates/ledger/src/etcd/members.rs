@@ -1,7 +1,7 @@
 //! Getting an answer from whichever of etcd's members can give one.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -51,11 +51,17 @@ pub(super) struct Answered {
 pub(super) struct Members {
     members: Vec<Arc<dyn EtcdMember>>,
     last_to_answer: AtomicUsize,
+    is_quorum_missed: AtomicBool,
 }
 
 impl Members {
     pub(super) fn new(members: Vec<Arc<dyn EtcdMember>>) -> Self {
-        Self { members, last_to_answer: AtomicUsize::default() }
+        Self { members, last_to_answer: AtomicUsize::default(), is_quorum_missed: false.into() }
+    }
+
+    /// Whether the last transaction to end went unanswered.
+    pub(super) fn is_quorum_missed(&self) -> bool {
+        self.is_quorum_missed.load(Ordering::Relaxed)
     }
 
     /// Runs a transaction that does no harm if it runs many times, or late.
@@ -69,7 +75,9 @@ impl Members {
         deadline: Instant,
         transaction: &Transaction,
     ) -> Result<Answered, Unanswered> {
-        self.ask(deadline, |member| member.transact(transaction)).await
+        let outcome = self.ask(deadline, |member| member.transact(transaction)).await;
+        self.is_quorum_missed.store(outcome.is_err(), Ordering::Relaxed);
+        outcome
     }
 
     /// The names of the members that do not answer a read, as one without a leader does not.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use skyweave_error::Error;
 use skyweave_ledger::{Log, Position};
+use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 use crate::etcd_members::{Etcd, free_addresses, log_at};
@@ -157,6 +158,29 @@ async fn without_a_quorum_calls_fail_and_tell_the_truth() {
         Err(Error::OutcomeUnknown(_)) => read.retain(|entry| entry.1 != b"doubtful"),
         other => assert!(matches!(other, Err(Error::Unavailable(_)))),
     }
+    assert_eq!(read, [(before, b"before".to_vec()), (after, b"after".to_vec())]);
+}
+
+/// Until etcd has first met a quorum it takes connections, and leaves what they bring for later.
+#[tokio::test]
+async fn once_the_quorum_is_missed_no_entry_is_left_with_a_member_that_is_still_starting() {
+    let mut etcd = Etcd::start(3).await;
+    let log = etcd.log().await;
+    let before = log.append("before".into()).await.unwrap();
+    (0..3).for_each(|member| etcd.kill(member));
+    etcd.restart(0);
+    while TcpStream::connect(&etcd.endpoints[0]).await.is_err() {
+        sleep(Duration::from_millis(10)).await;
+    }
+
+    assert!(matches!(log.pin().await, Err(Error::Unavailable(_))));
+    let refused = log.append("refused".into()).await;
+    assert!(matches!(refused, Err(Error::Unavailable(_))), "{refused:?}");
+
+    (1..3).for_each(|member| etcd.restart(member));
+    etcd.leader().await;
+    let after = log.append("after".into()).await.unwrap();
+    let read = log.read(Position(0), log.pin().await.unwrap()).await.unwrap().entries;
     assert_eq!(read, [(before, b"before".to_vec()), (after, b"after".to_vec())]);
 }
 

@@ -5,6 +5,7 @@ mod pairs;
 mod partners;
 mod rank;
 mod run;
+mod searched;
 
 use std::ops::Range;
 
@@ -17,6 +18,7 @@ use skyweave_store::{batch_bytes, detach};
 use crate::task::Output;
 use crate::{Find, Keep, Piece, Segments, Side, Slice, Task, Unit};
 use run::Run;
+use searched::Searched;
 
 /// A piece is cut off near this size, and the rest of its unit is answered separately.
 pub const PIECE_BYTES: usize = 16 << 20;
@@ -35,25 +37,29 @@ impl Task {
     pub fn answer(&self, units: &[Unit], segments: &dyn Segments) -> Result<Piece> {
         let mut whole = Piece::default();
         let (mut bytes, mut steps) = (0, 0);
-        for unit in units {
-            if bytes >= PIECE_BYTES || steps >= PIECE_STEPS || !whole.rest.is_empty() {
-                whole.rest.push(unit.clone());
-                continue;
+        for alike in units.chunk_by(Unit::searches_like) {
+            let right = Searched::new(self, Side::Right, &alike[0].right, segments);
+            let rivals = Searched::new(self, Side::Left, &alike[0].rivals, segments);
+            for unit in alike {
+                if bytes >= PIECE_BYTES || steps >= PIECE_STEPS || !whole.rest.is_empty() {
+                    whole.rest.push(unit.clone());
+                    continue;
+                }
+                segments.check_wanted()?;
+                let left = Run::unfiltered(self, Side::Left, &unit.left, segments)?;
+                let filter_steps = left.filter_steps()?;
+                if filter_steps > PIECE_STEPS && left.rows.len() > 1 {
+                    let halves = halves(&unit.left, left.rows);
+                    whole.rest.extend(halves.map(|left| Unit { left, ..unit.clone() }));
+                    continue;
+                }
+                steps += filter_steps;
+                let piece = self.answer_one(unit, left, [&right, &rivals], segments)?;
+                bytes += piece.batches.iter().map(batch_bytes).sum::<usize>();
+                whole.rows += piece.rows;
+                whole.batches.extend(piece.batches);
+                whole.rest = piece.rest;
             }
-            segments.check_wanted()?;
-            let left = Run::unfiltered(self, Side::Left, &unit.left, segments)?;
-            let filter_steps = left.filter_steps()?;
-            if filter_steps > PIECE_STEPS && left.rows.len() > 1 {
-                let halves = halves(&unit.left, left.rows);
-                whole.rest.extend(halves.map(|left| Unit { left, ..unit.clone() }));
-                continue;
-            }
-            steps += filter_steps;
-            let piece = self.answer_one(unit, left, segments)?;
-            bytes += piece.batches.iter().map(batch_bytes).sum::<usize>();
-            whole.rows += piece.rows;
-            whole.batches.extend(piece.batches);
-            whole.rest = piece.rest;
         }
         if whole.batches.len() > 1 {
             whole.batches =
@@ -69,7 +75,13 @@ impl Task {
         Ok(whole)
     }
 
-    fn answer_one(&self, unit: &Unit, mut left: Run<'_>, segments: &dyn Segments) -> Result<Piece> {
+    fn answer_one<'a>(
+        &'a self,
+        unit: &'a Unit,
+        mut left: Run<'a>,
+        [right, rivals]: [&'a Searched<'a>; 2],
+        segments: &'a dyn Segments,
+    ) -> Result<Piece> {
         left.selected = left.passing(Side::Left)?;
         if let Some(region) = &self.binding().query.region {
             left = left.within(region);
@@ -78,7 +90,8 @@ impl Task {
             return Ok(Piece::default());
         }
         let Some(join) = &self.binding().query.join else { return self.search(&left) };
-        let job = Job { task: self, unit, segments, left, radius: join.radius.angle() };
+        let job =
+            Job { task: self, unit, segments, left, right, rivals, radius: join.radius.angle() };
         match join.find {
             Find::All if unit.is_for_unmatched => job.nearest(1, Keep::Unmatched),
             Find::All => job.pairs(),
@@ -143,6 +156,8 @@ struct Job<'a> {
     unit: &'a Unit,
     segments: &'a dyn Segments,
     left: Run<'a>,
+    right: &'a Searched<'a>,
+    rivals: &'a Searched<'a>,
     radius: Angle,
 }
 

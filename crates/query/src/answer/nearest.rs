@@ -11,24 +11,24 @@ use skyweave_sky::join::{Nearest, Neighbour, RunRow};
 
 use super::rank::{Identity, Ranks};
 use super::run::Run;
+use super::searched::Searched;
 use super::{BYTES_PER_PAIR, Job, MOST_BUILT_BYTES, PIECE_BYTES, halves};
 use crate::pace::null_bytes;
-use crate::{Keep, Piece, Side, Slice, Unit};
+use crate::{Keep, Piece, Side, Unit};
 
 /// A left row, and its partner if it has one.
 type Row = (usize, Option<Neighbour>);
 
-/// The runs of one side that are searched for neighbours.
-struct Searched<'a> {
-    side: Side,
-    runs: Vec<Run<'a>>,
-    ranks: Vec<Ranks>,
+/// The runs of one side that are searched for neighbours, with their ranks.
+struct Ranked<'a> {
+    runs: Vec<&'a Run<'a>>,
+    ranks: Vec<&'a Ranks>,
 }
 
-impl<'a> Job<'a> {
+impl Job<'_> {
     /// The `k` nearest of as many left rows as fit. If the unit names rivals, they must be mutual.
     pub(super) fn nearest(mut self, k: usize, keep: Keep) -> Result<Piece> {
-        let right = self.searched(Side::Right, &self.unit.right)?;
+        let right = Ranked::of(self.right)?;
         let k = k.min(right.runs.iter().map(|run| run.rows.len()).sum()).max(1);
         // Even with no rows on the right, there are its nulls.
         let schema = &self.task.layout(Side::Right).schema;
@@ -58,7 +58,7 @@ impl<'a> Job<'a> {
             let partners = self.any_partners(&right.runs)?;
             rows.extend(left.selected_rows().map(|row| (row, partners[row])));
         } else {
-            let nearest = self.search(left, |row| ranks.identity(row), &right, k)?;
+            let nearest = self.search(left, |row| ranks.identity(row), &right, k);
             for row in left.selected_rows() {
                 match nearest.of(row) {
                     [] => rows.push((row, None)),
@@ -69,7 +69,7 @@ impl<'a> Job<'a> {
             }
         }
         if !self.unit.rivals.is_empty() {
-            self.part_the_unrequited(&mut rows, &ranks, &right)?;
+            self.part_the_unrequited(&mut rows, ranks, &right)?;
         }
         rows.retain(|(_, partner)| {
             keep == Keep::Left || partner.is_some() == (keep == Keep::Matched)
@@ -88,7 +88,7 @@ impl<'a> Job<'a> {
         &self,
         rows: &mut [Row],
         left: &Ranks,
-        right: &Searched<'_>,
+        right: &Ranked<'_>,
     ) -> Result<()> {
         let partners: Vec<RunRow> =
             rows.iter().filter_map(|(_, partner)| Some(partner.as_ref()?.at)).collect();
@@ -100,9 +100,8 @@ impl<'a> Job<'a> {
             dec_deg.push(points.dec_deg[row]);
         }
         let points = Points { keys: &keys, ra_deg: &ra_deg, dec_deg: &dec_deg, selected: None };
-        let rivals = self.searched(Side::Left, &self.unit.rivals)?;
-        let nearest =
-            self.search(points, |partner| right.identity(partners[partner]), &rivals, 1)?;
+        let rivals = Ranked::of(self.rivals)?;
+        let nearest = self.search(points, |partner| right.identity(partners[partner]), &rivals, 1);
         for (index, (row, partner)) in
             rows.iter_mut().filter(|(_, partner)| partner.is_some()).enumerate()
         {
@@ -115,35 +114,25 @@ impl<'a> Job<'a> {
         Ok(())
     }
 
-    fn searched(&self, side: Side, slices: &'a [Slice]) -> Result<Searched<'a>> {
-        let runs =
-            slices.iter().map(|slice| Run::unfiltered(self.task, side, slice, self.segments));
-        let runs = runs.collect::<Result<Vec<_>>>()?;
-        let ranks = runs.iter().map(Run::ranks).collect::<Result<_>>()?;
-        Ok(Searched { side, runs, ranks })
-    }
-
     fn search<'p>(
         &self,
         probing: Points<'p>,
         identity: impl Fn(usize) -> Identity,
-        searched: &'p Searched<'_>,
+        searched: &'p Ranked<'_>,
         k: usize,
-    ) -> Result<Nearest<'p, impl Fn(RunRow, RunRow) -> Ordering>> {
+    ) -> Nearest<'p, impl Fn(RunRow, RunRow) -> Ordering> {
         let rank = |at: RunRow| searched.ranks[at.run as usize].of(at.row as usize);
         let mut nearest = Nearest::new(probing, self.radius, k, move |a, b| rank(a).cmp(&rank(b)));
         let is_self_match = self.task.is_self_match();
         for (number, (run, ranks)) in (0..).zip(searched.runs.iter().zip(&searched.ranks)) {
-            let passing = run.passing(searched.side)?;
-            let points = Points { selected: passing.as_deref(), ..run.points() };
-            nearest.search(number, points, |row, other| {
+            nearest.search(number, run.points(), |row, other| {
                 is_self_match && identity(row) == ranks.identity(other)
             });
         }
-        Ok(nearest)
+        nearest
     }
 
-    fn gather(&self, rows: &[Row], right: &Searched<'_>) -> Result<RecordBatch> {
+    fn gather(&self, rows: &[Row], right: &Ranked<'_>) -> Result<RecordBatch> {
         let left_rows = UInt32Array::from_iter_values(rows.iter().map(|(row, _)| *row as u32));
         let partners = || rows.iter().map(|(_, partner)| partner.as_ref());
         let separations: Float64Array =
@@ -169,7 +158,12 @@ impl<'a> Job<'a> {
     }
 }
 
-impl Searched<'_> {
+impl<'a> Ranked<'a> {
+    fn of(searched: &'a Searched<'a>) -> Result<Self> {
+        let runs = searched.runs()?;
+        Ok(Self { ranks: runs.iter().map(|run| run.ranks()).collect::<Result<_>>()?, runs })
+    }
+
     fn identity(&self, at: RunRow) -> Identity {
         self.ranks[at.run as usize].identity(at.row as usize)
     }

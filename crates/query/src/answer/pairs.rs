@@ -19,21 +19,25 @@ impl Job<'_> {
         let left_widest = left.widest_output_bytes()?;
         let unit = |left: Slice, right: Vec<Slice>| Unit {
             left,
-            right,
-            rivals: Vec::new(),
+            right: right.into(),
+            rivals: [].into(),
             is_for_unmatched: false,
         };
         let mut piece = Piece::default();
         let mut room_bytes = PIECE_BYTES;
-        let mut slices = self.unit.right.iter();
+        let mut slices = self.right.slices.iter().enumerate();
         while room_bytes > 0
-            && let Some(slice) = slices.next()
+            && let Some((number, slice)) = slices.next()
         {
-            let right = Run::load(self.task, Side::Right, slice, self.segments)?;
+            let right = self.right.run(number)?;
+            let right_rows = right.selected_rows();
+            if right_rows == 0 {
+                continue;
+            }
             let pair_bytes = BYTES_PER_PAIR + left_bytes + right.output_bytes_per_row()?;
-            let prober = if left_rows <= right.selected_rows() { Side::Left } else { Side::Right };
-            let mut pairs = self.join(&right, prober, room_bytes.div_ceil(pair_bytes))?;
-            self.test(&mut pairs, &right, prober)?;
+            let prober = if left_rows <= right_rows { Side::Left } else { Side::Right };
+            let mut pairs = self.join(right, prober, room_bytes.div_ceil(pair_bytes))?;
+            self.test(&mut pairs, right, prober)?;
             let found = pairs.separation_arcsec.len();
             let right_widest = if found > 0 { right.widest_output_bytes()? } else { 0 };
             let most_bytes = found * (left_widest + right_widest);
@@ -43,7 +47,7 @@ impl Job<'_> {
                     let halves = halves(left.slice, left.rows.clone());
                     piece.rest.extend(halves.map(|half| unit(half, vec![slice.clone()])));
                 } else {
-                    let halves = halves(slice, right.rows);
+                    let halves = halves(slice, right.rows.clone());
                     piece.rest.extend(halves.map(|half| unit(left.slice.clone(), vec![half])));
                 }
                 break;
@@ -51,7 +55,7 @@ impl Job<'_> {
             let bytes = (found * pair_bytes).max(most_bytes / (MOST_BUILT_BYTES / PIECE_BYTES));
             room_bytes = room_bytes.saturating_sub(bytes);
 
-            let probing = if prober == Side::Left { left } else { &right };
+            let probing = if prober == Side::Left { left } else { right };
             for half in
                 halves(probing.slice, probing.rows.start + pairs.rows_done..probing.rows.end)
             {
@@ -65,7 +69,7 @@ impl Job<'_> {
                 let (probing, searched) =
                     (UInt32Array::from(pairs.probing), UInt32Array::from(pairs.searched));
                 let column = |side, column| {
-                    let run = if side == Side::Left { left } else { &right };
+                    let run = if side == Side::Left { left } else { right };
                     let rows = if side == prober { &probing } else { &searched };
                     take(&run.column(column)?, rows, None).map_err(Error::internal)
                 };
@@ -77,7 +81,9 @@ impl Job<'_> {
             })?;
         }
         if slices.len() > 0 {
-            piece.rest.push(unit(left.slice.clone(), slices.cloned().collect()));
+            piece
+                .rest
+                .push(unit(left.slice.clone(), slices.map(|(_, slice)| slice.clone()).collect()));
         }
         Ok(piece)
     }
@@ -90,15 +96,13 @@ impl Job<'_> {
         // Each pair is also met the other way round, unless one row is kept off its side, by a
         // filter or by being older than a receipt's batch.
         let (left_ranks, right_ranks) = (self.left.ranks()?, right.ranks()?);
-        let (may_be_right, may_be_left) =
-            (self.left.passing(Side::Right)?, right.passing(Side::Left)?);
-        let passes = |passing: &Option<Vec<bool>>, row: usize| {
-            passing.as_ref().is_none_or(|passing| passing[row])
-        };
+        let (may_be_right, may_be_left) = (self.left.swappable()?, right.swappable()?);
+        let passes =
+            |passing: Option<&[bool]>, row: usize| passing.is_none_or(|passing| passing[row]);
         Ok(self.join_if(right, prober, enough, |left_row, right_row| {
             left_ranks.of(left_row) < right_ranks.of(right_row)
                 || right_ranks.identity(right_row).0 < left_since
-                || !(passes(&may_be_right, left_row) && passes(&may_be_left, right_row))
+                || !(passes(may_be_right, left_row) && passes(may_be_left, right_row))
         }))
     }
 

@@ -46,13 +46,12 @@ impl Job<'_> {
     }
 
     /// For each left row, any one partner among `right` that passes the test.
-    pub(super) fn any_partners(&self, right: &[Run<'_>]) -> Result<Vec<Option<Neighbour>>> {
+    pub(super) fn any_partners(&self, right: &[&Run<'_>]) -> Result<Vec<Option<Neighbour>>> {
         let left = self.left.points();
         let mut partners = vec![None; left.keys.len()];
         let mut is_alone: Vec<_> = (0..partners.len()).map(|row| left.is_selected(row)).collect();
         for (number, run) in (0..).zip(right) {
-            let passing = run.passing(Side::Right)?;
-            let searched = Points { selected: passing.as_deref(), ..run.points() };
+            let searched = run.points();
             let pair_bytes =
                 BYTES_PER_PAIR + self.left.output_bytes_per_row()? + run.output_bytes_per_row()?;
             let (mut done, enough) = (0, PIECE_BYTES.div_ceil(pair_bytes));

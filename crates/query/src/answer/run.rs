@@ -1,5 +1,6 @@
 //! A run: the rows of a slice, read in place, with those that fail a filter set aside.
 
+use std::cell::OnceCell;
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
@@ -27,6 +28,15 @@ pub(super) struct Run<'a> {
     ra_deg: ScalarBuffer<f64>,
     dec_deg: ScalarBuffer<f64>,
     pub(super) selected: Option<Vec<bool>>,
+    known: Known,
+}
+
+/// What has been worked out of a run's rows, for it may be joined with many others.
+#[derive(Default)]
+struct Known {
+    ranks: OnceCell<Ranks>,
+    swappable: OnceCell<Option<Vec<bool>>>,
+    output_bytes_per_row: OnceCell<usize>,
 }
 
 impl<'a> Run<'a> {
@@ -51,8 +61,19 @@ impl<'a> Run<'a> {
         let layout = task.layout(side);
         if layout.is_saved() {
             let rows = slice.rows.start as usize..slice.rows.end as usize;
-            let (keys, ra_deg, dec_deg, selected) = Default::default();
-            return Ok(Self { task, side, slice, segments, rows, keys, ra_deg, dec_deg, selected });
+            let (keys, ra_deg, dec_deg, selected, known) = Default::default();
+            return Ok(Self {
+                task,
+                side,
+                slice,
+                segments,
+                rows,
+                keys,
+                ra_deg,
+                dec_deg,
+                selected,
+                known,
+            });
         }
         let columns = segments.read(slice.segment, &[layout.key(), layout.ra, layout.dec])?;
         let keys = values::<UInt64Type>(&columns[0])?;
@@ -61,7 +82,18 @@ impl<'a> Run<'a> {
         let rows = in_keys.start.max(slice.rows.start as usize).min(end)..end;
         let (ra_deg, dec_deg) =
             (values::<Float64Type>(&columns[1])?, values::<Float64Type>(&columns[2])?);
-        Ok(Self { task, side, slice, segments, rows, keys, ra_deg, dec_deg, selected: None })
+        Ok(Self {
+            task,
+            side,
+            slice,
+            segments,
+            rows,
+            keys,
+            ra_deg,
+            dec_deg,
+            selected: None,
+            known: Known::default(),
+        })
     }
 
     /// Which rows are in the snapshot and pass the filters of `side`, unless that is sure to be all.
@@ -76,6 +108,12 @@ impl<'a> Run<'a> {
             filter.narrow(self.inputs(filter)?, shown.as_ref(), passing, self.segments)?;
         }
         Ok(passing)
+    }
+
+    /// In a self-match, which rows could be on the other side too, unless that is sure to be all.
+    pub(super) fn swappable(&self) -> Result<Option<&[bool]>> {
+        let other = if self.side == Side::Left { Side::Right } else { Side::Left };
+        once(&self.known.swappable, || self.passing(other)).map(Option::as_deref)
     }
 
     /// About how many nanoseconds the filters of its own side could take.
@@ -106,6 +144,7 @@ impl<'a> Run<'a> {
     pub(super) fn only(mut self, rows: Range<usize>) -> Self {
         self.rows = self.rows.start + rows.start..self.rows.start + rows.end;
         self.selected = self.selected.map(|selected| selected[rows].to_vec());
+        self.known = Known::default();
         self
     }
 
@@ -132,10 +171,17 @@ impl<'a> Run<'a> {
         Ok(self.segments.read(self.slice.segment, &[column])?.swap_remove(0))
     }
 
-    pub(super) fn ranks(&self) -> Result<Ranks> {
-        let layout = self.task.layout(self.side);
-        let places = values::<UInt64Type>(&self.column(layout.place())?)?;
-        Ranks::new(&self.column(layout.id)?, self.slice.versions.oldest, self.versions()?, places)
+    pub(super) fn ranks(&self) -> Result<&Ranks> {
+        once(&self.known.ranks, || {
+            let layout = self.task.layout(self.side);
+            let places = values::<UInt64Type>(&self.column(layout.place())?)?;
+            Ranks::new(
+                &self.column(layout.id)?,
+                self.slice.versions.oldest,
+                self.versions()?,
+                places,
+            )
+        })
     }
 
     /// Each row's version, if the segment has several.
@@ -146,8 +192,11 @@ impl<'a> Run<'a> {
 
     /// The mean size of what one of these rows adds to a row of the answer.
     pub(super) fn output_bytes_per_row(&self) -> Result<usize> {
-        let bytes = self.outputs().map(|column| Ok(array_bytes(&self.whole_column(column)?)));
-        Ok(bytes.sum::<Result<usize>>()? / self.keys.len().max(1))
+        let mean = || {
+            let bytes = self.outputs().map(|column| Ok(array_bytes(&self.whole_column(column)?)));
+            Ok(bytes.sum::<Result<usize>>()? / self.keys.len().max(1))
+        };
+        once(&self.known.output_bytes_per_row, mean).copied()
     }
 
     /// The most that any of them adds. One long value may be repeated for each of many partners.
@@ -158,6 +207,11 @@ impl<'a> Run<'a> {
     fn outputs(&self) -> impl Iterator<Item = usize> {
         self.task.columns_built(self.side)
     }
+}
+
+/// What is in `cell`, which `make` fills if it is empty.
+pub(super) fn once<T>(cell: &OnceCell<T>, make: impl FnOnce() -> Result<T>) -> Result<&T> {
+    cell.get().map_or_else(|| make().map(|made| cell.get_or_init(|| made)), Ok)
 }
 
 pub(super) fn values<T: ArrowPrimitiveType>(column: &ArrayRef) -> Result<ScalarBuffer<T::Native>> {

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema};
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::ColumnarValue;
+use datafusion::logical_expr::{ColumnarValue, Operator};
 use datafusion::physical_expr::expressions::{
-    CaseExpr, CastExpr, Column, InListExpr, LikeExpr, Literal, TryCastExpr,
+    BinaryExpr, CaseExpr, CastExpr, Column, InListExpr, LikeExpr, Literal, TryCastExpr,
 };
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use skyweave_error::{Result, invalid};
@@ -137,10 +137,12 @@ pub(super) fn weigh(expression: &Arc<dyn PhysicalExpr>, widths: &Widths) -> (usi
         None if *of != DataType::Boolean => null_bytes(of).max(varying),
         _ => null_bytes(of),
     };
+    let operator = expression.downcast_ref::<BinaryExpr>().map(BinaryExpr::op);
     let width = match (call, cast) {
         (Some(call), _) => sized(call.return_type(), widest),
         (_, Some(to)) => sized(to, widest.max(WRITTEN_BYTES)),
         _ if expression.is::<CaseExpr>() => widest,
+        _ if operator == Some(&Operator::StringConcat) => read_bytes,
         _ => WORD_BYTES,
     };
     (width, costs.into_iter().sum::<Cost>() + Cost { bytes: width, steps })

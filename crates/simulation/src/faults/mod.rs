@@ -12,7 +12,7 @@ use crate::world::Ambush;
 pub(crate) type Fault = fn(&mut Cluster, u64);
 
 /// A run has only some of these, so that one kind is not always hidden by another.
-pub(crate) const FAULTS: [Fault; 23] = [
+pub(crate) const FAULTS: [Fault; 27] = [
     Cluster::crash_one,
     Cluster::crash_one,
     Cluster::crash_rack,
@@ -23,6 +23,10 @@ pub(crate) const FAULTS: [Fault; 23] = [
     Cluster::set_ambush,
     Cluster::waylay_save,
     Cluster::waylay_save,
+    Cluster::waylay_visit,
+    Cluster::waylay_visit,
+    Cluster::waylay_steward,
+    Cluster::waylay_steward,
     Cluster::jump_clock,
     Cluster::partition,
     Cluster::partition,
@@ -50,8 +54,12 @@ impl Cluster {
         let (dice, lease_ms) = (&self.world.dice, self.world.setup.lease_ms());
         let (kind, span_ms) = (dice.within(0..4), dice.within(lease_ms / 2..4 * lease_ms));
         self.world.trace.note("ambushes", format_args!("{host}, kind {kind}, for {span_ms} ms"));
+        if let Host::Client(_) = host {
+            // A sender that dies is no different from one whose time runs out meanwhile.
+            return self.pause(host, span_ms);
+        }
         if let Host::Node(node) = host {
-            // Its piece's only copy goes out of reach, or is lost, before it can be fetched.
+            // What it has just stored goes out of reach, or is lost, before it is committed.
             return match kind {
                 0 => self.take_down(host, true, span_ms / 4),
                 1 if dice.one_in(3) => self.pause(host, span_ms),
@@ -170,6 +178,16 @@ impl Cluster {
         let steps =
             ["store", "only copy", "only copy", "piece copied", "last pieces", "last pieces"];
         *self.world.ambush.lock() = Ambush::Set(self.world.dice.pick(&steps));
+    }
+
+    fn waylay_visit(&mut self, _: u64) {
+        let steps = ["routed", "deliver", "pass on", "vouched", "vouched", "hand over"];
+        *self.world.ambush.lock() = Ambush::Set(self.world.dice.pick(&steps));
+    }
+
+    /// Most of these calls are a steward's, and end in a decision that a former one must not make.
+    fn waylay_steward(&mut self, _: u64) {
+        *self.world.ambush.lock() = Ambush::Set(self.world.dice.pick(&["recut", "copy", "holds"]));
     }
 
     fn jump_clock(&mut self, _: u64) {

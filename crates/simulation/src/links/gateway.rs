@@ -5,13 +5,13 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt};
-use skyweave_client::Session;
-use skyweave_cluster::Gateway;
+use skyweave_client::{Courier, Session};
+use skyweave_cluster::{Gateway, Workers};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{
-    CatalogSummary, Heading, Health, Ingest, Metrics, Peer, Ping, Prepared, Receipt, Reply, Rows,
-    Run, Running, Service, Shipment, User, Want,
+    Brief, CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics, Outline, Peer, Ping,
+    Prepared, Receipt, Remainder, Reply, Route, Rows, Run, Running, Service, Shipment, User, Want,
 };
 use skyweave_query::Question;
 use skyweave_store::SegmentId;
@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use crate::checkers::collection::{Planned, Reader};
 use crate::setup::Host;
 use crate::world::World;
-use crate::{Bug, checkers};
+use crate::{Bug, checkers, routes};
 
 type Replies = BoxStream<'static, Result<Reply>>;
 
@@ -30,7 +30,9 @@ pub(crate) fn to_gateways(world: &Arc<World>, from: Host) -> Session {
         let link = Arc::new(Link { world: world.clone(), from, number });
         Peer::<dyn Service>::new(&Host::Gateway(number).to_string(), link)
     };
-    Session::with((0..world.setup.gateways).map(reach).collect())
+    let nodes = super::to_nodes(world, from);
+    let courier = Courier::new(Arc::new(move |_| nodes.clone()), Workers::inline(), 1);
+    Session::with((0..world.setup.gateways).map(reach).collect()).with_courier(courier)
 }
 
 struct Link {
@@ -111,6 +113,13 @@ async fn acknowledge_early(gateway: Arc<Gateway>, ingest: Ingest, rows: Rows) ->
     Ok(Receipt { key, version, rows, parts_awaited, matches, has_expired, timings })
 }
 
+/// The planted bug: a brief which says that it was planned just now.
+fn postdate(world: &World, handover: Handover) -> Result<Handover> {
+    let seal = &world.setup.settings.direct.as_ref().expect("there is a direct route").seal;
+    let planned = world.history.lock().state.version();
+    Ok(Handover { brief: seal.close(&Brief { planned, ..handover.brief.read()? })?, ..handover })
+}
+
 #[async_trait]
 impl Ping for Link {
     async fn ping(&self) -> Result<()> {
@@ -121,11 +130,39 @@ impl Ping for Link {
 #[async_trait]
 impl Service for Link {
     async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Receipt> {
+        routes::on_relay(&self.world, &ingest);
         let rows = self.upload(rows).await?;
         if self.world.bug == Some(Bug::AcknowledgesEarly) && self.world.dice.one_in(10) {
             return self.call(|gateway| acknowledge_early(gateway, ingest, rows)).await;
         }
         self.call_or(Error::OutcomeUnknown, |gateway| gateway.ingest(ingest, rows)).await
+    }
+
+    async fn chart(self: Arc<Self>, catalog: String) -> Result<Option<Chart>> {
+        self.call(|gateway| gateway.chart(catalog)).await
+    }
+
+    async fn route(self: Arc<Self>, outline: Outline) -> Result<Route> {
+        let key = outline.visit.key.clone();
+        let route = self.call(|gateway| gateway.route(outline)).await;
+        routes::on_route(&self.world, key, &route);
+        if route.as_ref().is_ok_and(|route| route.orders.is_some()) {
+            self.world.spring("routed", Host::Gateway(self.number));
+        }
+        route
+    }
+
+    async fn hand_over(self: Arc<Self>, handover: Handover) -> Result<Remainder> {
+        let (world, host) = (self.world.clone(), Host::Gateway(self.number));
+        let serve = move |gateway: Arc<Gateway>| async move {
+            world.spring("hand over", host);
+            let is_planted = world.bug == Some(Bug::TrustsOldPairs);
+            let handover = if is_planted { postdate(&world, handover)? } else { handover };
+            let remainder = gateway.hand_over(handover.clone()).await;
+            routes::on_handover(&world, &handover, &remainder);
+            remainder
+        };
+        self.call_or(Error::OutcomeUnknown, serve).await
     }
 
     async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>> {
@@ -138,6 +175,10 @@ impl Service for Link {
 
     async fn version(self: Arc<Self>) -> Result<Version> {
         self.call(Service::version).await
+    }
+
+    async fn rehearse(self: Arc<Self>, change: Change) -> Result<Version> {
+        self.call(move |gateway| gateway.rehearse(change)).await
     }
 
     async fn change(self: Arc<Self>, change: Change, as_of: Version) -> Result<Version> {

@@ -1,4 +1,4 @@
-//! A node, as a gateway or another node reaches it. Any call may arrive late, or twice.
+//! A node, as a gateway, a sender or another node reaches it. Any call may arrive late, or twice.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,22 +10,24 @@ use skyweave_cluster::StorageNode;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Segment, Versions};
 use skyweave_protocol::{
-    Connect, Errand, Greeting, Hello, Made, Node, Ping, Stage, Stock, Sweep, Wanted, Work,
+    Connect, Delivered, Delivery, Errand, Greeting, Hello, Made, Node, Ping, SegmentList, Stage,
+    Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::Piece;
-use skyweave_store::{SegmentId, StagingId};
+use skyweave_store::StagingId;
 use tokio::time::sleep;
 
 use crate::disks::has_lost_power;
 use crate::setup::{Host, node_called};
 use crate::world::World;
-use crate::{Bug, checkers};
+use crate::{Bug, checkers, routes};
 
 pub(crate) fn to_nodes(world: &Arc<World>, from: Host) -> Connect {
     let world = world.clone();
     Arc::new(move |to| Ok(Arc::new(Link { world: world.clone(), from, number: node_called(to) })))
 }
 
+#[derive(Clone)]
 struct Link {
     world: Arc<World>,
     from: Host,
@@ -85,6 +87,24 @@ impl Node for Link {
         self.call("greet", hello, |node, hello| async move { node.greet(hello).await }).await
     }
 
+    async fn deliver(&self, delivery: Delivery) -> Result<Delivered> {
+        let name = if delivery.is_first { "deliver" } else { "pass on" };
+        let (Self { world, from, number }, link, sent) = (self, self.clone(), delivery.clone());
+        let call = async move {
+            link.call(name, sent, |node, of| async move { node.deliver(of).await }).await
+        };
+        if world.bug == Some(Bug::VouchesEarly) && !delivery.is_first {
+            tokio::spawn(call);
+            return Ok(Delivered::default());
+        }
+        let delivered = call.await?;
+        routes::on_delivery(world, &delivery, &delivered);
+        if delivered.voucher.is_some() {
+            world.spring("vouched", world.dice.pick(&[*from, Host::Node(*number)]));
+        }
+        Ok(delivered)
+    }
+
     async fn stage(&self, stage: Stage) -> Result<()> {
         self.call("stage", stage, |node, stage| async move { node.stage(stage).await }).await
     }
@@ -119,7 +139,7 @@ impl Node for Link {
         self.call("read", wanted, |node, wanted| async move { node.read(wanted).await }).await
     }
 
-    async fn read_all(&self, segments: Vec<SegmentId>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
+    async fn read_all(&self, segments: Vec<Wanted>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
         self.call("read all", segments, |node, all| async move { node.read_all(all).await }).await
     }
 
@@ -127,7 +147,7 @@ impl Node for Link {
         self.call("holds", segments, |node, all| async move { node.holds(all).await }).await
     }
 
-    async fn take_stock(&self, expected: Vec<SegmentId>) -> Result<Stock> {
+    async fn take_stock(&self, expected: SegmentList) -> Result<Stock> {
         self.call("stock", expected, |node, all| async move { node.take_stock(all).await }).await
     }
 

@@ -47,7 +47,7 @@ impl Client {
 
     pub(super) async fn change(&self, change: Change) {
         let (doubt, asked_at) = (Doubt::default(), self.world.history.lock().state.version());
-        let changed = within(self.patience(), self.session.change(&change, &doubt)).await;
+        let changed = within(self.patience(), self.session.change(&change, &doubt, None)).await;
         let changed = changed.map_err(|error| doubt.conclude_change(error));
         self.world.trace.note("changes asked for", format_args!("{change:?}, {changed:?}"));
         if let Ok(version) = changed {

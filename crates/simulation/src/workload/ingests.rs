@@ -1,12 +1,15 @@
 //! Visits, keys that are sent again with the same rows or with others, and bulk loads in parts.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use skyweave_client::Doubt;
 use skyweave_error::Error;
 use skyweave_ledger::{Change, Part, Version};
 use skyweave_protocol::Ingest;
+use skyweave_sky::Radius;
+use tokio::time::sleep;
 
 use super::{Client, within};
 use crate::checkers::{atomicity, exactness, freshness};
@@ -22,6 +25,34 @@ impl Client {
     pub(super) async fn send_and_drop(&self) {
         self.send(self.parcel("scratch".into(), self.key(), None)).await;
         self.change(Change::Drop("scratch".into())).await;
+    }
+
+    /// Changes a catalog just as a visit is being matched with it.
+    pub(super) async fn send_amid_changes(&self) {
+        let (dice, stars) = (&self.world.dice, || "stars".to_owned());
+        let corner = [self.stars.corner(dice)];
+        let parcel = |catalog| {
+            let rows = self.stars.around(dice, &corner, dice.within(4..16));
+            Arc::new(Parcel { catalog, key: self.key(), part: None, rows })
+        };
+        let (earlier, add_stars) = (parcel(stars()), || self.send(parcel(stars())));
+        self.send(earlier.clone()).await;
+        let change = async {
+            sleep(Duration::from_millis(dice.within(0..20))).await;
+            match dice.within(0..5) {
+                0 | 1 => add_stars().await,
+                2 | 3 => {
+                    self.change(Change::Retract { catalog: stars(), key: earlier.key.clone() })
+                        .await
+                }
+                _ => drop(join(self.change(Change::Drop(stars())), add_stars()).await),
+            }
+        };
+        let visit = async {
+            sleep(Duration::from_millis(dice.within(0..20))).await;
+            self.send_matching(parcel("night".into()), vec![(stars(), self.radius())]).await;
+        };
+        join(visit, change).await;
     }
 
     pub(super) async fn send_again(&self) {
@@ -63,16 +94,26 @@ impl Client {
     }
 
     async fn send(&self, parcel: Arc<Parcel>) {
-        let (world, Parcel { catalog, key, part, rows }) = (&self.world, &*parcel);
         let mut matches = Vec::new();
-        for other in ["night", "stars"].into_iter().filter(|_| part.is_none()) {
-            if world.dice.one_in(3) {
+        for other in ["night", "stars"].into_iter().filter(|_| parcel.part.is_none()) {
+            if self.world.dice.one_in(3) {
                 matches.push((other.to_owned(), self.radius()));
             }
         }
+        self.send_matching(parcel, matches).await;
+    }
+
+    async fn send_matching(&self, parcel: Arc<Parcel>, matches: Vec<(String, Radius)>) {
+        let (world, Parcel { catalog, key, part, rows }) = (&self.world, &*parcel);
         let (catalog, as_of) = (catalog.clone(), Version::default());
-        let ingest =
-            Ingest { catalog, key: key.clone(), matches: matches.clone(), part: *part, as_of };
+        let ingest = Ingest {
+            catalog,
+            key: key.clone(),
+            matches: matches.clone(),
+            part: *part,
+            as_of,
+            waited: Duration::ZERO,
+        };
         let (doubt, patience) = (Doubt::default(), self.patience());
 
         world.trace.note("ingests", format_args!("{:?} to {}", parcel.name(), parcel.catalog));

@@ -54,7 +54,8 @@ impl Client {
     pub(crate) fn act(self: &Arc<Self>, cluster: &mut Cluster) {
         self.begin(cluster, |client| async move {
             match client.world.dice.within(0..100) {
-                0..35 => client.send_visit().await,
+                0..29 => client.send_visit().await,
+                29..35 => client.send_amid_changes().await,
                 35..38 => client.send_and_drop().await,
                 38..46 => client.send_again().await,
                 46..49 => client.send_rival().await,

@@ -102,7 +102,7 @@ impl Client {
             replies.try_flatten().enumerate().then(dawdle).boxed()
         };
         let began = Instant::now();
-        let saved = within(patience, self.session.save(name, key, &doubt, attempt)).await;
+        let saved = within(patience, self.session.save(name, key, &doubt, None, attempt)).await;
         let allowed = patience.min(run.time_left.unwrap_or(patience));
         let was_hasty = allowed < dawdle + Duration::from_secs(1) && began.elapsed() >= allowed;
         let saved = saved.map_err(|error| doubt.conclude_change(error));

@@ -66,7 +66,11 @@ pub(super) fn parse(text: &str) -> Result<Vec<Range<Key>>> {
             let order = order.ok_or_else(unreadable)?;
             let cell = |index: &str| Cell::new(order, index.parse().map_err(|_| unreadable())?);
             let (first, last) = indices.split_once('-').unwrap_or((indices, indices));
-            ranges.push(cell(first)?.keys().start..cell(last)?.keys().end);
+            let (first, last) = (cell(first)?, cell(last)?);
+            if first > last {
+                return Err(unreadable());
+            }
+            ranges.push(first.keys().start..last.keys().end);
         }
     }
     Ok(ranges)

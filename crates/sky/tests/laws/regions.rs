@@ -20,6 +20,8 @@ fn assert_consistent(region: &Region, rows: &Rows) {
         for cell in (0..=29).map(|order| Cell::containing(key, order)) {
             assert_ne!(region.overlap(cell), contradiction, "{position:?} in {cell:?}");
         }
+        let cell = Cell::containing(key, (row % 30) as u8);
+        assert!(!is_inside || region.may_touch(cell), "{position:?} in {cell:?}");
     }
     assert_eq!(region.select(rows.points()).into_iter().flatten().collect::<Vec<_>>(), inside);
 }
@@ -100,6 +102,14 @@ proptest! {
         for (&key, &row) in rows.keys.iter().zip(&rows.positions) {
             prop_assert_eq!(moc.contains(key, row), cells().any(|cell| cell.keys().contains(&key)));
         }
+    }
+}
+
+#[test]
+fn a_range_of_a_moc_that_runs_backwards_is_refused_and_not_taken_for_nothing() {
+    assert_eq!(Region::moc_from_text("3/11-11"), Region::moc_from_text("3/11"));
+    for text in ["3/11-10", "3/12-10"] {
+        assert!(Region::moc_from_text(text).unwrap_err().to_string().contains(text));
     }
 }
 

@@ -131,7 +131,7 @@ fn prepare(name: &str, arguments: &mut [Expr], is_distinct: bool, of: &DFSchema)
             *value = NumberFunction::Ordinal.call([take(value)]);
         }
         "sum" if given.is_integer() => *value = NumberFunction::Widen.call([take(value)]),
-        "median" | "percentile_cont" => compare([value], of)?,
+        "min" | "max" | "median" | "percentile_cont" => compare([value], of)?,
         _ if is_distinct => compare(arguments, of)?,
         _ => {}
     }

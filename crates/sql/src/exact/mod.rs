@@ -3,9 +3,13 @@
 mod filters;
 mod keys;
 mod names;
+mod rephrase;
 mod screen;
 mod simplify;
 mod sliding;
+mod sorts;
+mod units;
+mod using;
 
 use std::sync::Arc;
 
@@ -16,9 +20,14 @@ use datafusion::optimizer::{Optimizer, OptimizerRule};
 
 use filters::PushFilters;
 use keys::ExactKeys;
-pub(crate) use names::{Named, name_apart};
+pub(crate) use names::{NAMED, Named, call, name_apart};
+pub(crate) use rephrase::{plain_query, rephrase};
 pub(crate) use screen::PutScreens;
 use simplify::Simplify;
+pub(crate) use simplify::rewrite_keeping_names;
+pub(crate) use sorts::name_subqueries_in_sorts;
+pub(crate) use units::MixedUnits;
+pub(crate) use using::qualify_shared_columns;
 
 /// Puts ours in the places of those that they replace.
 pub(crate) fn replace_rules(rules: &mut [Arc<dyn OptimizerRule + Send + Sync>]) {

@@ -1,8 +1,9 @@
 //! Giving different values different names.
 //!
 //! DataFusion finds a computed column by a name that leaves out casts and brackets. So it would take
-//! `CAST(n AS TEXT)` for `n`, and `(a + b) * c` for `a + b * c`. Until the plan is made, each cast
-//! and bracket is therefore inside a function that does nothing but have a fuller name.
+//! `CAST(n AS TEXT)` for `n`, and `(a + b) * c` for `a + b * c`. Until the plan is made, each cast,
+//! and each bracket that matters, is therefore inside a function that does nothing but have a
+//! fuller name.
 
 use std::convert::Infallible;
 use std::ops::ControlFlow::Continue;
@@ -16,22 +17,22 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr as Sql, Function, FunctionArg, FunctionArgumentList, FunctionArguments,
-    Ident, Statement, Value, visit_expressions_mut,
+    Ident, Statement, UnaryOperator, Value, visit_expressions_mut,
 };
 
-pub(super) const NAMED: &str = "named";
+pub(crate) const NAMED: &str = "named";
 
 pub(crate) fn name_apart(statement: &mut Statement) {
     let Continue(()) = visit_expressions_mut(statement, |value| {
         let operands = match value {
-            Sql::Cast { expr, .. } if !matches!(**expr, Sql::Value(_)) => vec![value],
+            Sql::Cast { .. } | Sql::TypedString(_) => vec![value],
             Sql::BinaryOp { left, op, right } if is_arithmetic(op) => {
                 [&mut **left, &mut **right].into_iter().filter(|of| is_bracket(of)).collect()
             }
-            _ => Vec::new(),
+            other => needing_brackets(other),
         };
         for operand in operands {
-            *operand = named(std::mem::replace(operand, Sql::value(Value::Null)));
+            *operand = call(NAMED, [std::mem::replace(operand, Sql::value(Value::Null))]);
         }
         Continue::<Infallible>(())
     });
@@ -46,14 +47,73 @@ fn is_bracket(value: &Sql) -> bool {
     matches!(value, Sql::Nested(inner) if matches!(**inner, Sql::BinaryOp { .. } | Sql::Nested(_)))
 }
 
-fn named(value: Sql) -> Sql {
+/// The operands that would fall apart if `operation` were written without brackets.
+fn needing_brackets(operation: &mut Sql) -> Vec<&mut Sql> {
+    let own = Binding::of(operation);
+    let (first, others) = match operation {
+        Sql::BinaryOp { left, right, .. }
+        | Sql::IsDistinctFrom(left, right)
+        | Sql::IsNotDistinctFrom(left, right) => (left, vec![&mut **right]),
+        Sql::Between { expr, low, high, .. } => (expr, vec![&mut **low, &mut **high]),
+        Sql::InList { expr, list, .. } => (expr, list.iter_mut().collect()),
+        Sql::UnaryOp { op: UnaryOperator::Not, expr } => (expr, vec![]),
+        Sql::IsNull(of) | Sql::IsTrue(of) | Sql::IsFalse(of) => (of, vec![]),
+        Sql::IsNotNull(of) | Sql::IsNotTrue(of) | Sql::IsNotFalse(of) => (of, vec![]),
+        _ => return Vec::new(),
+    };
+    let first = (Binding::of(first) < own).then_some(&mut **first);
+    // `a AND (b AND c)` is the same without them, and its terms must stay in sight.
+    let others = others.into_iter().filter(|other| match own {
+        Binding::Or | Binding::And => Binding::of(other) < own,
+        _ => Binding::of(other) <= own,
+    });
+    first.into_iter().chain(others).collect()
+}
+
+/// How tightly an operator holds its operands, loosest first.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Binding {
+    Or,
+    And,
+    Not,
+    Is,
+    Comparison,
+    Bits,
+    Arithmetic,
+    Whole,
+}
+
+impl Binding {
+    fn of(value: &Sql) -> Self {
+        use BinaryOperator as O;
+        match value {
+            Sql::Nested(inner) => Self::of(inner),
+            Sql::BinaryOp { op: O::Or, .. } => Self::Or,
+            Sql::BinaryOp { op: O::And, .. } => Self::And,
+            Sql::UnaryOp { op: UnaryOperator::Not, .. } => Self::Not,
+            Sql::IsNull(_) | Sql::IsTrue(_) | Sql::IsFalse(_) => Self::Is,
+            Sql::IsNotNull(_) | Sql::IsNotTrue(_) | Sql::IsNotFalse(_) => Self::Is,
+            Sql::IsDistinctFrom(..) | Sql::IsNotDistinctFrom(..) => Self::Is,
+            Sql::BinaryOp { op: O::Eq | O::NotEq | O::Lt | O::LtEq | O::Gt | O::GtEq, .. }
+            | Sql::Between { .. }
+            | Sql::InList { .. }
+            | Sql::Like { .. }
+            | Sql::ILike { .. } => Self::Comparison,
+            Sql::BinaryOp { op, .. } if is_arithmetic(op) => Self::Arithmetic,
+            Sql::BinaryOp { .. } => Self::Bits,
+            _ => Self::Whole,
+        }
+    }
+}
+
+pub(crate) fn call(name: &str, arguments: impl IntoIterator<Item = Sql>) -> Sql {
     Sql::Function(Function {
-        name: Ident::new(NAMED).into(),
+        name: Ident::new(name).into(),
         uses_odbc_syntax: false,
         parameters: FunctionArguments::None,
         args: FunctionArguments::List(FunctionArgumentList {
             duplicate_treatment: None,
-            args: vec![FunctionArg::Unnamed(value.into())],
+            args: arguments.into_iter().map(|value| FunctionArg::Unnamed(value.into())).collect(),
             clauses: Vec::new(),
         }),
         filter: None,

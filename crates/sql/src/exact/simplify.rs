@@ -2,17 +2,21 @@
 //!
 //! DataFusion's algebra is not used. Some of it forgets nulls, and some what a cast rounds away.
 
+use arrow::datatypes::{DataType, IntervalUnit};
+use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Between, BinaryExpr, Expr, LogicalPlan, Operator, binary_expr, lit,
+    Between, BinaryExpr, Expr, LogicalPlan, Operator, binary_expr, cast, lit,
 };
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
-use skyweave_query::exactly;
+use skyweave_error::invalid;
+use skyweave_query::{carry, exactly};
 
 use super::names::NAMED;
 
@@ -41,18 +45,25 @@ impl OptimizerRule for Simplify {
         };
         let context = SimplifyContext::builder().with_schema(schema.into());
         let context = context.with_config_options(config.options()).build();
-        let names = NamePreserver::new(&plan);
-        plan.map_expressions(|whole| {
-            let name = names.save(&whole);
-            let simple =
-                whole.transform_up(|part| simplify(part, &context).map(Transformed::yes))?;
-            Ok(simple.update_data(|whole| name.restore(whole)))
-        })
+        rewrite_keeping_names(plan, |part| simplify(part, &context).map(Transformed::yes))
     }
+}
+
+/// Rewrites each part of one operator's expressions, innermost first, but renames no column.
+pub(crate) fn rewrite_keeping_names(
+    operator: LogicalPlan,
+    rewrite: impl Fn(Expr) -> Result<Transformed<Expr>>,
+) -> Result<Transformed<LogicalPlan>> {
+    let names = NamePreserver::new(&operator);
+    operator.map_expressions(|whole| {
+        let name = names.save(&whole);
+        Ok(whole.transform_up(&rewrite)?.update_data(|whole| name.restore(whole)))
+    })
 }
 
 /// The operands of `operation` are simple already.
 fn simplify(operation: Expr, context: &SimplifyContext) -> Result<Expr> {
+    check_keeps_hours(&operation, context)?;
     let operation = match operation {
         Expr::Between(Between { expr, negated, low, high }) => {
             let from = simplify(expr.clone().gt_eq(*low), context)?;
@@ -62,8 +73,14 @@ fn simplify(operation: Expr, context: &SimplifyContext) -> Result<Expr> {
         Expr::Not(condition) => negate(*condition),
         Expr::BinaryExpr(BinaryExpr { left, op, right }) => binary(*left, op, *right),
         Expr::ScalarFunction(mut call) if call.name() == NAMED => call.args.swap_remove(0),
+        // The seconds of a duration would lose their fraction, which those of an interval keep.
+        Expr::ScalarFunction(mut call) if is_epoch_of_duration(&call, context) => {
+            let duration = call.args.remove(1);
+            call.args.push(cast(duration, DataType::Interval(IntervalUnit::MonthDayNano)));
+            Expr::ScalarFunction(call)
+        }
         // These two exist only as a `CASE`.
-        Expr::ScalarFunction(call) if matches!(call.name(), "coalesce" | "nvl") => {
+        Expr::ScalarFunction(call) if call.name() == "coalesce" => {
             match call.func.simplify(call.args, context)? {
                 ExprSimplifyResult::Simplified(case) => case,
                 ExprSimplifyResult::Original(arguments) => call.func.call(arguments),
@@ -74,6 +91,13 @@ fn simplify(operation: Expr, context: &SimplifyContext) -> Result<Expr> {
     exactly(operation, context.schema())?
         .map_children(|operand| fold(operand, context).map(Transformed::yes))
         .and_then(|operation| fold(operation.data, context))
+}
+
+fn is_epoch_of_duration(call: &ScalarFunction, context: &SimplifyContext) -> bool {
+    matches!(&call.args[..], [Expr::Literal(part, _), time]
+        if call.name() == "date_part"
+            && part.to_string().eq_ignore_ascii_case("epoch")
+            && matches!(context.get_data_type(time), Ok(DataType::Duration(_))))
 }
 
 /// The value of `operation`, if it is a function of constants. One that fails is left to fail later.
@@ -136,4 +160,28 @@ fn negate(condition: Expr) -> Expr {
         Expr::IsNotNull(value) => value.is_null(),
         other => Expr::Not(Box::new(other)),
     }
+}
+
+/// A date and an interval make a date, which has no room for a part of a day.
+fn check_keeps_hours(operation: &Expr, context: &SimplifyContext) -> Result<()> {
+    let may_have_hours = |operand: &Expr| match operand.as_literal() {
+        Some(ScalarValue::IntervalMonthDayNano(Some(interval))) => {
+            interval.nanoseconds % NANOSECONDS_IN_DAY != 0
+        }
+        Some(_) => false,
+        None => matches!(
+            context.get_data_type(operand),
+            Ok(DataType::Interval(_) | DataType::Duration(_))
+        ),
+    };
+    if let Expr::BinaryExpr(BinaryExpr { left, op, right }) = operation
+        && matches!(op, Operator::Plus | Operator::Minus)
+        && (may_have_hours(left) || may_have_hours(right))
+        && matches!(context.get_data_type(operation)?, DataType::Date32 | DataType::Date64)
+    {
+        return Err(carry(invalid!(
+            "a date can move only by constant whole days; CAST it to TIMESTAMP"
+        )));
+    }
+    Ok(())
 }

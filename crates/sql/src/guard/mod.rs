@@ -1,14 +1,18 @@
-//! Any reader can send a statement, so each step of planning is given only what it can bear.
+//! Any reader can send a statement, so each step of planning is given only what it can bear, and
+//! only what it is known to get right.
 //!
-//! The tokens are checked before they are parsed, the syntax before it is planned, and the plan
-//! before it is optimised.
+//! The tokens are checked before they are parsed (`text`), the syntax before it is planned (`size`,
+//! `allowed`, `order`), and the plan before it is optimised (`weight`, `types`).
 
-mod joins;
-mod syntax;
+mod allowed;
+mod dialect;
+mod order;
+mod size;
 mod text;
+mod types;
 mod weight;
 
-pub(crate) use joins::check_joins;
 pub(crate) use text::parse;
 pub use text::{check_length, tokens};
-pub(crate) use weight::check_plan;
+pub(crate) use types::check_types;
+pub(crate) use weight::check_weight;

@@ -4,14 +4,18 @@ use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::SchemaRef;
-use datafusion::sql::sqlparser::ast::{Expr, Statement};
-use datafusion::sql::sqlparser::dialect::Dialect;
+use datafusion::sql::sqlparser::ast::Statement;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use skyweave_error::{Error, Result, invalid};
+use skyweave_query::Language;
 
-use super::syntax::check_syntax;
+use super::allowed::check_forms;
+use super::dialect::{Metered, is_bare};
+use super::order::check_limits_keep_their_order;
+use super::size::check_size;
+use crate::adql;
 
 /// Room for a list of ten thousand long ids.
 const MOST_BYTES: usize = 1 << 18;
@@ -28,13 +32,17 @@ const OPERATORS: &str = "+ - * / % = == <> != < <= > >= & | ^ << >> :: . ;";
 const STEPS_PER_TOKEN: usize = 16;
 
 /// The one statement in `text`, and whether it is only to be explained.
-pub(crate) fn parse(text: &str, tables: &[(&str, &SchemaRef)]) -> Result<(Statement, bool)> {
-    let mut tokens = tokenize(text)?;
+pub(crate) fn parse(
+    text: &str,
+    language: Language,
+    tables: &[(&str, &SchemaRef)],
+) -> Result<(Statement, bool)> {
+    let mut tokens = tokenize(text, language)?;
     let is_explain = keyword(tokens.first()) == Keyword::EXPLAIN;
     tokens.drain(..usize::from(is_explain));
     match (keyword(tokens.first()), keyword(tokens.get(1))) {
         (Keyword::SHOW, Keyword::TABLES) => {
-            tokens.splice(..2, tokenize("SELECT * FROM information_schema.tables")?);
+            tokens.splice(..2, tokenize("SELECT * FROM information_schema.tables", language)?);
         }
         (Keyword::SELECT | Keyword::WITH | Keyword::VALUES | Keyword::DESCRIBE, _) => {}
         _ if tokens.first().is_some_and(|first| first.token == Token::LParen) => {}
@@ -55,10 +63,15 @@ pub(crate) fn parse(text: &str, tables: &[(&str, &SchemaRef)]) -> Result<(Statem
         }
         cause => invalid!("cannot read the statement ({cause}); correct it"),
     })?;
-    match <[Statement; 1]>::try_from(statements) {
-        Ok([statement]) => check_syntax(&statement).map(|()| (statement, is_explain)),
-        Err(_) => Err(invalid!("there is more than one statement; send each by itself")),
+    let Ok([mut statement]) = <[Statement; 1]>::try_from(statements) else {
+        return Err(invalid!("there is more than one statement; send each by itself"));
+    };
+    if language == Language::Adql {
+        adql::into_sql(&mut statement, tables)?;
     }
+    check_size(&statement)?;
+    check_forms(&statement)?;
+    check_limits_keep_their_order(&statement).map(|()| (statement, is_explain))
 }
 
 pub(super) fn read_only() -> Error {
@@ -89,9 +102,28 @@ pub fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
     tokens.map_err(|cause| invalid!("cannot read the statement ({cause}); correct it"))
 }
 
-fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
+fn tokenize(text: &str, language: Language) -> Result<Vec<TokenWithSpan>> {
     let mut tokens = tokens(text)?;
+    // The parser would take `1_000` for 1, with `_000` for its name.
+    for pair in tokens.windows(2) {
+        if let (Token::Number(digits, _), Token::Word(word)) = (&pair[0].token, &pair[1].token)
+            && word.keyword == Keyword::NoKeyword
+            && word.quote_style.is_none()
+        {
+            return Err(invalid!(
+                "'{digits:.40}{:.40}' is not a number; write it as in 1000 or 1e3, and a name that starts with a digit in double quotes",
+                word.value
+            ));
+        }
+    }
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    // The parser would take the word for the name of the table before it.
+    if tokens
+        .windows(2)
+        .any(|pair| is_bare(&pair[0].token, "POSITIONAL") && keyword(pair.last()) == Keyword::JOIN)
+    {
+        return Err(invalid!("there is no POSITIONAL JOIN; write 'JOIN b ON a.id = b.id'"));
+    }
     let (mut words, mut depth, mut before) = (0, 0_usize, &Token::EOF);
     for TokenWithSpan { token, .. } in &tokens {
         match token {
@@ -100,6 +132,7 @@ fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
             Token::Comma | Token::Number(..) | Token::SingleQuotedString(_) => {}
             Token::Minus if matches!(before, Token::Comma | Token::LParen) => {}
             Token::Word(_) => words += 1,
+            Token::StringConcat if language == Language::Adql => words += 1,
             _ if OPERATORS.split(' ').any(|operator| operator == token.to_string()) => words += 1,
             _ => return Err(invalid!("a statement cannot use '{token}'; it may use {OPERATORS}")),
         }
@@ -127,10 +160,13 @@ fn respell(tokens: &mut [TokenWithSpan], tables: &[(&str, &SchemaRef)]) {
     };
     let mentioned: HashSet<_> = tokens.iter().filter_map(lowercase).collect();
     let mut known: HashMap<String, HashSet<&str>> = HashMap::new();
-    for (table, schema) in
-        tables.iter().filter(|(table, _)| mentioned.contains(&table.to_lowercase()))
-    {
-        for name in schema.fields().iter().map(|field| field.name().as_str()).chain([*table]) {
+    let is_mentioned = |name: &str| mentioned.contains(&name.to_lowercase());
+    // A name such as `TAP_SCHEMA.tables` is one word in quotes, and two without.
+    let is_used = |table: &str| is_mentioned(table) || table.split('.').all(is_mentioned);
+    for (table, schema) in tables.iter().filter(|(table, _)| is_used(table)) {
+        for name in
+            schema.fields().iter().map(|field| field.name().as_str()).chain(table.split('.'))
+        {
             known.entry(name.to_lowercase()).or_default().insert(name);
         }
     }
@@ -149,39 +185,5 @@ fn respell(tokens: &mut [TokenWithSpan], tables: &[(&str, &SchemaRef)]) {
         if let Some(spelling) = spelling.filter(|_| word.quote_style.is_none()) {
             word.value = spelling;
         }
-    }
-}
-
-/// Standard SQL, for a parser that gives up after so many steps. Left to itself it tries each level
-/// of nested casts in two ways, and so takes for ever over a mistake inside a few dozen.
-#[derive(Debug, Default)]
-struct Metered {
-    steps_left: Cell<usize>,
-}
-
-impl Dialect for Metered {
-    fn is_identifier_start(&self, character: char) -> bool {
-        character.is_alphabetic() || character == '_'
-    }
-
-    fn is_identifier_part(&self, character: char) -> bool {
-        character.is_alphanumeric() || character == '_'
-    }
-
-    fn parse_prefix(&self, _: &mut Parser<'_>) -> Option<Result<Expr, ParserError>> {
-        self.steps_left.set(self.steps_left.get().saturating_sub(1));
-        (self.steps_left.get() == 0).then_some(Err(ParserError::RecursionLimitExceeded))
-    }
-
-    fn supports_bitwise_shift_operators(&self) -> bool {
-        true
-    }
-
-    fn supports_filter_during_aggregation(&self) -> bool {
-        true
-    }
-
-    fn supports_select_wildcard_exclude(&self) -> bool {
-        true
     }
 }

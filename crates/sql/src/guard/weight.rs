@@ -3,19 +3,15 @@
 //! It puts a column's definition wherever the column is used, so `SELECT x + x AS x` doubles an
 //! expression with each subquery, though the text grows by one line.
 
-use std::cell::LazyCell;
 use std::collections::HashMap;
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{
     TreeNode, TreeNodeRecursion, TreeNodeRecursion::Continue, TreeNodeVisitor,
 };
-use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, TryCast};
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use skyweave_error::invalid;
 use skyweave_query::carry;
-
-use super::text::read_only;
 
 /// For all that one operator computes.
 const MOST_TERMS: usize = 4000;
@@ -26,8 +22,8 @@ const MOST_WINDOW_PARTS: usize = 128;
 /// The optimiser writes an `IN` of so few values as comparisons.
 const SHORT_LIST: usize = 3;
 
-/// Refuses a plan that writes, or that could grow too large.
-pub(crate) fn check_plan(plan: &LogicalPlan) -> Result<()> {
+/// Refuses a plan that could grow too large.
+pub(crate) fn check_weight(plan: &LogicalPlan) -> Result<()> {
     check_windows(plan)?;
     plan.visit_with_subqueries(&mut Weights::default()).map(drop)
 }
@@ -49,21 +45,6 @@ fn check_windows(plan: &LogicalPlan) -> Result<()> {
     Ok(())
 }
 
-/// A list as text can be any size, and a type that is written out can be any depth.
-fn check_casts(plan: &LogicalPlan) -> Result<TreeNodeRecursion> {
-    let schema = LazyCell::new(|| merge_schema(&plan.inputs()));
-    let check = |part: &Expr| match part {
-        Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field })
-            if field.data_type().is_nested()
-                || expr.get_type(&*schema).is_ok_and(|given| given.is_nested()) =>
-        {
-            Err(carry(invalid!("a list or a struct cannot be cast, or cast to; select it whole")))
-        }
-        _ => Ok(Continue),
-    };
-    plan.apply_expressions(|expression| expression.apply(check))
-}
-
 /// The terms in each computed column so far. Of two with one name, the larger counts.
 #[derive(Default)]
 struct Weights(HashMap<String, usize>);
@@ -83,7 +64,7 @@ impl Weights {
             Expr::Alias(_) => return inside,
             Expr::Between(_) => 2,
             Expr::InList(list) if list.list.len() <= SHORT_LIST => list.list.len(),
-            Expr::ScalarFunction(call) if ["coalesce", "nvl"].contains(&call.name()) => 2,
+            Expr::ScalarFunction(call) if call.name() == "coalesce" => 2,
             _ => 1,
         };
         inside.saturating_mul(copies).saturating_add(1)
@@ -95,17 +76,9 @@ impl TreeNodeVisitor<'_> for Weights {
 
     fn f_up(&mut self, plan: &LogicalPlan) -> Result<TreeNodeRecursion> {
         use LogicalPlan as P;
-        match plan {
-            P::Ddl(_) | P::Dml(_) | P::Copy(_) | P::Statement(_) => return Err(carry(read_only())),
-            P::Unnest(_) => {
-                return Err(carry(invalid!(
-                    "a statement cannot use unnest; select the list whole"
-                )));
-            }
-            P::Values(_) | P::TableScan(_) => return check_casts(plan),
-            _ => {}
+        if matches!(plan, P::Values(_) | P::TableScan(_)) {
+            return Ok(Continue);
         }
-        check_casts(plan)?;
         let terms: Vec<_> = plan.expressions().iter().map(|of| self.terms(of)).collect();
         if terms.iter().fold(0_usize, |sum, &terms| sum.saturating_add(terms)) > MOST_TERMS {
             return Err(carry(invalid!(

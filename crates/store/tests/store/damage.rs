@@ -34,6 +34,17 @@ fn a_reading_is_judged_by_its_own_bytes_after_its_pack_is_rewritten() {
 }
 
 #[test]
+fn numbers_that_rot_after_they_were_read_are_not_copied() {
+    let real = Real::new();
+    let pack = real.pack(1, [0]);
+    assert_eq!(readable(&real.store, [0]), [0]);
+    let written = pack.metadata().unwrap().modified().unwrap();
+    spoil(&pack, 0);
+    writable(&pack).set_modified(written).unwrap();
+    assert!(real.store.copy(id(0), None).is_err());
+}
+
+#[test]
 fn a_reading_of_a_pack_that_is_then_cut_short_fails() {
     let real = Real::new();
     let pack = real.pack(1, 0..9);

@@ -121,3 +121,13 @@ fn impossible_settings_are_refused() {
     assert!(Night { visit_count: 0, ..night(1, 1.0, 0) }.visits().is_err());
     assert!(Night { detection_scale: f64::NAN, ..night(1, 1.0, 0) }.visits().is_err());
 }
+
+#[test]
+fn no_field_is_visited_on_two_nights() {
+    let fields = |number| {
+        let visits = Night::new(Sky::new(7, 1.0).unwrap(), number).visits().unwrap();
+        visits.into_iter().map(|visit| visit.field).collect::<Vec<_>>()
+    };
+    let (first, second) = (fields(3), fields(4));
+    assert!(first.iter().all(|field| !second.contains(field)));
+}

@@ -4,11 +4,9 @@ use std::time::Duration;
 
 use axum::middleware::Next;
 use axum::response::Response;
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD_NO_PAD as BASE64;
 use skyweave_error::Error;
 use skyweave_protocol::User;
-use skyweave_security::{Right, Tokens};
+use skyweave_security::{Right, Tokens, token_in};
 use tokio::time::{Instant, timeout_at};
 use tonic::{Code, Request, Status};
 
@@ -72,18 +70,6 @@ pub(super) async fn in_time(request: axum::extract::Request, next: Next) -> Resp
 
 fn deadline_in(timeout: &str) -> Option<Instant> {
     Instant::now().checked_add(duration_in(timeout)?.saturating_sub(HEAD_START))
-}
-
-/// A bearer token, or the password of any user name. Some drivers pad their base64, and some don't.
-fn token_in(authorization: &str) -> Option<String> {
-    match authorization.split_once(' ')? {
-        ("Bearer", token) => Some(token.to_owned()),
-        ("Basic", pair) => {
-            let pair = String::from_utf8(BASE64.decode(pair.trim_end_matches('=')).ok()?).ok()?;
-            Some(pair.rsplit_once(':')?.1.to_owned())
-        }
-        _ => None,
-    }
 }
 
 /// gRPC writes a timeout as a count and one letter for its unit.

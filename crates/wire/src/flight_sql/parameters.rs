@@ -12,7 +12,7 @@ use tonic::Status;
 
 use super::LARGEST_MESSAGE_BYTES;
 use super::status::{malformed, status};
-use crate::parcel::read_stream;
+use crate::parcel::read_streams;
 
 const MARK: [u8; 4] = [0xff; 4];
 
@@ -31,9 +31,7 @@ pub(super) async fn receive(
         }
     }
     stream.extend([MARK, [0; 4]].concat());
-    let mut batches = Vec::new();
-    let read = contain(|| read_stream(stream.into(), &mut batches)).map_err(malformed);
-    read.and_then(|()| literals(batches)).map_err(status)
+    contain(|| read_streams(stream.into())).map_err(malformed).and_then(literals).map_err(status)
 }
 
 fn literals(mut batches: Vec<RecordBatch>) -> Result<Vec<String>> {

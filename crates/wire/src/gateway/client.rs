@@ -7,8 +7,8 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{
-    CatalogSummary, Heading, Health, Ingest, Metrics, Ping, Prepared, Receipt, Reply, Rows, Run,
-    Running, Service, Shipment, User,
+    CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics, Outline, Ping, Prepared,
+    Receipt, Remainder, Reply, Route, Rows, Run, Running, Service, Shipment, User,
 };
 use skyweave_query::Question;
 use skyweave_store::SegmentId;
@@ -43,7 +43,9 @@ impl RemoteGateway {
         let channel = if matches!(request, Request::Ping) { pings } else { data };
         // When the link breaks, only the gateway knows how far a write had come.
         let broken = match request {
-            Request::Ingest(..) | Request::Change(..) | Request::Restore => Error::OutcomeUnknown,
+            Request::Ingest(..) | Request::HandOver(_) | Request::Change(..) | Request::Restore => {
+                Error::OutcomeUnknown
+            }
             Request::Run(Run { save: Some(_), .. }, _) => Error::OutcomeUnknown,
             _ => Error::Unavailable,
         };
@@ -73,6 +75,10 @@ async fn receive_receipt(mut inbox: Inbox) -> Result<Option<Receipt>> {
     Ok(Some(receipt))
 }
 
+async fn receive_due_receipt(inbox: Inbox) -> Result<Receipt> {
+    receive_receipt(inbox).await?.ok_or_else(|| Error::internal("an ingest has no receipt"))
+}
+
 #[async_trait]
 impl Ping for RemoteGateway {
     async fn ping(&self) -> Result<()> {
@@ -87,7 +93,21 @@ impl Ping for RemoteGateway {
 impl Service for RemoteGateway {
     async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Receipt> {
         let inbox = self.ask(Request::Ingest(ingest, rows.heading.clone()), vec![rows]).await?;
-        receive_receipt(inbox).await?.ok_or_else(|| Error::internal("an ingest has no receipt"))
+        receive_due_receipt(inbox).await
+    }
+
+    async fn chart(self: Arc<Self>, catalog: String) -> Result<Option<Chart>> {
+        self.ask(Request::Chart(catalog), Vec::new()).await?.note().await
+    }
+
+    async fn route(self: Arc<Self>, outline: Outline) -> Result<Route> {
+        self.ask(Request::Route(outline), Vec::new()).await?.note().await
+    }
+
+    async fn hand_over(self: Arc<Self>, handover: Handover) -> Result<Remainder> {
+        let mut inbox = self.ask(Request::HandOver(handover), Vec::new()).await?;
+        let standing = inbox.note().await?;
+        Ok(Remainder { standing, receipt: receive_due_receipt(inbox).await? })
     }
 
     async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>> {
@@ -100,6 +120,10 @@ impl Service for RemoteGateway {
 
     async fn version(self: Arc<Self>) -> Result<Version> {
         self.ask(Request::Version, Vec::new()).await?.note().await
+    }
+
+    async fn rehearse(self: Arc<Self>, change: Change) -> Result<Version> {
+        self.ask(Request::Rehearse(change), Vec::new()).await?.note().await
     }
 
     async fn change(self: Arc<Self>, change: Change, as_of: Version) -> Result<Version> {

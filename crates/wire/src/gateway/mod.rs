@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 use skyweave_ledger::{Change, Version};
-use skyweave_protocol::{Heading, Ingest, Priority, Run, Shipment};
+use skyweave_protocol::{Handover, Heading, Ingest, Outline, Priority, Run, Shipment};
 use skyweave_query::Question;
 use tokio::sync::Mutex;
 
@@ -42,6 +42,10 @@ enum Request {
     Restore,
     Running,
     Cancel(String),
+    Chart(String),
+    Route(Outline),
+    HandOver(Handover),
+    Rehearse(Change),
 }
 
 impl Request {
@@ -49,11 +53,13 @@ impl Request {
     fn priority(&self) -> Priority {
         match self {
             Self::Ingest(ingest, _) if ingest.part.is_none() => Priority::High,
+            Self::Chart(_) | Self::Route(_) | Self::HandOver(_) => Priority::High,
             // An operator must get through to a cluster that is flooded.
             Self::Ping
             | Self::Version
             | Self::Health
             | Self::Metrics { .. }
+            | Self::Rehearse(_)
             | Self::Change(..)
             | Self::Running
             | Self::Cancel(_)

@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, make_array};
 use arrow_flight::FlightData;
 use async_trait::async_trait;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use skyweave_batch::{check_unpacked, unpacked_bytes};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Change;
-use skyweave_protocol::{Heading, Priority, Receipt, Rows, Run, Service, User};
+use skyweave_protocol::{Heading, Priority, Receipt, Remainder, Rows, Run, Service, User};
 use skyweave_security::{Right, Tokens, check_exposure};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
@@ -19,7 +17,7 @@ use tonic::transport::ServerTlsConfig;
 use tracing::Instrument;
 
 use super::{Request, receive_series, receive_shipment, send_series, send_shipment};
-use crate::exchange::{self, Handler, Inbox, Outbox, single};
+use crate::exchange::{self, Handler, Inbox, Outbox, bearer, single};
 use crate::{door, flight_sql, link};
 
 /// Serves `gateway` until the listener fails. Without `tls`, the listener must be on loopback.
@@ -55,9 +53,7 @@ impl Handler for Port {
     type Caller = (String, String);
 
     fn admit(&self, request: &tonic::Request<Streaming<FlightData>>) -> Result<Self::Caller> {
-        let header =
-            request.metadata().get("authorization").and_then(|header| header.to_str().ok());
-        let token = header.and_then(|header| header.strip_prefix("Bearer "));
+        let token = bearer(request);
         Ok((self.tokens.identify(token)?.user, token.unwrap_or_default().to_owned()))
     }
 
@@ -82,8 +78,20 @@ fn rights_for(request: &Request) -> &'static [Right] {
         Request::Ping | Request::Version => &[],
         // A receipt's matches are rows of other catalogs.
         Request::Ingest(ingest, _) if !ingest.matches.is_empty() => &[Right::Ingest, Right::Read],
+        Request::Route(outline) if !outline.visit.matches.is_empty() => {
+            &[Right::Ingest, Right::Read]
+        }
+        // A brief that says otherwise than it was sealed with is refused later.
+        Request::HandOver(of) if of.brief.read().is_ok_and(|of| !of.visit.matches.is_empty()) => {
+            &[Right::Ingest, Right::Read]
+        }
         Request::Run(run, _) if run.save.is_some() => &[Right::Ingest, Right::Read],
-        Request::Ingest(..) | Request::Change(Change::Retract { .. }, _) => &[Right::Ingest],
+        Request::Ingest(..)
+        | Request::Chart(_)
+        | Request::Route(_)
+        | Request::HandOver(_)
+        | Request::Rehearse(Change::Retract { .. })
+        | Request::Change(Change::Retract { .. }, _) => &[Right::Ingest],
         Request::Receipt { .. }
         | Request::Catalogs
         | Request::Prepare(..)
@@ -92,6 +100,7 @@ fn rights_for(request: &Request) -> &'static [Right] {
         | Request::Cancel(_)
         | Request::Metrics { .. } => &[Right::Read],
         Request::Health
+        | Request::Rehearse(_)
         | Request::Change(..)
         | Request::Join(_)
         | Request::BackUp
@@ -110,18 +119,30 @@ impl Port {
         let gateway = self.gateway.clone();
         let whose = || self.tokens.check(Some(token), Right::Admin).err().map(|_| user.clone());
         let rows = |heading: Heading| {
-            let batches = receive_series(inbox.clone())
-                .map_ok(|((), batches)| stream::iter(batches).map(checked));
+            let batches =
+                receive_series(inbox.clone()).map_ok(|((), batches)| stream::iter(batches).map(Ok));
             Rows { heading, batches: batches.try_flatten().boxed() }
+        };
+        // A key that is sent again gets the matches that its first sender asked for.
+        let readable = |mut receipt: Receipt| {
+            receipt.matches.retain(|_| self.tokens.check(Some(token), Right::Read).is_ok());
+            Some(receipt)
         };
         Ok(match request {
             Request::Ping => single(&(), &[]),
             Request::Ingest(ingest, heading) => {
-                send_receipt(Some(gateway.ingest(ingest, rows(heading)).await?))
+                send_receipt(readable(gateway.ingest(ingest, rows(heading)).await?))
+            }
+            Request::Chart(catalog) => single(&gateway.chart(catalog).await?, &[]),
+            Request::Route(outline) => single(&gateway.route(outline).await?, &[]),
+            Request::HandOver(handover) => {
+                let Remainder { receipt, standing } = gateway.hand_over(handover).await?;
+                single(&standing, &[]).chain(send_receipt(readable(receipt))).boxed()
             }
             Request::Receipt { catalog, key } => send_receipt(gateway.receipt(catalog, key).await?),
             Request::Catalogs => single(&gateway.catalogs().await?, &[]),
             Request::Version => single(&gateway.version().await?, &[]),
+            Request::Rehearse(change) => single(&gateway.rehearse(change).await?, &[]),
             Request::Change(change, as_of) => single(&gateway.change(change, as_of).await?, &[]),
             Request::Join(address) => single(&gateway.join(address).await?, &[]),
             Request::BackUp => {
@@ -148,18 +169,6 @@ impl Port {
             }
         })
     }
-}
-
-/// Converting a column unpacks all that lies under it, even what none of its rows refers to.
-fn checked(batch: RecordBatch) -> Result<RecordBatch> {
-    let mut pending: Vec<_> =
-        batch.columns().iter().flat_map(|column| column.to_data().child_data().to_vec()).collect();
-    while let Some(values) = pending.pop() {
-        pending.extend_from_slice(values.child_data());
-        let values = make_array(values);
-        check_unpacked(unpacked_bytes(&values, values.data_type()))?;
-    }
-    Ok(batch)
 }
 
 fn send_receipt(receipt: Option<Receipt>) -> Outbox {

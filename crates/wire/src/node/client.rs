@@ -10,26 +10,45 @@ use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Segment};
 use skyweave_protocol::{
-    Connect, Errand, Greeting, Hello, Made, Node, Ping, Priority, Stage, Stock, Sweep, Wanted, Work,
+    Access, Connect, Delivered, Delivery, Errand, Greeting, Hello, Made, Node, Ping, Priority,
+    SegmentList, Stage, Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::Piece;
-use skyweave_store::{SegmentId, StagingId};
+use skyweave_security::sender_tls;
+use skyweave_store::StagingId;
 use tokio::runtime::Handle;
+use tokio::time::timeout;
 use tonic::transport::ClientTlsConfig;
 
-use super::{Request, worker};
+use super::Request;
+use super::work::{PieceNote, WorkNote};
 use crate::exchange::{call, single};
 use crate::link::Link;
 
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
+/// For calls whose answers nobody waits for.
+const UNAWAITED_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Reaches nodes with a gateway's or a node's credentials.
 pub fn connect_to_nodes(tls: ClientTlsConfig) -> Connect {
-    Arc::new(move |address| Ok(Arc::new(RemoteNode(Link::new(address, Some(&tls))?))))
+    connect(tls, None)
+}
+
+/// Reaches nodes as a sender, who may only deliver.
+pub fn connect_as_sender(access: &Access) -> Connect {
+    connect(sender_tls(&access.authority_pem), Some(access.pass.as_str().into()))
+}
+
+fn connect(tls: ClientTlsConfig, pass: Option<Arc<str>>) -> Connect {
+    Arc::new(move |address| {
+        Ok(Arc::new(RemoteNode { link: Link::new(address, Some(&tls))?, pass: pass.clone() }))
+    })
 }
 
 #[derive(Clone)]
-struct RemoteNode(Link);
+struct RemoteNode {
+    link: Link,
+    pass: Option<Arc<str>>,
+}
 
 impl RemoteNode {
     async fn ask<Note: DeserializeOwned>(
@@ -37,13 +56,13 @@ impl RemoteNode {
         request: Request,
         batches: &[RecordBatch],
     ) -> Result<(Note, Vec<RecordBatch>)> {
-        let Link { address, pings, .. } = &self.0;
+        let Link { address, pings, .. } = &self.link;
         let channel = if matches!(request, Request::Ping | Request::Greet(_) | Request::Metrics) {
             pings
         } else {
-            self.0.data(Priority::current())
+            self.link.data(Priority::current())
         };
-        call(channel, address, None, single(&request, batches), Error::Unavailable)
+        call(channel, address, self.pass.as_deref(), single(&request, batches), Error::Unavailable)
             .await?
             .parcel()
             .await
@@ -68,7 +87,33 @@ impl Ping for RemoteNode {
 #[async_trait]
 impl Node for RemoteNode {
     async fn greet(&self, hello: Hello) -> Result<Greeting> {
-        self.note(Request::Greet(hello), &[]).await
+        let was_linked = self.is_linked();
+        let greeting = self.note(Request::Greet(hello), &[]).await?;
+        if !was_linked {
+            for priority in [Priority::High, Priority::Low] {
+                let node = self.clone();
+                priority.runtime().spawn(async move {
+                    let (channel, ping) = (node.link.data(priority), single(&Request::Ping, &[]));
+                    let opening = call(channel, &node.link.address, None, ping, Error::Unavailable);
+                    let _ = timeout(UNAWAITED_TIMEOUT, opening).await;
+                });
+            }
+        }
+        Ok(greeting)
+    }
+
+    fn is_linked(&self) -> bool {
+        self.link.is_open()
+    }
+
+    async fn warm(&self) -> Result<()> {
+        tokio::try_join!(self.ping(), self.note::<()>(Request::Warm, &[])).map(drop)
+    }
+
+    async fn deliver(&self, mut delivery: Delivery) -> Result<Delivered> {
+        let rows = std::mem::take(&mut delivery.rows);
+        let (delivered, matches) = self.ask(Request::Deliver(delivery), &rows).await?;
+        Ok(Delivered { matches, ..delivered })
     }
 
     async fn stage(&self, Stage { disk, epoch, staging, segments }: Stage) -> Result<()> {
@@ -81,17 +126,15 @@ impl Node for RemoteNode {
         if let (None, Ok(runtime)) = (position, Handle::try_current()) {
             let node = self.clone();
             runtime.spawn(async move {
-                tokio::time::timeout(
-                    DISCARD_TIMEOUT,
-                    node.ask::<()>(Request::Discard(staging), &[]),
-                )
-                .await
+                timeout(UNAWAITED_TIMEOUT, node.ask::<()>(Request::Discard(staging), &[])).await
             });
         }
     }
 
     async fn answer(&self, work: Work) -> Result<Piece> {
-        worker::call(&self.0, work).await
+        let (work, carried) = WorkNote::split(work);
+        let (piece, batches) = self.ask(Request::Answer(work.into()), &carried).await?;
+        Ok(PieceNote::join(piece, batches))
     }
 
     async fn read(&self, wanted: Wanted) -> Result<Vec<ArrayRef>> {
@@ -99,7 +142,7 @@ impl Node for RemoteNode {
         Ok(batches.iter().flat_map(RecordBatch::columns).cloned().collect())
     }
 
-    async fn read_all(&self, segments: Vec<SegmentId>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
+    async fn read_all(&self, segments: Vec<Wanted>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
         let (found, batches): (Vec<bool>, _) = self.ask(Request::ReadAll(segments), &[]).await?;
         let mut columns = batches.iter().map(|batch| batch.columns().to_vec());
         Ok(found.into_iter().map(|is_found| is_found.then(|| columns.next())?).collect())
@@ -109,7 +152,7 @@ impl Node for RemoteNode {
         self.note(Request::Holds(segments), &[]).await
     }
 
-    async fn take_stock(&self, expected: Vec<SegmentId>) -> Result<Stock> {
+    async fn take_stock(&self, expected: SegmentList) -> Result<Stock> {
         self.note(Request::TakeStock(expected), &[]).await
     }
 

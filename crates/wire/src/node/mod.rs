@@ -1,18 +1,18 @@
-//! Calls to a node, always over mutual TLS.
+//! Calls to a node, always over TLS, in which gateways and nodes show their certificates.
 
 mod client;
-mod plan;
 mod server;
-mod worker;
+mod work;
 
 use serde::{Deserialize, Serialize};
 use skyweave_batch::Recipe;
 use skyweave_ledger::Segment;
-use skyweave_protocol::{Errand, Hello, Sweep, Wanted};
-use skyweave_store::{DiskId, Epoch, SegmentId, StagingId};
+use skyweave_protocol::{Delivery, Errand, Hello, SegmentList, Sweep, Wanted};
+use skyweave_store::{DiskId, Epoch, StagingId};
 
-pub use client::connect_to_nodes;
+pub use client::{connect_as_sender, connect_to_nodes};
 pub use server::serve_node;
+use work::WorkNote;
 
 /// The note of a call's only parcel.
 #[derive(Serialize, Deserialize)]
@@ -29,11 +29,17 @@ enum Request {
     Discard(StagingId),
     Read(Wanted),
     /// The reply says which are there, and has a batch for each of those.
-    ReadAll(Vec<SegmentId>),
+    ReadAll(Vec<Wanted>),
     Holds(Vec<Wanted>),
-    TakeStock(Vec<SegmentId>),
+    TakeStock(SegmentList),
     Copy(Errand<Segment>),
     Recut(Errand<Recipe>),
     Sweep(Sweep),
     Metrics,
+    /// The parcel has its rows, and the reply its matches.
+    Deliver(Delivery),
+    /// A ping, on the connection that visits use.
+    Warm,
+    /// The parcel has the carried segments, and the reply is the whole piece.
+    Answer(Box<WorkNote>),
 }

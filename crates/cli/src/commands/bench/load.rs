@@ -29,6 +29,6 @@ pub(crate) struct Load {
 impl Load {
     pub(super) fn run(self) -> Result<()> {
         let bench = self.survey.bench(self.store.open_or_create()?, &self.store);
-        bench.load(self.part, self.survey.earlier_nights, |loaded| drop(terminal::print(loaded)))
+        self.survey.load(&bench, self.part, |loaded| drop(terminal::print(loaded)))
     }
 }

@@ -76,21 +76,22 @@ impl Local {
         Ok(())
     }
 
-    /// Kills a rack when that is due, counting from now, if it is asked for.
-    pub(super) fn inflict_fault(&self) -> Result<()> {
-        let Some(delay) = self.kill_rack_at else { return Ok(()) };
+    /// Kills a rack when that is due, counting from now, if it is asked for, and says when.
+    pub(super) fn inflict_fault(&self) -> Result<Option<Duration>> {
+        let Some(delay) = self.kill_rack_at else { return Ok(None) };
         thread::sleep(delay);
         // The first rack has a gateway and a member too.
         let leader = self.cluster.leader()?;
         let rack = &leader.unwrap_or(&self.cluster.processes()[0]).rack;
-        let when = unix_time().as_secs_f64();
+        let when = unix_time();
         let killed: Vec<_> = self.cluster.kill_rack(rack)?.into_iter().map(|it| it.name).collect();
         terminal::note(format_args!(
-            "killed {rack} at {when:.3}: {}; the ledger's leader was {}",
+            "killed {rack} at {:.3}: {}; the ledger's leader was {}",
+            when.as_secs_f64(),
             killed.join(", "),
             leader.map_or("unknown", |leader| &leader.name),
         ));
-        Ok(())
+        Ok(Some(when))
     }
 
     /// Starts a count of the processor seconds that the ledger's surviving members spend.

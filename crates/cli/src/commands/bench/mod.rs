@@ -5,13 +5,14 @@ mod load;
 mod local;
 mod night;
 mod report;
+mod trial;
 mod users;
 
 use std::process::ExitCode;
 use std::time::Duration;
 
-use skyweave_bench::Survey;
-use skyweave_client::Sky;
+use skyweave_bench::{Loaded, Survey};
+use skyweave_client::{Part, Sky};
 use skyweave_error::Result;
 use skyweave_synth::Cone;
 
@@ -25,7 +26,14 @@ pub(crate) enum Bench {
     Load(load::Load),
     Night(night::Night),
     Crowd(crowd::Crowd),
-    Report(report::Merge),
+    /// Time saving all of optical with infrared at 1", and read samples of the table back
+    Join(trial::Options),
+    /// Time queries of fields, one after another
+    Fields(trial::Fields),
+    /// Check records against the reference, note in each what was found, and report
+    Check(report::Records),
+    /// Report on records, as far as they have been checked
+    Report(report::Records),
 }
 
 impl Bench {
@@ -34,7 +42,10 @@ impl Bench {
             Self::Load(command) => command.run().map(|()| ExitCode::SUCCESS),
             Self::Night(command) => command.run(),
             Self::Crowd(command) => command.run().map(|()| ExitCode::SUCCESS),
-            Self::Report(command) => command.run(),
+            Self::Join(options) => options.join(),
+            Self::Fields(command) => command.run(),
+            Self::Check(records) => records.check(),
+            Self::Report(records) => records.report(),
         }
     }
 }
@@ -60,8 +71,11 @@ struct SurveyOptions {
     detection_scale: Option<f64>,
     /// How many nights of visits are loaded with the sky
     #[arg(long, value_name = "NIGHTS", default_value_t = 3)]
-    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     earlier_nights: u16,
+    /// The most rows that are loaded in one call. A gateway holds 8 million in memory
+    #[arg(long, value_name = "ROWS", default_value_t = 8_000_000)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1000..))]
+    rows_per_piece: u64,
 }
 
 impl SurveyOptions {
@@ -74,6 +88,10 @@ impl SurveyOptions {
             format!("--cone={ra_deg},{dec_deg},{}", cone.radius_deg())
         }));
         flags
+    }
+
+    fn load(&self, bench: &skyweave_bench::Bench, part: Part, tell: fn(Loaded)) -> Result<()> {
+        bench.load(part, self.rows_per_piece, self.earlier_nights, tell)
     }
 
     fn bench(&self, sky: Sky, store: &StoreOptions) -> skyweave_bench::Bench {

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skyweave_client::TilingPolicy;
-use skyweave_cluster::{Settings, Upkeep, Workers};
+use skyweave_cluster::{DirectRoute, Settings, Upkeep, Workers};
 use skyweave_error::{Result, invalid};
 use skyweave_ledger::{EtcdAccess, EtcdLog, EtcdTls, Ledger};
+use skyweave_protocol::Seal;
 use skyweave_security::{Credentials, GatewaySecrets, LEDGER_NAME, check_exposure};
 use skyweave_store::Scratch;
 use skyweave_web::{Readers, serve_web};
@@ -33,7 +34,7 @@ pub(crate) struct Gateway {
     /// Where to listen for clients. Anywhere but loopback needs --tls
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7100")]
     listen: SocketAddr,
-    /// Where to serve /metrics, likewise
+    /// Where to serve HTTP, likewise
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7180")]
     http: SocketAddr,
     /// The client addresses of the ledger's members
@@ -92,16 +93,16 @@ impl Gateway {
             nodes,
             scratch,
             Workers::default(),
-            self.settings(),
+            self.settings(&secrets),
         );
         let GatewayOptions { tls, anonymous_read, .. } = self.options;
         let tokens = secrets.tokens();
-        let readers =
-            if anonymous_read { Readers::Anyone } else { Readers::Holding(tokens.clone()) };
+        let readers = Readers { tokens: tokens.clone(), may_be_anonymous: anonymous_read };
 
         let (calls, pages) = (listen(self.listen).await?, listen(self.http).await?);
         tracing::info!(address = %self.listen, http = %self.http, tls, "gateway listening");
         tokio::spawn(gateway.clone().keep_watch());
+        tokio::spawn(gateway.clone().report_waits());
         let served = tokio::try_join!(
             serve_gateway(calls, gateway.clone(), tokens, tls.then(|| secrets.server_tls())),
             serve_web(pages, gateway, readers, tls.then(|| secrets.server_pem())),
@@ -109,7 +110,7 @@ impl Gateway {
         served.map(drop)
     }
 
-    fn settings(&self) -> Settings {
+    fn settings(&self, secrets: &GatewaySecrets) -> Settings {
         let (usual, upkeep) = (TilingPolicy::default(), Upkeep::default());
         let GatewayOptions { repair_after, collect_after, keep_versions, traffic_per_cell, .. } =
             self.options;
@@ -131,6 +132,10 @@ impl Gateway {
             most_batches: skyweave_cluster::Gateway::MOST_BATCHES,
             limits: self.limits.limits(),
             accepts_weaker_promise: self.options.accept_weaker_promise,
+            direct: (!self.options.relay_visits).then(|| DirectRoute {
+                seal: Seal::new(secrets.seal_key()),
+                authority_pem: secrets.nodes_authority_pem(),
+            }),
         }
     }
 }

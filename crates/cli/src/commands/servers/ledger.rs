@@ -9,7 +9,7 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_launcher::ledger_member::{LedgerMember, Member, guard};
 use skyweave_security::LedgerSecrets;
 
-use super::{ServerOptions, prepare_process};
+use super::{LevelFilter, ServerOptions, prepare_process};
 
 const EXAMPLES: &str = "\
 Give every member the same list of members. Five, in five racks, survive a rack and one more.
@@ -53,7 +53,7 @@ impl Ledger {
     pub(crate) fn run(self) -> Result<()> {
         let Self { name, listen, peer_listen, members, found, presume_lost, etcd, server } = self;
         let (dir, tls) = (server.dir, LedgerSecrets::load(&server.secrets)?.into());
-        prepare_process()?;
+        prepare_process(LevelFilter::INFO)?;
         let mut guard = Command::new(env::current_exe().map_err(Error::internal)?);
         guard.arg("ledger-guard").arg(&dir).arg(process::id().to_string());
         guard.stdin(Stdio::null()).stdout(Stdio::null()).spawn().map_err(Error::internal)?;
@@ -82,7 +82,7 @@ pub(crate) struct LedgerGuard {
 
 impl LedgerGuard {
     pub(crate) fn run(self) -> Result<()> {
-        prepare_process().map(|()| guard(&self.dir, self.member))
+        prepare_process(LevelFilter::INFO).map(|()| guard(&self.dir, self.member))
     }
 }
 

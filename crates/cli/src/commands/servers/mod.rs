@@ -3,6 +3,7 @@
 mod gateway;
 mod ledger;
 mod node;
+mod serve;
 
 use std::fs::{File, TryLockError};
 use std::path::PathBuf;
@@ -18,6 +19,7 @@ use tracing_subscriber::filter::LevelFilter;
 pub(super) use self::gateway::Gateway;
 pub(super) use self::ledger::{Ledger, LedgerGuard};
 pub(super) use self::node::Node;
+pub(super) use self::serve::Serve;
 
 /// Computing has threads of its own, so these only move bytes, and hundreds of processes may share
 /// a machine. With two, a ping is answered even while one is busy.
@@ -40,21 +42,9 @@ struct ServerOptions {
 impl ServerOptions {
     /// Runs `server` with the folder to itself.
     fn serve(&self, server: impl Future<Output = Result<()>>) -> Result<()> {
-        prepare_process()?;
+        prepare_process(LevelFilter::INFO)?;
         let _lock = self.lock_folder()?;
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(cores.clamp(FEWEST_THREADS, MOST_THREADS))
-            .enable_all()
-            .build()
-            .map_err(Error::internal)?;
-        let served = runtime.block_on(async {
-            telemetry::install()?;
-            Priority::divide()?;
-            server.await
-        });
-        runtime.shutdown_background();
-        served
+        on_divided_threads(server)
     }
 
     fn lock_folder(&self) -> Result<File> {
@@ -72,9 +62,25 @@ impl ServerOptions {
     }
 }
 
+fn on_divided_threads(server: impl Future<Output = Result<()>>) -> Result<()> {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(cores.clamp(FEWEST_THREADS, MOST_THREADS))
+        .enable_all()
+        .build()
+        .map_err(Error::internal)?;
+    let served = runtime.block_on(async {
+        telemetry::install()?;
+        Priority::divide()?;
+        server.await
+    });
+    runtime.shutdown_background();
+    served
+}
+
 /// Starts logging, and allows for a connection or two to every node.
-fn prepare_process() -> Result<()> {
-    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
+fn prepare_process(usual_level: LevelFilter) -> Result<()> {
+    let filter = EnvFilter::builder().with_default_directive(usual_level.into());
     let filter = filter.with_env_var("SKYWEAVE_LOG").from_env().map_err(|cause| {
         invalid!("cannot read SKYWEAVE_LOG ({cause}); set it to a level, such as debug")
     })?;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use skyweave_cluster::{StorageNode, Workers};
 use skyweave_error::Result;
+use skyweave_protocol::Seal;
 use skyweave_security::NodeSecrets;
 use skyweave_store::{Scratch, Store};
 use skyweave_wire::{connect_to_nodes, listen, serve_node};
@@ -25,7 +26,7 @@ pub(crate) struct Node {
     /// The name of the group of machines that may all fail with this one
     #[arg(long)]
     rack: String,
-    /// Where to listen for gateways and other nodes, always with mutual TLS
+    /// Where to listen for gateways, other nodes and the senders of visits, always with TLS
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7101")]
     listen: SocketAddr,
     #[command(flatten)]
@@ -40,7 +41,8 @@ impl Node {
             let (folder, peers) =
                 (server.dir.join("segments"), connect_to_nodes(secrets.to_nodes()));
             let (store, spill) = (Arc::new(Store::open(&folder, false)?), Scratch::new(&folder, 0));
-            let node = StorageNode::new(name, rack, store, spill, Workers::default(), peers);
+            let seal = Some(Seal::new(secrets.seal_key()));
+            let node = StorageNode::new(name, rack, store, spill, Workers::default(), peers, seal);
             let listener = listen(*address).await?;
             tracing::info!(name, rack, %address, "node listening");
             tokio::spawn(node.clone().keep_house());

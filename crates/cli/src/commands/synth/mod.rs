@@ -1,6 +1,7 @@
 //! `skyweave synth`: a synthetic sky, and nights of visits to it, as files.
 
 mod files;
+mod leftovers;
 mod night;
 mod sky;
 

@@ -10,6 +10,7 @@ use skyweave_synth::{Night, Visit};
 
 use super::SkyOptions;
 use super::files::Files;
+use super::leftovers::refuse_leftovers;
 
 const EXAMPLES: &str = "\
 The detections match the sky that has the same --scale and --seed.
@@ -41,6 +42,7 @@ impl SynthNight {
         let detection_scale = self.detection_scale.unwrap_or(usual.detection_scale);
         let visits =
             Night { visit_count: self.visits, detection_scale, patch: *cone, ..usual }.visits()?;
+        refuse_leftovers(out, "night", |name| index_in(name).is_some_and(|at| at >= visits.len()))?;
         let files = Files::new(visits.iter().map(|visit| visit.rows as u64).sum());
         visits.par_iter().enumerate().try_for_each(|(index, visit)| {
             files.write_rows(out.join(file_name(index)), iter::once(visit.detections()))
@@ -55,6 +57,10 @@ impl SynthNight {
 
 fn file_name(index: usize) -> String {
     format!("visit-{index:04}.parquet")
+}
+
+fn index_in(file_name: &str) -> Option<usize> {
+    file_name.strip_prefix("visit-")?.strip_suffix(".parquet")?.parse().ok()
 }
 
 fn schedule(visits: &[Visit]) -> Result<RecordBatch> {

@@ -1,15 +1,13 @@
 //! `skyweave synth sky`: the optical and infrared catalogs.
 
-use std::fs;
-use std::path::Path;
-
 use rayon::prelude::*;
 use skyweave_client::Part;
-use skyweave_error::{Result, invalid};
+use skyweave_error::Result;
 use skyweave_synth::Catalog;
 
 use super::SkyOptions;
 use super::files::Files;
+use super::leftovers::refuse_leftovers;
 use crate::arguments::values;
 
 const ROWS_PER_FILE: u64 = 2_000_000;
@@ -45,7 +43,9 @@ impl SynthSky {
             let own = rows.div_ceil(ROWS_PER_FILE).max(1) as u32;
             let (first, count) = (self.part.index * own, self.part.count * own);
             let (folder, ending) = (out.join(name), format!("-of-{count:05}.parquet"));
-            refuse_leftovers(&folder, &ending)?;
+            let is_cut_otherwise =
+                |name: &str| name.starts_with("part-") && !name.ends_with(&ending);
+            refuse_leftovers(&folder, "sky", is_cut_otherwise)?;
             planned.extend((first..first + own).map(|index| {
                 (folder.join(format!("part-{index:05}{ending}")), selection, index, count)
             }));
@@ -56,18 +56,5 @@ impl SynthSky {
         )?;
         files.keep(out);
         Ok(())
-    }
-}
-
-/// The files of a sky that was cut another way would stay, and be read as more rows of this one.
-fn refuse_leftovers(folder: &Path, ending: &str) -> Result<()> {
-    let is_leftover = |name: &str| name.starts_with("part-") && !name.ends_with(ending);
-    let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    match entries.find(|entry| is_leftover(&entry.file_name().to_string_lossy())) {
-        Some(entry) => Err(invalid!(
-            "{} belongs to another sky; remove that sky, or choose another folder",
-            entry.path().display()
-        )),
-        None => Ok(()),
     }
 }

@@ -9,7 +9,7 @@ use skyweave_client::{Find, Join, Keep};
 use skyweave_error::{Result, invalid};
 use skyweave_reference::{self as reference, Question};
 
-use crate::arguments::QuestionOptions;
+use crate::arguments::{OutputOptions, QuestionOptions};
 use crate::{exit, terminal};
 
 const EXAMPLES: &str = "\
@@ -47,7 +47,7 @@ impl Verify {
                  filter the rows into a file, and verify that"
             ));
         }
-        let asked = self.question.ask(Vec::new(), None, &watch)?;
+        let asked = self.question.ask(Vec::new(), &OutputOptions::default(), &watch)?;
         let claims = match &self.pairs {
             Some(path) => rows::claims_in_file(path, &asked.answer.schema())?,
             None => rows::claims(

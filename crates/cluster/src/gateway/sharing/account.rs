@@ -34,9 +34,10 @@ struct Stock {
 }
 
 /// An amount that is held until this is dropped.
-pub(crate) struct Portion {
+pub(crate) struct Holding {
     account: Arc<Account>,
     amount: usize,
+    is_credit: bool,
 }
 
 impl Account {
@@ -79,30 +80,32 @@ impl Account {
     }
 
     /// Takes `amount` if the rule allows it.
-    pub(super) fn try_take(self: &Arc<Self>, amount: usize) -> Option<Portion> {
-        self.try_add(amount).then(|| Portion { account: self.clone(), amount })
+    pub(super) fn try_take(self: &Arc<Self>, amount: usize) -> Option<Holding> {
+        self.try_add(amount).then(|| Holding { account: self.clone(), amount, is_credit: false })
     }
 
-    /// Takes `amount`, whatever the rule says.
-    pub(super) fn overdraw(self: &Arc<Self>, amount: usize) -> Portion {
-        self.add(amount);
-        Portion { account: self.clone(), amount }
+    /// Takes `amount` whatever the rule says. Such credit is not taken from the stock, or one
+    /// user's could leave nothing for the others.
+    pub(super) fn borrow(self: &Arc<Self>, amount: usize) -> Holding {
+        let mut credit = Holding { account: self.clone(), amount: 0, is_credit: true };
+        credit.resize(amount);
+        credit
     }
 
     /// The same, unless the account above has had all its credit.
-    pub(super) fn try_overdraw(self: &Arc<Self>, amount: usize) -> Option<Portion> {
+    pub(super) fn try_borrow(self: &Arc<Self>, amount: usize) -> Option<Holding> {
         let _taking = self.stock.taking.lock();
         let above = self.parent.as_deref().map_or(0, Self::held);
-        (above < CREDIT_IN_STOCKS * self.stock.size).then(|| self.overdraw(amount))
+        (above < CREDIT_IN_STOCKS * self.stock.size).then(|| self.borrow(amount))
     }
 
     /// Waits its turn, and then tries `take` whenever some of the stock is freed.
-    pub(super) async fn wait_for(&self, take: impl Fn() -> Option<Portion>) -> Portion {
+    pub(super) async fn wait_for(&self, take: impl Fn() -> Option<Holding>) -> Holding {
         let _first = self.queue.lock().await;
         loop {
             let freed = pin!(self.stock.freed.notified());
             match take() {
-                Some(portion) => return portion,
+                Some(holding) => return holding,
                 None => freed.await,
             }
         }
@@ -113,9 +116,22 @@ impl Account {
     }
 }
 
-impl Drop for Portion {
+impl Holding {
+    /// Holds `amount` instead, whatever the rule says.
+    pub(super) fn resize(&mut self, amount: usize) {
+        let before = std::mem::replace(&mut self.amount, amount);
+        for account in self.account.line().filter(|of| !self.is_credit || of.parent.is_some()) {
+            account.held.fetch_add(amount.wrapping_sub(before), Relaxed);
+        }
+        if amount <= before {
+            self.account.stock.freed.notify_waiters();
+        }
+    }
+}
+
+impl Drop for Holding {
     fn drop(&mut self) {
-        self.account.subtract(self.amount);
+        self.resize(0);
     }
 }
 
@@ -123,7 +139,7 @@ impl Drop for Portion {
 mod tests {
     use super::*;
 
-    fn all_it_can(account: &Arc<Account>) -> Vec<Portion> {
+    fn all_it_can(account: &Arc<Account>) -> Vec<Holding> {
         std::iter::from_fn(|| account.try_take(1)).collect()
     }
 

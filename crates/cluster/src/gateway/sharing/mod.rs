@@ -3,6 +3,8 @@
 mod account;
 mod pool;
 mod reading;
+mod rota;
+mod streams;
 mod ticket;
 mod window;
 
@@ -16,7 +18,9 @@ use skyweave_protocol::{Run, Running, User};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use self::account::{Account, Portion};
+use self::account::{Account, Holding};
+use self::rota::Rota;
+use self::streams::Debtor;
 pub(super) use self::ticket::Ticket;
 pub(super) use self::window::{Room, Window};
 use super::WAIT_FOR_A_TURN;
@@ -103,9 +107,18 @@ impl Accounts {
 /// One user's part of the gateway.
 struct Share {
     accounts: Accounts,
-    /// Small queries have a queue of their own, so that they never wait behind large ones.
+    debtor: Arc<Debtor>,
+    rota: Rota,
+    /// Small queries also have a queue of their own, so that they never wait behind large ones.
     small: Queue,
-    large: Queue,
+    any: Queue,
+}
+
+/// A place to run in, until this is dropped.
+pub(crate) struct Place {
+    /// A run that has such a place must give it up if its plan turns out to be large.
+    pub(crate) is_for_small: bool,
+    _held: Holding,
 }
 
 struct Queue {
@@ -133,39 +146,49 @@ impl Desk {
 
     /// A ticket for `run`, by which it can be listed and cancelled from now on.
     pub(super) fn issue(&self, run: &Run) -> Arc<Ticket> {
-        let of_user = &self.share(&run.user).accounts;
+        let Share { accounts: of_user, debtor, rota, .. } = &*self.share(&run.user);
         // Each of the run's windows opens an account of its own.
         let accounts = Accounts { answer_memory: of_user.answer_memory.clone(), ..of_user.open() };
-        let ticket = Ticket::new(run, accounts, self.limits);
+        let ticket = Ticket::new(run, accounts, debtor.clone(), rota.clone(), self.limits);
         let mut tickets = self.tickets.lock();
         tickets.retain(|ticket| ticket.strong_count() > 0);
         tickets.push(Arc::downgrade(&ticket));
         ticket
     }
 
-    /// Waits briefly for a place to run in.
-    pub(super) async fn admit(&self, ticket: &Ticket, is_small: bool) -> Result<Portion> {
+    /// A place to plan and run in. If it `may_be_small`, one that is kept for small runs will do.
+    pub(super) async fn admit(&self, ticket: &Ticket, may_be_small: bool) -> Result<Place> {
         let share = self.share(&ticket.user);
-        let Queue { places, waiting } = if is_small { &share.small } else { &share.large };
-        if let Some(place) = places.try_take(1) {
-            return Ok(place);
+        if let Some(_held) = share.any.places.try_take(1) {
+            return Ok(Place { is_for_small: false, _held });
+        }
+        let is_for_small = may_be_small;
+        let Queue { places, waiting } = if is_for_small { &share.small } else { &share.any };
+        if let Some(_held) = places.try_take(1) {
+            return Ok(Place { is_for_small, _held });
         }
         // A refusal that comes after the caller's timeout explains nothing.
         let patience = WAIT_FOR_A_TURN.min(ticket.time_left() / 4);
         if let Ok(_waiting) = waiting.try_acquire()
-            && let Ok(place) = timeout(patience, places.wait_for(|| places.try_take(1))).await
+            && let Ok(_held) = timeout(patience, places.wait_for(|| places.try_take(1))).await
         {
-            return Ok(place);
+            return Ok(Place { is_for_small, _held });
         }
         metrics::counter!("skyweave_overloads_total").increment(1);
         let (user, all) = (&ticket.user, self.places.held());
-        Err(Error::overloaded(match share.small.places.held() + share.large.places.held() {
+        Err(Error::overloaded(match share.small.places.held() + share.any.places.held() {
             0 => format!("other users' {all} queries fill the gateway; try again"),
             own => format!(
                 "user {user} has {own} of the gateway's {all} queries, which is their share; \
                  try again, send fewer at once, or cancel some"
             ),
         }))
+    }
+
+    /// Gives up a small run's place, and waits briefly for one that any may have.
+    pub(super) async fn readmit(&self, ticket: &Ticket, place: Place) -> Result<Place> {
+        drop(place);
+        self.admit(ticket, false).await
     }
 
     /// The queries of `whose`, or of everybody, oldest first.
@@ -193,7 +216,13 @@ impl Desk {
         let open = || {
             let places = self.places.open();
             let queue = || Queue { places: places.open(), waiting: Semaphore::new(MOST_WAITING) };
-            Arc::new(Share { accounts: self.accounts.open(), small: queue(), large: queue() })
+            Arc::new(Share {
+                accounts: self.accounts.open(),
+                debtor: Arc::default(),
+                rota: Rota::default(),
+                small: queue(),
+                any: queue(),
+            })
         };
         self.shares.lock().entry(user.clone()).or_insert_with(open).clone()
     }

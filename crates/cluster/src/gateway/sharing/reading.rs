@@ -11,8 +11,7 @@ use skyweave_protocol::{Reply, Rows};
 use skyweave_store::batch_bytes;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Ticket;
-use super::account::Portion;
+use super::{Place, Ticket};
 
 type Replies = BoxStream<'static, Result<Reply>>;
 
@@ -25,20 +24,18 @@ impl Ticket {
             ticket.note_idle(polled.is_pending());
             polled
         });
-        Rows { heading, batches: batches.boxed() }
+        Rows { heading, batches: self.rota.pace(batches.boxed()) }
     }
 
     /// The same rows, until the run must end. Then `replies` and `place` are dropped, whether or
     /// not anybody is reading, and the next reply is the reason.
-    pub(crate) fn deliver(self: Arc<Self>, replies: Replies, place: Portion) -> Replies {
+    pub(crate) fn deliver(self: Arc<Self>, replies: Replies, place: Place) -> Replies {
         let (ticket, most_bytes) = (self.clone(), self.limits.reply_bytes);
-        let replies = replies
-            .map_ok(move |reply| stream::iter(divide(reply, most_bytes)).map(Ok))
-            .try_flatten()
-            .inspect_ok(move |reply| {
-                let _held = &place;
-                ticket.note_reply(reply);
-            });
+        let parts = replies.map_ok(move |reply| stream::iter(divide(reply, most_bytes)).map(Ok));
+        let replies = self.rota.pace(parts.try_flatten().boxed()).inspect_ok(move |reply| {
+            let _held = &place;
+            ticket.note_reply(reply);
+        });
         let shared = Arc::new(Mutex::new((replies.boxed(), Waker::noop().clone())));
         let (ticket, watched) = (self.clone(), shared.clone());
         let watchdog = AbortOnDropHandle::new(tokio::spawn(async move {

@@ -13,6 +13,8 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use super::pool::Pool;
+use super::rota::Rota;
+use super::streams::{Debtor, Streams};
 use super::{Accounts, Limits, Window};
 use crate::turns::Asker;
 
@@ -21,10 +23,12 @@ pub(crate) struct Ticket {
     pub(crate) user: User,
     pub(super) id: String,
     pub(super) limits: Limits,
+    pub(super) rota: Rota,
     question: String,
     issued: Instant,
     time_allowed: Duration,
     accounts: Accounts,
+    streams: Arc<Streams>,
     state: Mutex<State>,
     cancelled: Notify,
 }
@@ -47,25 +51,49 @@ enum Fate {
 }
 
 impl Ticket {
-    pub(super) fn new(run: &Run, accounts: Accounts, limits: Limits) -> Arc<Self> {
+    pub(super) fn new(
+        run: &Run,
+        accounts: Accounts,
+        debtor: Arc<Debtor>,
+        rota: Rota,
+        limits: Limits,
+    ) -> Arc<Self> {
         Arc::new(Self {
             user: run.user.clone(),
             id: format!("{:012x}", run.id.unwrap_or(fresh_id().as_u64_pair().1) % (1 << 48)),
+            rota,
             question: run.summary(),
             time_allowed: run.time_left.unwrap_or(Duration::MAX),
-            ..Self::blank(accounts, limits)
+            ..Self::blank(accounts, debtor, limits)
         })
     }
 
     /// For a receipt's matches, which wait for nothing that queries hold, and are never ended.
     pub(crate) fn unlimited() -> Arc<Self> {
-        Arc::new(Self::blank(Accounts::of_stocks([Limits::PLENTY; 3]), Limits::EMBEDDED))
+        Arc::new(Self::blank(
+            Accounts::of_stocks([Limits::PLENTY; 3]),
+            Arc::default(),
+            Limits::EMBEDDED,
+        ))
     }
 
-    fn blank(accounts: Accounts, limits: Limits) -> Self {
-        let (user, id, question, state, cancelled) = Default::default();
+    fn blank(accounts: Accounts, debtor: Arc<Debtor>, limits: Limits) -> Self {
+        let (user, id, rota, question, state, cancelled) = Default::default();
         let (issued, time_allowed) = (Instant::now(), Duration::MAX);
-        Self { user, id, limits, question, issued, time_allowed, accounts, state, cancelled }
+        let streams = Streams::new(accounts.answer_memory.clone(), debtor);
+        Self {
+            user,
+            id,
+            limits,
+            rota,
+            question,
+            issued,
+            time_allowed,
+            accounts,
+            streams,
+            state,
+            cancelled,
+        }
     }
 
     /// Whose turns its work takes, here and on the nodes.
@@ -73,12 +101,13 @@ impl Ticket {
         Asker {
             user: self.user.clone(),
             job: u64::from_str_radix(&self.id, 16).unwrap_or_default(),
+            ..Asker::default()
         }
     }
 
     /// A window for one stream of pieces, each of which may be as large as `piece_bytes`.
     pub(crate) fn window(&self, piece_bytes: usize) -> Window {
-        Window::new(self.accounts.answer_memory.open(), piece_bytes)
+        Window::new(&self.streams, piece_bytes)
     }
 
     /// Memory for the operators of SQL, out of the user's share. They get an error past it.
@@ -183,8 +212,8 @@ impl Quota for Ticket {
 
     fn disk(&self, bytes: usize) -> Result<Charge> {
         let (disk, user) = (&self.accounts.upload_disk, &self.user);
-        if let Some(portion) = disk.try_take(bytes) {
-            return Ok(Box::new(portion));
+        if let Some(holding) = disk.try_take(bytes) {
+            return Ok(Box::new(holding));
         }
         if 3 * (disk.held() + bytes) > self.limits.upload_disk_bytes {
             return Err(invalid!(

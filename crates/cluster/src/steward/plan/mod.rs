@@ -1,5 +1,7 @@
 //! What the steward should do, as plain functions of what it sees.
 
+mod board;
+mod evening;
 mod rearrange;
 mod recut;
 mod repair;
@@ -12,8 +14,8 @@ use skyweave_ledger::{NodeId, Nodes, Placement, State, Status};
 use skyweave_sky::{Cell, TilingPolicy};
 use tokio::time::Instant;
 
-pub(super) use self::rearrange::rearrange;
-pub(super) use self::recut::{Rewrite, Scope, is_untidy, recut};
+pub(super) use self::rearrange::{Mood, rearrange};
+pub(super) use self::recut::{Rewrite, Rewrites, Scope, is_untidy, recut};
 pub(super) use self::repair::{Mend, repair};
 use super::Upkeep;
 use crate::census::Census;
@@ -84,9 +86,9 @@ impl Scene {
             (self.is_open(node) && have_time(node))
                 || (counted.contains(&node) && members.status(node) == Status::Serving)
         };
-        let own = self.state.placement.nodes(cell).into_iter().flatten().copied();
-        let mut wanted: Nodes = own.filter(|&node| will_do(node)).collect();
-        members.make_safe(&mut wanted, |node| {
+        let own = self.state.placement.nodes(cell).map_or(&[][..], |own| own);
+        let mut wanted: Nodes = own.iter().copied().filter(|&node| will_do(node)).collect();
+        members.make_safe(&mut wanted, counted.iter().chain(members.pods().around(own)), |node| {
             will_do(node).then(|| (!counted.contains(&node), Placement::affinity(cell, node)))
         });
         wanted

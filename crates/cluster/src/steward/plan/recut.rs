@@ -1,7 +1,7 @@
 //! Which segments to merge, and which to divide among the children of a cell that has split.
 
 use skyweave_batch::Recipe;
-use skyweave_ledger::{Catalog, Nodes, Segment, State, Version};
+use skyweave_ledger::{Catalog, NodeId, Nodes, Segment, State, Version};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::StagingId;
 
@@ -27,6 +27,17 @@ const ORDERS_PER_STEP: u8 = 3;
 /// An embedded store is merged as it opens, once that would rid it of this many segments.
 const UNTIDY_SEGMENTS: usize = 256;
 
+/// A node with this many segments waiting spends more on naming and opening them than on merging.
+/// A whole night that is left unmerged gives a node of a small cluster about half as many.
+const MOST_WAITING: usize = 20_000;
+
+/// One round's rewrites.
+pub(in crate::steward) struct Rewrites {
+    pub(in crate::steward) all: Vec<Rewrite>,
+    /// The nodes on which merging has fallen far behind.
+    pub(in crate::steward) behind: Vec<NodeId>,
+}
+
 /// A recipe, and the nodes that are each to follow it.
 pub(in crate::steward) struct Rewrite {
     pub(in crate::steward) owner: Version,
@@ -45,8 +56,8 @@ pub(in crate::steward) struct Scope {
     pub(in crate::steward) per_node: usize,
 }
 
-/// One round's rewrites, whose new segments are numbered in `staging`.
-pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId) -> Vec<Rewrite> {
+/// What to rewrite now. The new segments are numbered in `staging`.
+pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId) -> Rewrites {
     let state = &scene.state;
     let mut candidates = Vec::new();
     for (catalog, of_cell) in by_cell(state) {
@@ -62,16 +73,22 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
         }
     }
     candidates.sort_by_key(|(_, _, old)| std::cmp::Reverse(old.len()));
+    let behind = behind(state, candidates.iter().map(|(_, _, old)| &old[..]));
 
     let mut shares = vec![(0, 0); state.members.iter().len()];
     let (mut rewrites, mut numbers) = (Vec::new(), 0..);
     for (is_division, catalog, old) in candidates {
-        let Some(nodes) = nodes_for(scene, &old) else { continue };
-        let is_full =
-            |&(count, bytes): &(usize, u64)| count >= scope.per_node || bytes >= BYTES_PER_NODE;
-        if nodes.iter().any(|node| is_full(&shares[node.0 as usize])) {
+        let is_full = |node: &NodeId| {
+            let (count, bytes) = shares[node.0 as usize];
+            count >= scope.per_node || bytes >= BYTES_PER_NODE
+        };
+        // In a backlog this rules out nearly all, without a look at each segment.
+        if state.placement.nodes(old[0].cell).is_some_and(|own| own.iter().any(is_full)) {
             continue;
         }
+        let Some(nodes) = nodes_for(scene, &old).filter(|of| !of.iter().any(is_full)) else {
+            continue;
+        };
         let bytes: u64 = old.iter().map(|segment| segment.bytes).sum();
         for node in &nodes {
             let share = &mut shares[node.0 as usize];
@@ -97,7 +114,18 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
             break;
         }
     }
-    rewrites
+    Rewrites { all: rewrites, behind }
+}
+
+/// The nodes that have too many of the segments that are `waiting` to be rewritten together.
+fn behind<'a>(state: &State, waiting: impl Iterator<Item = &'a [&'a Segment]>) -> Vec<NodeId> {
+    let mut counts = vec![0; state.members.iter().len()];
+    for old in waiting {
+        let nodes = state.members.having(&old[0].holders);
+        nodes.iter().for_each(|node| counts[node.0 as usize] += old.len());
+    }
+    let nodes = state.members.iter().map(|(node, _)| node);
+    nodes.filter(|node| counts[node.0 as usize] >= MOST_WAITING).collect()
 }
 
 /// Whether a store has enough to merge or to free to be worth a pause.

@@ -3,7 +3,8 @@
 //! One comparison covers a lost disk, a stand-in, a drain and a move alike: where a segment should
 //! be, against where it is.
 
-use skyweave_ledger::{Holders, NodeId, Nodes, Placement, Segment, Version};
+use skyweave_ledger::{Holder, Holders, NodeId, Nodes, Placement, Segment, Status, Version};
+use skyweave_sky::Cell;
 
 use super::Scene;
 
@@ -13,6 +14,9 @@ const HASTE: u32 = 4;
 /// About what one node can fetch in a round. Each segment costs a file and a sync besides.
 const BYTES_PER_ROUND: u64 = 128 << 20;
 const BYTES_PER_SEGMENT: u64 = 32 << 10;
+
+/// More than the ledger is told of in a round. Planning for the rest would only delay these.
+const MOST_MENDS: usize = 65_536;
 
 /// What one segment needs.
 pub(in crate::steward) struct Mend {
@@ -29,13 +33,42 @@ pub(in crate::steward) struct Mend {
     pub(in crate::steward) spare: Holders,
 }
 
-/// Every segment that needs something, those with fewest copies first.
-pub(in crate::steward) fn repair(scene: &Scene) -> Vec<Mend> {
-    let segments = scene.state.catalogs.segments();
-    let mut mends: Vec<_> = segments.filter_map(|(owner, of)| mend(scene, owner, of)).collect();
-    mends.sort_by_key(|mend| (!mend.is_endangered, mend.segment.holders.len()));
+/// The segments that need something, those with fewest copies first. Otherwise those of a staging
+/// come together, for then they share a file and a sync.
+pub(in crate::steward) fn repair<'a>(scene: &'a Scene) -> Vec<Mend> {
+    let mut last = None;
+    let segments = scene.state.catalogs.segments().filter(|(_, segment)| {
+        // Nearly all are where they should be, and those of one cell come together.
+        last.take_if(|(cell, _)| *cell != segment.cell);
+        let (_, proper) =
+            last.get_or_insert_with(|| (segment.cell, proper_holders(scene, segment.cell)));
+        let is_held = |holder: &Holder| {
+            segment.holders.contains(holder)
+                && !scene.census.of(holder.node).lacking.contains(&segment.id)
+        };
+        proper.len() != segment.holders.len() || !proper.iter().all(is_held)
+    });
+    let members = &scene.state.members;
+    let ranked = |(owner, segment): (Version, &'a Segment)| {
+        let sources = scene.census.sources(members, segment);
+        ((members.is_safe(&sources), sources.len() as u8, segment.id), owner, segment)
+    };
+    let mut amiss: Vec<_> = segments.map(ranked).collect();
+    amiss.sort_unstable_by_key(|(rank, ..)| *rank);
+    let mends = amiss.into_iter().filter_map(|(_, owner, of)| mend(scene, owner, of));
+    let mut mends: Vec<_> = mends.take(MOST_MENDS).collect();
+    mends.sort_by_key(|mend| !mend.is_endangered);
     spread(scene, &mut mends);
     mends
+}
+
+/// The disks of the nodes of `cell`, if all of those serve and answer and are safe. Otherwise none.
+fn proper_holders(scene: &Scene, cell: Cell) -> Holders {
+    let members = &scene.state.members;
+    let is_well = |&node: &NodeId| scene.answers(node) && members.status(node) == Status::Serving;
+    let own = scene.state.placement.nodes(cell);
+    let own = own.filter(|own| own.iter().all(is_well) && members.is_safe(own));
+    own.into_iter().flatten().map(|&node| members.holder(node)).collect()
 }
 
 /// An empty disk would take all its copies through its one link, and they would be in danger for

@@ -1,0 +1,181 @@
+//! The sender's part of the direct route: it takes a visit's rows straight to their nodes.
+//!
+//! This is only ever a short cut. Nothing here commits, so whatever goes wrong, the same rows can
+//! still go through a gateway, which is also the one to say what is wrong with them.
+
+mod charts;
+mod cutting;
+mod delivering;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use futures::stream::{FuturesUnordered, TryStreamExt};
+use skyweave_cluster::{Peers, Workers};
+use skyweave_error::{Error, Result};
+use skyweave_protocol::{
+    Brief, Chart, Delivered, Handover, Hedge, Ingest, MOST_ROWS_OF_A_VISIT, Outline, Patience,
+    Receipt, Remainder, Route, Rows, Sealed, Stopwatch, Timings, Visit, Voucher,
+};
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+use self::charts::Charts;
+pub use self::charts::Reach;
+use self::cutting::Sorted;
+use self::delivering::Round;
+use crate::gateways::{GatewayPeer, Gateways};
+
+/// A chart is stale when a cell has split. It takes a crowd that needs many splits to try more often.
+const MOST_CUTTINGS: usize = 3;
+
+/// A route takes a round trip. A delivery takes two, and must outlast its node's own hedge.
+const LOWEST_BAR_OF_A_ROUTE: Duration = Duration::from_millis(30);
+const LOWEST_BAR_OF_A_DELIVERY: Duration = Duration::from_millis(60);
+
+/// The other way is slower, and for a large visit much slower, so a congested link is waited for.
+const GIVE_UP_AFTER: Duration = Duration::from_millis(600);
+
+/// Nodes that answer may still wait for ever on a stuck disk, and an order has few stand-ins. A
+/// gateway has more of them, so it is tried after this many times its own patience with a node.
+const MOST_SPELLS: u32 = 3;
+
+/// One connection's means of sending visits directly.
+pub struct Courier {
+    charts: Arc<Charts>,
+    workers: Workers,
+    least_rows: u64,
+    routing: Hedge,
+    delivering: Arc<Hedge>,
+}
+
+/// A visit that is on its nodes' disks and has been matched there, but is not committed.
+pub(crate) struct Staged {
+    brief: Sealed<Brief>,
+    vouchers: Vec<Sealed<Voucher>>,
+    /// For each voucher, the pairs that came with it.
+    matches: Vec<Vec<RecordBatch>>,
+    timings: Timings,
+}
+
+impl Courier {
+    /// Fewer rows than this cost a gateway less to relay than to plan a route for.
+    pub const LEAST_ROWS: u64 = 1000;
+
+    /// A courier for visits of at least `least_rows`.
+    pub fn new(reach: Reach, workers: Workers, least_rows: u64) -> Self {
+        let routing = Hedge::new(LOWEST_BAR_OF_A_ROUTE, GIVE_UP_AFTER);
+        let delivering = Arc::new(Hedge::new(LOWEST_BAR_OF_A_DELIVERY, GIVE_UP_AFTER));
+        Self { charts: Charts::new(reach), workers, least_rows, routing, delivering }
+    }
+
+    /// Gets ready for the visits of `catalog`, which the first of them would otherwise set off.
+    pub(crate) async fn learn(&self, catalog: &str, chart: Option<Chart>) -> Result<()> {
+        self.charts.learn(catalog, chart).await
+    }
+
+    /// Stages and matches a batch, unless it had better go through a gateway.
+    pub(crate) async fn stage(
+        &self,
+        gateways: &Gateways,
+        ingest: &Ingest,
+        rows: impl Fn() -> Rows,
+        row_count: u64,
+    ) -> Option<Staged> {
+        if ingest.part.is_some() || !(self.least_rows..=MOST_ROWS_OF_A_VISIT).contains(&row_count) {
+            return None;
+        }
+        let (chart, nodes) = self.charts.get(&ingest.catalog, || gateways.in_order().remove(0))?;
+        let staged = self.stage_by(chart, &nodes, gateways, ingest, rows(), row_count).await;
+        staged.unwrap_or_else(|error| {
+            // The catalog may have been dropped, and made anew with other columns.
+            if !error.may_pass() {
+                self.charts.forget(&ingest.catalog);
+            }
+            None
+        })
+    }
+
+    async fn stage_by(
+        &self,
+        mut chart: Arc<Chart>,
+        nodes: &Arc<Peers>,
+        gateways: &Gateways,
+        Ingest { catalog, key, matches, .. }: &Ingest,
+        rows: Rows,
+        row_count: u64,
+    ) -> Result<Option<Staged>> {
+        let mut stopwatch = Stopwatch::start();
+        let sorted = Sorted::new(rows, row_count as usize, &chart.layout, &self.workers).await?;
+        stopwatch.lap("sort");
+        let visit = Visit {
+            catalog: catalog.clone(),
+            created: chart.created,
+            key: key.clone(),
+            matches: matches.clone(),
+            fingerprint: sorted.fingerprint,
+        };
+        for _ in 0..MOST_CUTTINGS {
+            let cuts = sorted.cut(&chart.tiling, &self.workers).await?;
+            let sizes = cuts.cuts.iter().map(|cut| (cut.cell, cut.home_rows, cut.margin_rows));
+            let outline = Outline { visit: visit.clone(), cuts: sizes.collect() };
+            let route = |gateway: GatewayPeer| gateway.far.clone().route(outline.clone());
+            let Route { finer, orders } = self.routing.race(gateways.in_order(), 0, route).await?;
+            self.charts.refine(catalog, &mut chart, &finer);
+            let Some((brief, orders)) = orders else {
+                if finer.is_empty() { break } else { continue }
+            };
+            stopwatch.lap("route");
+            let bytes = cuts.cuts.iter().map(|cut| cut.bytes as u64).sum();
+            let at_most = MOST_SPELLS * Patience::SHORT.storing(bytes).at_most;
+            let (nodes, hedge, layout) =
+                (nodes.clone(), self.delivering.clone(), chart.layout.clone());
+            let round = Arc::new(Round { nodes, hedge, cuts, layout, brief: brief.clone() });
+            let start = |order| {
+                let delivered = AbortOnDropHandle::new(tokio::spawn(round.clone().deliver(order)));
+                async { delivered.await.map_err(Error::internal)? }
+            };
+            let delivered: FuturesUnordered<_> = orders.into_iter().map(start).collect();
+            let Ok(delivered) = timeout(at_most, delivered.try_collect()).await else { break };
+            stopwatch.lap("link");
+            return Ok(Some(Staged::new(brief, delivered?, stopwatch.stop())));
+        }
+        Ok(None)
+    }
+}
+
+impl Staged {
+    /// The time on the node of the order that ended last is set apart from the rest of the wait.
+    fn new(brief: Sealed<Brief>, delivered: Vec<Delivered>, mut timings: Timings) -> Self {
+        if let Some((on_node, (_, link))) = delivered.last().zip(timings.0.last_mut()) {
+            *link = link.saturating_sub(on_node.timings.0.iter().map(|(_, took)| took).sum());
+            timings.0.extend(on_node.timings.0.iter().cloned());
+        }
+        let (vouchers, matches) =
+            delivered.into_iter().filter_map(|of| Some((of.voucher?, of.matches))).unzip();
+        Self { brief, vouchers, matches, timings }
+    }
+
+    pub(crate) fn handover(&self, &Ingest { as_of, waited, .. }: &Ingest) -> Handover {
+        Handover { brief: self.brief.clone(), vouchers: self.vouchers.clone(), as_of, waited }
+    }
+
+    /// The whole receipt: what the gateway sent, and those of the nodes' pairs that still stand.
+    pub(crate) fn complete(
+        &self,
+        Remainder { mut receipt, standing }: Remainder,
+    ) -> Result<Receipt> {
+        let matched = self.brief.read()?.matched;
+        let matched = receipt.matches.iter_mut().zip(matched).filter(|(_, of)| of.is_some());
+        for (task, (matches, _)) in matched.enumerate() {
+            for (of_order, _) in self.matches.iter().zip(&standing).filter(|(_, stands)| **stands) {
+                let pairs =
+                    of_order.get(task).ok_or_else(|| Error::internal("pairs went astray"))?;
+                matches.batches.extend((pairs.num_rows() > 0).then(|| pairs.clone()));
+            }
+        }
+        receipt.timings.0.splice(..0, self.timings.0.iter().cloned());
+        Ok(receipt)
+    }
+}

@@ -1,0 +1,78 @@
+//! The direct route's second half: committing what the nodes vouch for, and completing its receipt.
+
+use std::sync::Arc;
+
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::{Entry, Segment, State, Target, Version};
+use skyweave_protocol::{Brief, Handover, Ingest, Remainder, Stopwatch, Visit, Voucher};
+use skyweave_sky::Cell;
+
+use super::Gateway;
+use super::commit::{Stored, commit_of};
+
+impl Gateway {
+    /// Whatever comes of this, nothing is discarded, for another gateway may commit the same vouchers.
+    pub(super) async fn take_over(self: &Arc<Self>, handover: Handover) -> Result<Remainder> {
+        let mut stopwatch = Stopwatch::start();
+        let direct = self.settings.direct.as_ref().ok_or_else(|| {
+            Error::Unavailable(
+                "this gateway takes only visits that it relays; send the rows".into(),
+            )
+        })?;
+        let brief = direct.seal.open(&handover.brief)?;
+        let vouchers = handover.vouchers.iter().map(|voucher| direct.seal.open(voucher));
+        let vouchers = vouchers.collect::<Result<Vec<_>>>()?;
+        let Visit { catalog, created, key, matches, fingerprint } = brief.visit.clone();
+        let Handover { as_of, waited, .. } = handover;
+        let ingest = Ingest { catalog, key, matches, part: None, as_of, waited };
+        let segments = all_segments(&brief, &vouchers)?;
+        let commit =
+            commit_of(&ingest, Target::Existing(created), fingerprint, brief.epoch, segments);
+        self.enrol().await?;
+        let (version, state) = self.roster.propose(&Entry::Commit(commit)).await?;
+        stopwatch.lap("commit");
+
+        let stands = |voucher: &Voucher| {
+            voucher.is_matched && is_undisturbed(&state, &brief, version, &voucher.segments)
+        };
+        let standing: Vec<_> = vouchers.iter().map(stands).collect();
+        let settled = vouchers.iter().zip(&standing).filter(|(_, stands)| **stands);
+        let mut settled: Vec<Cell> =
+            settled.flat_map(|(voucher, _)| &voucher.segments).map(|of| of.cell).collect();
+        settled.sort_unstable();
+        let of_match = |matched: &Option<_>| if matched.is_some() { &settled[..] } else { &[] };
+        let settled: Vec<_> = brief.matched.iter().map(of_match).collect();
+        let stored = Stored { state, version, rows: fingerprint.rows };
+        let receipt = self.conclude(&ingest, stored, &settled, stopwatch).await?;
+        metrics::counter!("skyweave_direct_visits_total").increment(1);
+        Ok(Remainder { receipt, standing })
+    }
+}
+
+/// The vouchers' segments, if they are the brief's, each of them once.
+fn all_segments(brief: &Brief, vouchers: &[Voucher]) -> Result<Vec<Segment>> {
+    let mut segments: Vec<_> = vouchers.iter().flat_map(|of| of.segments.clone()).collect();
+    segments.sort_unstable_by_key(|segment| segment.id);
+    let expected = (0..brief.segments).map(|number| brief.staging.segment(number));
+    if !segments.iter().map(|segment| segment.id).eq(expected) {
+        return Err(invalid!("the vouchers are not those of the visit; send one for each order"));
+    }
+    Ok(segments)
+}
+
+/// Whether the catalogs that the nodes matched have, at `version`, just what they had for the plan
+/// in the cells of `segments`. Margins commit with their rows, so no other cell can matter.
+fn is_undisturbed(state: &State, brief: &Brief, version: Version, segments: &[Segment]) -> bool {
+    let is_between = |other: Version| brief.planned < other && other <= version;
+    let matches = brief.visit.matches.iter().zip(&brief.matched);
+    let mut names = matches.filter(|(_, matched)| matched.is_some()).map(|((name, _), _)| name);
+    let is_same = |name: &String| {
+        let Ok(right) = state.catalogs.at(name, version) else { return false };
+        let mut near = segments.iter().flat_map(|of| right.segments.overlapping(of.cell));
+        right.created <= brief.planned
+            && !right.retracted.values().any(|&retraction| is_between(retraction))
+            && near.all(|of| of.versions.newest <= brief.planned || of.versions.oldest > version)
+    };
+    // A catalog forgets the segments that only expired versions had.
+    brief.planned < version && state.calendar.horizon <= version && names.all(is_same)
+}

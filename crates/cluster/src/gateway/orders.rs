@@ -1,0 +1,216 @@
+//! The direct route's first half: deciding where each cell of a visit goes, without seeing a row.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use skyweave_error::{Result, invalid};
+use skyweave_ledger::{Catalog, Members, NodeId, Nodes, Segment, Snapshot, State};
+use skyweave_protocol::{
+    Access, Brief, Chart, MOST_ROWS_OF_A_VISIT, Order, Outline, Patience, Route, Seal, Stop, Visit,
+};
+use skyweave_query::Plan;
+use skyweave_sky::{Cell, Radius, Tiling, TilingPolicy};
+use skyweave_store::StagingId;
+
+use super::Gateway;
+use super::copies::first_choice;
+use super::ingest::check_batch;
+use super::stand_ins::StandIns;
+
+/// Each order costs three nodes a file and a sync, where a gateway writes one for each node. So a
+/// visit that has more orders than there are nodes must have this many rows for each.
+const LEAST_ROWS_PER_ORDER: u64 = 250;
+
+/// A route is planned among the visits, so it must be quick. No telescope's field has so many cells.
+const MOST_CUTS: usize = 10_000;
+
+/// A visit's segments, by their cells' own nodes and the stops that they are to go to.
+type Groups<'a> = BTreeMap<(&'a Nodes, Nodes), Vec<Segment>>;
+
+/// What a gateway needs to let visits go straight to the nodes.
+#[derive(Clone, Debug)]
+pub struct DirectRoute {
+    /// The seal that the nodes have too.
+    pub seal: Seal,
+    /// The authority of the nodes' certificates.
+    pub authority_pem: Vec<u8>,
+}
+
+impl Gateway {
+    pub(super) async fn draw_chart(&self, catalog: &str) -> Result<Option<Chart>> {
+        let Some(DirectRoute { seal, authority_pem }) = &self.settings.direct else {
+            return Ok(None);
+        };
+        let state = self.latest().await?;
+        let Catalog { created, layout, .. } = state.catalogs.at(catalog, state.version())?.clone();
+        layout.check_has_positions(catalog)?;
+        let address = |node| state.members.get(node).address.clone();
+        let nodes = state.members.serving().map(address).collect();
+        let access = Access { authority_pem: authority_pem.clone(), pass: seal.pass() };
+        Ok(Some(Chart { created, layout, tiling: state.tiling, nodes, access }))
+    }
+
+    /// A stale state will do: the commit checks the copies again, and what the rows were matched with.
+    pub(super) async fn plan_route(self: &Arc<Self>, outline: Outline) -> Result<Route> {
+        check(&outline)?;
+        let Some(DirectRoute { seal, .. }) = self.settings.direct.clone() else {
+            return Ok(Route::default());
+        };
+        self.enrol().await?;
+        let (gateway, state) = (self.clone(), self.roster.recent().await?);
+        self.workers.lane(true).compute(move || gateway.route_in(&state, outline, &seal)).await
+    }
+
+    fn route_in(&self, state: &State, outline: Outline, seal: &Seal) -> Result<Route> {
+        let Outline { visit, cuts } = outline;
+        let catalog = state.catalogs.at(&visit.catalog, state.version())?;
+        catalog.check_has_positions()?;
+        if catalog.created != visit.created {
+            return Err(invalid!("the chart is of a catalog that has been dropped; get another"));
+        }
+        let policy = self.tiling_policy(state);
+        if cuts.len() > MOST_CUTS
+            || visit.fingerprint.rows > MOST_ROWS_OF_A_VISIT
+            || cuts.iter().any(|&(cell, ..)| cell.order() > policy.deepest_order())
+        {
+            return Ok(Route::default());
+        }
+        if is_too_fine(state, &policy, &cuts) {
+            return Err(invalid!("the chart is finer than its rows call for; get another"));
+        }
+        let finer = cuts.iter().flat_map(|&(cell, rows, _)| finer(state, &policy, cell, rows));
+        let finer = finer.collect();
+
+        let (members, staging) = (&state.members, StagingId::fresh());
+        let is_suspect = |node| self.is_suspect(members, node, Patience::BRIEF);
+        let Some(groups) = group(state, &policy, &cuts, staging, is_suspect) else {
+            return Ok(Route { finer, orders: None });
+        };
+        let is_scattered = groups.len() > members.iter().len()
+            && visit.fingerprint.rows < LEAST_ROWS_PER_ORDER * groups.len() as u64;
+        if is_scattered
+            || catalog.batches.contains_key(&visit.key)
+            || !groups.keys().all(|(_, nodes)| members.is_safe(nodes))
+        {
+            return Ok(Route::default());
+        }
+
+        let rights = matched_on_nodes(state, &visit)?;
+        let brief = Brief {
+            visit,
+            staging,
+            epoch: state.calendar.now,
+            segments: cuts.len() as u32,
+            layout: catalog.layout.clone(),
+            planned: state.version(),
+            matched: rights.iter().map(|right| Some((*right)?.layout.clone())).collect(),
+        };
+        let mut tiling = state.tiling.clone();
+        cuts.iter().for_each(|&(cell, ..)| tiling.refine_to(cell));
+        let orders = orders(&brief, groups, rights, &tiling, members, is_suspect)?;
+        let orders = orders.map(|order| seal.close(&order)).collect::<Result<_>>()?;
+        Ok(Route { finer, orders: Some((seal.close(&brief)?, orders)) })
+    }
+}
+
+/// None if a cell is too full for one segment, or has no nodes yet.
+fn group<'a>(
+    state: &'a State,
+    policy: &TilingPolicy,
+    cuts: &[(Cell, u32, u32)],
+    staging: StagingId,
+    is_suspect: impl Fn(NodeId) -> bool + Copy,
+) -> Option<Groups<'a>> {
+    let mut groups = Groups::new();
+    for (number, &(cell, home_rows, margin_rows)) in (0..).zip(cuts) {
+        let fits = u64::from(home_rows) + u64::from(margin_rows) <= policy.rows_per_cell;
+        let own = state.placement.nodes(cell).filter(|_| fits)?;
+        let (id, (versions, bytes, holders)) = (staging.segment(number), Default::default());
+        let segment = Segment { id, cell, versions, home_rows, margin_rows, bytes, holders };
+        let stops = first_choice(cell, own, &state.members, is_suspect);
+        groups.entry((own, stops)).or_default().push(segment);
+    }
+    Some(groups)
+}
+
+/// For each of a visit's matches, its catalog if the nodes can find the pairs. Those with the
+/// visit's own catalog depend on its version, and those beyond the margin on other nodes.
+fn matched_on_nodes<'a>(state: &'a State, visit: &Visit) -> Result<Vec<Option<&'a Catalog>>> {
+    let right = |(name, radius): &(String, Radius)| {
+        let right = state.catalogs.at(name, state.version())?;
+        right.check_has_positions()?;
+        let is_local = *name != visit.catalog && radius.angle() <= right.layout.margin.angle();
+        Ok(is_local.then_some(right))
+    };
+    visit.matches.iter().map(right).collect()
+}
+
+/// An order for each group, with the units that match its segments with `rights`.
+fn orders(
+    brief: &Brief,
+    groups: Groups<'_>,
+    rights: Vec<Option<&Catalog>>,
+    tiling: &Tiling,
+    members: &Members,
+    is_suspect: impl Fn(NodeId) -> bool + Copy,
+) -> Result<impl Iterator<Item = Order>> {
+    let segments = groups.values().flatten().cloned().collect();
+    let left = Snapshot { segments, ..Snapshot::default() };
+    let plan = |(task, right): (Option<_>, Option<&Catalog>)| {
+        let sources = vec![left.clone(), right?.at(brief.planned)];
+        Some(Plan { task: Arc::new(task?), tiling: tiling.clone(), sources })
+    };
+    let plans: Vec<_> = brief.tasks()?.into_iter().zip(rights).map(plan).collect();
+
+    let order = move |((own, nodes), segments): ((&Nodes, Nodes), Vec<Segment>)| {
+        let stop = |&node: &NodeId| {
+            let (member, holder) = (members.get(node), members.holder(node));
+            let (address, is_own) = (member.address.clone(), own.contains(&node));
+            Stop { address, disk: member.disk, holder, is_own }
+        };
+        let cells: Vec<_> = segments.iter().flat_map(|of| tiling.cells_in(of.cell)).collect();
+        let units = |plan: &Option<Plan>| {
+            plan.iter().flat_map(|plan| cells.iter().flat_map(|&of| plan.units(of))).collect()
+        };
+        let StandIns { spares, rack_mates } =
+            StandIns::choose(segments[0].cell, &nodes, members, is_suspect);
+        let rack_mates = rack_mates.iter().map(|mate| mate.as_ref().map(stop)).collect();
+        let [stops, spares] = [nodes, spares].map(|nodes| nodes.iter().map(stop).collect());
+        let units = plans.iter().map(units).collect();
+        Order { staging: brief.staging, segments, stops, spares, rack_mates, units }
+    };
+    Ok(groups.into_iter().map(order))
+}
+
+/// The cells that a sender should cut by, in place of `cell`, which is getting `new_rows`.
+fn finer(state: &State, policy: &TilingPolicy, cell: Cell, new_rows: u32) -> Vec<Cell> {
+    if state.tiling.is_split(cell) {
+        return state.tiling.cells_in(cell).collect();
+    }
+    let splits =
+        new_rows > 0 && policy.splits(cell, || u64::from(new_rows) + state.estimate_rows(cell));
+    cell.children().take(splits.into()).collect()
+}
+
+/// Whether committing `cuts` would split a cell that is not even half full. A split is for ever.
+fn is_too_fine(state: &State, policy: &TilingPolicy, cuts: &[(Cell, u32, u32)]) -> bool {
+    let mut new_rows: BTreeMap<Cell, u64> = BTreeMap::new();
+    for &(cell, home_rows, _) in cuts {
+        for whole in cell.ancestors().rev().take_while(|&of| !state.tiling.is_split(of)) {
+            *new_rows.entry(whole).or_default() += u64::from(home_rows);
+        }
+    }
+    let may_split = |(cell, rows)| policy.splits(cell, || 2 * (rows + state.estimate_rows(cell)));
+    !new_rows.into_iter().all(may_split)
+}
+
+fn check(Outline { visit, cuts }: &Outline) -> Result<()> {
+    check_batch(&visit.catalog, &visit.key, &visit.matches)?;
+    let home_rows: u64 = cuts.iter().map(|&(_, rows, _)| u64::from(rows)).sum();
+    let are_apart = cuts.windows(2).all(|pair| pair[0].0.keys().end <= pair[1].0.keys().start);
+    let have_rows = cuts.iter().all(|&(_, home, margin)| home > 0 || margin > 0);
+    if !(are_apart && have_rows) || home_rows != visit.fingerprint.rows {
+        return Err(invalid!("the outline's cells do not tally with its rows; cut it again"));
+    }
+    Ok(())
+}

@@ -1,0 +1,46 @@
+//! Telling the ledger how long senders waited, many at a time and off their path.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use skyweave_ledger::{Entry, Tonight, Version};
+use skyweave_protocol::Receipt;
+use tokio::time::Instant;
+
+use super::Gateway;
+
+const REPORT_EVERY: Duration = Duration::from_secs(2);
+
+/// The waits that this gateway has seen, and the ledger has not.
+#[derive(Default)]
+pub(super) struct Waits(Mutex<Vec<(Version, Duration)>>);
+
+impl Waits {
+    /// Gives what to call with the receipt of a batch that arrives now, having `waited` before.
+    pub(super) fn time(&self, waited: Duration) -> impl FnOnce(&Receipt) {
+        let arrived = Instant::now();
+        move |receipt| self.note(receipt.version, waited.saturating_add(arrived.elapsed()))
+    }
+
+    fn note(&self, version: Version, wait: Duration) {
+        let mut waits = self.0.lock();
+        if waits.len() < Tonight::MOST_ARRIVALS {
+            waits.push((version, wait));
+        }
+    }
+}
+
+impl Gateway {
+    /// Reports its batches' waits for every gateway's [`Tonight`], while the process lives.
+    pub async fn report_waits(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(REPORT_EVERY).await;
+            let waits = std::mem::take(&mut *self.waits.0.lock());
+            if !waits.is_empty() && self.roster.record(&Entry::Waits(waits.clone())).await.is_err()
+            {
+                waits.into_iter().for_each(|(version, wait)| self.waits.note(version, wait));
+            }
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Taking a visit's rows straight from its sender: passing them on, storing them and matching
+//! them, all at once.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
+use futures::future::{FutureExt, try_join_all};
+use parking_lot::Mutex;
+use skyweave_batch::with_keys;
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::{Holders, Segment};
+use skyweave_protocol::{
+    Brief, Delivered, Delivery, Hedge, Order, Patience, Stage, Stop, Stopwatch, User, Voucher,
+};
+use skyweave_store::{SegmentId, batch_bytes};
+
+use super::StorageNode;
+use crate::peers::NodePeer;
+use crate::shelf::{Fetched, Shelf};
+
+/// A copy takes a round trip and two syncs, about 10 ms. A gateway takes over from silent nodes.
+pub(super) const fn hedge() -> Hedge {
+    Hedge::new(Duration::from_millis(30), Patience::BRIEF.silence)
+}
+
+impl StorageNode {
+    pub(super) async fn take_delivery(&self, delivery: Delivery) -> Result<Delivered> {
+        let stopwatch = Mutex::new(Stopwatch::start());
+        let seal = self.seal.as_ref().ok_or_else(|| invalid!("this node takes no deliveries"))?;
+        let (brief, order) = (seal.open(&delivery.brief)?, seal.open(&delivery.order)?);
+        if order.staging != brief.staging || order.segments.len() != delivery.rows.len() {
+            return Err(invalid!("a delivery is not as its order says; cut the visit again"));
+        }
+        if brief.epoch.0 < self.fence.load(Relaxed) {
+            return Err(Error::Unavailable("the order has expired; get another".into()));
+        }
+        let disk = delivery.disk;
+        self.check_disk(disk)?;
+        let stand_ins = order.stand_ins().filter(|_| !delivery.is_first);
+        let here = order.stops.iter().chain(stand_ins).find(|stop| stop.disk == disk);
+        let here = here.ok_or_else(|| self.other_disk())?;
+        let _room = self.admit(&delivery).await?;
+
+        let lap = |phase| stopwatch.lock().lap(phase);
+        let restored = self.restore_keys(&brief, &order, &delivery).inspect(|_| lap("keys"));
+        let store = |rows: &[RecordBatch]| {
+            let (epoch, staging) = (brief.epoch, brief.staging);
+            let segments = order.segments.iter().map(|of| of.id.number).zip(rows.to_vec());
+            self.stage_once(Stage { disk, epoch, staging, segments: segments.collect() })
+        };
+        if !delivery.is_first {
+            return store(&restored.await?).await.map(|()| Delivered::default());
+        }
+        let done_here = async {
+            let rows = restored.await?;
+            let (stored, matches) = tokio::join!(
+                store(&rows).inspect(|_| lap("store")),
+                self.match_order(&brief, &order, &rows).inspect(|_| lap("join")),
+            );
+            stored.map(|()| (rows, matches))
+        };
+        let passed_on = self.pass_on(&delivery, &order, here).inspect(|_| lap("copy")).map(Ok);
+        let (holders, (rows, matches)) = tokio::try_join!(passed_on, done_here)?;
+        let holders = match holders {
+            Ok(holders) => holders,
+            Err(error) => {
+                tracing::warn!(%error, "cannot pass a delivery on");
+                return Ok(Delivered::default());
+            }
+        };
+        let held = |(segment, rows): (&Segment, &RecordBatch)| Segment {
+            bytes: batch_bytes(rows) as u64,
+            holders: holders.clone(),
+            ..segment.clone()
+        };
+        let segments = order.segments.iter().zip(&rows).map(held).collect();
+        let voucher = seal.close(&Voucher { segments, is_matched: matches.is_some() })?;
+        let mut timings = stopwatch.into_inner().finish("skyweave_delivery_seconds");
+        timings.0.sort_by_key(|(phase, _)| {
+            ["keys", "store", "join", "copy"].iter().position(|of| of == phase)
+        });
+        Ok(Delivered { voucher: Some(voucher), matches: matches.unwrap_or_default(), timings })
+    }
+
+    async fn restore_keys(
+        &self,
+        brief: &Brief,
+        order: &Order,
+        delivery: &Delivery,
+    ) -> Result<Vec<RecordBatch>> {
+        let layout = brief.layout.clone();
+        let segments = delivery.rows.clone().into_iter().zip(order.segments.clone());
+        let restore = move |(rows, segment)| with_keys(&rows, &layout, &segment);
+        self.workers.lane(true).compute(move || segments.map(restore).collect()).await
+    }
+
+    /// Has each of the other stops store the rows, or else a spare, or else its rack mate.
+    /// Gives all the holders.
+    async fn pass_on(&self, delivery: &Delivery, order: &Order, here: &Stop) -> Result<Holders> {
+        let taken = &Mutex::new(Vec::new());
+        let fill = |(seat, (number, stop)): (usize, (usize, &Stop))| {
+            // Each seat begins with another spare, so that two that fail seldom take the same one.
+            let spares = order.spares.iter().cycle().skip(seat).take(order.spares.len());
+            let rack_mate = order.rack_mates.get(number).into_iter().flatten();
+            let mut candidates: Vec<Stop> =
+                [stop].into_iter().chain(spares).chain(rack_mate).cloned().collect();
+            candidates.sort_by_key(|of| delivery.slow.contains(&of.disk));
+            async move {
+                loop {
+                    let Stop { holder, is_own, .. } =
+                        *self.copy_to_any(&candidates, delivery).await?;
+                    let mut taken = taken.lock();
+                    if !taken.contains(&holder) {
+                        taken.push(holder);
+                        metrics::counter!("skyweave_stand_ins_total").increment((!is_own).into());
+                        return Ok::<_, Error>(holder);
+                    }
+                    candidates.retain(|of| !taken.contains(&of.holder));
+                }
+            }
+        };
+        let others = order.stops.iter().enumerate().filter(|(_, stop)| stop.disk != here.disk);
+        let seats: Vec<_> = others.enumerate().map(fill).collect();
+        Ok([here.holder].into_iter().chain(try_join_all(seats).await?).collect())
+    }
+
+    /// The first of `candidates` to store the rows. Each is asked once those before it are slow.
+    async fn copy_to_any<'a>(
+        &self,
+        candidates: &'a [Stop],
+        delivery: &Delivery,
+    ) -> Result<&'a Stop> {
+        let reach = |stop: &Stop| self.fetcher.peers.get(&stop.address);
+        let peers = candidates.iter().map(reach).collect::<Result<Vec<_>>>()?;
+        let copy = |peer: NodePeer| async move {
+            let stop = Stop::at(candidates, &peer)?;
+            let copy = Delivery { disk: stop.disk, is_first: false, ..delivery.clone() };
+            peer.far.deliver(copy).await.map(|_| stop)
+        };
+        self.passing_on.race(peers, delivery.rows.iter().map(batch_bytes).sum(), copy).await
+    }
+
+    /// All the pairs of each task, unless a segment is not here or they are too many for a piece.
+    /// A gateway can then find them as it would any others.
+    async fn match_order(
+        &self,
+        brief: &Brief,
+        order: &Order,
+        rows: &[RecordBatch],
+    ) -> Option<Vec<RecordBatch>> {
+        let carried: HashMap<SegmentId, _> =
+            order.segments.iter().map(|segment| segment.id).zip(rows.to_vec()).collect();
+        let mut matches = Vec::new();
+        for (task, units) in brief.tasks().ok()?.into_iter().zip(&order.units) {
+            let Some(task) = task.map(Arc::new) else { continue };
+            metrics::counter!("skyweave_units_total").increment(units.len() as u64);
+            self.traffic.count(&task, units, &User::default());
+            let shelf = Shelf::new(Some(self.store.clone()), carried.clone(), Fetched::new());
+            let piece = shelf.answer(self.workers.lane(true), task.clone(), units.clone()).await;
+            let piece = piece.ok().filter(|piece| piece.rest.is_empty())?;
+            matches.push(concat_batches(task.schema(), &piece.batches).ok()?);
+        }
+        Some(matches)
+    }
+}

@@ -1,0 +1,68 @@
+//! Answering the greetings that every gateway sends about once a second.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use skyweave_error::Result;
+use skyweave_ledger::Position;
+use skyweave_protocol::{Greeting, Hello};
+use skyweave_store::Usage;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+use super::StorageNode;
+
+/// Measuring goes through all the packs, and only the console shows what a greeting says of them.
+const USAGE_LASTS: Duration = Duration::from_secs(5);
+
+/// The usage that was last measured, and when. Its lock lets one greeting at a time use the disk.
+#[derive(Default)]
+pub(super) struct Greetings(Arc<Mutex<Option<(Usage, Instant)>>>);
+
+impl StorageNode {
+    /// A greeting must not wait behind writes, for a node that is only busy has not failed.
+    pub(super) async fn answer_greeting(&self, hello: Hello) -> Result<Greeting> {
+        let (name, rack, incarnation) = (self.name.clone(), self.rack.clone(), self.incarnation);
+        let mut measured = self.greetings.0.clone().lock_owned().await;
+        let (store, now) = (self.store.clone(), Instant::now());
+        let greet = move || {
+            store.claim(hello.cluster, &name)?;
+            store.note_position(hello.position.0);
+            let highest_position = Position(store.highest_position());
+            measured.take_if(|(_, at)| now - *at >= USAGE_LASTS);
+            let (usage, _) = *measured.get_or_insert_with(|| (store.usage(), now));
+            Ok(Greeting { name, rack, disk: store.disk(), incarnation, highest_position, usage })
+        };
+        let greeting = self.workers.blocking(greet).await?;
+        self.fence.fetch_max(hello.fence.0, Relaxed);
+        Ok(greeting)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skyweave_protocol::Connect;
+    use skyweave_store::memory::Memory;
+    use skyweave_store::{ClusterId, Scratch, Store};
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::Workers;
+
+    #[tokio::test(start_paused = true)]
+    async fn greetings_share_one_measurement_of_the_disk_until_it_is_old() {
+        let (disk, nobody): (_, Connect) = (Memory::default(), Arc::new(|_| unreachable!()));
+        let (store, spill) = (Store::on(Arc::new(disk.clone())).unwrap(), Scratch::in_memory());
+        let node = StorageNode::new("a", "1", store.into(), spill, Workers::inline(), nobody, None);
+        let (position, fence) = Default::default();
+        let hello = Hello { cluster: ClusterId::fresh(), position, fence };
+        let free_bytes = async || node.answer_greeting(hello).await.unwrap().usage.free_bytes;
+        let before = free_bytes().await;
+        disk.state().total_bytes = 1 << 50;
+        for is_old in [false, true] {
+            sleep(USAGE_LASTS / 2).await;
+            assert_eq!(free_bytes().await > before, is_old);
+        }
+    }
+}

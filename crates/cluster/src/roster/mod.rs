@@ -1,0 +1,273 @@
+//! A process's view of its cluster: the ledger, and which nodes answer as whom.
+
+mod rounds;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::TryFutureExt;
+use parking_lot::Mutex;
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::{Entry, Ledger, Member, Members, NodeId, Position, State, Status, Version};
+use skyweave_protocol::{Connect, Greeting, Hello, Priority};
+use skyweave_store::ClusterId;
+use tokio::time::{Instant, sleep};
+
+pub(crate) use self::rounds::ROUND;
+use crate::leases::{Lease, Leases};
+use crate::peers::{NodePeer, Peers};
+use crate::stagger::staggered;
+use crate::workers::start_at;
+
+const FOLLOW_EVERY: Duration = Duration::from_millis(500);
+
+/// A process that no node has answered for this long asks them again before it trusts the ledger,
+/// which may have been replaced by an old copy meanwhile. Replacing it takes longer than this.
+const IN_TOUCH_FOR: Duration = Duration::from_secs(10);
+
+/// What came of the last greeting to an address.
+#[derive(Clone)]
+pub(crate) struct Sighting {
+    pub(crate) answer: Result<Greeting>,
+    /// When it last began to answer, or ceased to.
+    pub(crate) since: Instant,
+    began: Instant,
+}
+
+/// The last sighting at each address.
+pub(crate) type Sightings = BTreeMap<String, Sighting>;
+
+pub(crate) struct Roster {
+    pub(crate) ledger: Arc<Ledger>,
+    peers: Peers,
+    /// The nodes to enter in the ledger when they first answer.
+    founders: Vec<String>,
+    leases: Leases,
+    sightings: Mutex<Sightings>,
+    /// The highest position that any node has been told of.
+    highest_position: Mutex<Position>,
+    last_followed: Mutex<Option<Instant>>,
+    /// When the last greeting began that a node answered.
+    last_answered: Mutex<Option<Instant>>,
+    /// When the last roll began that was called for being out of touch.
+    last_return: tokio::sync::Mutex<Option<Instant>>,
+}
+
+impl Roster {
+    pub(crate) fn new(ledger: Ledger, connect: Connect, founders: Vec<String>) -> Self {
+        let (leases, sightings, highest_position, last_followed) = Default::default();
+        let (peers, (last_answered, last_return)) = (Peers::new(connect), Default::default());
+        Self {
+            ledger: Arc::new(ledger),
+            peers,
+            founders,
+            leases,
+            sightings,
+            highest_position,
+            last_followed,
+            last_answered,
+            last_return,
+        }
+    }
+
+    pub(crate) fn peer(&self, members: &Members, node: NodeId) -> Result<NodePeer> {
+        self.peers.get(&members.get(node).address)
+    }
+
+    /// Keeps whatever `state` names, and whatever is written from now on, until it is dropped.
+    pub(crate) fn lease(&self, state: &State) -> Lease {
+        self.leases.take(state.calendar.now)
+    }
+
+    pub(crate) fn sightings(&self) -> Sightings {
+        self.sightings.lock().clone()
+    }
+
+    /// A state that has everything acknowledged before now, unless the ledger has lost some of it.
+    pub(crate) async fn latest(&self) -> Result<State> {
+        if self.is_out_of_touch() {
+            self.get_in_touch().await?;
+        }
+        let highest_position = *self.highest_position.lock();
+        let state = self.with_ledger(|ledger| async move { ledger.latest().await }).await?;
+        if state.position < highest_position {
+            return Err(Error::Unavailable(format!(
+                "the ledger ends at position {}, but a node has seen {highest_position}; restore the ledger's newest copy",
+                state.position
+            )));
+        }
+        Ok(state)
+    }
+
+    pub(crate) fn is_out_of_touch(&self) -> bool {
+        self.last_answered.lock().is_none_or(|at| at.elapsed() > IN_TOUCH_FOR)
+    }
+
+    /// Greets the nodes once the ledger has answered, and so once the network is back.
+    async fn get_in_touch(&self) -> Result<()> {
+        let (state, reached) = (self.ledger.latest().await?, Instant::now());
+        let mut last_return = self.last_return.lock().await;
+        if let Some(cluster) = state.cluster
+            && self.is_out_of_touch()
+            && last_return.is_none_or(|began| began < reached)
+        {
+            let began = Instant::now();
+            self.greet_all(cluster, &state, None).await;
+            *last_return = Some(began);
+        }
+        Ok(())
+    }
+
+    /// A state that is a second or so old at most, for work that the ledger will check anyway.
+    pub(crate) async fn recent(&self) -> Result<State> {
+        let known = self.ledger.known();
+        let is_fresh = self.last_followed.lock().is_some_and(|at| at.elapsed() < 3 * FOLLOW_EVERY);
+        if is_fresh && known.position >= *self.highest_position.lock() {
+            return Ok(known);
+        }
+        self.latest().await
+    }
+
+    /// Appends an entry, unless the ledger has lost some. One more would hide that for good, for it
+    /// could land beyond all that the nodes have seen.
+    pub(crate) async fn propose(&self, entry: &Entry) -> Result<(Version, State)> {
+        if self.is_out_of_touch() || self.ledger.known().position < *self.highest_position.lock() {
+            self.latest().await?;
+        }
+        let entry = entry.clone();
+        self.with_ledger(|ledger| async move { ledger.propose(&entry).await }).await
+    }
+
+    /// Calls to the ledger wait for one another, so one on a low thread would hold up visits.
+    async fn with_ledger<T: Send + 'static, Call: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        call: impl FnOnce(Arc<Ledger>) -> Call,
+    ) -> Result<T> {
+        let call = call(self.ledger.clone());
+        match Priority::current() {
+            Priority::High => call.await,
+            Priority::Low => start_at(Priority::High, call).await,
+        }
+    }
+
+    /// Appends an entry that does no harm twice, so that a doubt about it is only a failure.
+    pub(crate) async fn record(&self, entry: &Entry) -> Result<State> {
+        match self.propose(entry).await {
+            Ok((_, state)) => Ok(state),
+            Err(Error::OutcomeUnknown(problem)) => Err(Error::Unavailable(problem)),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Keeps up with the ledger, and renews this process's leases.
+    pub(crate) async fn follow(&self) {
+        loop {
+            let followed = async {
+                let state = self.latest().await?;
+                *self.last_followed.lock() = Some(Instant::now());
+                if let Some(since) = self.leases.oldest().filter(|&of| state.calendar.is_due(of)) {
+                    self.record(&Entry::Hold(since)).await?;
+                }
+                Ok::<_, Error>(())
+            };
+            if let Err(error) = followed.await {
+                tracing::warn!(%error, "cannot follow the ledger");
+            }
+            sleep(FOLLOW_EVERY).await;
+        }
+    }
+
+    /// Greets every node, and records whichever are new, have moved, or have another disk.
+    pub(crate) async fn call_roll(&self) -> Result<State> {
+        self.call_roll_with(None).await
+    }
+
+    /// The same, with one more address.
+    pub(crate) async fn call_roll_with(&self, newcomer: Option<&String>) -> Result<State> {
+        let (cluster, state) = self.found().await?;
+        let mut answering = self.greet_all(cluster, &state, newcomer).await;
+        let mut names = BTreeSet::new();
+        if let Some(twice) = answering.iter().find(|member| !names.insert(&member.name)) {
+            let name = &twice.name;
+            return Err(invalid!("two nodes are called '{name}'; give each a name of its own"));
+        }
+        let state = self.latest().await?;
+        let known: BTreeMap<_, _> = state.members.iter().map(|(_, of)| (&of.name, of)).collect();
+        answering.retain(|member| known.get(&member.name) != Some(&member));
+        if answering.is_empty() {
+            return Ok(state);
+        }
+        self.record(&Entry::Join(answering)).await
+    }
+
+    /// The cluster's name, which is chosen now if it has none.
+    async fn found(&self) -> Result<(ClusterId, State)> {
+        let mut state = self.ledger.known();
+        if state.cluster.is_none() {
+            state = self.ledger.latest().await?;
+        }
+        if state.cluster.is_none() {
+            state = self.record(&Entry::Found(ClusterId::fresh())).await?;
+        }
+        Ok((state.cluster.ok_or_else(|| Error::internal("the cluster has no name"))?, state))
+    }
+
+    /// Where the nodes are that have not left, and the founders that are yet to join.
+    fn addresses<'a>(&'a self, state: &'a State) -> BTreeSet<&'a String> {
+        let mut addresses: BTreeSet<&String> = self.founders.iter().collect();
+        for (node, member) in state.members.iter() {
+            match state.members.status(node) {
+                Status::Left => addresses.remove(&member.address),
+                _ => addresses.insert(&member.address),
+            };
+        }
+        addresses
+    }
+
+    async fn greet_all(
+        &self,
+        cluster: ClusterId,
+        state: &State,
+        newcomer: Option<&String>,
+    ) -> Vec<Member> {
+        let (began, mut addresses) = (Instant::now(), self.addresses(state));
+        addresses.extend(newcomer);
+        let greetings = addresses.iter().map(|at| self.greet(at, cluster, state)).collect();
+        let answering: Vec<Member> = staggered(greetings).await.into_iter().flatten().collect();
+        if !answering.is_empty() {
+            self.note_answer(began);
+        }
+        answering
+    }
+
+    fn note_answer(&self, asked: Instant) {
+        let mut last_answered = self.last_answered.lock();
+        *last_answered = Some(asked).max(*last_answered);
+    }
+
+    async fn greet(&self, address: &str, cluster: ClusterId, state: &State) -> Option<Member> {
+        let began = Instant::now();
+        let hello = Hello { cluster, position: state.position, fence: state.calendar.fence };
+        let greeted = async {
+            let peer = self.peers.get(address)?;
+            // A link may first report a failure from before its node came back.
+            peer.check(peer.far.greet(hello).or_else(|_| peer.far.greet(hello))).await
+        };
+        let answer = greeted.await;
+        if let Ok(greeting) = &answer {
+            let mut highest_position = self.highest_position.lock();
+            *highest_position = greeting.highest_position.max(*highest_position);
+        }
+        let mut sightings = self.sightings.lock();
+        // A greeting that timed out says nothing against a later one that was answered.
+        if sightings.get(address).is_some_and(|last| last.began > began) && answer.is_err() {
+            return None;
+        }
+        let before = sightings.get(address).filter(|last| last.answer.is_ok() == answer.is_ok());
+        let since = before.map_or_else(Instant::now, |last| last.since);
+        sightings.insert(address.to_owned(), Sighting { answer: answer.clone(), since, began });
+        let Greeting { name, rack, disk, .. } = answer.ok()?;
+        Some(Member { name, rack, address: address.to_owned(), disk })
+    }
+}

@@ -1,0 +1,52 @@
+//! Entering decisions in the ledger a little at a time.
+//!
+//! Every gateway must fetch an entry before it can acknowledge any later commit, so one that is
+//! large, or many at once, would hold up the visits on all of them.
+
+use std::time::Duration;
+
+use skyweave_error::Result;
+use skyweave_ledger::{Decision, Entry, State};
+use tokio::time::{Instant, sleep_until};
+
+use super::Shift;
+
+/// About 16 KB, which a small machine sends to twenty gateways in 5 ms.
+const SEGMENTS_PER_ENTRY: usize = 512;
+
+/// That machine then spends a tenth of its link on the steward.
+const PAUSE_PER_SEGMENT: Duration = Duration::from_micros(100);
+
+impl Shift<'_> {
+    pub(super) async fn decide(&self, decision: Decision) -> Result<State> {
+        self.steward.roster.record(&Entry::Decide(self.term, decision)).await
+    }
+
+    /// Decides `items`, each of which names some `segments`, in as many entries as that takes.
+    pub(super) async fn decide_each<Item>(
+        &self,
+        items: Vec<Item>,
+        segments: impl Fn(&Item) -> usize,
+        decision: impl Fn(Vec<Item>) -> Decision,
+    ) -> Result<()> {
+        let mut items = items.into_iter().peekable();
+        while items.peek().is_some() {
+            let (mut some, mut named) = (Vec::new(), 0);
+            while let Some(item) = items.next_if(|_| named < SEGMENTS_PER_ENTRY) {
+                named += segments(&item);
+                some.push(item);
+            }
+            sleep_until(self.book_entry(named)).await;
+            self.decide(decision(some)).await?;
+        }
+        Ok(())
+    }
+
+    /// When an entry that names so many `segments` may go.
+    fn book_entry(&self, segments: usize) -> Instant {
+        let mut next_entry = self.next_entry.lock();
+        let turn = Instant::now().max(*next_entry);
+        *next_entry = turn + PAUSE_PER_SEGMENT * segments as u32;
+        turn
+    }
+}

@@ -1,0 +1,166 @@
+//! Objects in S3, for callers that block. The `AWS_` variables say how to reach them.
+
+use std::io::{self, Cursor, Read};
+use std::ops::Range;
+use std::sync::Arc;
+use std::thread;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::path::Path as Key;
+use object_store::{ClientConfigKey, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
+use skyweave_error::{Error, Result, invalid};
+
+const REQUEST_BYTES: u64 = 4 << 20;
+const REQUESTS_AT_ONCE: usize = 8;
+
+#[derive(Debug)]
+pub(crate) struct Bucket {
+    name: String,
+    store: AmazonS3,
+}
+
+/// An object as it was when it was found. Once it has been replaced, it cannot be read.
+#[derive(Clone, Debug)]
+pub(crate) struct Object {
+    bucket: Arc<Bucket>,
+    found: ObjectMeta,
+}
+
+impl Bucket {
+    pub(crate) fn named(name: &str) -> Result<Arc<Self>> {
+        // A connection would die with the runtime of the call that made it.
+        let idle = AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost);
+        let store = AmazonS3Builder::from_env().with_bucket_name(name).with_config(idle, "0");
+        let store = store.build().map_err(|cause| invalid!("cannot use s3://{name} ({cause})"))?;
+        Ok(Arc::new(Self { name: name.to_owned(), store }))
+    }
+
+    pub(crate) fn object(self: &Arc<Self>, key: &str) -> Result<Option<Object>> {
+        match wait(self.store.head(&parse(key)?))? {
+            Ok(found) => Ok(Some(Object { bucket: self.clone(), found })),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(cause) => Err(self.refusal(&cause)),
+        }
+    }
+
+    /// The objects under `folder`, however deep.
+    pub(crate) fn list(self: &Arc<Self>, folder: &str) -> Result<Vec<Object>> {
+        let listed = self.store.list(Some(&parse(folder)?));
+        let objects = listed.map_ok(|found| Object { bucket: self.clone(), found });
+        wait(objects.try_collect())?.map_err(|cause| self.refusal(&cause))
+    }
+
+    fn refusal(&self, cause: &object_store::Error) -> Error {
+        use object_store::Error::{NotFound, PermissionDenied, Precondition, Unauthenticated};
+        let kind = match cause {
+            NotFound { path, .. } | Precondition { path, .. } => {
+                return invalid!(
+                    "s3://{}/{path} changed after it was opened; open it again",
+                    self.name
+                );
+            }
+            PermissionDenied { .. } | Unauthenticated { .. } => Error::Denied,
+            _ => Error::Unavailable,
+        };
+        kind(format!(
+            "cannot read s3://{} ({cause}); check the AWS_ variables, \
+             and set AWS_SKIP_SIGNATURE=true for a public bucket",
+            self.name
+        ))
+    }
+}
+
+impl Object {
+    pub(crate) fn key(&self) -> &str {
+        self.found.location.as_ref()
+    }
+
+    pub(crate) fn size_bytes(&self) -> u64 {
+        self.found.size
+    }
+
+    /// Hands the bytes of `parts` to `keep` in order, piece by piece, each with its offset.
+    pub(crate) fn fetch(
+        &self,
+        parts: impl IntoIterator<Item = Range<u64>>,
+        mut keep: impl FnMut(u64, &[u8]) -> Result<()> + Send,
+    ) -> Result<()> {
+        let pieces = parts.into_iter().flat_map(|Range { start, end }| {
+            let end = end.min(self.found.size);
+            (start..end)
+                .step_by(REQUEST_BYTES as usize)
+                .map(move |at| at..end.min(at + REQUEST_BYTES))
+        });
+        let mut fetched = stream::iter(pieces.collect::<Vec<_>>())
+            .map(|piece| self.get(piece))
+            .buffered(REQUESTS_AT_ONCE)
+            .boxed();
+        wait(async move {
+            while let Some(piece) = fetched.next().await {
+                let (offset, bytes) = piece.map_err(|cause| self.bucket.refusal(&cause))?;
+                keep(offset, &bytes)?;
+            }
+            Ok(())
+        })?
+    }
+
+    async fn get(&self, piece: Range<u64>) -> object_store::Result<(u64, bytes::Bytes)> {
+        let options = GetOptions::new()
+            .with_range(Some(piece.clone()))
+            .with_if_match(self.found.e_tag.clone());
+        let reply = self.bucket.store.get_opts(&self.found.location, options).await?;
+        Ok((piece.start, reply.bytes().await?))
+    }
+
+    /// All its bytes in order. A failure has an [`Error`] inside.
+    pub(crate) fn reader(&self) -> impl Read + Send + use<> {
+        Reader { object: self.clone(), fetched_bytes: 0, window: Cursor::default() }
+    }
+}
+
+struct Reader {
+    object: Object,
+    fetched_bytes: u64,
+    window: Cursor<Vec<u8>>,
+}
+
+impl Read for Reader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let (start, window) = (self.fetched_bytes, &mut self.window);
+        if window.position() == window.get_ref().len() as u64 && start < self.object.size_bytes() {
+            // Little at first, for many readers want only the header.
+            let end = start + (4 * start).clamp(1 << 18, REQUEST_BYTES * REQUESTS_AT_ONCE as u64);
+            window.set_position(0);
+            window.get_mut().clear();
+            let fetched = self.object.fetch(Some(start..end), |_, bytes| {
+                window.get_mut().extend(bytes);
+                Ok(())
+            });
+            self.fetched_bytes += window.get_ref().len() as u64;
+            fetched.map_err(io::Error::other)?;
+        }
+        window.read(buffer)
+    }
+}
+
+fn parse(key: &str) -> Result<Key> {
+    Key::parse(key)
+        .map_err(|cause| invalid!("`{key}` names nothing in a bucket ({cause}); mend it"))
+}
+
+/// Runs `work` on a thread and a runtime of its own, since the caller's thread may be in another.
+fn wait<T: Send>(work: impl Future<Output = T> + Send) -> Result<T> {
+    let run = || {
+        tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .map(|on| on.block_on(work))
+    };
+    let ended = thread::scope(|scope| {
+        thread::Builder::new().spawn_scoped(scope, run).map(|thread| thread.join())
+    });
+    let done =
+        ended.map_err(Error::internal)?.map_err(|_| Error::internal("a request panicked"))?;
+    done.map_err(Error::internal)
+}

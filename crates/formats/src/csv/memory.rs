@@ -1,0 +1,108 @@
+//! CSV that is already in memory, such as an upload, read on the caller's thread alone.
+
+use std::borrow::Cow;
+use std::iter::zip;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use skyweave_error::{Result, invalid};
+
+use super::records::{Records, whole_records_bytes};
+use super::values::{Column, Fit};
+use crate::batch::{Batches, assemble};
+
+/// This bounds a batch, and so a line.
+const BLOCK_BYTES: usize = 1 << 20;
+const MOST_COLUMNS: usize = 10_000;
+
+/// The columns of `text`, whose first line names them, and its rows. This reads it all once, to
+/// find the types. Beside the text itself, memory is bounded.
+pub fn read_csv(text: impl AsRef<[u8]> + Send + 'static) -> Result<(SchemaRef, Batches)> {
+    let (mut columns, mut blocks) = (Vec::<(String, Fit)>::new(), Vec::new());
+    let mut start = if text.as_ref().starts_with("\u{feff}".as_bytes()) { 3 } else { 0 };
+    while start < text.as_ref().len() {
+        let block = block_at(text.as_ref(), start)?;
+        let (skipped, mut rows) = (usize::from(columns.is_empty()), 0);
+        parse(text.as_ref(), block.clone(), |fields| {
+            if columns.is_empty() && fields.len() <= MOST_COLUMNS {
+                columns.extend(fields.iter().map(|name| (name.to_string(), Fit::ANY)));
+            } else if fields.len() == columns.len() {
+                zip(&mut columns, fields).for_each(|((_, fit), field)| fit.admit(field));
+                rows += 1;
+            } else {
+                return Err("has too many fields or too few; give one for each column");
+            }
+            Ok(())
+        })?;
+        start = block.end;
+        blocks.push((block, skipped, rows));
+    }
+    let fields = columns.into_iter().map(|(name, fit)| Field::new(name, fit.data_type(), true));
+    let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+    let shared = schema.clone();
+    let decode = move |(block, mut skipped, rows): (_, usize, _)| {
+        let mut columns: Vec<_> =
+            shared.fields().iter().map(|field| Column::new(field.data_type(), rows)).collect();
+        parse(text.as_ref(), block, |fields| {
+            if std::mem::take(&mut skipped) > 0 {
+                return Ok(());
+            }
+            let push = |(column, field): (&mut Column, &Cow<str>)| column.push(field);
+            zip(&mut columns, fields).try_for_each(push).ok_or("has changed")
+        })?;
+        assemble(&shared, columns.into_iter().map(Column::finish).collect(), rows)
+    };
+    Ok((schema, Box::new(blocks.into_iter().map(decode))))
+}
+
+fn block_at(text: &[u8], start: usize) -> Result<Range<usize>> {
+    let Some(window) = text.get(start..start + BLOCK_BYTES) else { return Ok(start..text.len()) };
+    let bytes = whole_records_bytes(window, b',')
+        .ok_or_else(|| invalid!("a line of the CSV is over 1 MiB; look for an unclosed quote"))?;
+    Ok(start..start + bytes)
+}
+
+fn parse(
+    text: &[u8],
+    block: Range<usize>,
+    mut visit: impl FnMut(&[Cow<str>]) -> Result<(), &'static str>,
+) -> Result<()> {
+    let flawed = |position: usize, flaw| {
+        let line = 1 + memchr::memchr_iter(b'\n', &text[..block.start + position]).count();
+        invalid!("line {line} of the CSV {flaw}")
+    };
+    let lines = str::from_utf8(&text[block.clone()])
+        .map_err(|cause| flawed(cause.valid_up_to(), "is not UTF-8 text; send it as that"))?;
+    let (mut records, mut fields) = (Records::new(lines, b','), Vec::new());
+    while records.next_into(&mut fields).map_err(|flaw| flawed(records.record_start, flaw))? {
+        visit(&fields).map_err(|flaw| flawed(records.record_start, flaw))?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::AsArray;
+    use arrow::compute::concat_batches;
+    use arrow::datatypes::Float64Type;
+
+    use super::*;
+
+    #[test]
+    fn a_type_fits_every_block_and_no_row_is_lost_between_them() {
+        let rows: String = (0..200_000).map(|row| format!("{row},\"a\nb\"\n")).collect();
+        let (schema, batches) = read_csv(format!("\u{feff}n,note\n{rows}0.5,")).unwrap();
+        let batches = batches.collect::<Result<Vec<_>>>().unwrap();
+        assert!(batches.len() > 2);
+        let all = concat_batches(&schema, &batches).unwrap();
+        let numbers = all["n"].as_primitive::<Float64Type>().values().iter().copied();
+        assert!(numbers.eq((0..200_000).map(f64::from).chain([0.5])));
+    }
+
+    #[test]
+    fn a_ragged_line_is_refused_by_its_number() {
+        let refusal = read_csv("a,b\n1,2\n3\n").err().unwrap().to_string();
+        assert!(refusal.starts_with("line 3 "), "{refusal}");
+    }
+}

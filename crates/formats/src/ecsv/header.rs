@@ -1,0 +1,122 @@
+//! The YAML that declares a table's columns.
+
+use arrow::datatypes::{DataType, Field, Schema};
+use yaml_rust2::scanner::{Scanner, TokenType};
+use yaml_rust2::{Yaml, YamlLoader};
+
+use crate::packed::{Element, Shape};
+
+const DATATYPES: [(&str, DataType); 13] = [
+    ("bool", DataType::Boolean),
+    ("int8", DataType::Int8),
+    ("int16", DataType::Int16),
+    ("int32", DataType::Int32),
+    ("int64", DataType::Int64),
+    ("uint8", DataType::UInt8),
+    ("uint16", DataType::UInt16),
+    ("uint32", DataType::UInt32),
+    ("uint64", DataType::UInt64),
+    ("float32", DataType::Float32),
+    ("float64", DataType::Float64),
+    ("float16", DataType::Float32),
+    ("float128", DataType::Float64),
+];
+
+/// The metadata that ECSV has no key of its own for.
+const IN_META: [&str; 3] = ["ucd", "utype", "xtype"];
+
+pub(crate) struct Header {
+    pub(crate) fields: Vec<Field>,
+    pub(crate) delimiter: u8,
+}
+
+impl Header {
+    /// `None` if `yaml` declares no columns. One of a type that Arrow lacks is text.
+    pub(crate) fn parse(yaml: &str) -> Option<Self> {
+        let documents = YamlLoader::load_from_str(&without_aliases(yaml)?).ok()?;
+        let header = documents.first()?;
+        let fields = header["datatype"].as_vec()?.iter().map(field).collect::<Option<_>>()?;
+        let delimiter = if header["delimiter"].as_str() == Some(",") { b',' } else { b' ' };
+        Some(Self { fields, delimiter })
+    }
+
+    /// The comments that start a file of `schema` whose fields are separated by commas.
+    pub(super) fn print(schema: &Schema) -> String {
+        // A JSON string is a YAML one too.
+        let pair = |key: &str, text: &str| format!("{key}: {}", serde_json::Value::from(text));
+        let mut text = "# %ECSV 1.0\n# ---\n# delimiter: ','\n# datatype:\n".to_owned();
+        for field in schema.fields() {
+            let kept = |key: &str| Some(pair(key, field.metadata().get(key)?));
+            let mut pairs = vec![pair("name", field.name())];
+            pairs.extend(match declaration(field.data_type()) {
+                Some(array) if field.data_type().is_nested() => {
+                    vec![pair("datatype", "string"), pair("subtype", &array)]
+                }
+                scalar => vec![pair("datatype", scalar.as_deref().unwrap_or("string"))],
+            });
+            pairs.extend(["unit", "description"].into_iter().filter_map(kept));
+            let meta: Vec<_> = IN_META.into_iter().filter_map(kept).collect();
+            pairs.extend((!meta.is_empty()).then(|| format!("meta: {{{}}}", meta.join(", "))));
+            text += &format!("# - {{{}}}\n", pairs.join(", "));
+        }
+        text
+    }
+}
+
+/// Such as `int32` or `float64[2,3]`, unless `data_type` is written as text.
+pub(super) fn declaration(data_type: &DataType) -> Option<String> {
+    let Shape { element, lengths, varies, .. } = Shape::of(data_type);
+    let (name, _) = DATATYPES.iter().find(|(_, known)| *known == element.data_type())?;
+    let lengths: Vec<_> = lengths.iter().rev().map(usize::to_string).collect();
+    match (varies, lengths.is_empty()) {
+        (true, _) if element == Element::BYTE && !data_type.is_nested() => None,
+        (true, _) => Some(format!("{name}[null]")),
+        (false, true) => Some((*name).to_owned()),
+        (false, false) => Some(format!("{name}[{}]", lengths.join(","))),
+    }
+}
+
+/// `yaml` with each alias made a plain word. The loader copies what an alias stands for, so a few
+/// lines of them could fill any memory, and astropy uses them only for what is not read here.
+fn without_aliases(yaml: &str) -> Option<String> {
+    let mut characters: Vec<_> = yaml.chars().collect();
+    for token in Scanner::new(yaml.chars()) {
+        if let TokenType::Alias(_) = token.1 {
+            *characters.get_mut(token.0.index()).filter(|star| **star == '*')? = '_';
+        }
+    }
+    Some(characters.into_iter().collect())
+}
+
+fn field(column: &Yaml) -> Option<Field> {
+    let named =
+        |name: &str| DATATYPES.iter().find(|(known, _)| *known == name).map(|(_, to)| to.clone());
+    let array = |subtype: &str| {
+        let (name, lengths) = subtype.strip_suffix(']')?.split_once('[')?;
+        let mut shape = Shape::of(&named(name)?);
+        shape.varies = lengths == "null";
+        if !shape.varies {
+            shape.lengths =
+                lengths.rsplit(',').map(|n| n.trim().parse().ok()).collect::<Option<_>>()?;
+        }
+        shape.is_sound().then(|| shape.data_type())
+    };
+    let data_type =
+        named(column["datatype"].as_str()?).or_else(|| array(column["subtype"].as_str()?));
+    // An ordered map is a list of maps of one key each.
+    let meta = column["meta"].as_vec().map_or(std::slice::from_ref(&column["meta"]), Vec::as_slice);
+    let own = ["unit", "description"].map(|key| (key, text(&column[key])));
+    let others = IN_META.map(|key| (key, meta.iter().find_map(|map| text(&map[key]))));
+    let metadata =
+        own.into_iter().chain(others).filter_map(|(key, text)| Some((key.into(), text?)));
+    let field = Field::new(text(&column["name"])?, data_type.unwrap_or(DataType::Utf8), true);
+    Some(field.with_metadata(metadata.collect()))
+}
+
+fn text(yaml: &Yaml) -> Option<String> {
+    match yaml {
+        Yaml::String(text) | Yaml::Real(text) => Some(text.clone()).filter(|text| !text.is_empty()),
+        Yaml::Integer(number) => Some(number.to_string()),
+        _ => None,
+    }
+}

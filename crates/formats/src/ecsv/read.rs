@@ -1,0 +1,85 @@
+//! Reads a file in one pass, since its header has given the types.
+
+use std::iter::zip;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{FieldRef, Schema, SchemaRef};
+use skyweave_error::{Result, invalid};
+
+use super::values::Declared;
+use crate::batch::assemble;
+use crate::csv::{Block, Sheet};
+use crate::input::InputFile;
+use crate::parallel::Job;
+use crate::sequential::{Jobs, SequentialFile};
+use crate::source::Selection;
+
+pub(crate) struct Part {
+    sheet: Sheet,
+    schema: SchemaRef,
+}
+
+impl SequentialFile for Part {
+    fn open(file: InputFile) -> Result<Self> {
+        let mut sheet = Sheet::open(file)?;
+        match sheet.declared.take() {
+            Some(fields) if fields.len() == sheet.names.len() => {
+                Ok(Self { sheet, schema: Arc::new(Schema::new(fields)) })
+            }
+            _ => Err(invalid!("{} has no ECSV header for its columns; write it again", sheet.file)),
+        }
+    }
+
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn rows(&self) -> Option<u64> {
+        None
+    }
+
+    fn jobs(self: Arc<Self>, selection: Selection) -> Result<Jobs> {
+        let selection = Arc::new(selection);
+        Ok(Box::new(self.sheet.blocks().map(move |block| {
+            let (part, selection) = (self.clone(), selection.clone());
+            match block {
+                Ok(block) => {
+                    Job::once(4 * block.text.len(), move || part.decode(&block, &selection))
+                }
+                Err(error) => Job::failed(error),
+            }
+        })))
+    }
+}
+
+impl Part {
+    fn decode(&self, block: &Block, selection: &Selection) -> Result<RecordBatch> {
+        let (file, fields) = (&self.sheet.file, selection.schema.fields());
+        if !block.text.ends_with(b"\n") {
+            return Err(invalid!("{file} ends inside a line; copy it again, or end the line"));
+        }
+        let mut columns: Vec<_> =
+            fields.iter().map(|field| Declared::new(field.data_type())).collect();
+        let mut rows = 0;
+        self.sheet.parse(block, |values, line| {
+            rows += 1;
+            for (index, (column, &position)) in zip(&mut columns, &selection.columns).enumerate() {
+                column.push(&values[position]).ok_or_else(|| {
+                    let (line, name) = (line(), fields[index].name());
+                    invalid!(
+                        "line {line} of {file} has an array of the wrong size in `{name}`; mend it"
+                    )
+                })?;
+            }
+            Ok(())
+        })?;
+        let finish = |(column, field): (Declared, &FieldRef)| {
+            let name = field.name();
+            column.finish().map_err(|cause| {
+                invalid!("`{name}` in {file} is not as its header says ({cause}); mend either")
+            })
+        };
+        assemble(&selection.schema, zip(columns, fields).map(finish).collect::<Result<_>>()?, rows)
+    }
+}

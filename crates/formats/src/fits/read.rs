@@ -1,0 +1,192 @@
+//! Finds a file's first binary table, and decodes runs of its rows side by side.
+
+use std::io::{self, Read};
+use std::iter;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use skyweave_error::{Error, Result, invalid};
+
+use super::column::{Column, Heap};
+use super::header::Header;
+use super::{BLOCK_BYTES, MOST_COLUMNS};
+use crate::batch::{BATCH_BYTES, BATCH_ROWS, assemble};
+use crate::ecsv;
+use crate::format::is_gzipped;
+use crate::input::{Contents, InputFile};
+use crate::packed::Shape;
+use crate::parallel::Job;
+use crate::sequential::{Jobs, SequentialFile};
+use crate::source::Selection;
+
+pub(crate) struct Part {
+    file: InputFile,
+    schema: SchemaRef,
+    columns: Vec<Column>,
+    rows: u64,
+    row_bytes: usize,
+    /// Where the rows start, where the heap does, and where it ends.
+    offsets: [u64; 3],
+}
+
+impl SequentialFile for Part {
+    fn open(file: InputFile) -> Result<Self> {
+        let (header, start) = find_table(&file)?;
+        if header.text("ZTABLE") == Some("T") || header.text("ZIMAGE") == Some("T") {
+            return Err(invalid!("{file} is compressed in tiles; run funpack on it first"));
+        } else if header.text("XT_ICOL").is_some() {
+            return Err(invalid!(
+                "{file} has more than {MOST_COLUMNS} columns; save it as a VOTable"
+            ));
+        }
+        let count = |key| header.number::<u64>(key, None).ok_or_else(|| unsound(&file, key));
+        let (mut columns, mut row_bytes) = (Vec::new(), 0);
+        for number in 1..=count("TFIELDS")? as usize {
+            let column = Column::new(&header, number, row_bytes)
+                .ok_or_else(|| unsound(&file, &format!("column {number}")))?;
+            row_bytes += column.bytes;
+            columns.push(column);
+        }
+        if count("NAXIS1")? != row_bytes as u64 || !(1..=Shape::ROW_BYTES).contains(&row_bytes) {
+            return Err(unsound(&file, "NAXIS1"));
+        }
+        let (rows, bytes) = (count("NAXIS2")?, header.data_bytes());
+        let heap = header.number("THEAP", rows.checked_mul(row_bytes as u64));
+        let (Some(heap), Some(bytes)) = (heap, bytes) else { return Err(unsound(&file, "size")) };
+        if rows > bytes / row_bytes as u64 || heap > bytes {
+            return Err(unsound(&file, "size"));
+        } else if !is_gzipped(&file.path) && file.size_bytes() < start + bytes {
+            return Err(file.cut_short());
+        }
+        let mut fields: Vec<_> = columns.iter().map(|column| column.field.clone()).collect();
+        describe(&mut fields, &header.comments);
+        let (schema, offsets) =
+            (Arc::new(Schema::new(fields)), [0, heap, bytes].map(|at| start + at));
+        Ok(Self { file, schema, columns, rows, row_bytes, offsets })
+    }
+
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn rows(&self) -> Option<u64> {
+        Some(self.rows)
+    }
+
+    fn jobs(self: Arc<Self>, selection: Selection) -> Result<Jobs> {
+        let [start, heap_start, end] = self.offsets;
+        let needs_heap = selection.columns.iter().any(|&column| self.columns[column].is_in_heap());
+        let heap = needs_heap.then(|| self.heap().map(Arc::new)).transpose()?;
+        let bytes_per_row = self.row_bytes + ((end - heap_start) / self.rows.max(1)) as usize;
+        let rows_at_once = (BATCH_BYTES / 2 / bytes_per_row).clamp(1, BATCH_ROWS);
+        let mut contents = self.file.contents()?;
+        skip(&mut contents, start, &self.file)?;
+        let (selection, mut rows_left) = (Arc::new(selection), self.rows);
+        let mut next = move || {
+            if rows_left == 0 {
+                return self.check_rest(&mut contents).map(|()| None);
+            }
+            let rows = rows_left.min(rows_at_once as u64) as usize;
+            rows_left -= rows as u64;
+            let mut bytes = vec![0; rows * self.row_bytes];
+            contents.read_exact(&mut bytes).map_err(|cause| self.file.unreadable(&cause))?;
+            let (part, selection, heap) = (self.clone(), selection.clone(), heap.clone());
+            let decode = move || part.decode(&bytes, &selection, heap.as_deref());
+            Ok(Some(Job::once(2 * rows * bytes_per_row, decode)))
+        };
+        let mut has_failed = false;
+        Ok(Box::new(iter::from_fn(move || {
+            let job = if has_failed { Ok(None) } else { next() };
+            has_failed |= job.is_err();
+            job.unwrap_or_else(|error| Some(Job::failed(error)))
+        })))
+    }
+}
+
+impl Part {
+    fn decode(
+        &self,
+        bytes: &[u8],
+        selection: &Selection,
+        heap: Option<&Heap>,
+    ) -> Result<RecordBatch> {
+        let rows = bytes.chunks(self.row_bytes);
+        let decode = |&column: &usize| self.columns[column].decode(rows.clone(), heap, &self.file);
+        let columns = selection.columns.iter().map(decode).collect::<Result<_>>()?;
+        assemble(&selection.schema, columns, rows.len())
+    }
+
+    fn heap(&self) -> Result<Heap> {
+        let [_, start, end] = self.offsets;
+        let bytes = end - start;
+        if !is_gzipped(&self.file.path) {
+            return Ok(Heap { file: self.file.open_parts(Some(start..end))?, start, bytes });
+        }
+        let mut contents = self.file.contents()?;
+        skip(&mut contents, start, &self.file)?;
+        let no_room = |cause| Error::writing(&std::env::temp_dir(), &cause);
+        let mut file = tempfile::tempfile().map_err(no_room)?;
+        io::copy(&mut contents.take(bytes), &mut file).map_err(|cause| match cause.kind() {
+            io::ErrorKind::StorageFull => no_room(cause),
+            _ => self.file.unreadable(&cause),
+        })?;
+        Ok(Heap { file, start: 0, bytes })
+    }
+
+    /// A compressed file has its checksum at its end.
+    fn check_rest(&self, contents: &mut Contents) -> Result<()> {
+        if is_gzipped(&self.file.path) {
+            io::copy(contents, &mut io::sink()).map_err(|cause| self.file.unreadable(&cause))?;
+        }
+        Ok(())
+    }
+}
+
+/// The table's header, and where its data start.
+fn find_table(file: &InputFile) -> Result<(Header, u64)> {
+    let (mut contents, mut offset) = (file.contents()?, 0);
+    loop {
+        let first = if offset == 0 { "SIMPLE  =" } else { "XTENSION=" };
+        let header = match Header::read(&mut contents, first)
+            .map_err(|cause| file.unreadable(&cause))?
+        {
+            Some(header) => header,
+            None if offset == 0 => return Err(invalid!("{file} is not FITS; check its format")),
+            None => return Err(invalid!("{file} has no binary table; save its table as one")),
+        };
+        offset += header.bytes;
+        if header.text("XTENSION") == Some("BINTABLE") {
+            return Ok((header, offset));
+        }
+        let bytes = header.data_bytes().ok_or_else(|| unsound(file, "size"))?;
+        let padded_bytes = bytes.next_multiple_of(BLOCK_BYTES as u64);
+        skip(&mut contents, padded_bytes, file)?;
+        offset += padded_bytes;
+    }
+}
+
+fn skip(contents: &mut Contents, bytes: u64, file: &InputFile) -> Result<()> {
+    match io::copy(&mut contents.take(bytes), &mut io::sink()) {
+        Ok(skipped) if skipped == bytes => Ok(()),
+        Ok(_) => Err(file.cut_short()),
+        Err(cause) => Err(file.unreadable(&cause)),
+    }
+}
+
+/// Adds what astropy keeps in comments, as an ECSV header whose long lines end in a backslash.
+fn describe(fields: &mut [Field], comments: &[String]) {
+    let lines = comments.iter().skip_while(|line| *line != "--BEGIN-ASTROPY-SERIALIZED-COLUMNS--");
+    let lines = lines.skip(1).take_while(|line| !line.starts_with("--END-ASTROPY"));
+    let yaml = lines.map(|line| format!("{line}\n")).collect::<String>().replace("\\\n", "");
+    for declared in ecsv::Header::parse(&yaml).map_or(Vec::new(), |header| header.fields) {
+        if let Some(field) = fields.iter_mut().find(|field| field.name() == declared.name()) {
+            let metadata = declared.metadata().clone().into_iter().chain(field.metadata().clone());
+            field.set_metadata(metadata.collect());
+        }
+    }
+}
+
+fn unsound(file: &InputFile, what: &str) -> Error {
+    invalid!("the header of {file} gives no sound {what}; write it again")
+}

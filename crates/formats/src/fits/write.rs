@@ -1,0 +1,235 @@
+//! Writes a binary table. Its header must give the number of rows, the width of each string and
+//! the number that stands for null, so the rows are surveyed and spooled before any is written.
+
+use std::io::{self, BufWriter, Write};
+use std::iter::zip;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::{Field, SchemaRef};
+use skyweave_error::{Error, Result, invalid};
+
+use super::column::LETTERS;
+use super::header::Cards;
+use super::{BLOCK_BYTES, KEPT, MOST_COLUMNS};
+use crate::packed::{Element, Packed, Shape, has_null_elements};
+use crate::printed::PRINTED_BYTES;
+use crate::source::Selection;
+use crate::spool;
+
+pub(crate) fn write(
+    out: impl Write,
+    schema: &SchemaRef,
+    batches: impl Iterator<Item = Result<RecordBatch>>,
+    failed: impl Fn(io::Error) -> Error,
+) -> Result<()> {
+    if schema.fields().len() > MOST_COLUMNS {
+        return Err(invalid!("FITS holds {MOST_COLUMNS} columns at most; leave some out"));
+    }
+    let mut columns: Vec<_> = schema.fields().iter().map(|field| Column::new(field)).collect();
+    let surveyed = batches.map(|batch| {
+        let batch = batch?;
+        zip(&mut columns, batch.columns()).try_for_each(|(column, array)| column.survey(array))?;
+        Ok(batch)
+    });
+    let kept = spool::keep(schema.clone(), surveyed)?;
+    columns.iter_mut().for_each(Column::settle);
+    let packed_batches = |positions: Vec<usize>| {
+        let all = Selection { columns: (0..columns.len()).collect(), schema: schema.clone() };
+        let columns = &columns;
+        Ok::<_, Error>(kept.read(all)?.map(move |batch| {
+            let batch = batch?;
+            let packed = positions.iter().map(|&at| columns[at].stored(batch.column(at)));
+            Ok::<_, Error>((batch.num_rows(), packed.collect::<Result<Vec<_>>>()?))
+        }))
+    };
+
+    let mut out = BufWriter::with_capacity(1 << 20, out);
+    let (rows, row_bytes) = (kept.rows().unwrap_or(0), columns.iter().map(Column::bytes).sum());
+    let heap_bytes = columns.iter().map(Column::heap_bytes).sum();
+    out.write_all(headers(&columns, rows, row_bytes, heap_bytes).bytes()).map_err(&failed)?;
+    let (mut heap_offset, mut line) = (0, Vec::new());
+    for batch in packed_batches((0..columns.len()).collect())? {
+        let (rows, values) = batch?;
+        for row in 0..rows {
+            line.clear();
+            for (column, values) in zip(&columns, &values) {
+                column.add(values.row(row), &mut heap_offset, &mut line);
+            }
+            out.write_all(&line).map_err(&failed)?;
+        }
+    }
+    if heap_bytes > 0 {
+        for batch in
+            packed_batches((0..columns.len()).filter(|&at| columns[at].is_in_heap()).collect())?
+        {
+            let (rows, values) = batch?;
+            let mut arrays =
+                (0..rows).flat_map(|row| values.iter().map(move |values| values.row(row)));
+            arrays.try_for_each(|array| out.write_all(array)).map_err(&failed)?;
+        }
+    }
+    let bytes = rows as usize * row_bytes + heap_bytes;
+    let padding = vec![0; bytes.next_multiple_of(BLOCK_BYTES) - bytes];
+    out.write_all(&padding).and_then(|()| out.flush()).map_err(failed)
+}
+
+fn headers(columns: &[Column], rows: u64, row_bytes: usize, heap_bytes: usize) -> Cards {
+    let mut cards = Cards::default();
+    for (key, value) in [("SIMPLE", "T"), ("BITPIX", "8"), ("NAXIS", "0"), ("EXTEND", "T")] {
+        cards.bare(key, value);
+    }
+    cards.end();
+    cards.text("XTENSION", "BINTABLE");
+    let keys = ["BITPIX", "NAXIS", "NAXIS1", "NAXIS2", "PCOUNT", "GCOUNT", "TFIELDS"];
+    for (key, value) in zip(keys, [8, 2, row_bytes, rows as usize, heap_bytes, 1, columns.len()]) {
+        cards.bare(key, value);
+    }
+    zip(columns, 1..).for_each(|(column, number)| column.declare(number, &mut cards));
+    cards.end();
+    cards
+}
+
+struct Column<'schema> {
+    field: &'schema Field,
+    shape: Shape,
+    has_nulls: bool,
+    /// The least and the greatest of its integers, and of zero.
+    extremes: (i128, i128),
+    /// If its rows vary, the elements of the longest and of all of them.
+    longest: usize,
+    elements: usize,
+}
+
+impl<'schema> Column<'schema> {
+    fn new(field: &'schema Field) -> Self {
+        let shape = Shape::of(field.data_type());
+        Self { field, shape, has_nulls: false, extremes: (0, 0), longest: 0, elements: 0 }
+    }
+
+    fn survey(&mut self, array: &ArrayRef) -> Result<()> {
+        let element = self.shape.element;
+        if let Element::Integer { .. } = element {
+            self.has_nulls |= has_null_elements(array);
+            let values = self.packed(array)?.bytes;
+            let values = values.chunks(element.bytes()).map(|bytes| element.integer(bytes));
+            self.extremes = values.fold(self.extremes, |(low, high), n| (low.min(n), high.max(n)));
+        }
+        if self.shape.varies {
+            let values = self.packed(array)?;
+            let lengths = (0..array.len()).map(|row| values.row(row).len() / element.bytes());
+            self.longest = lengths.fold(self.longest, usize::max);
+            self.elements += values.bytes.len() / element.bytes();
+        }
+        Ok(())
+    }
+
+    /// Chooses the type of an integer and its null. Readers disagree on a TNULL beside a TZERO,
+    /// and on signed bytes, so a wider signed type is taken instead wherever one will do.
+    fn settle(&mut self) {
+        let Element::Integer { bytes, .. } = self.shape.element else { return };
+        let (low, high) = self.extremes;
+        let own = self.shape.element;
+        if !self.has_nulls {
+            self.shape.element = if own == Element::signed(1) { Element::signed(2) } else { own };
+            return;
+        }
+        let plain = [Element::BYTE, Element::signed(2), Element::signed(4), Element::signed(8)];
+        let candidates = plain
+            .into_iter()
+            .filter(|&plain| plain == own || plain.bytes() > bytes || plain.bytes() == 8);
+        let with_null = |element: Element| {
+            let range = element.range();
+            let ends = [range.start, range.end - 1];
+            let null = ends.into_iter().find(|end| !(low..=high).contains(end))?;
+            (range.contains(&low) && range.contains(&high)).then_some((element, null))
+        };
+        // If every choice is taken, packing will find the clash and report it.
+        let (element, null) =
+            candidates.chain([own]).find_map(with_null).unwrap_or((own, own.range().end - 2));
+        (self.shape.element, self.shape.null) = (element, Some(null));
+    }
+
+    /// The element that FITS has for this one, and what must be added to that to give this.
+    fn letter_and_zero(&self) -> (char, i128) {
+        let (own, stored) = match self.shape.element {
+            own @ Element::Integer { bytes: bytes @ 2.., .. } => (own, Element::signed(bytes)),
+            own => (own, own),
+        };
+        let letter = LETTERS.iter().find(|(_, element)| *element == stored);
+        (letter.map_or('A', |(letter, _)| *letter), own.range().start - stored.range().start)
+    }
+
+    fn is_in_heap(&self) -> bool {
+        self.shape.varies && !self.shape.element.is_text()
+    }
+
+    fn bytes(&self) -> usize {
+        match self.shape.varies {
+            true if self.is_in_heap() => 2 * size_of::<u64>(),
+            true => self.longest.max(1),
+            false => self.shape.fixed_bytes(),
+        }
+    }
+
+    fn heap_bytes(&self) -> usize {
+        if self.is_in_heap() { self.elements * self.shape.element.bytes() } else { 0 }
+    }
+
+    fn declare(&self, number: usize, cards: &mut Cards) {
+        let key = |stem: &str| format!("{stem}{number}");
+        let (letter, zero) = self.letter_and_zero();
+        cards.text(&key("TTYPE"), self.field.name());
+        let form = match self.bytes() / self.shape.element.bytes() {
+            _ if self.is_in_heap() => format!("Q{letter}({})", self.longest),
+            1 => letter.to_string(),
+            repeat => format!("{repeat}{letter}"),
+        };
+        cards.text(&key("TFORM"), &form);
+        if matches!(self.shape.lengths[..], [1] | [_, _, ..]) {
+            let lengths: Vec<_> = self.shape.lengths.iter().map(usize::to_string).collect();
+            cards.text(&key("TDIM"), &format!("({})", lengths.join(",")));
+        }
+        if zero != 0 {
+            cards.bare(&key("TZERO"), zero);
+        }
+        if let Some(null) = self.shape.null {
+            cards.bare(&key("TNULL"), null - zero);
+        }
+        for (stem, name) in KEPT {
+            if let Some(text) = self.field.metadata().get(name) {
+                cards.text(&key(stem), text);
+            }
+        }
+    }
+
+    fn packed(&self, array: &ArrayRef) -> Result<Packed> {
+        Packed::pack(array, &self.shape, PRINTED_BYTES).map_err(|cause| {
+            invalid!(
+                "FITS cannot hold the column `{}` ({cause}); cast it to text",
+                self.field.name()
+            )
+        })
+    }
+
+    fn stored(&self, array: &ArrayRef) -> Result<Packed> {
+        let mut values = self.packed(array)?;
+        if self.letter_and_zero().1 != 0 {
+            values.flip_signs(self.shape.element);
+        }
+        Ok(values)
+    }
+
+    /// Adds one value to a row, or a pointer to where it will be in the heap.
+    fn add(&self, value: &[u8], heap_offset: &mut u64, line: &mut Vec<u8>) {
+        if self.is_in_heap() {
+            let length = (value.len() / self.shape.element.bytes()) as u64;
+            line.extend([length, *heap_offset].map(u64::to_be_bytes).as_flattened());
+            *heap_offset += value.len() as u64;
+        } else {
+            line.extend(value);
+            if self.shape.varies {
+                line.resize(line.len() + self.bytes() - value.len(), 0);
+            }
+        }
+    }
+}

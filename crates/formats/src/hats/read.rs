@@ -1,0 +1,95 @@
+//! Recognises a HATS catalog or collection, and finds the files that hold each of its rows once.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use skyweave_error::{Result, invalid};
+
+use super::properties::{self, Properties};
+use super::{CATALOG_PROPERTIES, COLLECTION_PROPERTIES, INDEX, ROLE_PROPERTIES};
+use crate::files;
+use crate::format::Format;
+use crate::input::unreadable;
+use crate::source::Source;
+
+/// What a HATS catalog says about itself.
+#[derive(Debug)]
+pub struct HatsCatalog {
+    folder: PathBuf,
+    properties: Properties,
+}
+
+impl HatsCatalog {
+    /// The catalog that `path` is, or is the `dataset` of, or the main one if it is a collection.
+    pub(crate) fn find(path: &Path) -> Result<Option<Self>> {
+        let Some(collection) = properties::read(&path.join(COLLECTION_PROPERTIES))? else {
+            let whole = path.parent().filter(|_| path.ends_with("dataset"));
+            return Self::at(path)?
+                .map_or_else(|| Self::at(whole.unwrap_or(path)), |at| Ok(Some(at)));
+        };
+        let main = path.join(collection.get("hats_primary_table_url").map_or("", String::as_str));
+        Self::at(&main)?.map(Some).ok_or_else(|| {
+            let (path, main) = (path.display(), main.display());
+            invalid!("the HATS collection {path} lacks its main catalog, {main}; copy it whole")
+        })
+    }
+
+    fn at(folder: &Path) -> Result<Option<Self>> {
+        for name in CATALOG_PROPERTIES {
+            let Some(properties) = properties::read(&folder.join(name))? else { continue };
+            match properties.get("dataproduct_type").map(String::as_str) {
+                None => {}
+                Some("object" | "source") => {
+                    return Ok(Some(Self { folder: folder.to_owned(), properties }));
+                }
+                Some(kind) => {
+                    return Err(invalid!(
+                        "{} is a HATS table of type '{kind}'; name the catalog that it belongs to",
+                        folder.display()
+                    ));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// The columns of id, RA and declination, as far as the properties name them.
+    pub fn roles(&self) -> [Option<String>; 3] {
+        ROLE_PROPERTIES.map(|key| self.properties.get(key).cloned())
+    }
+
+    /// Whether `column` says only where HATS has filed a row.
+    pub fn is_filing(&self, column: &str) -> bool {
+        [INDEX, "Norder", "Dir", "Npix"].contains(&column)
+    }
+
+    /// Beside the partitions there may be other tables, such as a thumbnail that repeats some rows.
+    pub(crate) fn open(&self) -> Result<Arc<dyn Source>> {
+        let dataset = self.folder.join("dataset");
+        let mut partitions = Vec::new();
+        for entry in fs::read_dir(&dataset).map_err(|cause| unreadable(&dataset, &cause))? {
+            let entry = entry.map_err(|cause| unreadable(&dataset, &cause))?;
+            if entry.file_name().as_encoded_bytes().starts_with(b"Norder=") {
+                partitions.extend(files::find(&entry.path())?.1);
+            }
+        }
+        if partitions.is_empty() {
+            return Err(invalid!(
+                "{} has no partitions; name a catalog with rows",
+                dataset.display()
+            ));
+        }
+        partitions.sort_by(|left, right| left.path.cmp(&right.path));
+        let source = Format::Parquet.open(partitions)?;
+        let promised = self.properties.get("hats_nrows").and_then(|rows| rows.parse::<u64>().ok());
+        match promised.zip(source.rows()) {
+            Some((promised, found)) if promised != found => Err(invalid!(
+                "{} has {found} rows, but its properties say {promised}; \
+                 copy it whole, or name one of its Norder folders to take only that",
+                self.folder.display()
+            )),
+            _ => Ok(source),
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Turns packed rows into an Arrow array.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, BooleanArray, FixedSizeListArray, ListArray, PrimitiveArray, StringArray, make_array,
+};
+use arrow::buffer::{NullBuffer, OffsetBuffer};
+use arrow::datatypes::*;
+use arrow::error::ArrowError;
+use skyweave_error::{Error, Result};
+
+use super::{Element, Packed, Shape, item};
+use crate::text::decode;
+
+impl Packed {
+    /// An array of [`Shape::data_type`].
+    pub(crate) fn unpack(self, shape: &Shape) -> Result<ArrayRef> {
+        self.nest(self.elements(shape), shape).map_err(Error::internal)
+    }
+
+    fn elements(&self, shape: &Shape) -> ArrayRef {
+        let is_free = |value: i128| Some(value) != shape.null;
+        macro_rules! numbers {
+            ($arrow:ty, $native:ty, $is_valid:expr) => {{
+                let chunks = self.bytes.as_chunks().0.iter();
+                let values: Vec<_> = chunks.map(|bytes| <$native>::from_be_bytes(*bytes)).collect();
+                let nulls: NullBuffer = values.iter().map($is_valid).collect();
+                let nulls = Some(nulls).filter(|nulls| nulls.null_count() > 0);
+                Arc::new(PrimitiveArray::<$arrow>::new(values.into(), nulls))
+            }};
+            ($arrow:ty, $native:ty) => {
+                numbers!($arrow, $native, |&value| is_free(value.into()))
+            };
+        }
+        match shape.element.data_type() {
+            DataType::Int8 => numbers!(Int8Type, i8),
+            DataType::Int16 => numbers!(Int16Type, i16),
+            DataType::Int32 => numbers!(Int32Type, i32),
+            DataType::Int64 => numbers!(Int64Type, i64),
+            DataType::UInt8 => numbers!(UInt8Type, u8),
+            DataType::UInt16 => numbers!(UInt16Type, u16),
+            DataType::UInt32 => numbers!(UInt32Type, u32),
+            DataType::UInt64 => numbers!(UInt64Type, u64),
+            DataType::Float32 => {
+                numbers!(Float32Type, f32, |x| !x.is_nan() && is_free(x.to_bits().into()))
+            }
+            DataType::Float64 => {
+                numbers!(Float64Type, f64, |x| !x.is_nan() && is_free(x.to_bits().into()))
+            }
+            DataType::Boolean => Arc::new(BooleanArray::from_iter(self.bytes.iter().map(logical))),
+            _ if shape.is_string() => strings((0..self.ends.len()).map(|row| self.row(row)), shape),
+            _ => strings(self.bytes.chunks(shape.lengths[0] * shape.element.bytes()), shape),
+        }
+    }
+
+    fn nest(&self, mut array: ArrayRef, shape: &Shape) -> Result<ArrayRef, ArrowError> {
+        for &length in shape.list_lengths() {
+            let item = item(array.data_type().clone());
+            array = Arc::new(FixedSizeListArray::try_new(item, length as i32, array, None)?);
+        }
+        if shape.varies && !shape.is_string() {
+            let item_bytes = shape.fixed_bytes();
+            let lengths = (0..self.ends.len()).map(|row| self.row(row).len() / item_bytes);
+            let (item, offsets) =
+                (item(array.data_type().clone()), OffsetBuffer::from_lengths(lengths));
+            array = Arc::new(ListArray::try_new(item, offsets, array, None)?);
+        }
+        if self.is_valid.contains(&false) {
+            let nulls = NullBuffer::union(array.nulls(), Some(&self.is_valid[..].into()));
+            array = make_array(array.to_data().into_builder().nulls(nulls).build()?);
+        }
+        Ok(array)
+    }
+}
+
+fn logical(byte: &u8) -> Option<bool> {
+    match byte {
+        b'T' | b't' | b'1' => Some(true),
+        b'F' | b'f' | b'0' => Some(false),
+        _ => None,
+    }
+}
+
+/// A string ends at its first NUL, and spaces pad one of fixed length. An empty one is null.
+fn strings<'bytes>(strings: impl Iterator<Item = &'bytes [u8]>, shape: &Shape) -> ArrayRef {
+    let string = |bytes: &'bytes [u8]| {
+        let mut text = if shape.element == Element::WideChar {
+            let units = bytes.as_chunks().0.iter().map(|unit| u16::from_be_bytes(*unit));
+            String::from_utf16_lossy(&units.take_while(|&unit| unit != 0).collect::<Vec<_>>())
+                .into()
+        } else {
+            decode(&bytes[..memchr::memchr(0, bytes).unwrap_or(bytes.len())])
+        };
+        if !shape.lengths.is_empty() {
+            text = match text {
+                Cow::Borrowed(text) => text.trim_end_matches(' ').into(),
+                Cow::Owned(text) => text.trim_end_matches(' ').to_owned().into(),
+            };
+        }
+        Some(text).filter(|text| !text.is_empty())
+    };
+    Arc::new(StringArray::from_iter(strings.map(string)))
+}

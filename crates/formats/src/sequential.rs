@@ -1,0 +1,84 @@
+//! A table of files that each declare their columns and are then read from start to end.
+
+use std::iter::zip;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use skyweave_error::Result;
+
+use crate::batch::Batches;
+use crate::columns;
+use crate::input::InputFile;
+use crate::parallel::{Job, in_order};
+use crate::source::{Selection, Source};
+
+pub(crate) type Jobs = Box<dyn Iterator<Item = Job<RecordBatch>> + Send>;
+
+/// One file, whose header has been read.
+pub(crate) trait SequentialFile: Sized + Send + Sync + 'static {
+    fn open(file: InputFile) -> Result<Self>;
+
+    fn schema(&self) -> SchemaRef;
+
+    fn rows(&self) -> Option<u64>;
+
+    /// The work of decoding some of this file's own columns.
+    fn jobs(self: Arc<Self>, selection: Selection) -> Result<Jobs>;
+}
+
+pub(crate) struct Sequential<Part> {
+    schema: SchemaRef,
+    files: Vec<InputFile>,
+    parts: Vec<Arc<Part>>,
+    /// Where each of the table's columns is in each file.
+    positions: Vec<Vec<usize>>,
+}
+
+impl<Part: SequentialFile> Sequential<Part> {
+    pub(crate) fn open(files: Vec<InputFile>) -> Result<Self> {
+        let open = |file| Job::once(0, || Part::open(file).map(Arc::new));
+        let parts = in_order(files.iter().cloned().map(open)).collect::<Result<Vec<_>>>()?;
+        let schemas: Vec<_> = zip(&files, parts.iter().map(|part| part.schema())).collect();
+        let (schema, positions) = columns::shared(&schemas)?;
+        Ok(Self { schema, files, parts, positions })
+    }
+
+    fn count(part: &Arc<Part>) -> Option<u64> {
+        let nothing =
+            Selection { columns: Vec::new(), schema: part.schema().project(&[]).ok()?.into() };
+        let batches = in_order(part.clone().jobs(nothing).ok()?);
+        Some(batches.map_while(Result::ok).map(|batch| batch.num_rows() as u64).sum())
+    }
+}
+
+impl<Part: SequentialFile> Source for Sequential<Part> {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn rows(&self) -> Option<u64> {
+        self.parts.iter().try_fold(0_u64, |rows, part| rows.checked_add(part.rows()?))
+    }
+
+    fn read(&self, selection: Selection) -> Result<Batches> {
+        let jobs =
+            zip(self.parts.clone(), self.positions.clone()).flat_map(move |(part, positions)| {
+                let columns = selection.columns.iter().map(|&column| positions[column]).collect();
+                part.jobs(Selection { columns, schema: selection.schema.clone() })
+                    .unwrap_or_else(|error| Box::new([Job::failed(error)].into_iter()))
+            });
+        Ok(Box::new(in_order(jobs)))
+    }
+
+    fn locate(&self, mut row: u64) -> Option<String> {
+        let (last, others) = self.files.split_last()?;
+        for (file, part) in zip(others, &self.parts) {
+            match row.checked_sub(part.rows().or_else(|| Self::count(part))?) {
+                Some(later) => row = later,
+                None => return Some(format!("row {row} of {file}")),
+            }
+        }
+        Some(format!("row {row} of {last}"))
+    }
+}

@@ -1,0 +1,178 @@
+//! A FIELD element, to and from an Arrow field.
+
+use std::collections::HashMap;
+use std::io::Read;
+
+use arrow::datatypes::{DataType, Field};
+use skyweave_error::Result;
+
+use super::flawed;
+use super::tabledata::parse_integer;
+use super::unit::respell;
+use super::xml::{Tag, Xml, escape};
+use crate::packed::{Element, Shape};
+use crate::text::decode;
+
+/// The attributes that are kept as metadata, under the same names.
+const KEPT: [&str; 4] = ["unit", "ucd", "utype", "xtype"];
+
+const DATATYPES: [(&str, Element); 12] = [
+    ("boolean", Element::Logical),
+    ("unsignedByte", Element::BYTE),
+    ("short", Element::signed(2)),
+    ("int", Element::signed(4)),
+    ("long", Element::signed(8)),
+    ("float", Element::Float { bytes: 4 }),
+    ("double", Element::Float { bytes: 8 }),
+    ("char", Element::Char),
+    ("unicodeChar", Element::WideChar),
+    ("bit", Element::Logical),
+    ("floatComplex", Element::Float { bytes: 4 }),
+    ("doubleComplex", Element::Float { bytes: 8 }),
+];
+
+/// A column of a table that is being read.
+pub(super) struct Column {
+    pub(super) field: Field,
+    pub(super) shape: Shape,
+    pub(super) is_bits: bool,
+    /// A complex number is read as a list of two.
+    pub(super) is_complex: bool,
+}
+
+impl Column {
+    /// Reads the FIELD that has just been opened.
+    pub(super) fn read(xml: &mut Xml<impl Read>) -> Result<Self> {
+        let name = xml.attribute("name").or(xml.attribute("ID"));
+        let name = name.ok_or_else(|| flawed("has a FIELD with no name; name it"))?.to_owned();
+        let wrong =
+            |what| flawed(format_args!("gives `{name:.200}` no sound {what}; mend its FIELD"));
+        let datatype = DATATYPES.iter().find(|(known, _)| xml.attribute("datatype") == Some(known));
+        let &(datatype, element) = datatype.ok_or_else(|| wrong("datatype"))?;
+        let is_complex = datatype.ends_with("Complex");
+        let mut shape =
+            shape(element, xml.attribute("arraysize").unwrap_or("1").trim(), is_complex)
+                .ok_or_else(|| wrong("arraysize"))?;
+        let kept = |&key: &&str| Some((key.to_owned(), xml.attribute(key)?.to_owned()));
+        let mut metadata: HashMap<_, _> = KEPT.iter().filter_map(kept).collect();
+        loop {
+            match xml.next()? {
+                Tag::Open(b"VALUES") => {
+                    shape.null = xml.attribute("null").and_then(|word| null(word, element))
+                }
+                Tag::Close(b"DESCRIPTION") => {
+                    // Writers wrap and indent it.
+                    let text = decode(&xml.text).split_whitespace().collect::<Vec<_>>().join(" ");
+                    metadata.insert("description".into(), text);
+                }
+                Tag::Close(b"FIELD") => break,
+                _ => {}
+            }
+        }
+        metadata.retain(|_, value| !value.is_empty());
+        let field = Field::new(name, shape.data_type(), true).with_metadata(metadata);
+        Ok(Self { field, shape, is_bits: datatype == "bit", is_complex })
+    }
+}
+
+/// Older tables set a number aside even in a column that could hold NaN.
+fn null(word: &str, element: Element) -> Option<i128> {
+    match element {
+        Element::Float { bytes: 4 } => Some(word.parse::<f32>().ok()?.to_bits().into()),
+        Element::Float { .. } => Some(word.parse::<f64>().ok()?.to_bits().into()),
+        // Hexadecimal gives the bits, so it may be a negative number's.
+        _ if word.starts_with("0x") => {
+            let bits = parse_integer(word)?.to_be_bytes();
+            Some(element.integer(&bits[bits.len() - element.bytes()..]))
+        }
+        _ => parse_integer(word),
+    }
+}
+
+fn shape(element: Element, arraysize: &str, is_complex: bool) -> Option<Shape> {
+    let varies = arraysize.ends_with('*');
+    let mut lengths = arraysize.split('x');
+    if varies || (arraysize == "1" && !element.is_text()) {
+        lengths.next_back();
+    }
+    let lengths = is_complex.then_some("2").into_iter().chain(lengths).map(str::parse);
+    let lengths = lengths.collect::<Result<_, _>>().ok()?;
+    Some(Shape { element, lengths, varies, null: None }).filter(Shape::is_sound)
+}
+
+/// The type that a column is written as. A service's lists of its columns must say the same.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Declaration {
+    /// Such as `double`.
+    pub datatype: &'static str,
+    /// Such as `*` or `3x2`.
+    pub arraysize: Option<String>,
+    /// Such as `timestamp`.
+    pub xtype: Option<String>,
+    pub(super) shape: Shape,
+}
+
+impl Declaration {
+    /// An integer that VOTable lacks becomes the next wider, or else a `long`. A decimal becomes
+    /// a `double`, and whatever is not numbers or an array of them becomes text.
+    pub fn of(field: &Field) -> Self {
+        let mut shape = Shape::of(field.data_type());
+        let is_list = field.data_type().is_nested();
+        shape.element = match shape.element {
+            Element::BYTE if !is_list => Element::BYTE,
+            Element::Integer { bytes, is_signed } if bytes == 1 || !is_signed => {
+                Element::signed(8.min(2 * bytes))
+            }
+            other => other,
+        };
+        // A whole value can be marked as null, but an element of one needs a number set aside.
+        shape.null = shape.element.range().next().filter(|_| is_list);
+        let lengths = shape.lengths.iter().map(usize::to_string);
+        let lengths: Vec<_> = lengths.chain(shape.varies.then(|| "*".to_owned())).collect();
+        let is_time = matches!(
+            field.data_type(),
+            DataType::Timestamp(..) | DataType::Date32 | DataType::Date64
+        );
+        let datatype = DATATYPES.iter().find(|(_, element)| *element == shape.element);
+        Self {
+            datatype: datatype.map_or("char", |(name, _)| name),
+            arraysize: (!lengths.is_empty()).then(|| lengths.join("x")),
+            xtype: is_time
+                .then(|| "timestamp".to_owned())
+                .or(field.metadata().get("xtype").cloned()),
+            shape,
+        }
+    }
+
+    /// The same, but able to hold any character. What has an `xtype` must stay a `char`.
+    pub(super) fn widened(mut self) -> Self {
+        if self.shape.element == Element::Char && self.xtype.is_none() {
+            (self.datatype, self.shape.element) = ("unicodeChar", Element::WideChar);
+        }
+        self
+    }
+
+    pub(super) fn element(&self, field: &Field) -> String {
+        let mut xml =
+            format!("<FIELD name=\"{}\" datatype=\"{}\"", escape(field.name()), self.datatype);
+        let unit = field.metadata().get("unit").map(|unit| respell(unit));
+        let kept = KEPT.map(|key| match key {
+            "unit" => (key, unit.as_ref()),
+            "xtype" => (key, self.xtype.as_ref()),
+            _ => (key, field.metadata().get(key)),
+        });
+        for (key, value) in [("arraysize", self.arraysize.as_ref())].into_iter().chain(kept) {
+            if let Some(value) = value.filter(|value| !value.is_empty()) {
+                xml += &format!(" {key}=\"{}\"", escape(value));
+            }
+        }
+        xml += ">";
+        if let Some(description) = field.metadata().get("description") {
+            xml += &format!("<DESCRIPTION>{}</DESCRIPTION>", escape(description));
+        }
+        if let Some(null) = self.shape.null {
+            xml += &format!("<VALUES null=\"{null}\"/>");
+        }
+        xml + "</FIELD>\n"
+    }
+}

@@ -1,0 +1,163 @@
+//! Finds a document's table, gathers its rows into batches, and checks that it ends well.
+
+use std::io::Read;
+use std::iter::zip;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Fields, Schema, SchemaRef};
+use skyweave_error::Result;
+
+use super::binary::Stream;
+use super::field::Column;
+use super::xml::{Tag, Xml, too_large};
+use super::{flawed, tabledata};
+use crate::batch::{BATCH_BYTES, BATCH_ROWS, assemble};
+use crate::packed::{Packed, Shape};
+use crate::text::decode;
+
+const COLUMNS: usize = 10_000;
+
+/// The rows of a document's one table, in TABLEDATA, BINARY or BINARY2. Nothing follows an error.
+///
+/// A table that is cut short, or whose service reported a failure or an overflow, ends in an
+/// error. Memory is bounded for each batch, but a batch may be far larger than its XML, so a server
+/// that keeps them must count their bytes. NaN and empty strings are null.
+pub struct Reader<R> {
+    xml: Xml<R>,
+    schema: SchemaRef,
+    columns: Vec<Column>,
+    /// Gone after the last row or an error.
+    data: Option<Data>,
+    promised_rows: Option<u64>,
+    rows: u64,
+}
+
+enum Data {
+    Absent,
+    Elements,
+    Binary(Stream),
+}
+
+impl<R: Read> Reader<R> {
+    /// Reads as far as the first row. `input` need not be buffered.
+    pub fn new(input: R) -> Result<Self> {
+        let mut xml = Xml::new(input);
+        if !xml.next().is_ok_and(|tag| tag == Tag::Open(b"VOTABLE")) {
+            return Err(flawed("does not start with a VOTABLE element; check its format"));
+        } else if !find_table(&mut xml)? {
+            return Err(flawed("has no TABLE; give one that has"));
+        }
+        let promised_rows = xml.attribute("nrows").and_then(|rows| rows.parse().ok());
+        let (mut columns, mut has_flags) = (Vec::new(), false);
+        let data = loop {
+            match xml.next()? {
+                Tag::Open(b"FIELD") if columns.len() == COLUMNS => return Err(too_large()),
+                Tag::Open(b"FIELD") => columns.push(Column::read(&mut xml)?),
+                Tag::Open(b"TABLEDATA") => break Data::Elements,
+                Tag::Open(b"BINARY2") => has_flags = true,
+                Tag::Open(b"FITS" | b"PARQUET") => return Err(flawed(ELSEWHERE)),
+                Tag::Open(b"STREAM") => match (xml.attribute("href"), xml.attribute("encoding")) {
+                    (None, Some("base64")) => break Data::Binary(Stream::new(has_flags)),
+                    _ => return Err(flawed(ELSEWHERE)),
+                },
+                Tag::Close(b"TABLE") => break Data::Absent,
+                _ => {}
+            }
+        };
+        match columns.iter().map(|column| column.shape.fixed_bytes()).sum::<usize>() {
+            0 => return Err(flawed("has no FIELD; declare its columns")),
+            row_bytes if row_bytes > Shape::ROW_BYTES => return Err(too_large()),
+            _ => {}
+        }
+        let fields: Fields = columns.iter().map(|column| column.field.clone()).collect();
+        let schema = Arc::new(Schema::new(fields));
+        Ok(Self { xml, schema, columns, data: Some(data), promised_rows, rows: 0 })
+    }
+
+    /// The schema of every batch.
+    pub fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn batch(&mut self, mut data: Data) -> Result<RecordBatch> {
+        let mut values: Vec<_> = self.columns.iter().map(|_| Packed::default()).collect();
+        let (first, mut bytes) = (self.rows, 0);
+        let is_last = loop {
+            let rows = (self.rows - first) as usize;
+            if rows == BATCH_ROWS || bytes + rows * values.len() * size_of::<usize>() > BATCH_BYTES
+            {
+                break false;
+            }
+            self.xml.allow_more();
+            let found = match &mut data {
+                Data::Absent => Ok(false),
+                Data::Elements => tabledata::read_row(&mut self.xml, &self.columns, &mut values),
+                Data::Binary(stream) => stream.read_row(&mut self.xml, &self.columns, &mut values),
+            };
+            if !found.map_err(|error| error.within(format_args!("row {}", self.rows)))? {
+                self.finish()?;
+                break true;
+            }
+            self.rows += 1;
+            bytes = values.iter().map(|values| values.bytes.len()).sum();
+        };
+        let arrays =
+            zip(values, &self.columns).map(|(values, column)| values.unpack(&column.shape));
+        let arrays = arrays.collect::<Result<_>>()?;
+        let batch = assemble(&self.schema, arrays, (self.rows - first) as usize)?;
+        self.data = (!is_last).then_some(data);
+        Ok(batch)
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        if find_table(&mut self.xml)? {
+            return Err(flawed("has more than one TABLE; save the one that you want by itself"));
+        }
+        self.xml.drain()?;
+        match self.promised_rows {
+            Some(promised) if promised != self.rows => Err(flawed(format_args!(
+                "has {} rows but says that it has {promised}; copy it again",
+                self.rows
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
+
+const ELSEWHERE: &str = "does not hold its own rows; write it as TABLEDATA or inline BINARY2";
+
+const OVERFLOWED: &str = "has only the first rows of its query's answer; \
+    ask again with a larger MAXREC, or delete its OVERFLOW line to take these alone";
+
+/// Reads up to the next TABLE, or else to the end of the document.
+fn find_table(xml: &mut Xml<impl Read>) -> Result<bool> {
+    loop {
+        match xml.next()? {
+            Tag::Open(b"TABLE") => return Ok(true),
+            Tag::Close(b"VOTABLE") => return Ok(false),
+            Tag::Open(b"INFO") => {}
+            _ => continue,
+        }
+        match xml.attribute("value").filter(|_| xml.attribute("name") == Some("QUERY_STATUS")) {
+            Some("OVERFLOW") => return Err(flawed(OVERFLOWED)),
+            Some("ERROR") => {
+                xml.next()?;
+                let cause = decode(xml.text.trim_ascii());
+                return Err(flawed(format_args!(
+                    "is of a query that failed ({cause:.200}); ask again"
+                )));
+            }
+            _ => {}
+        }
+    }
+}
+
+impl<R: Read> Iterator for Reader<R> {
+    type Item = Result<RecordBatch>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let data = self.data.take()?;
+        Some(self.batch(data)).filter(|batch| !matches!(batch, Ok(batch) if batch.num_rows() == 0))
+    }
+}

@@ -1,0 +1,134 @@
+//! Rows as TR and TD elements.
+
+use std::io::Read;
+
+use skyweave_error::Result;
+
+use super::field::Column;
+use super::flawed;
+use super::xml::{Tag, Xml, escape};
+use crate::packed::{Element, Packed, Shape};
+use crate::text::decode;
+
+/// Adds a row to `values`, or returns false after the last.
+pub(super) fn read_row(
+    xml: &mut Xml<impl Read>,
+    columns: &[Column],
+    values: &mut [Packed],
+) -> Result<bool> {
+    let ragged = || flawed("has a TR that is not one TD for each FIELD; mend it");
+    match xml.next()? {
+        Tag::Open(b"TR") => {}
+        Tag::Close(_) => return Ok(false),
+        Tag::Open(_) => return Err(ragged()),
+    }
+    for (column, values) in columns.iter().zip(values) {
+        if xml.next()? != Tag::Open(b"TD") {
+            return Err(ragged());
+        } else if xml.attribute("encoding").is_some_and(|encoding| encoding != "none") {
+            return Err(flawed("has an encoded TD; write it as plain TABLEDATA or as BINARY2"));
+        } else if xml.next()? != Tag::Close(b"TD") {
+            return Err(ragged());
+        }
+        let text = decode(&xml.text);
+        parse(&text, column, values).ok_or_else(|| {
+            let name = column.field.name();
+            flawed(format_args!(
+                "has `{text:.40}` in `{name}`, whose FIELD forbids it; mend either"
+            ))
+        })?;
+    }
+    if xml.next()? == Tag::Close(b"TR") { Ok(true) } else { Err(ragged()) }
+}
+
+fn parse(text: &str, column: &Column, values: &mut Packed) -> Option<()> {
+    let (shape, bytes) = (&column.shape, &mut values.bytes);
+    let start = bytes.len();
+    match shape.element {
+        Element::Char => bytes.extend(text.as_bytes()),
+        Element::WideChar => bytes.extend(text.encode_utf16().flat_map(u16::to_be_bytes)),
+        _ if column.is_bits => {
+            for bit in text.bytes().filter(|byte| !byte.is_ascii_whitespace()) {
+                bytes.push(matches!(bit, b'0' | b'1').then_some(bit)?);
+            }
+        }
+        element => {
+            text.split_ascii_whitespace().try_for_each(|word| parse_word(word, element, bytes))?;
+        }
+    }
+    let added = bytes.len() - start;
+    if !shape.is_string() {
+        let fixed = shape.fixed_bytes();
+        let wanted = if shape.varies { added.next_multiple_of(fixed) } else { fixed };
+        // The last of an array of strings need not be padded.
+        if added != wanted && added != 0 && !(shape.element.is_text() && added < wanted) {
+            return None;
+        }
+        bytes.resize(start + wanted, 0);
+    }
+    values.end_row(added > 0);
+    Some(())
+}
+
+fn parse_word(word: &str, element: Element, bytes: &mut Vec<u8>) -> Option<()> {
+    match element {
+        Element::Float { bytes: 4 } => bytes.extend(word.parse::<f32>().ok()?.to_be_bytes()),
+        Element::Float { .. } => bytes.extend(word.parse::<f64>().ok()?.to_be_bytes()),
+        Element::Logical => {
+            let known = ["T", "F", "1", "0", "?", "true", "false"];
+            bytes.push(known.iter().find(|known| known.eq_ignore_ascii_case(word))?.as_bytes()[0]);
+        }
+        _ => {
+            // Hexadecimal gives the bits, so it may be a negative number's.
+            let bits = Element::Integer { bytes: element.bytes(), is_signed: false };
+            let range = if word.starts_with("0x") { bits.range() } else { element.range() };
+            let value = parse_integer(word).filter(|value| range.contains(value))?;
+            bytes.extend(&value.to_be_bytes()[size_of::<i128>() - element.bytes()..]);
+        }
+    }
+    Some(())
+}
+
+pub(super) fn parse_integer(word: &str) -> Option<i128> {
+    match word.strip_prefix("0x") {
+        Some(digits) => u64::from_str_radix(digits, 16).ok().map(i128::from),
+        None => word.parse::<i64>().ok().map(i128::from),
+    }
+}
+
+pub(super) fn write_row(columns: &[(&Shape, Packed)], row: usize, out: &mut Vec<u8>) {
+    out.extend(b"<TR>");
+    for (shape, values) in columns {
+        out.extend(b"<TD>");
+        // Readers stumble over an empty array of fixed length, so each of its elements is null.
+        if values.is_valid(row) || !shape.lengths.is_empty() {
+            print(values.row(row), shape.element, out);
+        }
+        out.extend(b"</TD>");
+    }
+    out.extend(b"</TR>\n");
+}
+
+fn print(bytes: &[u8], element: Element, out: &mut Vec<u8>) {
+    if element.is_text() {
+        return out.extend(escape(&decode(bytes)).as_bytes());
+    }
+    let (mut integer, mut float) = (itoa::Buffer::new(), zmij::Buffer::new());
+    for (index, bytes) in bytes.chunks(element.bytes()).enumerate() {
+        let bits = element.integer(bytes);
+        let word = match (element, bytes) {
+            (Element::Logical, b"T") => "T",
+            (Element::Logical, b"F") => "F",
+            (Element::Logical, _) => "?",
+            (Element::Float { bytes: 4 }, _) => float.format(f32::from_bits(bits as u32)),
+            (Element::Float { .. }, _) => float.format(f64::from_bits(bits as u64)),
+            _ => integer.format(bits as i64),
+        };
+        out.extend((index > 0).then_some(b' '));
+        out.extend(match word {
+            "inf" => b"+Inf",
+            "-inf" => b"-Inf",
+            word => word.as_bytes(),
+        });
+    }
+}

@@ -1,0 +1,122 @@
+//! Makes a document piece by piece: its head, some rows at a time, and its tail.
+
+use std::iter::zip;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use skyweave_error::{Result, invalid};
+
+use super::field::Declaration;
+use super::xml::escape;
+use super::{binary, tabledata};
+use crate::packed::Packed;
+use crate::printed::PRINTED_BYTES;
+use crate::source::conform;
+
+/// How rows are written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Serialization {
+    /// An XML element for each value.
+    TableData,
+    /// Base64, which is smaller and faster.
+    Binary2,
+}
+
+/// An INFO element.
+#[derive(Clone, Copy, Debug)]
+pub struct Info<'text> {
+    /// Such as `QUERY_STATUS`.
+    pub name: &'text str,
+    /// Such as `OK`, `OVERFLOW` or `ERROR`.
+    pub value: &'text str,
+    /// What it says inside, if anything.
+    pub text: &'text str,
+}
+
+/// Makes a VOTable 1.4 document of one table, in a RESOURCE of the type `results`.
+///
+/// Its pieces are the [`head`](Self::head), any number of [`rows`](Self::rows), and the
+/// [`tail`](Self::tail). Without the tail it is not XML, so no reader takes it for whole.
+pub struct Writer {
+    schema: SchemaRef,
+    declarations: Vec<Declaration>,
+    serialization: Serialization,
+    /// Binary rows that have not yet filled a line of base64.
+    unencoded: Vec<u8>,
+}
+
+const START: &str = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n\
+    <VOTABLE version=\"1.4\" xmlns=\"http://www.ivoa.net/xml/VOTable/v1.3\">\n\
+    <RESOURCE type=\"results\">\n";
+const END: &str = "</RESOURCE>\n</VOTABLE>\n";
+
+impl Writer {
+    /// A writer for batches of `schema`, whose columns get the types of [`Declaration::of`]. But
+    /// in BINARY2 text is `unicodeChar`, for there readers take a `char` to be ASCII or Latin-1.
+    pub fn new(schema: SchemaRef, serialization: Serialization) -> Self {
+        let declarations = schema.fields().iter().map(|field| match serialization {
+            Serialization::TableData => Declaration::of(field),
+            Serialization::Binary2 => Declaration::of(field).widened(),
+        });
+        let declarations = declarations.collect();
+        Self { schema, declarations, serialization, unencoded: Vec::new() }
+    }
+
+    /// A whole document with no table, such as a service's refusal.
+    pub fn without_table(infos: &[Info]) -> Vec<u8> {
+        [START, &elements(infos), END].concat().into_bytes()
+    }
+
+    /// All that comes before the rows, with `infos` before the table.
+    pub fn head(&self, infos: &[Info]) -> Vec<u8> {
+        let fields = zip(&self.declarations, self.schema.fields());
+        let fields: String = fields.map(|(declared, field)| declared.element(field)).collect();
+        let data = match self.serialization {
+            Serialization::TableData => "<DATA><TABLEDATA>\n",
+            Serialization::Binary2 => "<DATA><BINARY2><STREAM encoding=\"base64\">\n",
+        };
+        [START, &elements(infos), "<TABLE>\n", &fields, data].concat().into_bytes()
+    }
+
+    /// The next piece, which may be empty. After an error none of `batch` has been written, and
+    /// the tail can still follow.
+    pub fn rows(&mut self, batch: &RecordBatch) -> Result<Vec<u8>> {
+        let batch = conform(batch, &self.schema)?;
+        let (mut columns, mut room_bytes) = (Vec::new(), PRINTED_BYTES);
+        for (index, Declaration { shape, .. }) in self.declarations.iter().enumerate() {
+            let values = Packed::pack(batch.column(index), shape, room_bytes).map_err(|cause| {
+                let name = self.schema.field(index).name();
+                invalid!("a VOTable cannot hold the column `{name}` ({cause}); cast it to text")
+            })?;
+            room_bytes = room_bytes.saturating_sub(values.bytes.len());
+            columns.push((shape, values));
+        }
+        let rows = 0..batch.num_rows();
+        if self.serialization == Serialization::Binary2 {
+            rows.for_each(|row| binary::write_row(&columns, row, &mut self.unencoded));
+            return Ok(binary::encode(&mut self.unencoded, false));
+        }
+        let mut text = Vec::new();
+        rows.for_each(|row| tabledata::write_row(&columns, row, &mut text));
+        Ok(text)
+    }
+
+    /// All that comes after the rows, with `infos` after the table.
+    pub fn tail(mut self, infos: &[Info]) -> Vec<u8> {
+        let mut tail = binary::encode(&mut self.unencoded, true);
+        let data = match self.serialization {
+            Serialization::TableData => "</TABLEDATA>",
+            Serialization::Binary2 => "</STREAM></BINARY2>",
+        };
+        tail.extend([data, "</DATA>\n</TABLE>\n", &elements(infos), END].concat().as_bytes());
+        tail
+    }
+}
+
+fn elements(infos: &[Info]) -> String {
+    let element = |info: &Info| {
+        let [name, value, text] = [info.name, info.value, info.text].map(escape);
+        format!("<INFO name=\"{name}\" value=\"{value}\">{text}</INFO>\n")
+    };
+    infos.iter().map(element).collect()
+}

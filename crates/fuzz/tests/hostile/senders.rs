@@ -1,0 +1,349 @@
+//! What a sender on the direct route cannot get away with, and what it gets round.
+
+use std::sync::{Arc, mpsc};
+
+use arrow::array::{ArrayRef, Float64Array, RecordBatch, StringArray};
+use futures::stream::{FuturesUnordered, StreamExt};
+use skyweave_client::{Courier, Doubt, Reach, Session};
+use skyweave_cluster::Workers;
+use skyweave_error::{Error, Result};
+use skyweave_fuzz::racks::{Cargo, Racks, with_nodes_in, with_racks};
+use skyweave_fuzz::site::{ingest, rows, stars};
+use skyweave_ledger::{Change, Version};
+use skyweave_protocol::{Delivery, Handover, Hello, Ingest, Peer, Receipt, Seal, Service, Stop};
+use skyweave_security::Right;
+use skyweave_sky::{Cell, Position};
+use skyweave_store::Epoch;
+use skyweave_wire::{connect_as_sender, connect_to_nodes};
+
+fn cargo(racks: &Racks, key: &str) -> Cargo {
+    racks.cut(key, stars(40), &racks.chart.tiling)
+}
+
+async fn deliveries(racks: &Racks, key: &str) -> Vec<Delivery> {
+    racks.route(&cargo(racks, key)).await.unwrap()
+}
+
+fn stops(delivery: &Delivery) -> Vec<Stop> {
+    delivery.order.read().unwrap().stops
+}
+
+/// The same delivery, with another column in place of one in each of its segments.
+fn with_column(delivery: &Delivery, number: usize, column: fn(usize) -> ArrayRef) -> Delivery {
+    let alter = |rows: &RecordBatch| {
+        let mut columns = rows.columns().to_vec();
+        columns[number] = column(rows.num_rows());
+        RecordBatch::try_new(rows.schema(), columns).unwrap()
+    };
+    Delivery { rows: delivery.rows.iter().map(alter).collect(), ..delivery.clone() }
+}
+
+fn renamed(delivery: &Delivery) -> Delivery {
+    with_column(delivery, 3, |rows| Arc::new(StringArray::from(vec!["other"; rows])))
+}
+
+#[track_caller]
+fn assert_refused<T>(outcome: Result<T>, words: &str) {
+    let refusal = outcome.err().map(|error| error.to_string()).unwrap_or_default();
+    assert!(refusal.contains(words), "{refusal}");
+}
+
+async fn batches_of_night(racks: &Racks) -> u64 {
+    racks.gateway.clone().catalogs().await.unwrap()[0].batches
+}
+
+/// Keeps the disk at `address` from doing anything, until the result is dropped.
+fn jam(racks: &Racks, address: &str) -> mpsc::Receiver<()> {
+    let disk = racks.disks.iter().find(|(at, _)| at == address).unwrap().1.clone();
+    let (jammed, is_jammed) = mpsc::sync_channel(0);
+    std::thread::spawn(move || {
+        let _held = disk.state();
+        while jammed.send(()).is_ok() {}
+    });
+    is_jammed.recv().unwrap();
+    is_jammed
+}
+
+#[test]
+fn nothing_is_taken_that_another_key_has_sealed() {
+    with_racks(async |racks| {
+        let (forger, all) = (Seal::new(b"mallory's"), deliveries(racks, "a").await);
+        let brief = forger.close(&all[0].brief.read().unwrap()).unwrap();
+        let order = forger.close(&all[0].order.read().unwrap()).unwrap();
+        for forged in [
+            Delivery { brief: brief.clone(), ..all[0].clone() },
+            Delivery { order, ..all[0].clone() },
+        ] {
+            assert_refused(racks.deliver(&forged, 0).await, "seal");
+        }
+        let genuine = racks.deliver_all(&all).await.unwrap();
+        let mut vouchers = genuine.vouchers.clone();
+        vouchers[0] = forger.close(&vouchers[0].read().unwrap()).unwrap();
+        for forged in [Handover { brief, ..genuine.clone() }, Handover { vouchers, ..genuine }] {
+            assert_refused(racks.gateway.clone().hand_over(forged).await, "seal");
+        }
+        assert_eq!(batches_of_night(racks).await, 1);
+    });
+}
+
+#[test]
+fn a_visit_commits_once_and_only_with_a_voucher_for_each_of_its_own_orders() {
+    with_racks(async |racks| {
+        let (ours, theirs) = (deliveries(racks, "a").await, deliveries(racks, "b").await);
+        let mixed = Delivery { brief: theirs[0].brief.clone(), ..ours[0].clone() };
+        assert_refused(racks.deliver(&mixed, 0).await, "not as its order says");
+
+        let genuine = racks.deliver_all(&ours).await.unwrap();
+        let (own, other) = (&genuine.vouchers, racks.deliver_all(&theirs).await.unwrap().vouchers);
+        assert!(own.len() > 1);
+        let rest = &own[1..];
+        for vouchers in [
+            Vec::new(),
+            rest.into(),
+            [&own[1..2], rest].concat(),
+            [&own[..1], own].concat(),
+            [&other[..1], rest].concat(),
+            other,
+        ] {
+            let handed = racks.gateway.clone().hand_over(Handover { vouchers, ..genuine.clone() });
+            assert_refused(handed.await, "one for each order");
+        }
+        assert_eq!(batches_of_night(racks).await, 1);
+        let version = async || {
+            racks.gateway.clone().hand_over(genuine.clone()).await.unwrap().receipt.version
+        };
+        assert_eq!(version().await, version().await);
+        assert_eq!(batches_of_night(racks).await, 2);
+    });
+}
+
+#[test]
+fn a_handover_is_refused_as_of_a_version_before_its_catalog_was_dropped_or_its_match_made() {
+    with_racks(async |racks| {
+        let admin = racks.gateway_for(&[Right::Admin]);
+        let as_of = admin.clone().change(Change::Drop("night".into()), Version(2)).await.unwrap();
+        let mut cargo = cargo(racks, "a");
+        let anew = async |catalog, as_of| {
+            let ingest = Ingest { as_of, ..ingest(catalog, "anew") };
+            admin.clone().ingest(ingest, rows(stars(40))).await.unwrap().version
+        };
+        cargo.outline.visit.created = anew("night", as_of).await;
+        cargo.outline.visit.matches[0].0 = "comets".into();
+        let latest = anew("comets", as_of).await;
+
+        let genuine = racks.deliver_all(&racks.route(&cargo).await.unwrap()).await.unwrap();
+        let hand_over =
+            |as_of| racks.gateway.clone().hand_over(Handover { as_of, ..genuine.clone() });
+        assert_refused(hand_over(Version(2)).await, "was dropped");
+        assert_refused(hand_over(as_of).await, "is newer");
+        assert_eq!(hand_over(latest).await.unwrap().receipt.version, Version(latest.0 + 1));
+    });
+}
+
+#[test]
+fn no_pairs_stand_with_a_catalog_that_was_made_anew_elsewhere_on_the_sky() {
+    with_racks(async |racks| {
+        let admin = racks.gateway_for(&[Right::Admin]);
+        let [first, second] = [deliveries(racks, "a").await, deliveries(racks, "b").await];
+        let standing = async |deliveries| {
+            let handover = racks.deliver_all(deliveries).await.unwrap();
+            racks.gateway.clone().hand_over(handover).await.unwrap().standing
+        };
+        assert!(!standing(&first).await.contains(&false));
+
+        let as_of = admin.clone().change(Change::Drop("stars".into()), Version(3)).await.unwrap();
+        let mut columns = stars(1).columns().to_vec();
+        columns[1] = Arc::new(Float64Array::from(vec![180.0]));
+        let far = rows(RecordBatch::try_new(stars(1).schema(), columns).unwrap());
+        admin.ingest(Ingest { as_of, ..ingest("stars", "anew") }, far).await.unwrap();
+        assert!(!standing(&second).await.contains(&true));
+    });
+}
+
+#[test]
+fn an_order_may_be_delivered_again_but_never_with_other_rows() {
+    with_racks(async |racks| {
+        let all = deliveries(racks, "a").await;
+        racks.gateway.clone().hand_over(racks.deliver_all(&all).await.unwrap()).await.unwrap();
+        for stop in 0..3 {
+            assert_refused(racks.deliver(&renamed(&all[0]), stop).await, "other rows");
+            assert!(racks.deliver(&all[0], stop).await.unwrap().voucher.is_some());
+        }
+    });
+}
+
+#[test]
+fn rows_that_race_to_different_stops_never_both_get_a_voucher() {
+    with_racks(async |racks| {
+        for _ in 0..20 {
+            let one = deliveries(racks, "a").await.remove(0);
+            let other = renamed(&one);
+            let (one, other) = tokio::join!(racks.deliver(&one, 0), racks.deliver(&other, 1));
+            assert!(
+                ![one, other].iter().all(|of| of.as_ref().is_ok_and(|of| of.voucher.is_some()))
+            );
+        }
+    });
+}
+
+#[test]
+fn a_sender_cannot_leave_a_copy_on_one_node_alone() {
+    with_racks(async |racks| {
+        let copy = Delivery { is_first: false, ..deliveries(racks, "a").await.remove(0) };
+        assert!(matches!(racks.deliver(&copy, 0).await, Err(Error::Denied(_))));
+    });
+}
+
+#[test]
+fn a_node_takes_no_delivery_that_was_meant_for_another_disk() {
+    with_racks(async |racks| {
+        let first = deliveries(racks, "a").await.remove(0);
+        let as_node =
+            connect_to_nodes(racks.secrets.to_nodes())(&stops(&first)[1].address).unwrap();
+        for delivery in [first.clone(), Delivery { is_first: false, ..first }] {
+            assert_refused(as_node.deliver(delivery).await, "another disk");
+        }
+    });
+}
+
+#[test]
+fn rows_must_be_in_the_cells_and_the_numbers_that_were_outlined() {
+    with_racks(async |racks| {
+        let all = deliveries(racks, "a").await;
+        let has_home =
+            |of: &&Delivery| of.order.read().unwrap().segments.iter().any(|of| of.home_rows > 0);
+        let good = all.iter().find(has_home).unwrap();
+        let shorter = good.rows.iter().map(|rows| rows.slice(1, rows.num_rows() - 1)).collect();
+        for (bad, words) in [
+            (with_column(good, 1, |rows| Arc::new(Float64Array::from_value(99.0, rows))), "rows"),
+            (with_column(good, 2, |rows| Arc::new(Float64Array::from_value(91.0, rows))), "sky"),
+            (Delivery { rows: shorter, ..good.clone() }, "other rows"),
+            (Delivery { rows: Vec::new(), ..good.clone() }, "not as its order says"),
+        ] {
+            assert_refused(racks.deliver(&bad, 0).await, words);
+        }
+    });
+}
+
+#[test]
+fn an_order_is_void_once_the_fence_has_passed_it() {
+    with_racks(async |racks| {
+        let delivery = deliveries(racks, "a").await.remove(0);
+        let state = racks.ledger.latest().await.unwrap();
+        let fence = Epoch(delivery.brief.read().unwrap().epoch.0 + 1);
+        let hello = Hello { cluster: state.cluster.unwrap(), position: state.position, fence };
+        let connect = connect_to_nodes(racks.secrets.to_nodes());
+        connect(&stops(&delivery)[0].address).unwrap().greet(hello).await.unwrap();
+        assert_refused(racks.deliver(&delivery, 0).await, "expired");
+    });
+}
+
+#[test]
+fn a_few_rows_cannot_split_a_cell() {
+    with_racks(async |racks| {
+        let mut tiling = racks.chart.tiling.clone();
+        tiling.refine_to(Cell::containing(Position::new(0.01, 0.01).unwrap().key(), 8));
+        assert_refused(racks.route(&racks.cut("a", stars(40), &tiling)).await, "finer");
+    });
+}
+
+#[test]
+fn a_bulk_load_gets_no_route() {
+    with_racks(async |racks| {
+        let mut cargo = cargo(racks, "a");
+        let (whole, order) = (cargo.outline.cuts[0].0, cargo.outline.cuts[0].0.order() + 5);
+        let cell = |number| Cell::new(order, (whole.index() << 10) + number).unwrap();
+        for (rows, is_routed) in [(900, true), (1000, false)] {
+            cargo.outline.cuts = (0..1024).map(|number| (cell(number), rows, 0)).collect();
+            cargo.outline.visit.fingerprint.rows = 1024 * u64::from(rows);
+            assert_eq!(racks.route(&cargo).await.unwrap().is_empty(), !is_routed);
+        }
+    });
+}
+
+#[test]
+fn each_step_takes_the_right_to_ingest_and_matches_take_the_right_to_read() {
+    with_racks(async |racks| {
+        let outline = cargo(racks, "a").outline;
+        let handover = racks.deliver_all(&deliveries(racks, "a").await).await.unwrap();
+        let [reader, sender] = [Right::Read, Right::Ingest].map(|of| racks.gateway_for(&[of]));
+        assert_refused(reader.clone().chart("night".into()).await, "ingest right");
+        for (gateway, words) in [(reader, "ingest right"), (sender, "read right")] {
+            assert_refused(gateway.clone().route(outline.clone()).await, words);
+            assert_refused(gateway.hand_over(handover.clone()).await, words);
+        }
+    });
+}
+
+#[test]
+fn a_node_refuses_deliveries_that_would_only_wait() {
+    with_racks(async |racks| {
+        let delivery = deliveries(racks, "a").await.remove(0);
+        let stop = stops(&delivery).remove(0);
+        let (_jammed, links) = (jam(racks, &stop.address), [(); 3].map(|()| racks.node(&stop)));
+        let mut calls: FuturesUnordered<_> =
+            links.iter().cycle().take(300).map(|link| link.deliver(delivery.clone())).collect();
+        assert_refused(calls.next().await.unwrap(), "too many visits");
+    });
+}
+
+fn session(racks: &Racks, reach: Reach) -> Session {
+    let gateway = Peer::<dyn Service>::new("gateway", racks.gateway.clone());
+    Session::with(vec![gateway]).with_courier(Courier::new(reach, Workers::default(), 1))
+}
+
+async fn send(session: &Session, key: &str) -> Receipt {
+    let (ingest, doubt) = (ingest("night", key), Doubt::default());
+    session.send(&ingest, &doubt, || rows(stars(40)), Some(40), None).await.unwrap()
+}
+
+fn is_direct(receipt: &Receipt) -> bool {
+    receipt.timings.0.iter().any(|(phase, _)| phase == "route")
+}
+
+#[test]
+fn a_sender_that_cannot_reach_the_nodes_has_its_visits_relayed() {
+    with_racks(async |racks| {
+        let black_hole = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let shut = "127.0.0.1:1".to_owned();
+        for wall in [black_hole.local_addr().unwrap().to_string(), shut] {
+            let (key, before) = (wall.clone(), batches_of_night(racks).await);
+            let reach: Reach = Arc::new(move |access| {
+                let (connect, wall) = (connect_as_sender(access), wall.clone());
+                Arc::new(move |_| connect(&wall))
+            });
+            let session = session(racks, reach);
+            session.expect_visits("night").await.unwrap();
+            assert!(!is_direct(&send(&session, &key).await));
+            assert_eq!(batches_of_night(racks).await, before + 1);
+        }
+    });
+}
+
+#[test]
+fn a_visit_gets_round_a_stuck_disk_though_its_order_has_no_spare() {
+    with_racks(async |racks| {
+        let session = session(racks, Arc::new(connect_as_sender));
+        session.expect_visits("night").await.unwrap();
+        assert!(is_direct(&send(&session, "a").await));
+        let (first, last) = (&racks.disks[0].0, &racks.disks[3].0);
+        let is_first =
+            stops(&deliveries(racks, "b").await[0]).iter().any(|of| of.address == *first);
+        let _jammed = jam(racks, if is_first { first } else { last });
+        assert!(is_direct(&send(&session, "b").await));
+    });
+}
+
+#[test]
+fn a_visit_gets_round_stuck_disks_though_its_order_has_no_other_stand_in() {
+    with_nodes_in(&["1", "2", "3", "1", "1"], async |racks| {
+        let session = session(racks, Arc::new(connect_as_sender));
+        session.expect_visits("night").await.unwrap();
+        assert!(is_direct(&send(&session, "a").await));
+        let order = deliveries(racks, "b").await[0].order.read().unwrap();
+        let mut seats = order.stops.into_iter().zip(order.rack_mates);
+        let stuck = seats.find_map(|(stop, mate)| Some([stop, mate?])).unwrap();
+        let _jammed = stuck.map(|stop| jam(racks, &stop.address));
+        assert!(!is_direct(&send(&session, "b").await));
+    });
+}

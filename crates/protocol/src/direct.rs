@@ -1,0 +1,229 @@
+//! The direct route, by which a visit's rows and matches never pass through a gateway.
+//!
+//! 1. The sender cuts the visit by a [`Chart`], and shows a gateway its [`Outline`].
+//! 2. The gateway answers with a [`Brief`], and an [`Order`] for each set of nodes.
+//! 3. The sender makes a [`Delivery`] of each order's rows to one of its nodes. That node passes
+//!    them on to the others, stores them, matches them, and gives a [`Voucher`].
+//! 4. Any gateway commits the vouchers, and matches again wherever a catalog has changed since.
+//!
+//! The decisions are still the gateway's and the ledger's, for the sender can forge none of these.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{Fingerprint, Holder, Layout, Segment, Version};
+use skyweave_query::{Task, Unit};
+use skyweave_sky::{Cell, Radius, Tiling};
+use skyweave_store::{DiskId, Epoch, StagingId};
+
+use crate::{Node, Peer, Receipt, Sealable, Sealed, Timings};
+
+/// What a sender needs to cut a catalog's visits, and to reach the nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chart {
+    /// The version that created the catalog.
+    pub created: Version,
+    /// Its columns and margin.
+    pub layout: Arc<Layout>,
+    /// The tiling so far. It is only ever refined, so a stale one is merely coarse.
+    pub tiling: Tiling,
+    /// The addresses of the nodes.
+    pub nodes: Vec<String>,
+    /// How to reach them.
+    pub access: Access,
+}
+
+/// What a sender needs to call a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    /// The authority of the nodes' certificates.
+    pub authority_pem: Vec<u8>,
+    /// What to show them.
+    pub pass: String,
+}
+
+/// Which batch a visit is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Visit {
+    /// The catalog's name.
+    pub catalog: String,
+    /// The version that created the catalog that it was cut for.
+    pub created: Version,
+    /// The batch's key.
+    pub key: String,
+    /// The catalogs to match it with, and at what radius.
+    pub matches: Vec<(String, Radius)>,
+    /// Tells it from another batch with that key.
+    pub fingerprint: Fingerprint,
+}
+
+/// A visit as it has been cut, without its rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outline {
+    /// Which batch it is.
+    pub visit: Visit,
+    /// Each cell that has any of it, in order, with its home rows and its margin rows.
+    pub cuts: Vec<(Cell, u32, u32)>,
+}
+
+/// What a gateway makes of an outline. With neither part, the visit is to go through a gateway.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Route {
+    /// Cells to refine the chart to: for the next visit or, if there are no orders, for this one.
+    pub finer: Vec<Cell>,
+    /// Where the rows are to go.
+    pub orders: Option<(Sealed<Brief>, Vec<Sealed<Order>>)>,
+}
+
+/// What all the orders of a visit share.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Brief {
+    /// Which batch it is.
+    pub visit: Visit,
+    /// This attempt to store it. A segment's number is its place in the outline.
+    pub staging: StagingId,
+    /// When the attempt began. Once the fence has passed that, the brief is void.
+    pub epoch: Epoch,
+    /// How many segments there are.
+    pub segments: u32,
+    /// The catalog's columns.
+    pub layout: Arc<Layout>,
+    /// The version of the segments that the orders' units name.
+    pub planned: Version,
+    /// For each of the visit's matches, that catalog's layout, if the nodes are to match it.
+    pub matched: Vec<Option<Arc<Layout>>>,
+}
+
+impl Brief {
+    /// For each of the visit's matches, its task, if the nodes are to match it.
+    pub fn tasks(&self) -> Result<Vec<Option<Task>>> {
+        let Visit { catalog, matches, .. } = &self.visit;
+        let task = |((name, radius), right): (&(String, Radius), &Option<Arc<Layout>>)| {
+            // The batch has no version yet, but whichever it gets is later than the plan's.
+            let (left, since) = ((&catalog[..], &self.layout), Version(self.planned.0 + 1));
+            right.as_ref().map(|right| Task::of_receipt(left, (name, right), *radius, since))
+        };
+        matches.iter().zip(&self.matched).map(task).map(Option::transpose).collect()
+    }
+}
+
+/// Some segments of a visit that all go to the same nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Order {
+    /// The attempt that it belongs to.
+    pub staging: StagingId,
+    /// The segments, which have no holders yet.
+    pub segments: Vec<Segment>,
+    /// Nodes that are safe together. The sender may deliver to any one of them.
+    pub stops: Vec<Stop>,
+    /// Stand-ins, each in a rack that no other stop or spare is in, and so as good as any stop.
+    pub spares: Vec<Stop>,
+    /// If spares are short, a node for each stop's place alone: it is in the same rack, and so as safe.
+    pub rack_mates: Vec<Option<Stop>>,
+    /// For each of the visit's matches, the units for these segments.
+    pub units: Vec<Vec<Unit>>,
+}
+
+impl Order {
+    /// Every node that may be given a copy in the place of a stop.
+    pub fn stand_ins(&self) -> impl Iterator<Item = &Stop> {
+        self.spares.iter().chain(self.rack_mates.iter().flatten())
+    }
+}
+
+/// A node that an order names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stop {
+    /// Where it is.
+    pub address: String,
+    /// The disk that the commit will name. A node that now has another refuses.
+    pub disk: DiskId,
+    /// The same, as the ledger numbers it.
+    pub holder: Holder,
+    /// Whether it is one of the cells' own nodes, which have what the rows are matched with.
+    pub is_own: bool,
+}
+
+impl Stop {
+    /// Which of `stops` is the one that `peer` reaches.
+    pub fn at<'a>(stops: &'a [Self], peer: &Peer<dyn Node>) -> Result<&'a Self> {
+        let stop = stops.iter().find(|stop| stop.address == peer.address());
+        stop.ok_or_else(|| Error::internal("no such stop"))
+    }
+}
+
+/// An order's rows, on their way to one of its nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delivery {
+    /// The visit's brief.
+    pub brief: Sealed<Brief>,
+    /// The order.
+    pub order: Sealed<Order>,
+    /// The disk of the stop that it is for. The node there may have been given another stop's.
+    pub disk: DiskId,
+    /// Whether it comes from the sender. If not, the rows are only to be stored.
+    pub is_first: bool,
+    /// The stops that the sender tried before this one, and found slow.
+    pub slow: Vec<DiskId>,
+    /// Each of the order's segments, without its keys, which follow from its positions.
+    #[serde(skip)]
+    pub rows: Vec<RecordBatch>,
+}
+
+/// What came of a delivery, whose rows are on that node's disk.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Delivered {
+    /// For the sender, proof that enough other nodes have them too, unless too few answered.
+    pub voucher: Option<Sealed<Voucher>>,
+    /// If the voucher says that they were matched, the pairs of each of the brief's tasks.
+    #[serde(skip)]
+    pub matches: Vec<RecordBatch>,
+    /// Where the node's time went. Of what it did at once, each gets the time since the last ended.
+    pub timings: Timings,
+}
+
+/// A node's word that an order has been carried out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Voucher {
+    /// The order's segments, with their sizes and holders.
+    pub segments: Vec<Segment>,
+    /// Whether the sender was given all their pairs. If not, it was given none.
+    pub is_matched: bool,
+}
+
+/// A visit all of whose orders have been carried out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Handover {
+    /// Its brief.
+    pub brief: Sealed<Brief>,
+    /// A voucher for each order.
+    pub vouchers: Vec<Sealed<Voucher>>,
+    /// Any version that the sender knows of. If the catalog was dropped since, this is refused.
+    pub as_of: Version,
+    /// How long its sender has been at it already. This is only ever shown.
+    pub waited: Duration,
+}
+
+/// A receipt that lacks the pairs which its sender has already.
+#[derive(Clone, Debug)]
+pub struct Remainder {
+    /// The receipt, with all the other pairs.
+    pub receipt: Receipt,
+    /// For each voucher, whether the pairs that came with it are those of the batch's version.
+    pub standing: Vec<bool>,
+}
+
+impl Sealable for Brief {
+    const KIND: u8 = 1;
+}
+
+impl Sealable for Order {
+    const KIND: u8 = 2;
+}
+
+impl Sealable for Voucher {
+    const KIND: u8 = 3;
+}

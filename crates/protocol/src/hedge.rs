@@ -1,0 +1,166 @@
+//! Asking a second node as soon as the first is slow, without feeding an overload.
+//!
+//! A large visit waits for hundreds of nodes, so one of them is nearly always having a bad moment.
+//! What counts as slow is learnt: each hedge raises the bar, and each call that needed none lowers
+//! it a little. So about one call in fifty is hedged at most, and when all are slow, few are.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use skyweave_error::{Error, Result};
+use tokio::time::{Instant, sleep_until};
+
+use crate::peer::race_until;
+use crate::{Patience, Peer, Ping};
+
+const RISE_PER_HEDGE: f64 = 1.1;
+const FALL_PER_CALL: f64 = 0.998;
+
+/// A call with this much to store is given twice as long as an empty one.
+const BYTES_THAT_DOUBLE: f64 = 250_000.0;
+
+const HIGHEST_BAR: Duration = Duration::from_secs(1);
+
+/// How long calls of one kind may take before they are made twice.
+pub struct Hedge {
+    lowest_bar: Duration,
+    bar_microseconds: AtomicU64,
+    give_up_after: Duration,
+}
+
+impl Hedge {
+    /// For calls that are never hedged before `lowest_bar`, and whose caller has another way once
+    /// each peer in turn has been silent for `give_up_after`.
+    pub const fn new(lowest_bar: Duration, give_up_after: Duration) -> Self {
+        let bar_microseconds = AtomicU64::new(lowest_bar.as_micros() as u64);
+        Self { lowest_bar, bar_microseconds, give_up_after }
+    }
+
+    /// The first success of a repeatable call that has `bytes` to store. It is made on one peer
+    /// after another, leaving those that have been silent for last.
+    pub async fn race<Far: Ping + ?Sized, T, Call: Future<Output = Result<T>>>(
+        &self,
+        mut peers: Vec<Arc<Peer<Far>>>,
+        bytes: usize,
+        call: impl Fn(Arc<Peer<Far>>) -> Call,
+    ) -> Result<T> {
+        let is_suspect = |peer: &Arc<Peer<Far>>| peer.is_suspect(Patience::SHORT);
+        peers.sort_by_cached_key(is_suspect);
+        peers.iter().filter(|peer| is_suspect(peer)).for_each(Peer::probe);
+        let overdue = async |peer: Arc<Peer<Far>>| {
+            tokio::select! {
+                biased;
+                () = peer.overdue(Patience::SHORT) => {}
+                // A call that is overtaken is dropped, so the peer's silence is followed up apart.
+                () = self.overdue(bytes) => peer.follow_up(Patience::SHORT),
+            }
+        };
+        let all_silent = async {
+            // One after another, so that those who have not been called are not pinged for nothing.
+            for peer in &peers {
+                let known =
+                    if is_suspect(peer) { Patience::SHORT.silence } else { self.give_up_after };
+                peer.overdue(Patience { silence: known, ..Patience::SHORT }).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            ended = race_until(peers.clone(), &overdue, call) => ended.inspect(|_| self.scale(FALL_PER_CALL)),
+            () = all_silent => Err(Error::Unavailable("none of the nodes answers; try again".into())),
+        }
+    }
+
+    /// Ends when a call that begins now has passed the bar, as that then stands.
+    async fn overdue(&self, bytes: usize) {
+        let (began, size) = (Instant::now(), 1.0 + bytes as f64 / BYTES_THAT_DOUBLE);
+        while let due = began + self.bar().mul_f64(size)
+            && Instant::now() < due
+        {
+            sleep_until(due).await;
+        }
+        self.scale(RISE_PER_HEDGE);
+    }
+
+    fn bar(&self) -> Duration {
+        Duration::from_micros(self.bar_microseconds.load(Relaxed))
+    }
+
+    /// Two at once may count as one, which does no harm.
+    fn scale(&self, factor: f64) {
+        let bar = self.bar().mul_f64(factor).clamp(self.lowest_bar, HIGHEST_BAR);
+        self.bar_microseconds.store(bar.as_micros() as u64, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use async_trait::async_trait;
+    use futures::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// A peer whose calls take so many milliseconds, and that answers pings unless that is for ever.
+    struct Taking(u64, AtomicU64);
+
+    const FOR_EVER: u64 = 1 << 30;
+
+    #[async_trait]
+    impl Ping for Taking {
+        async fn ping(&self) -> Result<()> {
+            if self.0 == FOR_EVER { std::future::pending().await } else { Ok(()) }
+        }
+    }
+
+    fn peers(takes_ms: &[u64]) -> Vec<Arc<Peer<Taking>>> {
+        takes_ms.iter().map(|&ms| Peer::new("", Arc::new(Taking(ms, 0.into())))).collect()
+    }
+
+    fn hedge() -> Hedge {
+        Hedge::new(Duration::from_millis(30), Duration::from_millis(400))
+    }
+
+    /// How long a race took, or how long it took to fail.
+    async fn race_ms(hedge: &Hedge, peers: &[Arc<Peer<Taking>>]) -> Result<u128, u128> {
+        let call = |peer: Arc<Peer<Taking>>| async move {
+            peer.far.1.fetch_add(1, Relaxed);
+            sleep(Duration::from_millis(peer.far.0)).await;
+            Ok(())
+        };
+        let (began, ended) = (Instant::now(), hedge.race(peers.to_vec(), 0, call).await);
+        ended.map(|()| began.elapsed().as_millis()).map_err(|_| began.elapsed().as_millis())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_peer_is_overtaken_and_a_prompt_one_is_asked_alone() {
+        assert_eq!(race_ms(&hedge(), &peers(&[900, 10])).await, Ok(40));
+        let prompt = peers(&[20, 10]);
+        assert_eq!(race_ms(&hedge(), &prompt).await, Ok(20));
+        assert_eq!(prompt[1].far.1.load(Relaxed), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn when_every_call_is_slow_few_are_made_twice_and_later_the_bar_comes_down() {
+        let (hedge, congested) = (hedge(), peers(&[150, 150]));
+        join_all((0..200).map(|_| race_ms(&hedge, &congested))).await;
+        assert!((1..20).contains(&congested[1].far.1.load(Relaxed)));
+        for _ in 0..1000 {
+            race_ms(&hedge, &peers(&[10])).await.unwrap();
+        }
+        assert_eq!(race_ms(&hedge, &peers(&[900, 10])).await, Ok(40));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_peer_that_was_overtaken_is_soon_passed_over() {
+        let (hedge, peers) = (hedge(), peers(&[FOR_EVER, 10]));
+        assert_eq!(race_ms(&hedge, &peers).await, Ok(40));
+        sleep(Duration::from_millis(300)).await;
+        assert_eq!(race_ms(&hedge, &peers).await, Ok(10));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_race_among_silent_peers_is_soon_given_up() {
+        assert_eq!(race_ms(&hedge(), &peers(&[FOR_EVER])).await, Err(400));
+    }
+}

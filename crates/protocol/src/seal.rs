@@ -1,0 +1,121 @@
+//! Messages between gateways and nodes that a sender carries, and can read but not alter.
+
+use std::fmt;
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use ring::hmac;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result};
+
+/// A kind of message that travels sealed.
+pub trait Sealable: Serialize + DeserializeOwned {
+    /// Keeps one kind from passing for another.
+    const KIND: u8;
+}
+
+/// The key that a cluster's gateways and nodes share, and that no sender has.
+#[derive(Clone, Debug)]
+pub struct Seal(hmac::Key);
+
+/// A message and its HMAC.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct Sealed<Message> {
+    bytes: Arc<[u8]>,
+    tag: [u8; 32],
+    message: PhantomData<Message>,
+}
+
+/// The kind of the one message that has no content.
+const PASS: u8 = 0;
+
+impl Seal {
+    /// The seal that has this secret key.
+    pub fn new(key: &[u8]) -> Self {
+        Self(hmac::Key::new(hmac::HMAC_SHA256, key))
+    }
+
+    /// Seals `message`.
+    pub fn close<Message: Sealable>(&self, message: &Message) -> Result<Sealed<Message>> {
+        let bytes = postcard::to_extend(message, vec![Message::KIND]).map_err(Error::internal)?;
+        let tag = hmac::sign(&self.0, &bytes).as_ref().try_into().map_err(Error::internal)?;
+        Ok(Sealed { bytes: bytes.into(), tag, message: PhantomData })
+    }
+
+    /// The message, if this seal closed it. Nothing is parsed before that is known.
+    pub fn open<Message: Sealable>(&self, sealed: &Sealed<Message>) -> Result<Message> {
+        hmac::verify(&self.0, &sealed.bytes, &sealed.tag).map_err(|_| forged())?;
+        sealed.read()
+    }
+
+    /// What a sender shows to a node, so that its call is read at all. It gives no other right.
+    pub fn pass(&self) -> String {
+        hmac::sign(&self.0, &[PASS]).as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
+    }
+
+    /// Whether `shown` is the pass. How long this takes tells nothing about it.
+    pub fn is_pass(&self, shown: &str) -> bool {
+        let byte = |at| u8::from_str_radix(shown.get(at..at + 2)?, 16).ok();
+        let tag: Option<Vec<u8>> = (0..shown.len()).step_by(2).map(byte).collect();
+        tag.is_some_and(|tag| hmac::verify(&self.0, &[PASS], &tag).is_ok())
+    }
+}
+
+impl<Message: Sealable> Sealed<Message> {
+    /// What it says, for one who trusts whoever handed it over.
+    pub fn read(&self) -> Result<Message> {
+        match self.bytes.split_first() {
+            Some((&kind, bytes)) if kind == Message::KIND => {
+                postcard::from_bytes(bytes).map_err(|_| forged())
+            }
+            _ => Err(forged()),
+        }
+    }
+}
+
+impl<Message> fmt::Debug for Sealed<Message> {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "Sealed({} bytes)", self.bytes.len())
+    }
+}
+
+/// It may pass, for the rows can still go through a gateway.
+fn forged() -> Error {
+    Error::Unavailable("a message does not bear this cluster's seal; send the rows again".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Number<const KIND: u8>(u32);
+
+    impl<const KIND: u8> Sealable for Number<KIND> {
+        const KIND: u8 = KIND;
+    }
+
+    #[test]
+    fn only_an_unaltered_message_of_the_same_kind_and_key_opens() {
+        let seal = Seal::new(b"ours");
+        let sealed = seal.close(&Number::<1>(7)).unwrap();
+        assert_eq!(seal.open(&sealed), Ok(Number(7)));
+        assert!(Seal::new(b"theirs").open(&sealed).is_err());
+
+        let (bytes, tag) = (sealed.bytes, sealed.tag);
+        assert!(seal.open(&Sealed::<Number<2>> { bytes, tag, message: PhantomData }).is_err());
+        let altered = Sealed::<Number<1>> { bytes: vec![1, 8].into(), tag, message: PhantomData };
+        assert_eq!(altered.read(), Ok(Number(8)));
+        assert!(seal.open(&altered).is_err());
+    }
+
+    #[test]
+    fn only_the_whole_pass_of_the_same_key_is_one() {
+        let (seal, other) = (Seal::new(b"ours"), Seal::new(b"theirs").pass());
+        let pass = seal.pass();
+        assert!(seal.is_pass(&pass));
+        assert!(["", "é", &pass[..62], &pass[..63], &other].iter().all(|of| !seal.is_pass(of)));
+    }
+}

@@ -1,0 +1,132 @@
+//! Writing a few ordinary forms in another way, which DataFusion does not misread.
+
+use std::mem::replace;
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use datafusion::sql::sqlparser::ast::{
+    CharacterLength, DataType, Distinct, Expr, Ident, Query, Select, SetExpr, Statement,
+    TableAlias, TableFactor, TableWithJoins, TypedString, UnaryOperator, Value, VisitMut,
+    VisitorMut,
+};
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use skyweave_error::{Error, Result};
+
+use super::call;
+
+pub(crate) fn rephrase(statement: &mut Statement) -> Result<()> {
+    statement.visit(&mut Rephrasing { names_given: 0 }).break_value().map_or(Ok(()), Err)
+}
+
+struct Rephrasing {
+    names_given: usize,
+}
+
+impl Rephrasing {
+    fn name_subqueries(&mut self, TableWithJoins { relation, joins }: &mut TableWithJoins) {
+        for table in joins.iter_mut().map(|join| &mut join.relation).chain([relation]) {
+            match table {
+                TableFactor::NestedJoin { table_with_joins, .. } => {
+                    self.name_subqueries(table_with_joins);
+                }
+                TableFactor::Derived { alias: alias @ None, .. } => {
+                    self.names_given += 1;
+                    let name = Ident::new(format!("subquery {}", self.names_given));
+                    *alias = Some(TableAlias { explicit: true, name, columns: vec![], at: None });
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+impl VisitorMut for Rephrasing {
+    type Break = Error;
+
+    /// In these clauses a name given by `AS` would hide a column whose table has no name.
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        if select.having.is_some() || select.qualify.is_some() {
+            select.from.iter_mut().for_each(|tables| self.name_subqueries(tables));
+        }
+        Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        shield_right_sides(&mut query.body).map_or_else(Break, Continue)
+    }
+
+    fn post_visit_expr(&mut self, value: &mut Expr) -> ControlFlow<Error> {
+        let take = |value: &mut Expr| replace(value, Expr::value(Value::Null));
+        match value {
+            // Only the first part of `-INTERVAL '1 day 2 hours'` would be negated.
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr }
+                if matches!(**expr, Expr::Interval(_)) =>
+            {
+                **expr = Expr::Nested(Box::new(take(expr)));
+            }
+            // The length in `VARCHAR(3)` would be passed over.
+            Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => {
+                if let DataType::Char(Some(length)) | DataType::Varchar(Some(length)) = data_type
+                    && let CharacterLength::IntegerLength { length, .. } = *length
+                {
+                    let length = Expr::value(Value::Number(length.to_string(), false));
+                    *value = call("left", [take(value), length]);
+                }
+            }
+            _ => {}
+        }
+        Continue(())
+    }
+}
+
+/// The right side of a `UNION` or its like is given the left's names for what it computes, and would
+/// then sort by those. In a subquery it keeps its own.
+fn shield_right_sides(body: &mut SetExpr) -> Result<()> {
+    let SetExpr::SetOperation { left, right, .. } = body else { return Ok(()) };
+    shield_right_sides(left)?;
+    shield_right_sides(right)?;
+    if looks_up_names(right) {
+        *right = select_all_from(plain_query(*right.clone()), "")?.body;
+    }
+    Ok(())
+}
+
+fn looks_up_names(side: &SetExpr) -> bool {
+    match side {
+        SetExpr::Select(select) => matches!(select.distinct, Some(Distinct::On(_))),
+        SetExpr::Query(query) => {
+            query.with.is_some() || query.order_by.is_some() || looks_up_names(&query.body)
+        }
+        SetExpr::SetOperation { left, .. } => looks_up_names(left),
+        _ => false,
+    }
+}
+
+/// `SELECT * FROM (rows) alias`.
+pub(super) fn select_all_from(rows: Query, alias: &str) -> Result<Query> {
+    let text = format!("SELECT * FROM (SELECT 1) {alias}");
+    let parser = Parser::new(&GenericDialect).try_with_sql(&text);
+    let mut around = parser.and_then(|mut parser| parser.parse_query()).map_err(Error::internal)?;
+    if let SetExpr::Select(select) = &mut *around.body
+        && let TableFactor::Derived { subquery, .. } = &mut select.from[0].relation
+    {
+        **subquery = rows;
+    }
+    Ok(*around)
+}
+
+/// A query with no clause but its body.
+pub(crate) fn plain_query(body: SetExpr) -> Query {
+    Query {
+        with: None,
+        body: Box::new(body),
+        order_by: None,
+        limit_clause: None,
+        fetch: None,
+        locks: Vec::new(),
+        for_clause: None,
+        settings: None,
+        format_clause: None,
+        pipe_operators: Vec::new(),
+    }
+}

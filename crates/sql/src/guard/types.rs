@@ -1,0 +1,98 @@
+//! The forms that are right only for some types, which the syntax does not show.
+
+use std::cell::LazyCell;
+
+use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::Result;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion::Continue};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{
+    Cast, Expr, ExprSchemable, LogicalPlan, TryCast, WindowFrame, WindowFrameBound,
+    WindowFrameUnits,
+};
+use skyweave_error::{Error, invalid};
+use skyweave_query::carry;
+
+/// Where a key and its offset overflow, the frame runs on into the nulls.
+const WIDEST_32_BIT_RANGE: f64 = 1e9;
+
+/// Refuses the rest, in a plan that is still as it was written.
+pub(crate) fn check_types(plan: &LogicalPlan) -> Result<()> {
+    let check = |operator: &LogicalPlan| {
+        let schema = LazyCell::new(|| merge_schema(&operator.inputs()));
+        let type_of = |value: &Expr| value.get_type(&*schema).ok();
+        let check = |part: &Expr| problem(part, type_of).map(carry).map_or(Ok(Continue), Err);
+        operator.apply_expressions(|whole| whole.apply(check))
+    };
+    plan.apply_with_subqueries(check).map(drop)
+}
+
+fn problem(part: &Expr, type_of: impl Fn(&Expr) -> Option<DataType>) -> Option<Error> {
+    match part {
+        Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
+            cast_problem(&type_of(expr)?, field.data_type())
+        }
+        Expr::WindowFunction(window) => {
+            let key = type_of(&window.params.order_by.first()?.expr)?;
+            range_problem(&window.params.window_frame, &key)
+        }
+        // Its hours would be all of them, and not those beyond its days.
+        Expr::ScalarFunction(call) if call.name() == "date_part" => {
+            let [part, time] = &call.args[..] else { return None };
+            let is_right = ["day", "days", "epoch"].iter().any(|name| is_text(part, name));
+            (!is_right && matches!(type_of(time)?, DataType::Duration(_))).then(|| {
+                invalid!("a difference of times has only a DAY and an EPOCH; divide its EPOCH")
+            })
+        }
+        _ => None,
+    }
+}
+
+fn is_text(value: &Expr, wanted: &str) -> bool {
+    let text = value.as_literal().and_then(|constant| constant.try_as_str()).flatten();
+    text.is_some_and(|text| text.eq_ignore_ascii_case(wanted))
+}
+
+fn cast_problem(from: &DataType, to: &DataType) -> Option<Error> {
+    match to {
+        // A list as text can be any size.
+        _ if from.is_nested() => Some(nested_cast()),
+        // A `BIGINT` goes by way of seconds, but any other number would count nanoseconds.
+        DataType::Timestamp(unit, _) if from.is_numeric() && *unit != TimeUnit::Second => {
+            Some(invalid!(
+                "only whole seconds since 1970 can be cast to a time; write 'CAST(CAST(x AS BIGINT) AS TIMESTAMP)'"
+            ))
+        }
+        _ => None,
+    }
+}
+
+pub(super) fn nested_cast() -> Error {
+    invalid!("a list or a struct cannot be cast, or cast to; select it whole")
+}
+
+/// An offset is still text, which DataFusion would make into whatever type the key has.
+fn range_problem(frame: &WindowFrame, key: &DataType) -> Option<Error> {
+    use {DataType as T, WindowFrameBound as B};
+    let suits = |offset: &str| match (key, offset.parse::<f64>()) {
+        (T::Int64 | T::Float32 | T::Float64, Ok(_)) | (T::Timestamp(_, _), Err(_)) => true,
+        (T::Int32, Ok(offset)) => offset <= WIDEST_32_BIT_RANGE,
+        (T::Date32, Err(_)) => {
+            parse_interval_month_day_nano(offset).is_ok_and(|offset| offset.nanoseconds == 0)
+        }
+        _ => false,
+    };
+    let is_right = |bound: &B| match bound {
+        B::Preceding(offset) | B::Following(offset) => {
+            offset.try_as_str().flatten().is_none_or(suits)
+        }
+        B::CurrentRow => true,
+    };
+    let is_right = is_right(&frame.start_bound) && is_right(&frame.end_bound);
+    (frame.units == WindowFrameUnits::Range && !is_right).then(|| {
+        invalid!(
+            "this RANGE does not suit its key's type, {key}; CAST the key to BIGINT or DOUBLE for a number, or to TIMESTAMP for an INTERVAL"
+        )
+    })
+}

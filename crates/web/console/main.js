@@ -1,0 +1,71 @@
+// The console: it signs in if it must, and then keeps its panels up to date while it can be seen.
+
+import { byId } from "./elements.js";
+import { askJson, token } from "./gateway.js";
+import { MatchPanel } from "./match.js";
+import { showNodes } from "./nodes.js";
+import { SkyPanel } from "./sky.js";
+import { say, showStatus } from "./status.js";
+import { TonightPanel } from "./tonight.js";
+
+const REFRESH_MS = 2000;
+const PATIENCE_MS = 20_000;
+
+const panels = document.querySelector("main");
+const sky = new SkyPanel((direction) => match.pick(direction));
+const match = new MatchPanel((cone) => sky.map.showCone(cone));
+const tonight = new TonightPanel();
+
+async function refresh() {
+  const signal = AbortSignal.timeout(PATIENCE_MS);
+  const overview = await askJson("overview", {}, signal);
+  [panels.hidden, panels.className, byId("sign-out").hidden] = [false, "", !token.get()];
+  const largestFirst = overview.catalogs
+    .toSorted((a, b) => b.rows - a.rows)
+    .map(({ name }) => name);
+  showStatus(overview);
+  showNodes(overview);
+  sky.show(overview, largestFirst);
+  match.show(overview, largestFirst);
+  await tonight.show(overview, signal);
+}
+
+function signIn(refusal) {
+  say("", []);
+  byId("sign-in-problem").textContent = token.get() ? refusal.message : "";
+  [panels.hidden, byId("sign-in").hidden] = [true, false];
+  byId("token").focus();
+  token.forget();
+  return new Promise((resolve) => {
+    byId("sign-in").onsubmit = (event) => {
+      event.preventDefault();
+      token.set(byId("token").value.trim());
+      [byId("token").value, byId("sign-in").hidden] = ["", true];
+      resolve();
+    };
+  });
+}
+
+byId("sign-out").onclick = () => {
+  token.forget();
+  location.reload();
+};
+
+for (;;) {
+  try {
+    await refresh();
+  } catch (problem) {
+    if (problem.wantsToken) {
+      await signIn(problem);
+      continue;
+    }
+    panels.className = "stale";
+    say("bad", [
+      `This gateway does not answer (${problem.message}).`,
+      "Any other has the same console.",
+    ]);
+  }
+  await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
+  // A tab that is hidden is given no frames, and so asks nothing.
+  await new Promise(requestAnimationFrame);
+}

@@ -1,0 +1,137 @@
+//! A table on its way out: computed as fast as it is read, and never short without saying so.
+
+use std::iter::zip;
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::compute::cast;
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use axum::body::Body;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use skyweave_error::{Error, Result};
+
+/// Encoding more than this at once would keep other requests from the thread.
+const SLICE_ROWS: usize = 4096;
+
+/// A response begins once it is this long, or whole.
+const HELD_BYTES: usize = 64 << 10;
+
+/// The answer to a question. Dropping it, or the body that is made of it, stops the work.
+pub(crate) struct Answer {
+    /// Its columns.
+    pub(crate) schema: SchemaRef,
+    /// Its rows. It is whole if, and only if, this ends without an error.
+    pub(crate) batches: BoxStream<'static, Result<RecordBatch>>,
+}
+
+/// Why no more rows follow.
+#[derive(Clone, Debug)]
+pub(crate) enum Ending {
+    /// There are no more.
+    Whole,
+    /// There are more than were wanted.
+    Overflow,
+    /// The rest could not be had.
+    Failed(Error),
+}
+
+/// Writes a table in some format, a few rows at a time.
+pub(crate) trait Encoder: Send + 'static {
+    /// The format's media type.
+    fn content_type(&self) -> &'static str;
+
+    /// The bytes of more rows, after whatever must come before the first.
+    fn rows(&mut self, batch: &RecordBatch) -> Result<Vec<u8>>;
+
+    /// The last bytes. If they cannot tell of this `ending`, an error breaks the response off.
+    fn end(&mut self, ending: Ending) -> Result<Vec<u8>>;
+}
+
+impl Answer {
+    /// The same rows with other columns: each is the one at that place, cast to the field's type.
+    #[must_use]
+    pub(crate) fn select(self, columns: Vec<(usize, Field)>) -> Self {
+        let (places, fields): (Vec<_>, Vec<_>) = columns.into_iter().unzip();
+        let schema = Arc::new(Schema::new(fields));
+        let wanted = schema.clone();
+        let select = move |batch: RecordBatch| {
+            let chosen = batch.project(&places)?;
+            let columns = zip(chosen.columns(), wanted.fields());
+            let columns = columns.map(|(column, field)| cast(column, field.data_type()));
+            let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+            RecordBatch::try_new_with_options(
+                wanted.clone(),
+                columns.collect::<Result<_, _>>()?,
+                &rows,
+            )
+        };
+        let batches = self.batches.map(move |batch| select(batch?).map_err(Error::internal));
+        Self { schema, batches: batches.boxed() }
+    }
+
+    /// Sends `most_rows` at most. A failure before the first row, or one that breaks off a short
+    /// response, is returned instead, so that it can have a status and a reason.
+    pub(crate) async fn respond(
+        mut self,
+        encoder: Box<dyn Encoder>,
+        most_rows: u64,
+    ) -> Result<Response> {
+        let mut batches = self.batches.fuse();
+        let first = batches.try_next().await?;
+        self.batches = stream::iter(first.map(Ok)).chain(batches).boxed();
+        let kind = [(CONTENT_TYPE, encoder.content_type())];
+        let (mut held, mut rest) = (Vec::new(), self.encode(encoder, most_rows));
+        while held.len() < HELD_BYTES {
+            let Some(bytes) = rest.try_next().await? else {
+                return Ok((kind, held).into_response());
+            };
+            held.extend(bytes);
+        }
+        let span = tracing::Span::current();
+        let rest =
+            rest.inspect_err(move |error| tracing::info!(parent: &span, %error, "broken off"));
+        Ok((kind, Body::from_stream(stream::iter([Ok(held)]).chain(rest))).into_response())
+    }
+
+    /// The bytes of `most_rows` at most, which are a whole document if they end without an error.
+    pub(crate) fn encode(
+        self,
+        encoder: Box<dyn Encoder>,
+        most_rows: u64,
+    ) -> BoxStream<'static, Result<Vec<u8>>> {
+        let slices = self.batches.map_ok(|batch| stream::iter(slices(batch)).map(Ok)).try_flatten();
+        let next = async |state: Option<(BoxStream<'static, _>, Box<dyn Encoder>, u64)>| {
+            let (mut slices, mut encoder, rows_left) = state?;
+            tokio::task::yield_now().await;
+            let (bytes, rows_left) = step(&mut *encoder, slices.next().await, rows_left);
+            Some((bytes, rows_left.map(|rows_left| (slices, encoder, rows_left))))
+        };
+        stream::unfold(Some((slices.boxed(), encoder, most_rows)), next).boxed()
+    }
+}
+
+/// The next bytes and, unless they are the last, how many more rows are wanted.
+fn step(
+    encoder: &mut dyn Encoder,
+    next: Option<Result<RecordBatch>>,
+    rows_left: u64,
+) -> (Result<Vec<u8>>, Option<u64>) {
+    let Some(next) = next else { return (encoder.end(Ending::Whole), None) };
+    let encoded = next.and_then(|slice| {
+        let rows = slice.num_rows() as u64;
+        let bytes = encoder.rows(&slice.slice(0, rows.min(rows_left) as usize))?;
+        Ok((bytes, rows_left.checked_sub(rows)))
+    });
+    match encoded {
+        Ok((bytes, Some(rows_left))) => (Ok(bytes), Some(rows_left)),
+        Ok((bytes, None)) => (encoder.end(Ending::Overflow).map(|end| [bytes, end].concat()), None),
+        Err(error) => (encoder.end(Ending::Failed(error)), None),
+    }
+}
+
+fn slices(batch: RecordBatch) -> impl Iterator<Item = RecordBatch> {
+    let rows = batch.num_rows();
+    (0..rows).step_by(SLICE_ROWS).map(move |first| batch.slice(first, SLICE_ROWS.min(rows - first)))
+}

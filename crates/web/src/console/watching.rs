@@ -1,0 +1,45 @@
+//! What an open console keeps asking for. The gateway knows all of it without asking a node.
+
+use axum::response::Response;
+use serde_json::json;
+use skyweave_protocol::MOST_ROWS_OF_A_VISIT;
+
+use super::json;
+use crate::{Caller, Parameters, Refusal};
+
+/// The visits are many, so they are left out, and asked for only when their revision has changed.
+pub(super) async fn overview(caller: Caller) -> Result<Response, Refusal> {
+    let overview = caller.site.gateway.overview().await?;
+    json(&json!({
+        "version": overview.version,
+        "now": overview.now,
+        "is_following": overview.is_following,
+        "absent_ledger_members": overview.absent_ledger_members,
+        "nodes": overview.nodes,
+        "catalogs": overview.catalogs,
+        "cells": overview.cells,
+        "segments": overview.segments,
+        "endangered_segments": overview.endangered_segments,
+        "unreachable_segments": overview.unreachable_segments,
+        "tonight_revision": overview.tonight.revision(),
+    }))
+}
+
+pub(super) async fn visits(caller: Caller) -> Result<Response, Refusal> {
+    let overview = caller.site.gateway.overview().await?;
+    let visits = overview.tonight.iter().filter(|batch| batch.rows <= MOST_ROWS_OF_A_VISIT);
+    let visits = visits.map(|visit| {
+        json!({
+            "catalog": visit.catalog,
+            "key": visit.key,
+            "rows": visit.rows,
+            "at": visit.at,
+            "wait_ms": visit.wait.map(|wait| wait.as_micros() as f64 / 1000.0),
+        })
+    });
+    json(&visits.collect::<Vec<_>>())
+}
+
+pub(super) async fn cells(caller: Caller, asked: Parameters) -> Result<Response, Refusal> {
+    json(&caller.site.gateway.density(asked.require("catalog")?).await?)
+}

@@ -1,0 +1,110 @@
+//! What a request's parameters ask for.
+
+use bytes::Bytes;
+use futures::stream::{self, StreamExt};
+use skyweave_error::{Result, invalid};
+use skyweave_formats::votable::Serialization;
+use skyweave_protocol::{Heading, Rows};
+use skyweave_query::{Language, Statement};
+
+use super::identifiers::is_plain;
+use super::{tables, tap_schema};
+use crate::encoders::Format;
+use crate::{Answer, Caller, Parameters};
+
+const MOST_UPLOADS: usize = 16;
+
+/// A query that can be asked, and asked again.
+pub(super) struct Query {
+    adql: String,
+    /// Each table's full name, and its file.
+    uploads: Vec<(String, Bytes)>,
+    pub(super) format: Format,
+    pub(super) most_rows: u64,
+}
+
+impl Query {
+    pub(super) fn new(parameters: &Parameters, caller: &Caller) -> Result<Self> {
+        if parameters.all("REQUEST").any(|request| !request.eq_ignore_ascii_case("doQuery")) {
+            return Err(invalid!("REQUEST can only be doQuery; leave it out"));
+        }
+        let language: String = parameters.require("LANG")?;
+        if !["ADQL", "ADQL-2.0", "ADQL-2.1"].contains(&&*language.to_uppercase()) {
+            return Err(invalid!("LANG cannot be {language:.80}; write ADQL"));
+        }
+        let uploads = parameters.all("UPLOAD").flat_map(|list| list.split_terminator(';'));
+        let uploads: Vec<_> = uploads.take(MOST_UPLOADS + 1).collect();
+        if uploads.len() > MOST_UPLOADS {
+            return Err(invalid!("there are over {MOST_UPLOADS} uploads; send fewer"));
+        }
+        Ok(Self {
+            adql: parameters.require("QUERY")?,
+            uploads: uploads
+                .iter()
+                .map(|pair| find_upload(pair, parameters, caller))
+                .collect::<Result<_>>()?,
+            format: format(parameters)?,
+            most_rows: parameters.get("MAXREC")?.unwrap_or(u64::MAX),
+        })
+    }
+
+    pub(super) async fn ask(&self, caller: &Caller) -> Result<Answer> {
+        let rows = |schema, batches| Rows {
+            heading: Heading { schema, names: Default::default() },
+            batches,
+        };
+        let mut tables = Vec::new();
+        for (name, file) in &self.uploads {
+            let table = caller.upload(name, file.clone()).await?;
+            tables.push((name.clone(), rows(table.schema, table.batches)));
+        }
+        // The planner knows nothing of TAP_SCHEMA, which comes with the statement as uploads do.
+        if self.adql.to_uppercase().contains(tap_schema::NAME) {
+            for (name, batch) in tap_schema::rows(&tables::all(caller).await?)? {
+                tables.push((name, rows(batch.schema(), stream::iter([Ok(batch)]).boxed())));
+            }
+        }
+        let (uploads, rows) = tables.into_iter().unzip();
+        let statement = Statement::new(&self.adql);
+        caller.ask(Statement { uploads, language: Language::Adql, ..statement }, rows).await
+    }
+}
+
+fn format(parameters: &Parameters) -> Result<Format> {
+    let name = parameters.get::<String>("RESPONSEFORMAT")?.or(parameters.get("FORMAT")?);
+    let name = name.unwrap_or_else(|| "votable".into()).to_lowercase().replace("; ", ";");
+    let (name, serialization) = match name.split_once(";serialization=") {
+        Some((name, "binary2")) => (name, Serialization::Binary2),
+        Some((name, "tabledata")) => (name, Serialization::TableData),
+        None if name == "votable/b2" => ("votable", Serialization::Binary2),
+        _ => (&*name, Serialization::TableData),
+    };
+    match name.parse() {
+        Ok(Format::VoTable) => Ok(Format::Tap(serialization)),
+        Ok(other) => Ok(other),
+        Err(()) => Err(invalid!("there is no format {name:.80}; ask for votable or csv")),
+    }
+}
+
+/// Reads `name,param:part`, or `name,` and the address of a job's result, which is looked up here.
+fn find_upload(pair: &str, parameters: &Parameters, caller: &Caller) -> Result<(String, Bytes)> {
+    let Some((name, address)) = pair.trim().split_once(',').filter(|(name, _)| is_plain(name))
+    else {
+        return Err(invalid!(
+            "UPLOAD cannot be {pair:.80}; write NAME,param:PART, with a name of letters, digits and _"
+        ));
+    };
+    let job =
+        address.strip_suffix("/results/result").and_then(|job| job.rsplit_once("/tap/async/"));
+    let file = if let Some(part) = address.trim().strip_prefix("param:") {
+        let missing = || invalid!("the request has no file called '{part:.80}'; attach the table");
+        parameters.file(part).ok_or_else(missing)?
+    } else if let Some((_, id)) = job {
+        caller.site.jobs.find(&caller.user, id)?.result()?.bytes
+    } else {
+        return Err(invalid!(
+            "this service fetches no address; send the table '{name:.80}' in the request, as param:PART"
+        ));
+    };
+    Ok((format!("TAP_UPLOAD.{name}"), file))
+}

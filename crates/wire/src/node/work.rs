@@ -1,0 +1,142 @@
+//! Units and their piece, each as the note and the batches of one parcel.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use serde::{Deserialize, Serialize};
+use skyweave_error::Result;
+use skyweave_ledger::Segment;
+use skyweave_protocol::{Addresses, Destination, User, Work};
+use skyweave_query::{Binding, Piece, Slice, Task, Unit};
+use skyweave_store::SegmentId;
+
+/// All of a [`Work`] but its rows.
+#[derive(Serialize, Deserialize)]
+pub(super) struct WorkNote {
+    binding: Binding,
+    units: Units,
+    carried: Vec<SegmentId>,
+    addresses: Addresses,
+    user: User,
+    job: u64,
+    expected_time: Duration,
+    destination: Option<Destination>,
+}
+
+impl WorkNote {
+    pub(super) fn split(work: Work) -> (Self, Vec<RecordBatch>) {
+        let Work { task, units, carried, addresses, user, job, expected_time, destination } = work;
+        let (binding, (carried, batches)) = (task.binding().clone(), carried.into_iter().unzip());
+        let units = Units::of(&units);
+        (
+            Self { binding, units, carried, addresses, user, job, expected_time, destination },
+            batches,
+        )
+    }
+
+    pub(super) fn join(self, batches: Vec<RecordBatch>) -> Result<Work> {
+        let Self { binding, units, carried, addresses, user, job, expected_time, destination } =
+            self;
+        let task = Arc::new(Task::new(binding)?);
+        let carried = carried.into_iter().zip(batches).collect();
+        Ok(Work {
+            task,
+            units: units.apart(),
+            carried,
+            addresses,
+            user,
+            job,
+            expected_time,
+            destination,
+        })
+    }
+}
+
+/// All of a [`Piece`] but its rows.
+#[derive(Serialize, Deserialize)]
+pub(super) struct PieceNote {
+    rows: u64,
+    rest: Units,
+    stored: Option<Segment>,
+    clock: Option<Range<Duration>>,
+}
+
+impl PieceNote {
+    pub(super) fn split(
+        Piece { batches, rows, rest, stored, clock }: Piece,
+    ) -> (Self, Vec<RecordBatch>) {
+        (Self { rows, rest: Units::of(&rest), stored, clock }, batches)
+    }
+
+    pub(super) fn join(self, batches: Vec<RecordBatch>) -> Piece {
+        let Self { rows, rest, stored, clock } = self;
+        Piece { batches, rows, rest: rest.apart(), stored, clock }
+    }
+}
+
+/// Units in order, with what neighbours share named once.
+#[derive(Serialize, Deserialize)]
+struct Units(Vec<Alike>);
+
+#[derive(Serialize, Deserialize)]
+struct Alike {
+    right: Arc<[Slice]>,
+    rivals: Arc<[Slice]>,
+    /// Each unit's left rows, and whether it is for those without a match.
+    each: Vec<(Slice, bool)>,
+}
+
+impl Units {
+    fn of(units: &[Unit]) -> Self {
+        let together = |alike: &[Unit]| Alike {
+            right: alike[0].right.clone(),
+            rivals: alike[0].rivals.clone(),
+            each: alike.iter().map(|unit| (unit.left.clone(), unit.is_for_unmatched)).collect(),
+        };
+        Self(units.chunk_by(Unit::searches_like).map(together).collect())
+    }
+
+    fn apart(self) -> Vec<Unit> {
+        let apart = |Alike { right, rivals, each }| {
+            each.into_iter().map(move |(left, is_for_unmatched)| Unit {
+                left,
+                right: right.clone(),
+                rivals: rivals.clone(),
+                is_for_unmatched,
+            })
+        };
+        self.0.into_iter().flat_map(apart).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skyweave_store::StagingId;
+
+    use super::*;
+
+    #[test]
+    fn what_neighbours_search_travels_once_and_is_still_shared() {
+        let staging = StagingId::fresh();
+        let slice = |number| {
+            let (segment, (versions, shown, holders)) =
+                (staging.segment(number), Default::default());
+            Slice { segment, versions, shown, keys: 0..1, rows: 0..1, holders }
+        };
+        let rights = [100..200, 200..300].map(|numbers| numbers.map(slice).collect::<Arc<[_]>>());
+        let unit = |number| Unit {
+            left: slice(number),
+            right: rights[number as usize / 10].clone(),
+            rivals: [].into(),
+            is_for_unmatched: number % 2 == 0,
+        };
+        let units = Vec::from_iter((0..20).map(unit));
+        let bytes = postcard::to_stdvec(&Units::of(&units)).unwrap();
+        assert!(bytes.len() < 3 * postcard::to_stdvec(&rights[0]).unwrap().len());
+        let received = postcard::from_bytes::<Units>(&bytes).unwrap().apart();
+        assert_eq!(received, units);
+        assert_eq!(received.chunk_by(Unit::searches_like).count(), 2);
+    }
+}

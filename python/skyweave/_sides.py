@@ -1,0 +1,86 @@
+"""Telling whether each side of a match is a stored catalog, or a table to upload."""
+
+import os
+from typing import Any
+
+from skyweave import _arguments, _native
+from skyweave._arguments import text, wrong
+from skyweave._tables import Names
+from skyweave.errors import InvalidInput
+
+_FORMATS = (
+    "parquet",
+    "parq",
+    "pq",
+    "csv",
+    "tsv",
+    "ecsv",
+    "fits",
+    "fit",
+    "fts",
+    "vot",
+    "votable",
+    "xml",
+)
+_EXTENSIONS = tuple(f".{format}{packing}" for format in _FORMATS for packing in ("", ".gz"))
+
+Upload = tuple[str, Any, Names]
+"""What errors call a table, the table, and the roles of its columns."""
+
+
+def sources(
+    left: Any, left_names: Names, right: Any, right_names: Names
+) -> tuple[str | int, str | int, list[Upload]]:
+    """Each side as a name or a place among the uploads. One table on both is uploaded once."""
+    uploads: list[Upload] = []
+    left_source = right_source = _source("left", left, left_names, uploads)
+    if not _is_same(left, right) or right_names not in (Names(), left_names):
+        right_source = _source("right", right, right_names, uploads)
+    return left_source, right_source, uploads
+
+
+def check_distinct(uploads: list[Upload], tables: list[_native.Table]) -> None:
+    """One table is two only with two sets of positions. Else each row would be its own partner."""
+    if len(uploads) == 2 and _is_same(*(given for _, given, _ in uploads)):
+        left, right = (table.position_columns() for table in tables)
+        if left is not None and left == right:
+            raise InvalidInput(
+                "both sides have the same table and positions, so this is a self-match; "
+                "leave out right_id, right_ra and right_dec"
+            )
+
+
+def input_paths(uploads: list[Upload]) -> list[str]:
+    """The files, folders and patterns that an answer is read from."""
+    paths = (upload[:2] for upload in uploads if isinstance(upload[1], str | os.PathLike))
+    return [_arguments.path(argument, path) for argument, path in paths]
+
+
+def _source(side: str, given: Any, names: Names, uploads: list[Upload]) -> str | int:
+    """A catalog's name or, once a table has been added to `uploads`, its place there."""
+    if not _is_catalog_name(given):
+        uploads.append((side, given, names))
+        return len(uploads) - 1
+    for role, column in names._asdict().items():
+        if column is not None:
+            argument = role if side == "left" else f"right_{role}"
+            raise wrong(argument, column, f"leave it out, for the {side} side is a stored catalog")
+    return text(side, given)
+
+
+def _is_same(left: Any, right: Any) -> bool:
+    if any(map(_is_catalog_name, (left, right))):
+        return False
+    if isinstance(left, str | os.PathLike) and isinstance(right, str | os.PathLike):
+        left, right = _arguments.path("left", left), _arguments.path("right", right)
+        return os.path.realpath(left) == os.path.realpath(right)
+    return left is right
+
+
+def _is_catalog_name(source: object) -> bool:
+    """Whether one side of a match is a stored catalog, and not a table or its path."""
+    return (
+        isinstance(source, str)
+        and os.sep not in source
+        and not source.lower().endswith(_EXTENSIONS)
+    )

@@ -1,0 +1,1 @@
+"""Nights of visits so large that they go straight to the nodes."""

@@ -1,0 +1,214 @@
+"""A visit that goes straight to the nodes ends just as one that a gateway relays."""
+
+import signal
+from functools import partial
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import skyweave
+from tests import brute_force
+from tests.local_cluster import Cluster, eventually
+from tests.skies import crowds, rows_of, with_column, with_value
+
+STARS = crowds(1, spread_arcsec=60)
+VISIT = crowds(2, rows=12_000, first_id=10_000, spread_arcsec=60)
+
+
+@pytest.fixture(scope="module")
+def cluster(shared_folder):
+    with shared_folder("direct") as folder, Cluster(folder, "--nodes=5") as cluster:
+        with cluster.connect() as sky:
+            sky.ingest("stars", STARS)
+        yield cluster
+
+
+def is_direct(receipt):
+    return "route" in receipt.timings
+
+
+def prepare(sky, catalog, table):
+    """Leaves `catalog` empty, with the columns of `table`, and `sky` with its chart."""
+
+    def goes_directly():
+        receipt = sky.ingest(catalog, table)
+        sky.retract(catalog, receipt.key)
+        return is_direct(receipt)
+
+    eventually(goes_directly)
+
+
+def relayed(cluster, *arguments, **options):
+    """A connection's first visit always is."""
+    with cluster.connect() as sky:
+        receipt = sky.ingest(*arguments, **options)
+    assert not is_direct(receipt)
+    return receipt
+
+
+def pairs(receipt):
+    order = [("left_id", "ascending"), ("right_id", "ascending")]
+    return [table.sort_by(order) for table in receipt.matches.values()]
+
+
+def with_text_ids(table):
+    return with_column(table, "id", [f"é{number}" for number in table["id"].to_pylist()])
+
+
+def with_odd_columns(table):
+    rows = range(len(table))
+    columns = {
+        "text": [None if row % 3 else "x" * (row % 40) for row in rows],
+        "band": pa.array(["ugriz"[row % 5] for row in rows]).dictionary_encode(),
+        "flag": [None if row % 5 == 0 else row % 2 == 0 for row in rows],
+        "curve": [None if row % 7 == 0 else [row, None][: row % 3] for row in rows],
+        "shape": [None if row % 4 == 0 else {"a": row, "b": [str(row)]} for row in rows],
+        "nothing": pa.nulls(len(table)),
+    }
+    return pa.table({**dict(zip(table.column_names, table.columns, strict=True)), **columns})
+
+
+def pile(seed, rows):
+    ra, dec = np.random.default_rng(seed).uniform(1, 1.0001, (2, rows))
+    return pa.table({"id": np.arange(rows), "ra": ra, "dec": dec, "mag": ra})
+
+
+CASES = {
+    "poles, the seam and corners": (VISIT, STARS, 3),
+    "the whole margin": (VISIT, STARS, 10),
+    "wider than the margin": (VISIT, STARS, 40),
+    "text ids": (with_text_ids(VISIT), with_text_ids(STARS), 3),
+    "nulls and nested columns": (with_odd_columns(VISIT), with_odd_columns(STARS), 3),
+    "RA beyond 360": (with_column(VISIT, "ra", VISIT["ra"].to_numpy() + 360), STARS, 3),
+    "more pairs than a piece": (pile(3, 1200), pile(4, 1200), 1),
+}
+
+
+@pytest.mark.parametrize(("visit", "stars", "radius"), CASES.values(), ids=CASES)
+def test_the_receipt_and_the_rows_are_those_of_a_relayed_visit(
+    cluster, sky, name, visit, stars, radius
+):
+    sky.ingest(f"{name}-stars", stars)
+    send = {"key": "visit", "match": f"{name}-stars", "radius": radius}
+    prepare(sky, name, visit)
+    before = cluster.counter("skyweave_direct_visits_total", gateways=True)
+    receipt = sky.ingest(name, visit, **send)
+    assert is_direct(receipt)
+    assert cluster.counter("skyweave_direct_visits_total", gateways=True) > before
+
+    assert len(pairs(receipt)[0]) > 500
+    assert pairs(receipt) == pairs(relayed(cluster, f"{name}-relayed", visit, **send))
+    assert rows_of(sky, name) == rows_of(sky, f"{name}-relayed")
+    for again in (
+        sky.receipt(name, "visit"),
+        sky.ingest(name, visit, **send),
+        relayed(cluster, name, visit, **send),
+    ):
+        assert (again, pairs(again)) == (receipt, pairs(receipt))
+    assert sky.search(name).count() == len(visit)
+
+
+def test_its_margins_are_stored_too(sky, name):
+    prepare(sky, name, VISIT)
+    assert is_direct(sky.ingest(name, VISIT))
+    found = sky.match("stars", name, radius=10).to_arrow()
+    brute_force.assert_same(found, brute_force.match(STARS, VISIT, 10))
+
+
+def test_a_match_with_its_own_catalog_stands_beside_the_others(cluster, sky, name):
+    earlier = crowds(3, first_id=50_000, spread_arcsec=60)
+    prepare(sky, name, VISIT)
+    receipts = []
+    for catalog, send in [(name, sky.ingest), (f"{name}-relayed", partial(relayed, cluster))]:
+        sky.ingest(catalog, earlier)
+        receipts.append(send(catalog, VISIT, radius={catalog: 2, "stars": 3}))
+    assert is_direct(receipts[0])
+    assert pairs(receipts[0]) == pairs(receipts[1])
+    brute_force.assert_same(receipts[0].matches["stars"], brute_force.match(VISIT, STARS, 3))
+
+
+def test_a_key_with_other_rows_is_a_conflict(sky, name):
+    prepare(sky, name, VISIT)
+    assert is_direct(sky.ingest(name, VISIT, key="visit"))
+    with pytest.raises(skyweave.Conflict, match="visit"):
+        sky.ingest(name, with_value(VISIT, "mag", 7, 0.0), key="visit")
+    assert rows_of(sky, name) == VISIT.sort_by("id")
+
+
+@pytest.mark.parametrize("anew", [VISIT, VISIT.drop_columns("mag")], ids=["same", "other"])
+def test_a_catalog_may_be_dropped_and_made_anew_with_any_columns(cluster, sky, name, anew):
+    prepare(sky, name, VISIT)
+    with cluster.connect() as other:
+        other.drop(name)
+        other.ingest(name, anew[:10])
+    sky.ingest(name, anew[10:])
+    assert rows_of(sky, name) == anew.sort_by("id")
+    prepare(sky, name, anew)
+
+
+def test_a_saved_result_takes_no_visits(sky, name):
+    sky.search("stars").save(name)
+    for _ in range(20):
+        with pytest.raises(skyweave.InvalidInput, match="saved result"):
+            sky.ingest(name, VISIT)
+
+
+BAD = {
+    "a declination": (with_value(VISIT, "dec", 11_111, 91.0), {}),
+    "an id": (with_value(VISIT, "id", 5, None), {}),
+    "a column": (VISIT.drop_columns("mag"), {}),
+    "a type": (with_column(VISIT, "mag", ["bright"] * len(VISIT)), {}),
+    "a key": (VISIT, {"key": ""}),
+    "a match": (VISIT, {"match": "nowhere", "radius": 1}),
+}
+
+
+@pytest.mark.parametrize(("table", "options"), BAD.values(), ids=BAD)
+def test_a_bad_visit_gets_the_error_that_a_gateway_gives(cluster, sky, name, table, options):
+    prepare(sky, name, VISIT)
+    with pytest.raises((skyweave.InvalidInput, skyweave.NotFound)) as expected:
+        relayed(cluster, name, table, **options)
+    with pytest.raises(expected.type) as raised:
+        sky.ingest(name, table, **options)
+    assert str(raised.value) == str(expected.value)
+    assert sky.search(name).count() == 0
+
+
+def test_rights_hold_for_a_sender_that_knows_the_nodes(cluster, name):
+    url, token = cluster.description["url"], cluster.token("mallory", "ingest")
+    with skyweave.connect(url, token=token) as sky:
+        eventually(lambda: is_direct(sky.ingest(name, VISIT)))
+        with pytest.raises(skyweave.Denied, match="read"):
+            sky.ingest(name, VISIT, match="stars", radius=3)
+        relayed(cluster, name, VISIT, key="another's", match="stars", radius=3)
+        assert sky.ingest(name, VISIT, key="another's").matches == {}
+        (cluster.folder / "secrets/gateway/revoked").write_text("mallory")
+        with pytest.raises(skyweave.Denied, match="revoked"):
+            sky.ingest(name, VISIT)
+
+
+def test_gateways_that_relay_visits_let_none_go_directly(tmp_path):
+    with Cluster(tmp_path, "--nodes=5", "--relay-visits") as cluster, cluster.connect() as sky:
+        assert not any(is_direct(sky.ingest("night", VISIT)) for _ in range(20))
+        assert cluster.counter("skyweave_direct_visits_total", gateways=True) == 0
+
+
+@pytest.mark.parametrize(("racks", "paused"), [(3, 1), (4, 2)])
+def test_a_paused_node_sends_no_visit_through_a_gateway_when_racks_are_few(tmp_path, racks, paused):
+    """There are fewer racks to spare than nodes to replace, and no gateway knows of them yet."""
+    options = [f"--nodes={3 * racks}", f"--racks={racks}", "--accept-weaker-promise"]
+    with Cluster(tmp_path, *options) as cluster, cluster.connect() as sky:
+        sky.ingest("stars", STARS)
+        prepare(sky, "night", VISIT)
+        send = {"match": "stars", "radius": 5}
+        expected = pairs(relayed(cluster, "relayed", VISIT, **send))
+        one_of_each_rack = {node["rack"]: node for node in cluster.processes(role="node")}
+        away = list(one_of_each_rack.values())[:paused]
+
+        cluster.send(away, signal.SIGSTOP)
+        receipt = sky.ingest("night", VISIT, **send)
+        cluster.send(away)
+        assert is_direct(receipt)
+        assert pairs(receipt) == expected
+        assert sky.search("night").count() == len(VISIT)

@@ -1,0 +1,20 @@
+"""A store of its own for the tests that are only about files."""
+
+import itertools
+
+import pytest
+
+import skyweave
+
+
+@pytest.fixture(scope="module")
+def load(tmp_path_factory):
+    """Ingests a table or a path as a new catalog, and returns all its rows as a result."""
+    names = (f"catalog_{number}" for number in itertools.count())
+    with skyweave.open(tmp_path_factory.mktemp("store")) as sky:
+
+        def load(table):
+            sky.ingest(name := next(names), table)
+            return sky.sql(f"SELECT * FROM {name} ORDER BY ra")
+
+        yield load

@@ -1,0 +1,149 @@
+"""Each form of SQL that is allowed has DuckDB's answer, and the others are refused by name."""
+
+import re
+from datetime import date, datetime
+from decimal import Decimal
+from pathlib import Path
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import skyweave
+
+
+def table(seed, rows):
+    random = np.random.default_rng(seed)
+
+    def with_nulls(values):
+        return pa.array(values, mask=random.random(rows) < 0.15)
+
+    texts = ["a_b", "a%b", "axb", " Ab ", "éΩz", "", "a\\b", "xxaxx"]
+    start, step = np.datetime64("2020-12-25", "us"), np.timedelta64(250, "ms")
+    return pa.table(
+        {
+            "id": random.permutation(60)[:rows],
+            "ra": np.full(rows, 10.0),
+            "dec": random.integers(0, 40, rows) / 100,
+            "mag": with_nulls(random.integers(60, 100, rows) / 4),
+            "n": with_nulls(random.integers(0, 12, rows).astype("int32")),
+            "band": with_nulls(random.choice(list("ugrizy"), rows)),
+            "s": with_nulls(random.choice(texts, rows)),
+            "f": with_nulls(random.random(rows) < 0.5),
+            "t": with_nulls(start + step * random.integers(0, 20 * 86400 * 4, rows)),
+        }
+    )
+
+
+CATALOGS, UPLOADS = {"a": table(1, 50), "b": table(2, 30)}, {"c": table(3, 12)}
+CASES = dict(
+    re.findall(r"(?m)^([A-Z(].*)(?:\n  -- (.*))?", Path(__file__).with_suffix(".sql").read_text())
+)
+
+
+@pytest.fixture(scope="module")
+def ask(tmp_path_factory):
+    with skyweave.open(tmp_path_factory.mktemp("forms"), rows_per_cell=20) as sky:
+        for name, rows in CATALOGS.items():
+            sky.ingest(name, rows)
+        yield lambda text: sky.sql(text, tables=UPLOADS).to_arrow()
+
+
+@pytest.fixture(scope="module")
+def duck():
+    with duckdb.connect() as duck:
+        duck.execute("""SET integer_division = true;
+            SET default_null_order = 'nulls_last_on_asc_first_on_desc'""")
+        for name, rows in (CATALOGS | UPLOADS).items():
+            duck.from_arrow(rows).create(name)
+        yield duck
+
+
+def cell(value):
+    """The two need not agree on a value's type."""
+    if type(value) in (int, float, Decimal):
+        return f"{float(value) + 0.0:.9g}"
+    return str(datetime(value.year, value.month, value.day) if type(value) is date else value)
+
+
+def rows_of(answer, text):
+    columns = (map(cell, column.to_pylist()) for column in answer.columns)
+    rows, brackets = list(zip(*columns, strict=True)), 1
+    while brackets:
+        text, brackets = re.subn(r"\([^()]*\)", "", text)
+    return rows if "ORDER BY" in text else sorted(rows)
+
+
+@pytest.mark.parametrize("text", CASES)
+def test_an_allowed_form_has_the_answer_of_duckdb(ask, duck, text):
+    expected = duck.sql(CASES[text] or text).to_arrow_table()
+    assert rows_of(ask(text), text) == rows_of(expected, text)
+
+
+_FRAME = "count(*) OVER (ORDER BY {} PRECEDING)".format
+REFUSED_VALUES = {
+    "abs(n ORDER BY id)": "no 'ORDER BY id' in abs",
+    "abs(n) WITHIN GROUP (ORDER BY id)": "no WITHIN GROUP in abs",
+    "abs(n) IGNORE NULLS": "no IGNORE NULLS",
+    "avg(n ORDER BY id)": "no 'ORDER BY id' in avg",
+    "quantile_cont(mag, 0.25 ORDER BY id)": "no 'ORDER BY id' in percentile_cont",
+    "first_value(mag ORDER BY 1)": "a column's name",
+    "count(n, mag)": "give it one",
+    "named(n)": "no function 'named'",
+    "sqr(n)": "such as 'sqrt'",
+    "position('b', s)": "position('x' IN name)",
+    "row_number()": "needs a window",
+    "lag(DISTINCT n) OVER (ORDER BY id)": "DISTINCT in lag",
+    "first_value(n, 2) OVER (ORDER BY id)": "give it one",
+    "nth_value(n, -2) OVER (ORDER BY id)": "from 1 up",
+    "count(*) OVER (ORDER BY id ROWS BETWEEN 1 FOLLOWING AND 18446744073709551615 FOLLOWING)": (
+        "write UNBOUNDED"
+    ),
+    _FRAME("n RANGE 9999999999"): "does not suit",
+    _FRAME("CAST(n AS INT UNSIGNED) RANGE BETWEEN 3 PRECEDING AND 1"): "does not suit",
+    _FRAME("CAST(t AS DATE) RANGE 2"): "does not suit",
+    _FRAME("CAST(t AS DATE) RANGE INTERVAL '36 hours'"): "does not suit",
+    _FRAME("t RANGE 2"): "does not suit",
+    _FRAME("band RANGE 1"): "does not suit",
+    "f <> true IN (true, false)": "needs brackets",
+    "f = true BETWEEN false AND true": "needs brackets",
+    "n XOR 3": "cannot use 'XOR'",
+    "CAST(mag AS FLOAT(53))": "cannot use 'FLOAT(53)'",
+    "CAST(mag AS DECIMAL(261, 2))": "cannot use 'DECIMAL",
+    "CAST(mag AS DECIMAL(9, 257))": "cannot use 'DECIMAL",
+    "CAST(t AS TIMESTAMPTZ)": "plain string",
+    "CAST(n AS TIMESTAMP)": "whole seconds",
+    "TRY_CAST(id AS TIMESTAMP)": "whole seconds",
+    "t + INTERVAL '1 hour 2' DAY": "INTERVAL '1 day 2 hours'",
+    "extract(hour FROM t - TIMESTAMP '2020-01-01')": "divide its EPOCH",
+    "'a' 'b'": "write them as one",
+}
+REFUSALS = {f"SELECT {value} FROM a": words for value, words in REFUSED_VALUES.items()} | {
+    "SELECT id FROM a FOR UPDATE": "no FOR UPDATE",
+    "SELECT id FROM a FOR JSON AUTO": "no FOR JSON",
+    "SELECT id FROM a FETCH FIRST 3 ROWS ONLY": "write LIMIT",
+    "SELECT TOP 3 id FROM a": "write LIMIT",
+    "SELECT id FROM a WITH (n > 3)": "no hint",
+    "SELECT id FROM a DISTRIBUTE BY n": "no DISTRIBUTE BY",
+    "SELECT id INTO x FROM a UNION SELECT id FROM b": "only reads",
+    "SELECT * FROM (SELECT mag FROM a) x(m INT)": "write a CAST",
+    "SELECT a.id FROM a GLOBAL JOIN b ON a.id = b.id": "no GLOBAL JOIN",
+    "SELECT a.id FROM a SEMI JOIN b ON a.n = b.n": "or EXISTS",
+    "SELECT id FROM a NATURAL LEFT JOIN (SELECT id AS k FROM b WHERE id < 0) x": "write 'ON",
+    "SELECT * FROM (a JOIN b USING (id)) j": "write a subquery",
+    "SELECT id, mag FROM a ORDER BY (2)": "bare number",
+    "SELECT id, mag FROM a ORDER BY 'mag'": "a column's name",
+    "SELECT 2, count(*) FROM a WHERE id < 0 GROUP BY ALL": "list the keys",
+    "(SELECT DISTINCT ON (n) n, id FROM a ORDER BY n, id DESC) ORDER BY n": "SELECT * FROM (",
+    "SELECT DISTINCT ON (band) id FROM (SELECT * FROM a ORDER BY id DESC) x": "same query",
+    "SELECT n FROM a GROUP BY n WINDOW w AS () ORDER BY sum(n) OVER w": "write the window out",
+    "SELECT (SELECT max(n) OVER w FROM b LIMIT 1) FROM a WINDOW w AS ()": "write the window out",
+    'SELECT sum(n) OVER w FROM a WINDOW w AS (), "w" AS (PARTITION BY n)': "rename it",
+}
+
+
+@pytest.mark.parametrize("text", REFUSALS)
+def test_another_form_is_refused_with_a_remedy(ask, text):
+    with pytest.raises(skyweave.InvalidInput, match=re.escape(REFUSALS[text])):
+        ask(text)

@@ -1,0 +1,1 @@
+"""The HTTP port, through the clients that astronomers use."""

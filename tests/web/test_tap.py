@@ -1,0 +1,178 @@
+"""TAP through pyvo and STILTS."""
+
+import re
+import socket
+from dataclasses import replace
+
+import astropy.units as u
+import pytest
+import pyvo
+from astropy.table import Table
+
+from tests.web.clients import as_astropy, pyvo_tap, stilts_tap
+from tests.web.sites import CATALOGS
+
+PAIRS = """
+    SELECT a.id AS left_id, b.id AS right_id,
+           3600 * DISTANCE(POINT('ICRS', a.ra, a.dec), POINT('ICRS', b.ra, b.dec)) AS sep_arcsec
+    FROM {} AS a JOIN infrared AS b
+    ON 1 = CONTAINS(POINT('ICRS', b.ra, b.dec), CIRCLE('ICRS', a.ra, a.dec, 2. / 3600))
+"""
+
+# Its names differ from the catalogs' in case, and its ids need escaping.
+MINE = as_astropy(CATALOGS["named"].select(["id", "ra", "dec"]))
+MINE = Table([MINE["id"].astype(str), MINE["ra"], MINE["dec"]], names=["ID", "RA", "DEC"])
+
+
+def assert_same_pairs(found, site, left):
+    def separations(table):
+        pairs = zip(table["left_id"].tolist(), table["right_id"].tolist(), strict=True)
+        return dict(zip(pairs, table["sep_arcsec"].tolist(), strict=True))
+
+    expected = site.sky.match(left, "infrared", 2).to_astropy()
+    assert len(found) == len(expected) > 100
+    assert separations(found) == pytest.approx(separations(expected), rel=1e-12)
+
+
+def sync(site, adql, **parameters):
+    parameters = {"LANG": "ADQL", "QUERY": adql, **parameters}
+    return site.session().post(f"{site.http}/tap/sync", data=parameters)
+
+
+@pytest.mark.parametrize("mode", ["run_sync", "run_async"])
+def test_pyvo_gets_the_pairs_of_a_match(site, mode):
+    run = getattr(pyvo_tap(site), mode)
+    assert_same_pairs(run(PAIRS.format("optical")).to_table(), site, "optical")
+    found = run(PAIRS.format("tap_upload.mine"), uploads={"mine": MINE}).to_table()
+    assert_same_pairs(found, site, "named")
+
+
+@pytest.mark.parametrize("mode", ["sync=true", "sync=false"])
+def test_stilts_gets_the_pairs_of_a_match(guarded, mode, tmp_path):
+    assert_same_pairs(stilts_tap(guarded, PAIRS.format("optical"), mode), guarded, "optical")
+    MINE.write(tmp_path / "mine.vot", format="votable")
+    upload = ["nupload=1", f"upload1={tmp_path}/mine.vot", "upname1=mine"]
+    found = stilts_tap(guarded, PAIRS.format("TAP_UPLOAD.mine"), mode, *upload)
+    assert_same_pairs(found, guarded, "named")
+
+
+def test_taplint_reports_no_errors(guarded):
+    awkward = Table({"id": [1], "ra": [1.0], "dec": [2.0], "size": [True], "B-V": [0.5] * u.mag})
+    guarded.sky.ingest("2mass.psc", awkward)
+    guarded.sky.match("optical", "infrared", 1).save("match")
+    # These stages are about data models that this service does not claim.
+    stages = "stages=-OBS -LOC"
+    try:
+        report = guarded.stilts("taplint", f"tapurl={guarded.root}/tap", stages).stdout
+    finally:
+        for name in ("2mass.psc", "match"):
+            guarded.sky.drop(name)
+    assert re.search(r"^Totals: Errors: 0;.* Failures: 0$", report, re.MULTILINE), report
+    assert "Section UPL" in report and "Execution success/attempt: 4/4" in report
+
+
+def test_the_tables_are_listed_alike_in_vosi_and_in_tap_schema(anonymous):
+    service = pyvo_tap(anonymous)
+    adql = """SELECT column_name, datatype, unit FROM tap_schema.columns
+              WHERE table_name = 'named' ORDER BY column_index"""
+    expected = [("id", "char", ""), ("ra", "double", "deg"), ("dec", "double", "deg")]
+    expected.append(("mag", "double", ""))
+    assert [tuple(row) for row in service.run_sync(adql).to_table()] == expected
+    columns = service.tables["named"].columns
+    assert [(each.name, each.datatype.content, each.unit or "") for each in columns] == expected
+
+
+@pytest.mark.parametrize("format", ["votable", "application/x-votable+xml;serialization=BINARY2"])
+def test_units_nulls_and_text_come_back_from_an_upload(anonymous, format):
+    table = Table({"name": ["δ <Cep>", "b"], "n": [2**62, 0], "v": [1.5, 2] * u.mag}, masked=True)
+    table["n"].mask[1] = True
+    options = {"uploads": {"t": table}, "responseformat": format}
+    found = pyvo_tap(anonymous).run_sync("SELECT * FROM TAP_UPLOAD.t", **options).to_table()
+    assert [found[name].tolist() for name in found.colnames] == [
+        table[name].tolist() for name in table.colnames
+    ]
+    assert found["v"].unit == u.mag
+
+
+@pytest.mark.filterwarnings("ignore::pyvo.dal.DALOverflowWarning")
+@pytest.mark.parametrize("mode", ["run_sync", "run_async"])
+@pytest.mark.parametrize(("most", "status"), [(0, "OVERFLOW"), (699, "OVERFLOW"), (700, "OK")])
+def test_maxrec_is_flagged_only_if_it_cut_rows_off(anonymous, mode, most, status):
+    # pyvo leaves out a `maxrec` of 0.
+    found = getattr(pyvo_tap(anonymous), mode)("SELECT id FROM optical", MAXREC=most)
+    assert (len(found), found.status[0]) == (most, status)
+
+
+def test_csv_is_whole_or_an_error(anonymous):
+    adql = "SELECT TOP 2 id, 'a,' || id AS text FROM optical ORDER BY id"
+    assert sync(anonymous, adql, FORMAT="csv", MAXREC=2).text == 'id,text\n0,"a,0"\n1,"a,1"\n'
+    cut = sync(anonymous, adql, FORMAT="csv", MAXREC=1)
+    assert cut.status_code == 400 and "more rows than MAXREC" in cut.text
+
+
+@pytest.mark.parametrize("mode", ["run_sync", "run_async"])
+@pytest.mark.parametrize(
+    ("adql", "words"), [("SELECT * FROM nowhere", "nowhere"), ("DROP TABLE optical", "only reads")]
+)
+def test_a_mistake_reaches_the_astronomer_in_words(anonymous, mode, adql, words):
+    with pytest.raises(pyvo.dal.DALQueryError, match=words):
+        getattr(pyvo_tap(anonymous), mode)(adql)
+
+
+def test_no_address_is_fetched(anonymous):
+    with socket.create_server(("127.0.0.1", 0)) as bait:
+        elsewhere = f"http://127.0.0.1:{bait.getsockname()[1]}"
+        for address in ("file:///etc/passwd", elsewhere, f"{elsewhere}/tap/async/1/results/result"):
+            reply = sync(anonymous, "SELECT * FROM TAP_UPLOAD.t", UPLOAD=f"t,{address}")
+            assert reply.status_code == 400
+        bait.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            bait.accept()
+
+
+def test_a_pending_job_can_be_changed_and_its_result_is_an_upload_of_the_next(guarded):
+    service = pyvo_tap(guarded)
+    job = service.submit_job("SELECT 1")
+    job.query = "SELECT * FROM TAP_UPLOAD.mine"
+    job.upload(mine=MINE)
+    assert job.run().wait().phase == "COMPLETED"
+    found = service.run_sync(PAIRS.format("TAP_UPLOAD.t"), uploads={"t": job.result_uri})
+    assert_same_pairs(found.to_table(), guarded, "named")
+    late = guarded.session().post(f"{job.url}/parameters", data={"QUERY": "SELECT 2"})
+    assert late.status_code == 409
+
+
+def test_a_job_is_not_there_for_any_other_user(guarded, cluster):
+    job = pyvo_tap(guarded).submit_job("SELECT 1").run().wait()
+    for token in (cluster.token("vera"), cluster.description["token"]):
+        other = replace(guarded, token=token)
+        session = other.session()
+        replies = [
+            session.get(job.url),
+            session.get(job.result_uri),
+            session.post(f"{job.url}/phase", data={"PHASE": "ABORT"}),
+            session.delete(job.url),
+        ]
+        assert [reply.status_code for reply in replies] == [404] * 4
+        assert not sync(other, "SELECT * FROM TAP_UPLOAD.t", UPLOAD=f"t,{job.result_uri}").ok
+        assert pyvo_tap(other).get_job_list() == []
+    assert [each.jobid for each in pyvo_tap(guarded).get_job_list(last=1)] == [job.job_id]
+    assert replace(guarded, token=None).session().get(job.url).status_code == 401
+
+
+def test_strangers_cannot_list_each_others_jobs(anonymous):
+    assert pyvo_tap(anonymous).submit_job("SELECT 1").phase == "PENDING"
+    assert pyvo_tap(anonymous).get_job_list() == []
+
+
+def test_a_user_with_their_share_of_jobs_must_delete_one_and_crowds_nobody_out(guarded, cluster):
+    session = replace(guarded, token=cluster.token("hoarder")).session()
+
+    def submit():
+        return session.post(f"{guarded.http}/tap/async", allow_redirects=False)
+
+    replies = [submit() for _ in range(257)]
+    assert replies[200].status_code == 303 and replies[-1].status_code == 503
+    assert len(pyvo_tap(guarded).run_async("SELECT 1")) == 1
+    session.delete(replies[0].headers["Location"])
+    assert submit().status_code == 303
