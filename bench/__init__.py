@@ -1,1 +1,1 @@
-"""Benchmarks of Skyweave: against other tools (`peers`) and against its own size (`scale`)."""
+"""Benchmarks of Skyweave, each a module to run. README.md says what they measure."""

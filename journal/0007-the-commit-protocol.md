@@ -56,3 +56,12 @@ have many.
 The list of a large batch's segments is kept in the ledger itself, in chunks, rather than as a file on
 the nodes. At about 40 bytes a segment that is 2 MB for 50,000, and a gateway can then start from the
 ledger alone. It will not do for hundreds of parts that each cover the whole sky: see 0010.
+
+## A refusal that was no verdict
+
+An audit held up one attempt at a visit, whose matched catalog did not exist. The next attempts were told `NotFound`. Then the
+catalog was created, the first attempt arrived, and it committed: nine times in nine.
+
+Saying `OutcomeUnknown` instead would have been true, but nothing could then settle it while the catalog was absent. So an
+attempt is void if a catalog that it is matched with is newer than the version that its sender knew, just as after a drop.
+The price is one more attempt, by way of a gateway, for a connection that has heard nothing since that catalog was created.

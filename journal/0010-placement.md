@@ -30,11 +30,12 @@ The price is that this function is now part of the log's format. Changing it nee
 Children stay where their parent is. It was tempting to place a cell afresh when a new batch dwarfs what
 it holds, but then the old rows and the new are apart, and matches move rows. So a small first catalog
 fixes the placement for a large second one, no better than hashing would, until cells can be moved.
+[Later](0033-pods-and-siblings.md) they could be, and at 375 nodes this rule had to go.
 
 ## Neighbours are scattered
 
 Taking the emptiest nodes scatters neighbouring cells, which evens out heat and widens a visit's fan-out.
-Keeping them together has not been tried; it only matters at hundreds of nodes.
+Keeping them together has not been tried; it only matters at hundreds of nodes. [Now it has been](0033-pods-and-siblings.md).
 
 ## What went wrong on real machines
 

@@ -66,7 +66,7 @@ had timed out were shunned, which moved their cells' segments to stand-ins and m
 The same nights then passed under the same load, the slowest healing in 94 s. Fetching an errand's
 segments in one call for each source, and merging dropped catalogs too, came after that.
 
-**A drop could be undone.** The auditor pointed out, before running anything, that an attempt at a batch
+**A drop could be undone.** Writing the audit showed, before anything was run, that an attempt at a batch
 may lie in a paused gateway while another commits it and the catalog is dropped. It would then create the
 catalog again. No condition on the gateway's side helps, for the gateway may read the request only on
 waking. So the client sends a version that it knew of, and keeps the same one while any attempt is in doubt.

@@ -74,6 +74,35 @@ shell that started the test ended. Ending such a shell again hung three runs of 
 paused members had died of SIGHUP. We infer the same of the first. A failing test now tells how each
 member ended.
 
+## Two failures that came once
+
+**A member that "exited with 1" and said nothing.** We listed the ways in which etcd and the launcher exit
+with 1, and each of them writes a line first. Replaying the seed's faults beside the others' logs then showed
+that the member had gone *while it was paused*, when it could run no code. We had misread the report:
+`unix_wait_status(1)` is death by signal 1, SIGHUP, and an exit with 1 would be 256. So this was the shell's
+end again. Orphaning a process group with two etcds in it killed the paused one, and neither if SIGHUP was
+ignored. We had taken that for a nuisance of testing, but the guard pauses real members too. A member and its
+guard now ignore SIGHUP, and a failing test names the signal.
+
+| other ways to end | what happens |
+|---|---|
+| a pause during start-up | nothing: 24 pauses of 12 s, from 2 to 540 ms after the start, in the launcher and in etcd |
+| a port is held, or the address is not yet the machine's | it gave up. Now it says so and waits, unless this very member answers there |
+| removal by a peer | the list of members never changes |
+| the folder cannot be wiped or replaced; a port is taken just as etcd starts | it still exits, with the reason |
+| its log is a pipe whose reader has gone | by Go's documents etcd dies of SIGPIPE, with nowhere to say so. Not tried |
+
+Only a supervisor could cure the last two rows.
+
+**An append in doubt, five seconds after the quorum was lost.** We guessed at a survivor that still believed
+in a leader. But the error ended in "operation timed out", which we take for an unanswered ping, and such a
+survivor answers pings. A member that has yet to meet its first quorum does not: it takes connections, and
+leaves them unread. The test kills three members as soon as there is a leader, so a slow starter can be left
+in that state. We infer that one was; a test that makes one gave the same `OutcomeUnknown`. That answer
+was true, since the member could still have run the request. But the client had just seen a pin fail, and need
+not have sent it. Now, after a transaction has gone unanswered, an append waits for a pin to succeed, whatever
+the cause was. That costs one round trip after an outage. The first append to meet an outage can still end in doubt.
+
 ## Size
 
 One member was given 100 MB in values of 256 KiB every 12 s, with 2,000 small writes and the deletion of

@@ -91,3 +91,16 @@ The cases are in `tests/test_numbers.py`, and DuckDB gives their rows. Most fail
 19,674 fresh random statements gave no wrong answer. Still refused, with DataFusion's own message, are two
 aggregates that differ only in the brackets of an `AND` or `OR`, `sum(DISTINCT ...)` over a sliding window,
 and some uses of `DISTINCT` in the `bit_` aggregates.
+
+## What a later reading found
+
+Random statements put brackets round everything, and seldom hold two expressions that differ only in them. So they
+missed five wrong answers, which turned up in a few hundred statements written by hand and compared with DuckDB.
+
+| what was wrong | why | remedy |
+|---|---|---|
+| `ORDER BY a OR b AND c` sorted by a selected key `(a OR b) AND c` | only arithmetic had fuller names | every bracket that matters has one, which also ends the refusal above |
+| `ORDER BY n / 4` sorted by a selected key `n / CAST(4 AS DOUBLE)` | a constant's cast had no fuller name | every cast has one |
+| `ORDER BY avg(mag) - (SELECT avg(mag) FROM t)` sorted by zero | a subquery has its column's name, and an `IN` is named only `IN` | in a sort key the one gets a name of its own, and the other is refused unless the key is selected |
+| `a IS DISTINCT FROM b AND c` compared `a` with `b AND c` | the parser takes all that follows | our dialect ends it at the `AND` |
+| `flags >> 3 & 1` was `flags >> (3 & 1)` | the parser binds `&` more tightly | refused without brackets, for C and PostgreSQL disagree on `flags & 1 << 3` |
