@@ -1,5 +1,6 @@
 """A visit that goes straight to the nodes ends just as one that a gateway relays."""
 
+import itertools
 import signal
 from functools import partial
 
@@ -145,6 +146,28 @@ def test_a_catalog_may_be_dropped_and_made_anew_with_any_columns(cluster, sky, n
     sky.ingest(name, anew[10:])
     assert rows_of(sky, name) == anew.sort_by("id")
     prepare(sky, name, anew)
+
+
+def test_a_sender_that_reaches_the_nodes_needs_no_visit_to_learn_of_a_catalog(sky, name):
+    prepare(sky, name, VISIT)
+    catalogs = (f"{name}-{number}" for number in itertools.count())
+
+    def goes_directly():
+        sky.ingest(catalog := next(catalogs), VISIT[:10])
+        return is_direct(sky.ingest(catalog, VISIT))
+
+    eventually(goes_directly)
+
+
+def test_a_match_that_is_not_found_does_not_send_the_next_visit_through_a_gateway(sky, name):
+    prepare(sky, name, VISIT)
+
+    def goes_directly():
+        with pytest.raises(skyweave.NotFound):
+            sky.ingest(name, VISIT, match="nowhere", radius=1)
+        return is_direct(sky.ingest(name, VISIT))
+
+    eventually(goes_directly)
 
 
 def test_a_saved_result_takes_no_visits(sky, name):

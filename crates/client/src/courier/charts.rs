@@ -1,4 +1,4 @@
-//! What a sender knows of a cluster, learnt in the background so that no visit waits for it.
+//! What a sender knows of a cluster: how each catalog is cut, and how to reach the nodes.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -13,58 +13,72 @@ use skyweave_sky::Cell;
 /// Gives a way to reach the nodes, with what a gateway has said of them.
 pub type Reach = Arc<dyn Fn(&Access) -> Connect + Send + Sync>;
 
+/// A catalog's chart, and the links to the nodes that it names.
+pub(super) type Known = (Arc<Chart>, Arc<Peers>);
+
 /// The chart of each catalog that visits have been sent to.
 pub(super) struct Charts {
     reach: Reach,
     known: Mutex<HashMap<String, Known>>,
     nodes: Mutex<Option<(Access, Arc<Peers>)>>,
+    links: Mutex<Links>,
 }
 
-enum Known {
-    /// It is being fetched, or the cluster gives none.
-    Asked,
-    Ready(Arc<Chart>, Arc<Peers>),
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Links {
+    #[default]
+    Closed,
+    /// They stay so if the cluster takes no visits directly.
+    Opening,
+    Open,
 }
 
 impl Charts {
     pub(super) fn new(reach: Reach) -> Arc<Self> {
-        Arc::new(Self { reach, known: Mutex::default(), nodes: Mutex::default() })
+        let (known, nodes, links) = Default::default();
+        Arc::new(Self { reach, known, nodes, links })
     }
 
-    /// The catalog's chart, if it is here and most nodes answer. If not, that is seen to meanwhile.
-    pub(super) fn get(
+    /// Whether the links to the nodes are open. If not, this opens them in the background, which
+    /// can take longer than relaying a visit does.
+    pub(super) fn has_links(
         self: &Arc<Self>,
         catalog: &str,
         gateway: impl FnOnce() -> Arc<Peer<dyn Service>>,
-    ) -> Option<(Arc<Chart>, Arc<Peers>)> {
-        let mut known = self.known.lock();
-        match known.get(catalog) {
-            Some(Known::Ready(chart, nodes)) => {
-                Some((chart.clone(), nodes.clone())).filter(|_| are_in_reach(chart, nodes))
-            }
-            Some(Known::Asked) => None,
-            None => {
-                known.insert(catalog.to_owned(), Known::Asked);
-                let (charts, catalog, gateway) = (self.clone(), catalog.to_owned(), gateway());
-                tokio::spawn(async move {
-                    let chart = gateway.watch(gateway.far.clone().chart(catalog.clone())).await;
-                    if async { charts.learn(&catalog, chart?).await }.await.is_err() {
-                        charts.forget(&catalog);
-                    }
-                });
-                None
-            }
+    ) -> bool {
+        let mut links = self.links.lock();
+        if *links == Links::Closed {
+            *links = Links::Opening;
+            let (charts, catalog, gateway) = (self.clone(), catalog.to_owned(), gateway());
+            tokio::spawn(async move {
+                let chart = gateway.watch(gateway.far.clone().chart(catalog.clone())).await;
+                if async { charts.open_links(&catalog, chart?).await }.await.is_err() {
+                    *charts.links.lock() = Links::Closed;
+                }
+            });
         }
+        *links == Links::Open
     }
 
-    /// Opens a link to each node, and only then lets visits use the chart.
-    pub(super) async fn learn(&self, catalog: &str, chart: Option<Chart>) -> Result<()> {
+    /// Opens a link to each node of `chart`, and keeps the chart.
+    pub(super) async fn open_links(&self, catalog: &str, chart: Option<Chart>) -> Result<()> {
         let Some(chart) = chart else { return Ok(()) };
-        let nodes = self.nodes_with(&chart.access);
+        let (chart, nodes) = self.keep(catalog, chart);
         let peers = chart.nodes.iter().map(|at| nodes.get(at)).collect::<Result<Vec<_>>>()?;
         join_all(peers.iter().map(|peer| peer.check(peer.far.warm()))).await;
-        self.known.lock().insert(catalog.to_owned(), Known::Ready(Arc::new(chart), nodes));
+        *self.links.lock() = Links::Open;
         Ok(())
+    }
+
+    pub(super) fn get(&self, catalog: &str) -> Option<Known> {
+        self.known.lock().get(catalog).cloned()
+    }
+
+    pub(super) fn keep(&self, catalog: &str, chart: Chart) -> Known {
+        let nodes = self.nodes_with(&chart.access);
+        let known = (Arc::new(chart), nodes);
+        self.known.lock().insert(catalog.to_owned(), known.clone());
+        known
     }
 
     /// Refines `chart` to `cells`, here and for later visits.
@@ -73,7 +87,7 @@ impl Charts {
             cells.iter().for_each(|&cell| Arc::make_mut(chart).tiling.refine_to(cell));
         };
         refine(chart);
-        if let Some(Known::Ready(kept, _)) = self.known.lock().get_mut(catalog) {
+        if let Some((kept, _)) = self.known.lock().get_mut(catalog) {
             refine(kept);
         }
     }
@@ -94,7 +108,7 @@ impl Charts {
 }
 
 /// A sender behind a firewall finds every node silent. It asks one again with each visit.
-fn are_in_reach(chart: &Chart, nodes: &Peers) -> bool {
+pub(super) fn are_in_reach(chart: &Chart, nodes: &Peers) -> bool {
     let mut silent = nodes.suspects(Patience::LONG);
     if 2 * silent.len() <= chart.nodes.len() {
         return true;

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use futures::stream::{FuturesUnordered, TryStreamExt};
-use skyweave_cluster::{Peers, Workers};
+use skyweave_cluster::Workers;
 use skyweave_error::{Error, Result};
 use skyweave_protocol::{
     Brief, Chart, Delivered, Handover, Hedge, Ingest, MOST_ROWS_OF_A_VISIT, Outline, Patience,
@@ -21,8 +21,8 @@ use skyweave_protocol::{
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::charts::Charts;
 pub use self::charts::Reach;
+use self::charts::{Charts, Known, are_in_reach};
 use self::cutting::Sorted;
 use self::delivering::Round;
 use crate::gateways::{GatewayPeer, Gateways};
@@ -72,7 +72,7 @@ impl Courier {
 
     /// Gets ready for the visits of `catalog`, which the first of them would otherwise set off.
     pub(crate) async fn learn(&self, catalog: &str, chart: Option<Chart>) -> Result<()> {
-        self.charts.learn(catalog, chart).await
+        self.charts.open_links(catalog, chart).await
     }
 
     /// Stages and matches a batch, unless it had better go through a gateway.
@@ -86,26 +86,35 @@ impl Courier {
         if ingest.part.is_some() || !(self.least_rows..=MOST_ROWS_OF_A_VISIT).contains(&row_count) {
             return None;
         }
-        let (chart, nodes) = self.charts.get(&ingest.catalog, || gateways.in_order().remove(0))?;
-        let staged = self.stage_by(chart, &nodes, gateways, ingest, rows(), row_count).await;
-        staged.unwrap_or_else(|error| {
-            // The catalog may have been dropped, and made anew with other columns.
-            if !error.may_pass() {
-                self.charts.forget(&ingest.catalog);
+        let catalog = &ingest.catalog;
+        if !self.charts.has_links(catalog, || gateways.in_order().remove(0)) {
+            return None;
+        }
+        if let Some(known) = self.charts.get(catalog) {
+            match self.stage_by(known, gateways, ingest, rows(), row_count).await {
+                // The catalog may have been dropped, and made anew with other columns.
+                Err(error) if !error.may_pass() => self.charts.forget(catalog),
+                staged => return staged.ok()?,
             }
-            None
-        })
+        }
+        // A chart takes one round trip, which costs far less than relaying the rows.
+        let fetch = |gateway: GatewayPeer| gateway.far.clone().chart(catalog.clone());
+        let chart = self.routing.race(gateways.in_order(), 0, fetch).await.ok()??;
+        let known = self.charts.keep(catalog, chart);
+        self.stage_by(known, gateways, ingest, rows(), row_count).await.ok()?
     }
 
     async fn stage_by(
         &self,
-        mut chart: Arc<Chart>,
-        nodes: &Arc<Peers>,
+        (mut chart, nodes): Known,
         gateways: &Gateways,
         Ingest { catalog, key, matches, .. }: &Ingest,
         rows: Rows,
         row_count: u64,
     ) -> Result<Option<Staged>> {
+        if !are_in_reach(&chart, &nodes) {
+            return Ok(None);
+        }
         let mut stopwatch = Stopwatch::start();
         let sorted = Sorted::new(rows, row_count as usize, &chart.layout, &self.workers).await?;
         stopwatch.lap("sort");

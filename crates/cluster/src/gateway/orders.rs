@@ -57,7 +57,11 @@ impl Gateway {
             return Ok(Route::default());
         };
         self.enrol().await?;
-        let (gateway, state) = (self.clone(), self.roster.recent().await?);
+        let (gateway, mut state) = (self.clone(), self.roster.recent().await?);
+        // The chart may come from a gateway that has heard of a new catalog before this one.
+        if state.version() < outline.visit.created {
+            state = self.latest().await?;
+        }
         self.workers.lane(true).compute(move || gateway.route_in(&state, outline, &seal)).await
     }
 
