@@ -1,5 +1,9 @@
 """A large answer comes through several gateways at once, and is still one query."""
 
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -65,3 +69,25 @@ def test_stripes_are_listed_and_cancelled_as_one(cluster):
     eventually(lambda: cluster.counter("skyweave_queries_running", gateways=True) == 0)
     with pytest.raises(skyweave.Cancelled):
         list(batches)
+
+
+def test_a_stripe_that_two_gateways_raced_for_keeps_one_place_while_its_reader_is_away(cluster):
+    def running():
+        return cluster.counter("skyweave_queries_running", gateways=True)
+
+    blobs = [np.random.default_rng(3).bytes(50_000)] * 3000
+    cluster.connect().ingest("raced", all_sky(3, 3000).append_column("blob", [blobs]))
+    paused = cluster.processes(role="gateway")[:1] + cluster.processes(role="node")
+    # The race may happen to end before the reader has its first rows, so it is run several times.
+    for _ in range(3):
+        with cluster.connect() as sky, ThreadPoolExecutor(1) as threads:
+            batches = sky.search("raced").batches()
+            cluster.send(paused, signal.SIGSTOP)
+            first = threads.submit(next, batches)
+            # No rows can come meanwhile, and the silent gateway's stripe is asked of another too.
+            time.sleep(1)
+            cluster.send(paused, signal.SIGCONT)
+            first.result()
+            eventually(lambda: running() == 3)
+            batches.close()
+        eventually(lambda: running() == 0)

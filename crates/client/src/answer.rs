@@ -16,6 +16,7 @@ use skyweave_ledger::Version;
 use skyweave_protocol::{Reply, Run, Want};
 use skyweave_query::Question;
 use skyweave_sky::Key;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::call::{SharedProgress, time_left};
 use crate::contiguous::contiguous;
@@ -161,7 +162,11 @@ impl Answer {
     }
 
     /// The replies as they come, from whichever gateway is the first to send rows.
-    fn stream(self, deadline: Option<Instant>, progress: SharedProgress) -> Replies {
+    ///
+    /// A reader who has the first rows of one stripe may not ask for more for a long time. So a
+    /// stripe that is one of several begins in a task of its own. If it were left waiting while two
+    /// gateways race for it, it would hold one of its user's places on each.
+    fn stream(self, deadline: Option<Instant>, progress: SharedProgress, alone: bool) -> Replies {
         let begin = async move {
             let first = self.sky.0.session.ask_within(time_left(deadline), |gateway| {
                 // Until a reply has rows, nothing has been handed over that forbids beginning again.
@@ -180,7 +185,13 @@ impl Answer {
             };
             Ok::<_, Error>(stream::iter(first.map(all)).flatten())
         };
-        stream::once(begin).try_flatten().boxed()
+        let begun = async move {
+            if alone {
+                return begin.await;
+            }
+            AbortOnDropHandle::new(tokio::spawn(begin)).await.map_err(Error::internal)?
+        };
+        stream::once(begun).try_flatten().boxed()
     }
 
     /// Answers that add up to this one, for as many gateways to send, each with its own progress.
@@ -238,7 +249,10 @@ impl Rows {
             Flow::NotBegun => {
                 let deadline = self.call.deadline;
                 let stripes = self.answer.stripes(Want::Rows, &self.call.progress).into_iter();
-                select_all(stripes.map(|(stripe, progress)| stripe.stream(deadline, progress)))
+                let alone = stripes.len() == 1;
+                select_all(
+                    stripes.map(|(stripe, progress)| stripe.stream(deadline, progress, alone)),
+                )
             }
             Flow::From(replies) => replies,
             Flow::Over => return Ok(None),
