@@ -1,7 +1,7 @@
 """Dead and paused processes may cost time, but never a right answer."""
 
 import signal
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 
 import pytest
@@ -76,6 +76,20 @@ def test_the_ledger_is_whole_as_soon_as_all_its_members_have_been_started(cluste
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda member: cluster.command("start", member["name"]), members))
     assert cluster.status()["healthy"]
+
+
+def test_a_change_or_a_save_with_a_timeout_outlasts_a_long_fault(cluster, sky):
+    sky.ingest("night", crowds(3))
+    pairs, gateways = sky.match("optical", "infrared", radius=3), cluster.processes(role="gateway")
+    cluster.send(gateways)
+    with ThreadPoolExecutor() as pool:
+        drop = pool.submit(sky.drop, "night", timeout=120)
+        save = pool.submit(pairs.save, "pairs", timeout=120)
+        # A query gives up after three seconds of faults.
+        assert not wait([drop, save], timeout=6).done
+        cluster.start(gateways)
+        assert drop.result() != save.result()
+    brute_force.assert_same(sky.search("pairs").to_arrow(), PAIRS)
 
 
 def test_a_retraction_of_nothing_is_not_left_in_doubt_by_a_paused_gateway(cluster):

@@ -57,7 +57,7 @@ impl Session {
     ) -> Result<Version> {
         // An attempt that lands late must not bring back a table that was dropped since.
         let began = Instant::now();
-        let as_of = self.ask_within(time_left, |gateway| gateway.far.clone().version()).await?;
+        let as_of = self.insist(time_left, |gateway| gateway.far.clone().version()).await?;
         let time_left = time_left.map(|left| left.saturating_sub(began.elapsed()));
         let save = Save { name: name.to_owned(), key: key.to_owned(), as_of };
         let attempt = |gateway| {
@@ -66,7 +66,7 @@ impl Session {
                 || Error::OutcomeUnknown("the gateway did not say that it is saved".into());
             doubt.attempt_change(async move { saved.try_next().await?.ok_or_else(unsaid) })
         };
-        self.ask_within(time_left, attempt).await.inspect(|&version| self.hear_of(version))
+        self.insist(time_left, attempt).await.inspect(|&version| self.hear_of(version))
     }
 }
 

@@ -69,6 +69,19 @@ impl Session {
         self.gateways.call(Patience::BRIEF, persistence, ask).await
     }
 
+    /// Makes one step of a change or a save. If the caller gave a timeout, no fault ends this
+    /// sooner, for giving up early could leave a doubt that one more attempt would have settled.
+    pub(crate) async fn insist<T, Asked: Future<Output = Result<T>>>(
+        &self,
+        time_left: Option<Duration>,
+        ask: impl Fn(Arc<Peer<dyn Service>>) -> Asked,
+    ) -> Result<T> {
+        if time_left.is_none() {
+            return self.ask(ask).await;
+        }
+        self.gateways.call(Patience::BRIEF, Persistence::in_all(most_of(time_left)), ask).await
+    }
+
     /// Gets ready to take the visits of `catalog` straight to the nodes, if it has a courier.
     pub async fn expect_visits(&self, catalog: &str) -> Result<()> {
         let Some(courier) = &self.courier else { return Ok(()) };
@@ -148,12 +161,12 @@ impl Session {
         // attempt that lands late must not touch a catalog that has taken the name since.
         let rehearse = |gateway: GatewayPeer| gateway.far.clone().rehearse(change.clone());
         let began = Instant::now();
-        let as_of = self.ask_within(time_left, rehearse).await?;
+        let as_of = self.insist(time_left, rehearse).await?;
         let time_left = time_left.map(|left| left.saturating_sub(began.elapsed()));
         let attempt = |gateway: GatewayPeer| {
             doubt.attempt_change(gateway.far.clone().change(change.clone(), as_of))
         };
-        self.ask_within(time_left, attempt).await.inspect(|&version| self.hear_of(version))
+        self.insist(time_left, attempt).await.inspect(|&version| self.hear_of(version))
     }
 
     /// Saves the next ingest a round trip. An embedded store, which is tried only once, asks anew.
