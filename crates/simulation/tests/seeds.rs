@@ -89,16 +89,15 @@ fn outcomes(seeds: Range<u64>, bug: Option<Bug>) -> BTreeMap<u64, Outcome> {
 }
 
 fn assert_mostly_breaks(bug: Bug, promise: Promise) {
-    assert_breaks(bug, promise, 10);
+    assert_breaks(bug, promise, 10, 20);
 }
 
-fn assert_breaks(bug: Bug, promise: Promise, least_of_twenty: usize) {
-    let outcomes = outcomes(0..20, Some(bug)).into_values();
+/// A bug that few runs meet needs many seeds. Any change of timing gives each seed another run, so
+/// the count among twenty would pass or fail by chance.
+fn assert_breaks(bug: Bug, promise: Promise, least: usize, seeds: u64) {
+    let outcomes = outcomes(0..seeds, Some(bug)).into_values();
     let broken: Vec<_> = outcomes.filter_map(|outcome| Some(outcome.violation?.0)).collect();
-    assert!(
-        broken.iter().filter(|&&first| first == promise).count() >= least_of_twenty,
-        "{broken:?}"
-    );
+    assert!(broken.iter().filter(|&&first| first == promise).count() >= least, "{broken:?}");
 }
 
 #[test]
@@ -154,10 +153,10 @@ fn a_unit_that_is_dropped_is_caught() {
 
 #[test]
 fn a_gateway_that_trusts_pairs_from_before_a_change_is_caught() {
-    assert_breaks(Bug::TrustsOldPairs, Promise::Completeness, 4);
+    assert_breaks(Bug::TrustsOldPairs, Promise::Completeness, 120, 600);
 }
 
 #[test]
 fn a_node_that_vouches_before_its_copies_are_made_is_caught() {
-    assert_breaks(Bug::VouchesEarly, Promise::Durability, 3);
+    assert_breaks(Bug::VouchesEarly, Promise::Durability, 90, 600);
 }
