@@ -31,15 +31,16 @@ build: tools .venv/installed .venv/bin/etcd
 	install $(RELEASE)/lib_native.so python/skyweave/_native.abi3.so
 	install $(RELEASE)/skyweave .venv/bin/skyweave
 
-# Fault tests have time limits, so the machine must not be full. On 32 cores one of five workers
-# plays the audit's nights on 16, and each of the others has a cluster at a time.
+# Fault tests have time limits, so the machine must not be full by accident. Each worker has one
+# cluster at a time. The audit's nights come afterwards, and have the cores and the disk to themselves.
 WORKERS ?= $(shell echo $$(( $$(getconf _NPROCESSORS_ONLN) / 6 )))
 test: export SKYWEAVE_ETCD ?= $(CURDIR)/.venv/bin/etcd
 test: tools
 	CARGO_TERM_QUIET=true $(MAKE) --no-print-directory -j test-builds test-installs lint
 	$(MAKE) --no-print-directory build
 	cargo test $(CARGO_FLAGS) $(CHECKED)
-	$(PYTHON) -m pytest -n $(WORKERS) --no-loadscope-reorder
+	$(PYTHON) -m pytest -n $(WORKERS) --no-loadscope-reorder -m 'not night'
+	$(PYTHON) -m pytest -m night tests
 
 # These and the lints are all that run side by side. They are quiet, so that a failure is the last
 # thing on the screen. Tests are built first, to fill the cores that DataFusion leaves idle.

@@ -13,18 +13,14 @@ from tests.local_cluster import Cluster
 
 pytest.register_assert_rewrite("tests.brute_force")
 
-# The nights are played once for all their tests, and the crowds are all confined to the same cores.
-# The tests of the HTTP port share their servers.
-NIGHTS = ("tests/audit/test_nights.py", "tests/audit/test_falsified_night.py")
-LONG_GROUPS = (*NIGHTS, "tests/sharing/", "tests/web/")
+# The crowds are all confined to the same cores, and the tests of the HTTP port share their servers.
+LONG_GROUPS = ("tests/sharing/", "tests/web/")
 
 
 class ByGroup(LoadFileScheduling):
     """Gives each file or long group to one worker. xdist's group marks do nothing in pytest 9.2."""
 
     def _split_scope(self, nodeid):
-        if nodeid.startswith(NIGHTS):
-            return NIGHTS[0]
         return next(filter(nodeid.startswith, LONG_GROUPS), super()._split_scope(nodeid))
 
 

@@ -24,6 +24,7 @@ live       While such a fault is in full force, new batches commit and queries a
 heals      With nobody's help, health returns after every fault, a lost steward is succeeded,
            a joined node is given rows, and a drained one leaves.
 explicit   A call fails only with an error that the interface gives for it.
+finished   The night was played to its end. If not, the other checks may report false alarms.
 
 The promises about SQL, saving and sharing are in `analyst_checker`.
 """
@@ -63,7 +64,7 @@ def check(record):
 
 def exact(record, history):
     for query in record.only(Query):
-        if query.error is None or query.fragment is not None:
+        if query.was_served:
             question = query.question
             left, right = (
                 history.snapshot(side, query.version) if isinstance(side, str) else side
@@ -210,7 +211,7 @@ def dropped(record, history):
                     yield Violation("dropped", "nothing had dropped this catalog", call)
     names = {catalog for catalog, _ in history.drops_by_life}
     for query in record.only(Query):
-        for catalog in query.question.catalogs & names if query.error is None else ():
+        for catalog in query.question.catalogs & names if query.was_served else ():
             is_late = query.question.at is None and query.began > gone.get(catalog, math.inf)
             if is_late or not history.exists(catalog, query.version):
                 yield Violation("dropped", f"there was no {catalog} to answer from", query)
@@ -281,6 +282,11 @@ def explicit(record, _):
             yield Violation("explicit", "this call has no such error", call)
 
 
+def finished(record, _):
+    if record.breakdown:
+        yield Violation("finished", f"the audit itself raised\n{record.breakdown}")
+
+
 def _sendings(history, key, taken):
     calls = history.calls_by_key[key]
     return [call for call in calls if isinstance(call, Ingest) and call.rows is taken.rows]
@@ -309,6 +315,7 @@ def _was_cut(record, call):
 
 
 CHECKS = [
+    finished,
     exact,
     matches,
     durable,

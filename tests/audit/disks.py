@@ -1,7 +1,7 @@
 """Harm that is done to one process's folder."""
 
 import os
-import shutil
+import subprocess
 from contextlib import suppress
 
 FLIPS_PER_FILE = 5
@@ -11,7 +11,9 @@ _SPARE_LOG = "wal/*.tmp"
 
 def copy(disk, old_disk):
     """Of a frozen process, as a snapshot of its volume would be."""
-    shutil.copytree(disk, old_disk)
+    # In this process the copying would wait for the clients' threads, while they add more files.
+    old_disk.parent.mkdir(exist_ok=True)
+    subprocess.run(["cp", "-a", disk, old_disk], check=True)
     _trim(old_disk)
 
 

@@ -117,7 +117,7 @@ class History:
     def _last_sighting(self, record, life):
         """A name is not used again after a doubtful drop, so no later life can be mistaken."""
         queries = (call for call in record.only(Query) if life[0] in call.question.catalogs)
-        versions = [call.version for call in queries if not call.error]
+        versions = [call.version for call in queries if call.was_served]
         # An attempt that was refused, or began once the catalog was found gone, cannot have met it.
         gone = min(call.ended for call in self.drops_by_life[life] if call.error == "NotFound")
         versions += [
@@ -125,7 +125,23 @@ class History:
             for call in filter(may_commit, record.only(Ingest))
             if life[0] in call.radii_arcsec and call.began < gone and call.batch in self.batches
         ]
-        return max([self.last_change(life), *versions])
+        # The drop came after every true sighting, and before any change first sent after `gone`.
+        ceiling = self._first_version_sent_after(gone)
+        return max([self.last_change(life), *(each for each in versions if each + 1 < ceiling)])
+
+    def _first_version_sent_after(self, instant):
+        """The lowest version of a batch or a retraction that nobody had asked for by then."""
+        changes = [
+            (batch.version, [call for call in self.calls_by_key[key] if isinstance(call, Ingest)])
+            for key, batch in self.batches.items()
+        ]
+        changes += [(version, self.retracts_by_key[key]) for key, version in self.retracted.items()]
+        versions = (
+            version
+            for version, calls in changes
+            if calls and all(call.began > instant for call in calls)
+        )
+        return min(versions, default=math.inf)
 
 
 def _acknowledged(calls_by_subject):

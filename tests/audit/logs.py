@@ -1,7 +1,8 @@
-"""Reads a cluster's logs, to catch the steward in the act and to count what it did."""
+"""Reads a cluster's logs, to catch the steward in the act, count its work or explain a failure."""
 
 import json
-from collections import Counter
+import re
+from collections import Counter, defaultdict
 from contextlib import suppress
 from datetime import datetime
 
@@ -35,6 +36,19 @@ class Logs:
 def panics(folder):
     logs = sorted((folder / "logs").iterdir())
     return [f"{log.stem} panicked" for log in logs if b"panicked at" in log.read_bytes()]
+
+
+def complaints(folder):
+    """A line for each kind of warning in the logs: how often, from when to when, and from whom."""
+    seen = defaultdict(list)
+    for path in sorted((folder / "logs").iterdir()):
+        for entry in _entries(path):
+            if entry.get("level") in ("WARN", "ERROR"):
+                kind = re.sub(r"\d+", "N", f"{entry.get('message')} {entry.get('error', '')}")
+                seen[kind].append((entry["timestamp"][11:19], path.stem))
+    for kind, each in sorted(seen.items(), key=lambda item: min(item[1])):
+        writers = " ".join(sorted({name for _, name in each}))
+        yield f"{min(each)[0]} to {max(each)[0]}, {len(each)} times: {kind} ({writers})"
 
 
 def upkeep(paths, stretches):

@@ -1,13 +1,20 @@
 """Short nights that between them meet every fault that needs no root."""
 
+import multiprocessing
+import os
 import pickle
 import shutil
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
 from typing import NamedTuple
 
-from tests.audit import checker, report
-from tests.audit.logs import panics
+from tests.audit import checker, logs, report
 from tests.audit.record import Record
 from tests.audit.run import run_local
+
+# A night that has the machine to itself keeps about seven cores busy, and a fifth of a disk.
+CORES_PER_NIGHT = 8
+MOST_VIOLATIONS_SHOWN = 10
 
 # Each loss of disks is followed by another, which shows whether the health between them was real.
 NIGHTS = {
@@ -80,6 +87,25 @@ NIGHTS = {
 class Verdict(NamedTuple):
     record: Record
     violations: list[str]
+    folder: Path
+
+    def explain(self):
+        """Enough to find the cause of a failure, even where only the test's output is kept."""
+        sections = {
+            f"The record and the logs are in {self.folder}": [],
+            "The faults": report.timeline(self.record),
+            "What the processes warned of": logs.complaints(self.folder),
+            "The calls": report.summary(self.record),
+            f"{len(self.violations)} violations": self.violations[:MOST_VIOLATIONS_SHOWN],
+        }
+        return "\n\n".join("\n".join([title, *lines]) for title, lines in sections.items())
+
+
+def side_by_side(plays, cores_per_night=CORES_PER_NIGHT):
+    """Calls each of `plays` in a process of its own. Gives their finished futures, by name."""
+    count = max(1, len(os.sched_getaffinity(0)) // cores_per_night)
+    with ProcessPoolExecutor(min(count, len(plays)), multiprocessing.get_context("spawn")) as pool:
+        return {name: pool.submit(play) for name, play in plays.items()}
 
 
 def audit(folder, name):
@@ -87,11 +113,10 @@ def audit(folder, name):
 
 
 def judge(folder, record, check=checker.check, describe=report.describe):
-    """The logs are kept, but not the disks, which are large."""
+    """The logs and the record are kept, but not the disks, which are large."""
     for disks in ("data", "old-disks", "vault"):
         shutil.rmtree(folder / disks, ignore_errors=True)
-    record.crashes += panics(folder)
+    record.crashes += logs.panics(folder)
+    (folder / "record.pickle").write_bytes(pickle.dumps(record))
     violations = [describe(each, record) for each in check(record)]
-    if violations:
-        (folder / "record.pickle").write_bytes(pickle.dumps(record))
-    return Verdict(record, violations)
+    return Verdict(record, violations, folder)

@@ -1,6 +1,9 @@
 """Everything that was sent, got and broken, in the order of one monotonic clock."""
 
 import math
+import time
+import traceback
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -105,6 +108,11 @@ class Query(Call):
     missing: list[tuple[int, int]] | None = None
     # What a stream had handed to its caller when it raised, if it had begun.
     fragment: np.ndarray | None = None
+
+    @property
+    def was_served(self):
+        """Whether its caller got the answer, or the beginning of it."""
+        return self.error is None or self.fragment is not None
 
 
 @dataclass(kw_only=True)
@@ -220,6 +228,18 @@ class Record:
     gateway_blows: list[Fault] = field(default_factory=list)
     # For each sender that was struck in mid-visit, `kill` or the seconds of its pause.
     sender_blows: list[str | float] = field(default_factory=list)
+    # The traceback, if the audit's own code raised and so ended the night early.
+    breakdown: str | None = None
+    # Adding this to an instant gives the Unix time, by which the processes' logs are stamped.
+    unix_offset_seconds: float = field(default_factory=lambda: time.time() - time.monotonic())
+
+    @contextmanager
+    def noting_a_breakdown(self):
+        """Records an exception instead of raising it, so that the calls before it are not lost."""
+        try:
+            yield
+        except Exception:  # noqa: BLE001 (the checker reports it)
+            self.breakdown = traceback.format_exc()
 
     def only(self, kind):
         return [call for call in self.calls if isinstance(call, kind)]

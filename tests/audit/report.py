@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import replace
+from datetime import datetime, timezone
 
 from tests.audit.history import grouped
 from tests.audit.record import (
@@ -35,6 +36,18 @@ def subject(call):
     return f"{call.catalog}#{call.life}" + (f"/{call.key}" if isinstance(call, OnBatch) else "")
 
 
+def clock(record, instant):
+    """An instant of the record as the time of day in UTC, which is what the logs show."""
+    moment = datetime.fromtimestamp(instant + record.unix_offset_seconds, timezone.utc)
+    return moment.strftime("%H:%M:%S.%f")[:-3]
+
+
+def timeline(record):
+    for fault in record.faults:
+        span = f"{clock(record, fault.began)} to {clock(record, fault.ended)}"
+        yield f"{span}: {fault.kind} ({' '.join(fault.victims)})"
+
+
 def describe(violation, record):
     call, text = violation.call, f"{violation.promise}: {violation.detail}"
     if call is None:
@@ -42,9 +55,9 @@ def describe(violation, record):
     faults = [fault.kind for fault in record.faults if fault.overlaps(call)]
     return (
         f"{text}\n  {type(call).__name__} of {subject(call)}, at version {call.version}"
-        f"\n  began at {call.began - record.calls[0].began:.2f} s, took "
+        f"\n  began at {clock(record, call.began)}, took "
         f"{call.ended - call.began:.3f} of {call.timeout_seconds:.3f} s, under {faults}"
-        f"\n  {call.error}: {call.message:.400}"
+        f"\n  {call.error}: {call.message}"
     )
 
 

@@ -50,9 +50,10 @@ def run_partitioned(folder, seed, kinds, binary=BINARY, node_count=10):
 
 def _night(cluster, console, seed, faults):
     record, random = Record(), np.random.default_rng(seed)
-    with Load(console, record, random) as load, suppress(Stuck):
-        nemesis = Nemesis(cluster, console, record, random, load.await_progress)
-        for kind, fault in faults:
-            nemesis.inflict(kind, fault)
-    load.read_everything()
+    with record.noting_a_breakdown():
+        with Load(console, record, random) as load, suppress(Stuck):
+            nemesis = Nemesis(cluster, console, record, random, load.await_progress)
+            for kind, fault in faults:
+                nemesis.inflict(kind, fault)
+        load.read_everything()
     return record

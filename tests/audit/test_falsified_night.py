@@ -11,6 +11,8 @@ from tests.audit.history import History, has_whole_receipt
 from tests.audit.record import PATIENT_SECONDS, Fault, Ingest, Lookup, Query
 from tests.audit.reference import PAIR
 
+pytestmark = pytest.mark.night
+
 WHOLE_SKY = [(0, 12 * 4**29)]
 
 

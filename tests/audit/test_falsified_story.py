@@ -153,6 +153,15 @@ LIES = {
     "a dropped catalog left empty": ("dropped", {"after drop": answered(8, NOTHING)}),
     "an answer between lives": ("dropped", {"between lives": answered(8, NOTHING)}),
     "a catalog back after a doubtful drop": ("dropped", {"gone": answered(15, NEW)}),
+    "a broken stream after a doubtful drop": (
+        "dropped",
+        {"gone": REFUSAL | {"version": 15, "fragment": NEW[:3]}},
+    ),
+    "an answer at a version after a doubtful drop": ("exact", {"not yet dropped": {"version": 16}}),
+    "a broken stream at such a version": (
+        "exact",
+        {"not yet dropped": REFUSAL | {"version": 16, "answer": None, "fragment": NEW[:3]}},
+    ),
     "a version that outlives its expiry": ("expired", {"expired": answered(11, NEW)}),
     "matches that outlive their expiry": ("expired", {"expired receipt": {"is_expired": False}}),
     "a receipt that expires unasked": ("expired", {"expiry": {"before": 16}}),
@@ -175,6 +184,15 @@ def test_a_visit_matched_with_a_catalog_that_was_found_gone_is_caught():
 
 
 @pytest.mark.parametrize(
+    ("rows", "broken"), [(NEW, set()), (GOOD, {"exact"})], ids=["true rows", "an old life's"]
+)
+def test_a_stream_may_be_the_last_to_see_a_catalog_though_it_breaks(rows, broken):
+    order = [name for name in STORY if name != "matched before it lands"]
+    stream = {"error": "Unavailable", "answer": None, "fragment": rows[:3]}
+    assert broken_promises({"not yet dropped": stream}, order) == broken
+
+
+@pytest.mark.parametrize(
     "held", [(0, 4), (2, 8), (7, 11)], ids=["no query", "no batch", "only a batch sent again"]
 )
 def test_a_standstill_under_a_promised_fault_is_caught(held):
@@ -183,3 +201,12 @@ def test_a_standstill_under_a_promised_fault_is_caught(held):
 
 def test_a_cluster_that_never_heals_is_caught():
     assert broken_promises(waits=[Wait("health", "a wipe", 5, math.inf)]) == {"heals"}
+
+
+def test_a_night_that_ends_early_is_caught_and_its_cause_is_told():
+    record = Record()
+    with record.noting_a_breakdown():
+        raise FileNotFoundError("a pack")
+    [violation] = checker.check(record)
+    assert violation.promise == "finished"
+    assert "FileNotFoundError: a pack" in violation.detail

@@ -2,12 +2,13 @@
 
 import pytest
 
-from tests.audit import report
 from tests.audit.chores import BACK_UP_SECONDS, BACK_UPS, EXPIRIES
 from tests.audit.faults import FAULTS
 from tests.audit.floods import FLOODS
 from tests.audit.nights import NIGHTS
 from tests.audit.record import Drop, Ingest, Lookup, Query, Reread, Retract, Save, Select
+
+pytestmark = pytest.mark.night
 
 
 def test_the_nights_meet_every_fault():
@@ -17,8 +18,12 @@ def test_the_nights_meet_every_fault():
 
 @pytest.mark.parametrize("name", NIGHTS)
 def test_no_promise_is_broken_while_machines_fail(nights, name):
-    record, violations = nights[name].result()
-    print(*report.summary(record), sep="\n")
+    assert_passes(nights[name].result(), name)
+
+
+def assert_passes(verdict, name):
+    record, violations, _ = verdict
+    print(verdict.explain())
     assert violations == []
     assert {fault.kind for fault in record.faults} == set(NIGHTS[name])
     for kind in (Retract, Drop, Select, Save, Reread):

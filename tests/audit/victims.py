@@ -2,7 +2,10 @@
 
 import ssl
 from contextlib import closing, suppress
-from http.client import HTTPSConnection
+from http.client import HTTPException, HTTPSConnection
+
+from tests.audit.record import PATIENT_SECONDS
+from tests.local_cluster import eventually
 
 
 class Victims:
@@ -52,17 +55,19 @@ class Victims:
         return len(racks) - max(map(racks.count, racks), default=0) <= 1
 
     def leader(self):
-        """Asks the members, as the cluster's operator. Clients are at work, so there is one."""
+        """Asks the members, as the cluster's operator, until one of them says that it leads."""
         secrets = self.cluster.folder / "secrets" / "ledger"
         context = ssl.create_default_context(cafile=secrets / "ledger-authority.pem")
         context.load_cert_chain(secrets / "ledger.pem", secrets / "ledger.key")
-        for member in self.cluster.processes(role="ledger") * 20:
+
+        def leads(member):
             connection = HTTPSConnection(member["address"], context=context, timeout=5)
-            with suppress(ConnectionError, TimeoutError), closing(connection):
+            with suppress(OSError, HTTPException), closing(connection):
                 connection.request("GET", "/metrics")
-                if b"\netcd_server_is_leader 1" in connection.getresponse().read():
-                    return member["name"]
-        raise AssertionError("the ledger has no leader")
+                return b"\netcd_server_is_leader 1" in connection.getresponse().read()
+
+        members = self.cluster.processes(role="ledger")
+        return eventually(lambda: next(filter(leads, members), None), PATIENT_SECONDS)["name"]
 
     def _shuffled(self, items):
         return [items[index] for index in self.random.permutation(len(items))]

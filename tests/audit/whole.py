@@ -64,8 +64,8 @@ def account(name, seed, folder):
     # Each night draws from a generator of its own, or all would strike the same machines.
     random = np.random.default_rng([seed, *name.encode()])
     kinds = random.permutation(kinds).tolist()
-    record, violations = play(folder, int(random.integers(2**32)), kinds)
-    offset = time.time() - time.monotonic()
+    record, violations, _ = play(folder, int(random.integers(2**32)), kinds)
+    offset = record.unix_offset_seconds
     stretches = [(fault.began + offset, fault.ended + offset) for fault in record.faults]
     upkeep = logs.upkeep((folder / "logs").glob("gateway*"), stretches)
     counts = tally.tally(record)

@@ -140,7 +140,7 @@ def _started(folder, night, kinds, binary):
 
 def play(folder, night, seed, kinds, binary=BINARY):
     record, random = Record(), np.random.default_rng(seed)
-    with _started(folder, night, kinds, binary) as (cluster, console):
+    with _started(folder, night, kinds, binary) as (cluster, console), record.noting_a_breakdown():
         load = DirectLoad(
             console, record, random, is_sharing=night.is_sharing, has_sql=night.has_sql
         )
@@ -154,6 +154,11 @@ def play(folder, night, seed, kinds, binary=BINARY):
 
 def audit(folder, night, seed, kinds, binary=BINARY):
     return judge(folder, play(folder, night, seed, kinds, binary), checker.check)
+
+
+def audit_briefly(folder, name):
+    """A night as `make test` plays it, with a seed of its own and without its `more_faults`."""
+    return audit(folder, NIGHTS[name], 1 + list(NIGHTS).index(name), NIGHTS[name].faults)
 
 
 def routes(record):
@@ -172,5 +177,5 @@ def account(folder, name, seed, kinds, binary):
     """The summary and the violations of a night with these faults, or else with all its own."""
     night = (NIGHTS | EXTRA_NIGHTS)[name]
     kinds = kinds or np.random.default_rng(seed).permutation(night.faults + night.more_faults)
-    record, violations = audit(folder, night, seed, list(map(str, kinds)), binary)
+    record, violations, _ = audit(folder, night, seed, list(map(str, kinds)), binary)
     return list(summary(record)), violations

@@ -1,33 +1,34 @@
 """No promise is broken by visits that go straight to the nodes, while machines and senders fail."""
 
-import multiprocessing
-import os
-from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
+from functools import partial
 
 import pytest
 
+from tests.audit import tally
 from tests.audit.direct import checker
-from tests.audit.direct.nights import NIGHTS, audit, routes, summary
+from tests.audit.direct.nights import NIGHTS, audit_briefly, routes
+from tests.audit.nights import side_by_side
 from tests.audit.record import Drop, Ingest, Query, Retract, Save
 
-CORES_PER_NIGHT = 4
+pytestmark = pytest.mark.night
 
 
 @pytest.fixture(scope="module")
 def verdicts(tmp_path_factory):
-    count = max(1, min(len(NIGHTS), os.cpu_count() // CORES_PER_NIGHT))
-    with ProcessPoolExecutor(count, multiprocessing.get_context("spawn")) as pool:
-        return {
-            name: pool.submit(audit, tmp_path_factory.mktemp("direct"), night, seed, night.faults)
-            for seed, (name, night) in enumerate(NIGHTS.items(), 1)
-        }
+    return side_by_side(
+        {name: partial(audit_briefly, tmp_path_factory.mktemp("direct"), name) for name in NIGHTS}
+    )
 
 
 @pytest.mark.parametrize("name", NIGHTS)
 def test_no_promise_is_broken_by_direct_visits(verdicts, name):
-    record, violations = verdicts[name].result()
-    print(*summary(record), sep="\n")
+    assert_passes(verdicts[name].result(), name)
+
+
+def assert_passes(verdict, name):
+    record, violations, _ = verdict
+    print(*tally.lines(tally.tally(record)), verdict.explain(), sep="\n")
     assert violations == []
     assert {fault.kind for fault in record.faults} == set(NIGHTS[name].faults)
     assert routes(record)["direct"] > routes(record)["other"]

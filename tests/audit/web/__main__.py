@@ -22,7 +22,7 @@ def main():
     shuffled = np.random.default_rng(options.seed).permutation(KINDS).tolist()
     folder = Path(tempfile.mkdtemp(prefix=f"audit-web-{options.seed}-"))
     kinds = options.faults or [*shuffled, LOSS]
-    record, violations = audit(folder, options.seed, kinds, options.nodes, options.skyweave)
+    record, violations, _ = audit(folder, options.seed, kinds, options.nodes, options.skyweave)
     print(*summary(record), *violations, f"{len(violations)} violations", sep="\n")
     if violations:
         sys.exit(f"the logs and the record are in {folder}")

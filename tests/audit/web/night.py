@@ -100,6 +100,7 @@ def play(folder, seed, kinds, node_count, binary):
     record, random = WebRecord(), np.random.default_rng(seed)
     with (
         Cluster(folder, f"--nodes={node_count}", *OPTIONS, binary=binary) as cluster,
+        record.noting_a_breakdown(),
         WebLoad(cluster, record, random) as load,
         suppress(Stuck),
     ):
@@ -121,8 +122,8 @@ def describe(violation, record):
     kinds = [fault.kind for fault in record.faults if fault.overlaps(call)]
     return (
         f"{violation.promise}: {violation.detail}\n  {call.way} at {call.gateway}: {call.question}"
-        f"\n  began at {call.began - record.calls[0].began:.2f} s, took "
-        f"{call.ended - call.began:.3f} s, under {kinds}\n  {call.error}: {call.message:.400}"
+        f"\n  began at {report.clock(record, call.began)}, took "
+        f"{call.ended - call.began:.3f} s, under {kinds}\n  {call.error}: {call.message}"
     )
 
 
