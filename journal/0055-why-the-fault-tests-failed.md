@@ -71,7 +71,7 @@ Someone who had not written these changes checked each of them, and the new orde
 **The checker ended a dropped catalog too early.** If a drop times out, the checker never learns its version, and takes the last version at which the catalog was seen.
 It did not count a stream that broke half-way as seeing it. One such stream had 131 rows at version 487, and was reported as a wrong answer. Every version
 from 481 to 489 belongs to another call of the record, so the drop was 490 and the rows were right. Such a stream now counts, and is also checked for coming after a drop, which it was not before.
-The review of this change found that a false answer could then vouch for itself, as a whole answer always could. So no sighting counts if its version is too late
+Two reviews of this change found that a false answer could then vouch for itself, as a whole answer always could. So no sighting counts if its version is too late
 for a drop that was known to be done.
 
 **The search for the ledger's leader did not wait.** It asked each member twenty times, which takes 0.8 s when there is no leader, and then raised. An election can take longer. In the crowded

@@ -135,11 +135,7 @@ def ordered(record, history):
         *((version, history.retracts_by_key[key]) for key, version in history.retracted.items()),
         *((version, history.drops_by_life[life]) for life, version in history.dropped.items()),
     ]
-    versions = [batch.version for batch in history.batches.values()]
-    versions += [version for version, _ in removals]
-    versions += [call.version for call in history.saves.values()]
-    versions += [call.version for call in record.only(Discard) if call.error is None]
-    if len(set(versions)) < len(versions):
+    if len(set(history.versions)) < len(history.versions):
         yield Violation("ordered", "two changes share a version")
     parts = [
         (batch.version, _sendings(history, key, taken))

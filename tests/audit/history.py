@@ -69,6 +69,14 @@ class History:
         self._keys_by_catalog = grouped(self.batches, lambda key: key[0])
         self.retracted = _acknowledged(self.retracts_by_key)
         self.dropped = _acknowledged(self.drops_by_life)
+        # The version of each change that told one.
+        self.versions = [
+            *(batch.version for batch in self.batches.values()),
+            *self.retracted.values(),
+            *self.dropped.values(),
+            *(call.version for call in self.saves.values()),
+            *(call.version for call in record.only(Discard) if call.error is None),
+        ]
         # A drop in doubt that leaves nothing to drop again has taken effect, and told no version.
         self._ends = self.dropped | {
             life: self._last_sighting(record, life) + 1
@@ -125,23 +133,32 @@ class History:
             for call in filter(may_commit, record.only(Ingest))
             if life[0] in call.radii_arcsec and call.began < gone and call.batch in self.batches
         ]
-        # The drop came after every true sighting, and before any change first sent after `gone`.
-        ceiling = self._first_version_sent_after(gone)
-        return max([self.last_change(life), *(each for each in versions if each + 1 < ceiling)])
+        # So that no false answer vouches for itself, only what can precede the drop counts.
+        latest = self._latest_unknown_change_by(record, gone)
+        return max([self.last_change(life), *(each for each in versions if each < latest)])
 
-    def _first_version_sent_after(self, instant):
-        """The lowest version of a batch or a retraction that nobody had asked for by then."""
+    def _latest_unknown_change_by(self, record, instant):
+        """The highest version that a change can have if it was done by then and told none."""
         changes = [
             (batch.version, [call for call in self.calls_by_key[key] if isinstance(call, Ingest)])
             for key, batch in self.batches.items()
         ]
         changes += [(version, self.retracts_by_key[key]) for key, version in self.retracted.items()]
-        versions = (
-            version
+        # It precedes whatever was first sent later, and every later query reflects it.
+        bounds = [
+            version - 1
             for version, calls in changes
             if calls and all(call.began > instant for call in calls)
-        )
-        return min(versions, default=math.inf)
+        ]
+        bounds += [
+            call.version
+            for call in record.only(Query)
+            if call.was_served and call.question.at is None and call.began > instant
+        ]
+        latest = min(bounds, default=math.inf)
+        while latest in self.versions:
+            latest -= 1
+        return latest
 
 
 def _acknowledged(calls_by_subject):

@@ -192,6 +192,18 @@ def test_a_stream_may_be_the_last_to_see_a_catalog_though_it_breaks(rows, broken
     assert broken_promises({"not yet dropped": stream}, order) == broken
 
 
+@pytest.mark.parametrize(("version", "is_false"), [(12, False), (13, True), (9999, True)])
+def test_a_doubtful_drop_precedes_later_queries_and_shares_no_version(version, is_false):
+    """A later query is at version 14, which is a visit's. So the drop was at 13 or before."""
+    order = [*list(STORY)[: list(STORY).index("gone") + 1], "not yet expired"]
+    changes = {
+        "not yet dropped": REFUSAL | {"version": version, "answer": None, "fragment": NEW[:3]},
+        "matched before it lands": {"radii_arcsec": {}, "matches": {}},
+        "not yet expired": {"question": Question("e"), "version": 14, "answer": AGAIN},
+    }
+    assert ("exact" in broken_promises(changes, order)) == is_false
+
+
 @pytest.mark.parametrize(
     "held", [(0, 4), (2, 8), (7, 11)], ids=["no query", "no batch", "only a batch sent again"]
 )
