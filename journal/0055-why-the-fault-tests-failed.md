@@ -78,7 +78,8 @@ for a drop that was known to be done.
 trial one ledger served nothing for five seconds, shortly before that search. The search now waits as long as a patient call does.
 
 **Copying the old disks fed on itself.** The audit pauses each process in turn and copies its folder. It did so in the process that runs the clients' threads, and they added files
-all the while. When starved, the copying took 87 s in one run and about five minutes in another, which buried the cluster in segments. With `cp` it takes about 15 s.
+all the while. When starved, the copying took 87 s in one run and about five minutes in another, which buried the cluster in segments. My first cure was to run `cp`, which took 16 s, but one night still grew to 293 s.
+Linux shares the cores among sessions first, and `cp` spent 14 of its 16 s waiting for the clients' share. In a session of its own it takes 6 s.
 
 **Two planted bugs were judged on twenty seeds.** Any change of timing gives each seed another run. The gateway that trusts old pairs had to be caught in 4 of 20, and after the changes above it was 3.
 
@@ -88,6 +89,15 @@ all the while. When starved, the copying took 87 s in one run and about five min
 | a node that vouches early | 167 | 2 of 30 | 209 |
 
 Both are now caught more often than before. The tests ask for the same shares, of 600 seeds.
+
+### The starved nights, while they were being written
+
+| run | outages | three racks | five racks |
+|---|---|---|---|
+| 1 | ended in 235 s, but its verdict was not read | the same, in 50 s | stopped by hand after ten minutes, for the copying had run away |
+| 2, with the rival writers in their own session | passed, 216 s | passed, 51 s | passed, 220 s |
+| 3, with `cp` | **the false alarm** | passed, 47 s | passed, 74 s |
+| 4, with the checker mended | passed, 249 s | passed, 44 s | passed, 293 s |
 
 ## What a failure leaves behind
 

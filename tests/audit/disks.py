@@ -11,9 +11,10 @@ _SPARE_LOG = "wal/*.tmp"
 
 def copy(disk, old_disk):
     """Of a frozen process, as a snapshot of its volume would be."""
-    # In this process the copying would wait for the clients' threads, while they add more files.
+    # In the clients' process or session, the copying would share their processor time with them,
+    # and they would add files faster than it could copy them.
     old_disk.parent.mkdir(exist_ok=True)
-    subprocess.run(["cp", "-a", disk, old_disk], check=True)
+    subprocess.run(["cp", "-a", disk, old_disk], check=True, start_new_session=True)
     _trim(old_disk)
 
 
