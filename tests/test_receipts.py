@@ -27,6 +27,32 @@ def test_a_receipt_has_the_batchs_pairs(sky, stars, name):
     assert_same(receipt.matches[stars], brute_force.match(VISIT, STARS, 2))
 
 
+def test_a_match_of_one_batch_has_the_pairs_of_its_receipt_whatever_came_later(sky, stored, name):
+    growing = stored(STARS)
+    sky.ingest(name, STARS)
+    receipt = sky.ingest(name, VISIT, key="visit", match=[growing, name], radius=2)
+    for catalog in (growing, name):
+        sky.ingest(catalog, crowds(3, first_id=9000))
+    sky.retract(name, "visit")
+    for catalog in (growing, name):
+        pairs = sky.match(name, catalog, 2, batch="visit")
+        assert pairs.version == receipt.version
+        assert id_pairs(pairs.to_arrow()) == id_pairs(receipt.matches[catalog])
+    nearest = sky.match(name, growing, 5, batch="visit", find="nearest", keep="left").to_arrow()
+    assert_same(nearest, brute_force.match(VISIT, STARS, 5, find="nearest", keep="left"))
+
+
+def test_a_batch_is_matched_only_by_its_key_in_a_catalog_and_at_its_own_version(sky, stars, name):
+    sky.ingest(name, VISIT, key="visit")
+    later = sky.ingest(name, VISIT).version
+    with pytest.raises(skyweave.NotFound, match="no batch with the key 'other'"):
+        sky.match(name, stars, 2, batch="other")
+    with pytest.raises(skyweave.InvalidInput, match="at its own version"):
+        sky.match(name, stars, 2, batch="visit", at=later)
+    with pytest.raises(skyweave.InvalidInput, match="a table has no batches"):
+        sky.match(VISIT, stars, 2, batch="visit")
+
+
 @pytest.mark.parametrize("names_them", [True, False])
 def test_each_catalog_may_have_its_own_radius(sky, stored, stars, name, names_them):
     others = stored(STARS)

@@ -44,6 +44,7 @@ class Question(NamedTuple):
     columns: list[str]
     conditions: list[tuple[str | None, str]]
     at: int | None
+    batch: str | None
 
     @classmethod
     def checked(
@@ -54,6 +55,7 @@ class Question(NamedTuple):
         columns: object,
         where: object,
         at: object,
+        batch: object = None,
     ) -> "Question":
         """From the arguments of `Sky.match` or `Sky.search`."""
         sides = ("left", "right") if pairing else ("left",)
@@ -71,6 +73,7 @@ class Question(NamedTuple):
                 for side, sql in _by_side("where", where, sides)
             ],
             version(at),
+            None if batch is None else _arguments.text("batch", batch),
         )
 
 

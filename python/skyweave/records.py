@@ -1,6 +1,7 @@
 """What a store reports about its batches, catalogs and queries."""
 
 import textwrap
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 import pyarrow as pa
@@ -23,6 +24,11 @@ class Receipt:
         parts_awaited: How many parts of a bulk load are still to come. At 0 the batch is visible.
         matches: By catalog, the batch's pairs with all that was committed before it, in no
             particular order: `left_id` (the batch's), `right_id` and `sep_arcsec`.
+        unread: The catalogs whose pairs did not come with the receipt, each with its radius in
+            arcseconds. It is empty unless the pairs were more than about eleven million, or could
+            not be found before the timeout. `matches` then reads a catalog's pairs when you first
+            ask for them, and raises `OutcomeUnknown` if it still can't. To count them, or to write
+            them to a file without holding them all, use `Sky.match` with `batch=key`.
         expired: Whether its version has expired, so that `matches` is empty.
         timings: The seconds that each phase took.
     """
@@ -31,14 +37,15 @@ class Receipt:
     version: int
     rows: int
     parts_awaited: int
-    matches: dict[str, pa.Table] = field(compare=False)
+    matches: Mapping[str, pa.Table] = field(compare=False)
+    unread: dict[str, float] = field(compare=False)
     expired: bool = field(compare=False)
     timings: dict[str, float] = field(compare=False)
 
     def __repr__(self) -> str:
         matches = "".join(
-            f", {_counted(pairs.num_rows, 'pair')} with {name}"
-            for name, pairs in self.matches.items()
+            f", {'unread pairs' if count is None else _counted(count, 'pair')} with {name}"
+            for name, count in self._counts()
         )
         awaited = f", {_counted(self.parts_awaited, 'part')} awaited" if self.parts_awaited else ""
         return (
@@ -48,12 +55,18 @@ class Receipt:
 
     def _repr_html_(self) -> str:
         awaited = f", with {self.parts_awaited} parts awaited" if self.parts_awaited else ""
-        pairs = ((name, pairs.num_rows) for name, pairs in self.matches.items())
+        pairs = ((name, "unread" if count is None else count) for name, count in self._counts())
         return _html.card(
             f"Receipt for {self.key}",
             f"{self.rows:,} rows at version {self.version}{awaited}",
             _html.table(("matched with", "pairs"), pairs),
         )
+
+    def _counts(self) -> list[tuple[str, int | None]]:
+        return [
+            (name, None if name in self.unread else self.matches[name].num_rows)
+            for name in self.matches
+        ]
 
 
 @dataclass(frozen=True)

@@ -13,12 +13,14 @@ from skyweave._call import Call
 from skyweave._question import Pairing, Question, Statement, version
 from skyweave._sides import Upload, check_distinct, input_paths, sources
 from skyweave._tables import Names, sending
+from skyweave._unread import UnreadMatches
 from skyweave.errors import Error, InvalidInput, NotFound, OutcomeUnknown, Unavailable
 from skyweave.records import Catalog, Catalogs, Export, Receipt, RunningQuery
 from skyweave.regions import Region
 from skyweave.result import Result
 
 if TYPE_CHECKING:
+    import pyarrow as pa
     from matplotlib.axes import Axes
 
 _GLANCE_SECONDS = 2.0
@@ -94,13 +96,24 @@ class Sky:
             Call(f"ingest {catalog}", self._seconds(timeout), self._shows(progress)) as call,
             sending("table", table, names, lambda: self._names_in(catalog, key, call)) as rows,
         ):
-            return Receipt(**self._open().ingest(rows, catalog, key, matches, part, call))
+            fields = self._open().ingest(rows, catalog, key, matches, part, call)
+        return self._receipt(catalog, fields, timeout)
 
     def receipt(self, catalog: str, key: str, *, timeout: float | None = None) -> Receipt | None:
         """The receipt of a batch. None means "not so far": only resending it settles a doubt."""
         with Call("receipt", self._seconds(timeout), self._progress) as call:
             fields = self._open().receipt(text("catalog", catalog), text("key", key), call)
-        return None if fields is None else Receipt(**fields)
+        return None if fields is None else self._receipt(catalog, fields, timeout)
+
+    def _receipt(self, catalog: str, fields: dict[str, Any], timeout: float | None) -> Receipt:
+        def read(right: str) -> pa.Table:
+            pairing = Pairing(right, fields["unread"][right], "all", 1, "matched")
+            question = Question(catalog, pairing, None, [], [], fields["version"], fields["key"])
+            return self._ask(f"{catalog} x {right}", question, [], False, timeout, None).to_arrow()
+
+        if fields["unread"]:
+            fields["matches"] = UnreadMatches(fields["unread"], read)
+        return Receipt(**fields)
 
     def match(
         self,
@@ -120,6 +133,7 @@ class Sky:
         right_id: str | None = None,
         right_ra: str | None = None,
         right_dec: str | None = None,
+        batch: str | None = None,
         at: int | None = None,
         allow_partial: bool = False,
         timeout: float | None = None,
@@ -142,6 +156,8 @@ class Sky:
                 It is SQL with columns named in the same way, or
                 `{"left": "...", "right": "..."}`.
             id, ra, dec: The columns of a left table, and with `right_` those of a right one.
+            batch: The key of one batch of the left catalog. Only its rows are matched, and at its
+                own version, so the pairs are those of its receipt.
             at: The version to ask; by default the latest.
             allow_partial: Leave out what depends on unreachable data, and list it in `missing`.
 
@@ -155,7 +171,7 @@ class Sky:
         right_names = Names.checked(right_id, right_ra, right_dec, prefix="right_")
         left_source, right_source, uploads = sources(left, left_names, right, right_names)
         pairing = Pairing.checked(right_source, radius, find, k, keep)
-        question = Question.checked(left_source, pairing, region, columns, where, at)
+        question = Question.checked(left_source, pairing, region, columns, where, at, batch)
         sides = (side if isinstance(side, str) else "a table" for side in (left, right))
         return self._ask(" x ".join(sides), question, uploads, allow_partial, timeout, progress)
 

@@ -75,6 +75,9 @@ class Recorder:
                 part=call.part,
                 timeout=call.timeout_seconds,
             )
+            if receipt.unread:
+                # No visit here has too many pairs, so they were late, and the visit has failed.
+                raise skyweave.OutcomeUnknown("the batch is stored, but its pairs did not come")
             _note_receipt(call, receipt)
         return call
 

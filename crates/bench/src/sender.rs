@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use skyweave_client::{Answer, Batch, Radius, Sky};
-use skyweave_error::Result;
+use skyweave_error::{Error, Result};
 
 use crate::astronomers::{Kind, Question, uploads_of};
 use crate::bench::{Bench, CATALOGS, VISIT_RADIUS_ARCSEC, name};
@@ -48,11 +48,18 @@ impl<'a> Sender<'a> {
         let radius = Radius::from_arcsec(VISIT_RADIUS_ARCSEC)?;
         let matches = CATALOGS.map(|catalog| (name(catalog).to_owned(), radius)).into();
         let receipt = self.bench.sky.ingest(Batch { matches, ..batch }, self.bench.call())?;
+        if receipt.matches.iter().any(|matches| matches.batches.is_none()) {
+            return Err(Error::OutcomeUnknown(
+                "the visit is stored, but its pairs did not come".into(),
+            ));
+        }
         let wait_ms = since_ms(due);
         self.newest.fetch_max(receipt.version.0, SeqCst);
         let digest = |catalog| {
             let with = receipt.matches.iter().find(|matches| matches.catalog == name(catalog));
-            Digest::of_pairs(with.map_or(&[], |matches| &matches.batches))
+            Digest::of_pairs(
+                with.and_then(|matches| matches.batches.as_deref()).unwrap_or_default(),
+            )
         };
         record.matches = CATALOGS.into_iter().map(digest).collect::<Result<_>>()?;
         let phases = receipt.timings.0.into_iter();

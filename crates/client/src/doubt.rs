@@ -9,7 +9,7 @@ use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
-use skyweave_protocol::Rows;
+use skyweave_protocol::{Receipt, Rows};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Attempt {
@@ -21,7 +21,11 @@ enum Attempt {
 
 /// The attempts at one ingest, or at one change.
 #[derive(Clone, Default)]
-pub struct Doubt(Arc<Mutex<Vec<Attempt>>>);
+pub struct Doubt {
+    attempts: Arc<Mutex<Vec<Attempt>>>,
+    /// A receipt without its pairs, once a gateway has said that the batch is stored.
+    acknowledged: Arc<Mutex<Option<Receipt>>>,
+}
 
 impl Doubt {
     /// Makes one attempt, by giving `rows` to `send`.
@@ -40,7 +44,7 @@ impl Doubt {
         items: BoxStream<'static, Result<Item>>,
         send: impl FnOnce(BoxStream<'static, Result<Item>>) -> Sent,
     ) -> Result<T> {
-        let (number, attempts) = (self.begin(Attempt::Sending), self.0.clone());
+        let (number, attempts) = (self.begin(Attempt::Sending), self.attempts.clone());
         let end = stream::once(ready(())).filter_map(move |()| {
             let attempt = &mut attempts.lock()[number];
             if *attempt == Attempt::Sending {
@@ -64,13 +68,13 @@ impl Doubt {
     }
 
     fn begin(&self, attempt: Attempt) -> usize {
-        let mut attempts = self.0.lock();
+        let mut attempts = self.attempts.lock();
         attempts.push(attempt);
         attempts.len() - 1
     }
 
     fn end<T>(&self, number: usize, result: Result<T>) -> Result<T> {
-        let attempt = &mut self.0.lock()[number];
+        let attempt = &mut self.attempts.lock()[number];
         match result {
             // A later attempt, at a later version, may be committing. This one must not speak for it.
             _ if *attempt == Attempt::Dead => {
@@ -85,12 +89,21 @@ impl Doubt {
 
     /// Notes that no attempt can have taken effect, or will. What they still answer is ignored.
     pub(crate) fn dispel(&self) {
-        self.0.lock().fill(Attempt::Dead);
+        self.attempts.lock().fill(Attempt::Dead);
+    }
+
+    pub(crate) fn acknowledge(&self, receipt: Receipt) {
+        *self.acknowledged.lock() = Some(receipt);
+    }
+
+    /// The receipt that the sender is owed, whatever has become of its pairs.
+    pub(crate) fn acknowledged(&self) -> Option<Receipt> {
+        self.acknowledged.lock().clone()
     }
 
     /// Whether every attempt so far has certainly failed.
     pub(crate) fn is_clear(&self) -> bool {
-        self.0.lock().iter().all(|attempt| *attempt == Attempt::Dead)
+        self.attempts.lock().iter().all(|attempt| *attempt == Attempt::Dead)
     }
 
     /// The error that is the truth about a change which has failed with this one.
@@ -107,7 +120,7 @@ impl Doubt {
 
     /// The same, with another way to word a doubt.
     pub(crate) fn conclude_with(&self, error: Error, doubt: impl FnOnce(&Error) -> Error) -> Error {
-        let mut attempts = self.0.lock();
+        let mut attempts = self.attempts.lock();
         attempts
             .iter_mut()
             .filter(|attempt| **attempt == Attempt::Sending)

@@ -32,6 +32,7 @@ mod doubt;
 mod export;
 mod gateways;
 mod input;
+mod receipt;
 mod running;
 mod runtime;
 mod save;

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
-use skyweave_protocol::{Ingest, Receipt, Rows, Service};
+use skyweave_protocol::{Acknowledgement, Ingest, Receipt, Remainder, Rows, Service};
 use tokio::time::Instant;
 
 use crate::Doubt;
@@ -73,7 +73,7 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
         let (Rows { heading, batches }, is_unread) = ((self.rows)(), self.is_unread.clone());
         let batches = batches.inspect_err(move |_| is_unread.store(true, Relaxed));
         let rows = Rows { heading, batches: batches.boxed() };
-        self.doubt.attempt(rows, |rows| gateway.ingest(ingest, rows)).await
+        self.gather(self.doubt.attempt(rows, |rows| gateway.ingest(ingest, rows)).await?).await
     }
 
     async fn hand_over(
@@ -86,6 +86,12 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
         // A verdict against the vouchers is final, so the next attempt brings the rows.
         let is_void = |of: &Error| matches!(of, Error::Unavailable(_)) && !of.is_overload();
         self.staged.lock().take_if(|_| handed.as_ref().is_err_and(is_void));
-        handed.and_then(|remainder| staged.complete(remainder))
+        let Remainder { acknowledgement, standing } = handed?;
+        staged.complete(self.gather(acknowledgement).await?, &standing)
+    }
+
+    async fn gather(&self, acknowledgement: Acknowledgement) -> Result<Receipt> {
+        self.doubt.acknowledge(acknowledgement.receipt.clone());
+        acknowledgement.gather().await
     }
 }

@@ -15,6 +15,7 @@ use tokio::task::spawn_blocking;
 
 use crate::gateways::{GatewayPeer, Gateways, parse_url};
 use crate::input::locate;
+use crate::receipt::look_up;
 use crate::runtime::Runtime;
 use crate::{Answer, Batch, Call, Courier, Doubt, Input, Session, Table};
 
@@ -77,6 +78,9 @@ impl Sky {
     }
 
     /// Stores a batch atomically and durably, and matches it with all that was committed before it.
+    ///
+    /// A batch that is known to be stored always gets its receipt. If the pairs are too many to
+    /// hold, or did not arrive in time, the receipt lacks them, and [`Receipt::query`] reads them.
     pub fn ingest(&self, batch: Batch, call: Call) -> Result<Receipt> {
         let Batch { catalog, input, key, matches, part } = batch;
         if part.is_some() && key.is_none() {
@@ -88,6 +92,7 @@ impl Sky {
         let ingest = Ingest { catalog, key, matches, part, as_of, waited };
         let (session, doubt) = (&self.0.session, Doubt::default());
         let sent = self.send(&ingest, &doubt, input, call);
+        let sent = sent.or_else(|error| doubt.acknowledged().ok_or(error));
         self.0
             .runtime
             .wait(&mut Call::default(), session.conclude(ingest, may_be_resent, doubt, sent))
@@ -120,9 +125,7 @@ impl Sky {
 
     /// The receipt for `key`. None means "not so far": only sending the key again settles a doubt.
     pub fn receipt(&self, catalog: &str, key: &str, mut call: Call) -> Result<Option<Receipt>> {
-        self.ask(&mut call, |gateway| {
-            gateway.far.clone().receipt(catalog.to_owned(), key.to_owned())
-        })
+        self.ask(&mut call, |gateway| look_up(gateway.far.clone(), catalog, key))
     }
 
     /// The latest version.

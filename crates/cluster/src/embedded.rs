@@ -125,7 +125,8 @@ mod tests {
         let (matches, part, as_of, waited) = Default::default();
         let ingest =
             Ingest { catalog: "stars".into(), key: key.into(), matches, part, as_of, waited };
-        gateway.ingest(ingest, Rows { heading, batches: stream::iter([Ok(batch)]).boxed() }).await
+        let rows = Rows { heading, batches: stream::iter([Ok(batch)]).boxed() };
+        gateway.ingest(ingest, rows).await?.gather().await
     }
 
     async fn count_stars(gateway: Arc<Gateway>) -> Result<u64> {

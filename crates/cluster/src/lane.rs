@@ -48,11 +48,6 @@ impl Lane {
         }
     }
 
-    /// Whether the asker may join the queue, if it is to hold no more than `most_waiting`.
-    pub(crate) fn has_room(&self, most_waiting: usize) -> bool {
-        self.queue.lock().has_room_for(&self.asker.user, most_waiting)
-    }
-
     /// Waits for a core, and computes on it. If this is dropped before then, nothing is computed.
     pub(crate) async fn compute<T: Send + 'static>(
         &self,
@@ -146,7 +141,6 @@ mod tests {
         // One of them is given the core before it goes, and the other is still waiting.
         drop(first);
         gone.into_iter().rev().for_each(drop);
-        assert!(lane.has_room(1));
         assert_eq!(called.try_recv(), Ok(()));
     }
 

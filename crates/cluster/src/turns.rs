@@ -56,14 +56,6 @@ impl<Bell> Turns<Bell> {
         }
     }
 
-    /// Whether `user` may join a queue that holds `most_waiting`. Nobody may have more places than
-    /// are left free, so whoever fills it is refused long before anyone else.
-    pub(crate) fn has_room_for(&self, user: &User, most_waiting: usize) -> bool {
-        let all = self.waiting.iter();
-        let own = all.clone().filter(|(asker, _)| asker.user == *user);
-        all.chain(own).map(|(_, places)| places.len()).sum::<usize>() < most_waiting
-    }
-
     pub(crate) fn join(&mut self, asker: &Asker, bell: Bell) -> Place {
         self.last_place.0 += 1;
         self.waiting.entry(asker.clone()).or_default().insert(self.last_place, bell);
@@ -276,16 +268,5 @@ mod tests {
         (0..3).for_each(|job| scene.ask("a", job, 1, 10));
         scene.turns.leave(&scene.requests[1].0, scene.requests[1].1, Duration::ZERO);
         assert_eq!(scene.serve(3), "a0 a2");
-    }
-
-    #[test]
-    fn those_who_fill_the_queue_leave_room_for_others() {
-        let mut scene = Scene::new();
-        for user in ["a", "b", "c"] {
-            while scene.turns.has_room_for(&user.into(), 64) {
-                scene.ask(user, 0, 1, 10);
-            }
-        }
-        assert_eq!(scene.requests.len(), 32 + 16 + 8);
     }
 }

@@ -164,3 +164,19 @@ async fn a_request_carries_no_more_of_an_upload_than_its_answer_may_have() {
     let most_rows = pieces.iter().map(|piece| piece.rows).max().unwrap();
     assert!(most_rows <= 1200, "{most_rows}");
 }
+
+#[tokio::test]
+async fn many_small_batches_in_a_cell_share_their_requests() {
+    let (gateway, _folder) = site(stars(100_000), HUGE_COST).await;
+    let batches = 2500;
+    for key in 0..batches {
+        let (catalog, (matches, part, as_of, waited)) = ("night".into(), Default::default());
+        let ingest = Ingest { catalog, key: key.to_string(), matches, part, as_of, waited };
+        gateway.clone().ingest(ingest, sent(stars(2).slice(1, 1))).await.unwrap();
+    }
+    let night = || Source::Catalog("night".into());
+    let run = Run::new(Query::all_pairs(night(), night(), Radius::ZERO), Want::Count);
+    let pieces = pieces(&gateway, run, Vec::new()).await;
+    assert_eq!(pieces.iter().map(|piece| piece.rows).sum::<u64>(), batches * (batches - 1) / 2);
+    assert!(pieces.len() < 100, "{}", pieces.len());
+}

@@ -24,7 +24,8 @@ pub(crate) fn feed(input: &[u8]) -> bool {
         let sent = async {
             let deliveries = racks.route(&cargo).await?;
             if !deliveries.is_empty() {
-                racks.gateway.clone().hand_over(racks.deliver_all(&deliveries).await?).await?;
+                let handover = racks.deliver_all(&deliveries).await?;
+                racks.gateway.clone().hand_over(handover).await?.acknowledgement.gather().await?;
             }
             Ok(())
         };

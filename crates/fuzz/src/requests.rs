@@ -73,7 +73,8 @@ async fn call(bytes: &mut Unstructured<'_>, site: &Site) -> Result<bool> {
             .pop(),
             ..ingest
         };
-        return Ok(succeeded(site.gateway.clone().ingest(ingest, table(bytes)?).await));
+        let sent = site.gateway.clone().ingest(ingest, table(bytes)?);
+        return Ok(succeeded(async { sent.await?.gather().await }.await));
     }
     let want = *bytes.choose(&[Want::Rows, Want::Rows, Want::Count, Want::Survey])?;
     let run = Run::new(query(bytes)?, want);
@@ -126,6 +127,7 @@ fn query(bytes: &mut Unstructured<'_>) -> Result<Query> {
         Ok(Condition { sql: sql(bytes, 3)?, side })
     };
     Ok(Query {
+        batch: bytes.ratio(1, 16)?.then(|| "first".into()),
         left: source(bytes)?,
         join: bytes.ratio(2, 3)?.then_some(join),
         region: region(bytes)?,

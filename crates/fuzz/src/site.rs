@@ -90,7 +90,7 @@ impl Site {
             tokens,
             token,
             ledger: Ledger::new(Arc::new(EmbeddedLog::open(&store.join("ledger.sqlite")).unwrap())),
-            version: receipt.unwrap().version,
+            version: receipt.unwrap().receipt.version,
             _servers: servers,
             _store: (lock, folder),
         }

@@ -19,7 +19,7 @@ use skyweave_query::{Task, Unit};
 use skyweave_sky::{Cell, Radius, Tiling};
 use skyweave_store::{DiskId, Epoch, StagingId};
 
-use crate::{Node, Peer, Receipt, Sealable, Sealed, Timings};
+use crate::{Acknowledgement, Node, Peer, Sealable, Sealed, Timings};
 
 /// What a sender needs to cut a catalog's visits, and to reach the nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -208,10 +208,9 @@ pub struct Handover {
 }
 
 /// A receipt that lacks the pairs which its sender has already.
-#[derive(Clone, Debug)]
 pub struct Remainder {
-    /// The receipt, with all the other pairs.
-    pub receipt: Receipt,
+    /// The receipt, which all the other pairs follow.
+    pub acknowledgement: Acknowledgement,
     /// For each voucher, whether the pairs that came with it are those of the batch's version.
     pub standing: Vec<bool>,
 }

@@ -11,6 +11,7 @@ mod hedge;
 mod node;
 mod peer;
 mod priority;
+mod receipt;
 mod running;
 mod seal;
 mod service;
@@ -28,11 +29,12 @@ pub use hedge::Hedge;
 pub use node::{Addresses, Connect, Destination, Greeting, Hello, Node, Stage, Wanted, Work};
 pub use peer::{Patience, Peer, Ping, race};
 pub use priority::Priority;
+pub use receipt::{Acknowledgement, Matches, Receipt, Sequel};
 pub use running::Running;
 pub use seal::{Seal, Sealable, Sealed};
 pub use service::{
-    CatalogSummary, Heading, Ingest, MOST_ROWS_OF_A_VISIT, Matches, Prepared, Receipt, Reply, Rows,
-    Run, Save, Service, Want,
+    CatalogSummary, Heading, Ingest, MOST_ROWS_OF_A_VISIT, Prepared, Reply, Rows, Run, Save,
+    Service, Want,
 };
 pub use timings::{Stopwatch, Timings};
 pub use user::User;

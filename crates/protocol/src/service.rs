@@ -17,8 +17,8 @@ use skyweave_sky::{EVERY_KEY, Key, Radius};
 use skyweave_store::SegmentId;
 
 use crate::{
-    Chart, Handover, Health, Metrics, Outline, Ping, Remainder, Route, Running, Shipment, Timings,
-    User,
+    Acknowledgement, Chart, Handover, Health, Metrics, Outline, Ping, Receipt, Remainder, Route,
+    Running, Shipment, User,
 };
 
 /// A batch with more rows than this is a bulk load, for which throughput matters and waits do not.
@@ -28,7 +28,7 @@ pub const MOST_ROWS_OF_A_VISIT: u64 = 1_000_000;
 #[async_trait]
 pub trait Service: Ping {
     /// Stores a batch atomically, durably and once for its key, and matches it.
-    async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Receipt>;
+    async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Acknowledgement>;
 
     /// What it takes to send the visits of `catalog` straight to the nodes, if that is allowed.
     async fn chart(self: Arc<Self>, catalog: String) -> Result<Option<Chart>>;
@@ -39,7 +39,8 @@ pub trait Service: Ping {
     /// Commits a visit that has gone there, once for its key, as [`Service::ingest`] would.
     async fn hand_over(self: Arc<Self>, handover: Handover) -> Result<Remainder>;
 
-    /// The receipt of the batch that has `key`, if it has been committed so far.
+    /// The receipt of the batch that has `key`, if it has been committed so far. It has no pairs:
+    /// [`Receipt::query`] reads those.
     async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>>;
 
     /// Every catalog, at the latest version.
@@ -128,38 +129,6 @@ pub struct Ingest {
     pub as_of: Version,
     /// How long its sender has been at it already. This is only ever shown.
     pub waited: Duration,
-}
-
-/// Proof that a batch is stored, with its matches.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Receipt {
-    /// The batch's key.
-    pub key: String,
-    /// The first version that has the batch or, while parts are awaited, that has this part.
-    pub version: Version,
-    /// How many rows the batch has or, while parts are awaited, this part.
-    pub rows: u64,
-    /// How many parts of a bulk load are still to come. The batch is visible if this is 0.
-    pub parts_awaited: u32,
-    /// Its pairs with everything that was committed before it, by catalog, until it expires.
-    pub matches: Vec<Matches>,
-    /// Whether its version has expired, so that it has no matches any more.
-    pub has_expired: bool,
-    /// Where the time went, on the gateway and on the direct route.
-    pub timings: Timings,
-}
-
-/// A batch's pairs with one catalog.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Matches {
-    /// The catalog on the right.
-    pub catalog: String,
-    /// `left_id`, `right_id` and `sep_arcsec`.
-    #[serde(with = "schema_bytes")]
-    pub schema: SchemaRef,
-    /// The pairs.
-    #[serde(skip)]
-    pub batches: Vec<RecordBatch>,
 }
 
 /// What a catalog holds.

@@ -6,13 +6,8 @@ use std::sync::Arc;
 use skyweave_ledger::{Segment, Snapshot};
 use skyweave_sky::{Angle, Cell, EVERY_KEY, Key, Overlap, Tiling};
 
+use crate::unit::bundled;
 use crate::{Find, Keep, Shown, Side, Slice, Task, Unit};
-
-/// This many left rows are a few milliseconds of work, which dwarfs the cost of a request.
-const ROWS_PER_BUNDLE: usize = 100_000;
-
-/// Naming and opening a slice costs about as much as matching this many rows.
-const ROWS_PER_SLICE: usize = 50;
 
 /// A task, and the snapshot that it is to be answered from.
 pub struct Plan {
@@ -52,21 +47,7 @@ impl Plan {
 
     /// The units of `cell` in bundles, so that the many small ones of a night share a request.
     pub fn bundles(&self, cell: Cell) -> Vec<Vec<Unit>> {
-        let mut bundles: Vec<Vec<Unit>> = Vec::new();
-        let mut room = 0;
-        for unit in self.units(cell) {
-            let size =
-                unit.left.rows.len() + ROWS_PER_SLICE * (1 + unit.right.len() + unit.rivals.len());
-            match bundles.last_mut() {
-                Some(bundle) if size <= room => bundle.push(unit),
-                _ => {
-                    bundles.push(vec![unit]);
-                    room = ROWS_PER_BUNDLE;
-                }
-            }
-            room = room.saturating_sub(size);
-        }
-        bundles
+        bundled(self.units(cell), usize::MAX)
     }
 
     /// The units for the left rows that are at home in `cell`.
@@ -94,7 +75,7 @@ impl Plan {
             rivals: rivals.clone(),
             is_for_unmatched,
         };
-        left.iter().flat_map(|left| kinds.iter().map(|&kind| unit(left, kind))).collect()
+        kinds.iter().flat_map(|&kind| left.iter().map(move |left| unit(left, kind))).collect()
     }
 
     /// The segments that may have left rows at home in `cell`. A saved result's are points in it.

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use skyweave_ledger::{Members, NodeId, Nodes, Segment};
-use skyweave_sky::Cell;
+use skyweave_sky::{Cell, Radius};
 
 use crate::{Find, Plan, Side};
 
@@ -87,9 +87,8 @@ impl Plan {
             let fewer = left.min(right);
             swept = (left + right).min(SWEPT_PER_PROBE * fewer);
             // Each row of the sparser side is taken to have a counterpart, besides those of chance.
-            let share_of_cell =
-                join.radius.angle().radians().powi(2) * 3.0 * 4_f64.powi(cell.order().into());
-            let pairs = fewer + (left as f64 * right as f64 * share_of_cell) as u64;
+            let by_chance = left as f64 * right as f64 * share_of_cell(join.radius, cell);
+            let pairs = fewer.saturating_add(by_chance as u64);
             answered = match join.find {
                 Find::All => pairs,
                 Find::Nearest(count) => pairs.min(left * u64::from(count.get())),
@@ -150,6 +149,11 @@ impl Plan {
         let words = widths.map(|bytes| bytes.map_or(WORDS_OF_A_VARYING_VALUE, |of| of.div_ceil(8)));
         if self.task.binding().is_count { 1 } else { words.sum::<usize>().max(1) as u64 }
     }
+}
+
+/// The area of a circle of `radius`, as a share of that of `cell`.
+pub(crate) fn share_of_cell(radius: Radius, cell: Cell) -> f64 {
+    radius.angle().radians().powi(2) * 3.0 * 4_f64.powi(cell.order().into())
 }
 
 pub(crate) fn time_of(cost: u64) -> Duration {

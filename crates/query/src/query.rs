@@ -12,6 +12,9 @@ use skyweave_sky::{Radius, Region};
 pub struct Query {
     /// The rows that are searched or matched.
     pub left: Source,
+    /// If set, they are only the rows of the batch with this key, and the answer is of that batch's
+    /// version, as its receipt is.
+    pub batch: Option<String>,
     /// What they are matched with, if anything.
     pub join: Option<Join>,
     /// Selects left rows only.
@@ -32,6 +35,7 @@ impl Query {
     pub fn search(left: Source) -> Self {
         Self {
             left,
+            batch: None,
             join: None,
             region: None,
             columns: Vec::new(),

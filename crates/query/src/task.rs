@@ -19,7 +19,7 @@ pub struct Binding {
     pub query: Query,
     /// The layout of each of [`Query::sources`].
     pub layouts: Vec<Arc<Layout>>,
-    /// No left row is older than this. A receipt, whose left rows are one batch, gives its version.
+    /// No left row is older than this. If the left rows are one batch, it is that batch's version.
     pub left_since: Version,
     /// Whether only the number of rows is wanted.
     pub is_count: bool,
@@ -80,7 +80,7 @@ impl Task {
         }
         let sides: Vec<_> =
             [Side::Left, Side::Right].into_iter().zip(layouts.iter().map(AsRef::as_ref)).collect();
-        if query.join.is_some() || query.region.is_some() {
+        if query.join.is_some() || query.region.is_some() || query.batch.is_some() {
             for (source, layout) in query.sources().zip(layouts) {
                 if let Source::Catalog(name) = source {
                     layout.check_has_positions(name)?;
@@ -136,9 +136,10 @@ impl Task {
         &self.binding
     }
 
-    /// Whether this is for the matches of a batch, whose sender is waiting.
+    /// Whether this is for the matches of a batch whose sender is waiting. Anybody else who wants
+    /// them names the batch in a query.
     pub fn is_receipt(&self) -> bool {
-        self.binding.left_since > Version::default()
+        self.binding.left_since > Version::default() && self.binding.query.batch.is_none()
     }
 
     /// The columns of the answer.

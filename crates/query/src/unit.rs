@@ -16,6 +16,15 @@ use crate::Side;
 /// Matching this many keeps a core for some tens of milliseconds, as long as another user then waits.
 const ROWS_PER_TURN: usize = 1_000_000;
 
+/// This many left rows are a few milliseconds of work, which dwarfs the cost of a request.
+const ROWS_PER_BUNDLE: usize = 100_000;
+
+/// Naming and opening a slice costs about as much as matching this many rows.
+const ROWS_PER_SLICE: usize = 50;
+
+/// A request holds a slice's name as it was planned and as it is sent, perhaps to several nodes.
+const BYTES_PER_NAMED_SLICE: usize = 3 * size_of::<Slice>();
+
 /// The rows of a segment that are in a range of keys and also in a range of rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slice {
@@ -90,6 +99,40 @@ pub fn slices_of(units: &[Unit]) -> impl Iterator<Item = (Side, &Slice)> {
         left.map(|slice| (Side::Left, slice))
             .chain(alike[0].right.iter().map(|slice| (Side::Right, slice)))
     })
+}
+
+/// About how much memory a request takes to name what `units` read.
+pub fn naming_bytes(units: &[Unit]) -> usize {
+    let retracted =
+        |slice: &Slice| slice.shown.as_ref().map_or(0, |of| size_of_val(&*of.retracted));
+    slices_of(units).map(|(_, slice)| BYTES_PER_NAMED_SLICE + retracted(slice)).sum()
+}
+
+/// Whether two units differ only in their left segments, or in the rows that they take of those.
+pub(crate) fn are_of_a_kind(a: &Unit, b: &Unit) -> bool {
+    a.left.keys == b.left.keys && a.is_for_unmatched == b.is_for_unmatched && a.searches_like(b)
+}
+
+/// `units` in bundles of `most_units` at most. Small ones of one cell share a bundle, and so a request.
+pub(crate) fn bundled(units: Vec<Unit>, most_units: usize) -> Vec<Vec<Unit>> {
+    let mut bundles: Vec<Vec<Unit>> = Vec::new();
+    let mut room = 0;
+    for unit in units {
+        let size = unit.left.rows.len() + ROWS_PER_SLICE;
+        let has_room = |bundle: &[Unit]| {
+            let is_alike = bundle[0].left.keys == unit.left.keys && bundle[0].searches_like(&unit);
+            is_alike && size <= room && bundle.len() < most_units
+        };
+        match bundles.last_mut() {
+            Some(bundle) if has_room(bundle) => bundle.push(unit),
+            _ => {
+                bundles.push(vec![unit]);
+                room = ROWS_PER_BUNDLE;
+            }
+        }
+        room = room.saturating_sub(size);
+    }
+    bundles
 }
 
 /// How many of the first `units` to answer in one turn at a core, which is one at least. Those of a

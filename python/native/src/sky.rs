@@ -173,6 +173,7 @@ enum Asked<'py> {
 #[derive(FromPyObject)]
 struct Question<'py> {
     left: NameOrUpload,
+    batch: Option<String>,
     pairing: Option<Pairing>,
     region: Option<Bound<'py, Region>>,
     columns: Vec<String>,
@@ -202,6 +203,7 @@ impl Question<'_> {
         let condition = |(name, sql): (Option<String>, _)| Condition { sql, side: name.map(side) };
         Ok(Query {
             left: self.left.into(),
+            batch: self.batch,
             join: self.pairing.map(Pairing::into_join).transpose()?,
             region: self.region.map(|region| region.get().0.clone()),
             columns: self.columns,
@@ -242,9 +244,14 @@ fn radius(arcsec: f64) -> PyResult<Radius> {
 
 /// The fields of a `skyweave.Receipt`.
 fn receipt_fields(python: Python<'_>, receipt: Receipt) -> PyResult<Bound<'_, PyDict>> {
-    let [fields, matches, timings] = [(); 3].map(|()| PyDict::new(python));
+    let [fields, matches, unread, timings] = [(); 4].map(|()| PyDict::new(python));
     for pairs in receipt.matches {
-        matches.set_item(pairs.catalog, export(python, pairs.schema, pairs.batches)?)?;
+        match pairs.batches {
+            Some(batches) => {
+                matches.set_item(pairs.catalog, export(python, pairs.schema, batches)?)
+            }
+            None => unread.set_item(pairs.catalog, pairs.radius.angle().arcsec()),
+        }?;
     }
     for (phase, took) in receipt.timings.0 {
         timings.set_item(phase, took.as_secs_f64())?;
@@ -254,6 +261,7 @@ fn receipt_fields(python: Python<'_>, receipt: Receipt) -> PyResult<Bound<'_, Py
     fields.set_item("rows", receipt.rows)?;
     fields.set_item("parts_awaited", receipt.parts_awaited)?;
     fields.set_item("matches", matches)?;
+    fields.set_item("unread", unread)?;
     fields.set_item("expired", receipt.has_expired)?;
     fields.set_item("timings", timings)?;
     Ok(fields)

@@ -86,7 +86,14 @@ impl QuestionOptions {
         };
         let join = Join { right, radius: self.radius, find, keep };
         let (conditions, at) = (self.conditions(), self.at.map(Version));
-        let query = Query { left, join: Some(join.clone()), region, columns, conditions, at };
+        let query = Query {
+            join: Some(join.clone()),
+            region,
+            columns,
+            conditions,
+            at,
+            ..Query::search(left)
+        };
         let uploads = sides.files.iter().map(|file| file.input.clone()).collect();
         Ok(Asked { answer: sides.sky.query(query, uploads, watch.call())?, join, sides })
     }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use arrow::array::RecordBatch;
 use serde_json::{Map, Value, json};
 use skyweave_batch::Purpose;
 use skyweave_client::{Batch, Input, Matches, Part, Radius, Receipt, Table};
@@ -84,11 +85,34 @@ impl Ingest {
         let receipt = sky.ingest(batch, watch.call_with_bar("storing"));
         let receipt = receipt.map_err(|error| file.blame(error))?;
 
-        let written = self.output.map_or(Ok(()), |folder| write_matches(&folder, &receipt.matches));
-        let printed = terminal::print(to_json(&self.catalog, &receipt));
+        let deliver = |matches: &Matches| {
+            let path = self.output.as_ref().map(|folder| pairs_file(folder, &matches.catalog));
+            let Some(batches) = &matches.batches else {
+                let query = receipt.query(&self.catalog, matches);
+                let (answer, call) = (sky.query(query, Vec::new(), watch.call())?, watch.call());
+                return match path {
+                    Some(path) => answer.write(&path, call),
+                    None => answer.count(call),
+                };
+            };
+            if let Some(path) = path {
+                write_file(&path, matches.schema.clone(), batches.iter().cloned().map(Ok))?;
+            }
+            Ok(count_of(batches))
+        };
+        let made = self.output.iter().try_for_each(|folder| {
+            fs::create_dir_all(folder).map_err(|cause| Error::writing(folder, &cause))
+        });
+        let counts =
+            made.and_then(|()| receipt.matches.iter().map(deliver).collect::<Result<Vec<_>>>());
+        let printed = terminal::print(to_json(
+            &self.catalog,
+            &receipt,
+            counts.as_deref().unwrap_or_default(),
+        ));
         let (rows, catalog, version) =
             (terminal::rows(receipt.rows), self.catalog, receipt.version);
-        written.and(printed).map_err(|error| {
+        counts.and(printed).map_err(|error| {
             // Any other kind of error would claim that nothing was applied.
             let key = &receipt.key;
             Error::OutcomeUnknown(format!("the rows are stored, but {error}, with --key {key}"))
@@ -122,18 +146,15 @@ fn pairs_file(folder: &Path, catalog: &str) -> PathBuf {
     folder.join(format!("{catalog}.parquet"))
 }
 
-fn write_matches(folder: &Path, matches: &[Matches]) -> Result<()> {
-    fs::create_dir_all(folder).map_err(|cause| Error::writing(folder, &cause))?;
-    matches.iter().try_for_each(|Matches { catalog, schema, batches }| {
-        let path = pairs_file(folder, catalog);
-        write_file(&path, schema.clone(), batches.iter().cloned().map(Ok)).map(drop)
-    })
+fn count_of(batches: &[RecordBatch]) -> u64 {
+    batches.iter().map(|batch| batch.num_rows() as u64).sum()
 }
 
-fn to_json(catalog: &str, receipt: &Receipt) -> Value {
-    let pairs = receipt.matches.iter().map(|matches| {
-        let pairs: usize = matches.batches.iter().map(|batch| batch.num_rows()).sum();
-        (matches.catalog.clone(), pairs.into())
+/// `counts` has the number of pairs in each match, or is empty if reading or writing them failed.
+fn to_json(catalog: &str, receipt: &Receipt, counts: &[u64]) -> Value {
+    let pairs = receipt.matches.iter().enumerate().map(|(number, matches)| {
+        let count = counts.get(number).copied().or(matches.batches.as_deref().map(count_of));
+        (matches.catalog.clone(), count.into())
     });
     let timings = receipt.timings.0.iter();
     let timings = timings.map(|(phase, took)| (phase.clone(), took.as_secs_f64().into()));

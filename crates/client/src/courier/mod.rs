@@ -16,7 +16,7 @@ use skyweave_cluster::Workers;
 use skyweave_error::{Error, Result};
 use skyweave_protocol::{
     Brief, Chart, Delivered, Handover, Hedge, Ingest, MOST_ROWS_OF_A_VISIT, Outline, Patience,
-    Receipt, Remainder, Route, Rows, Sealed, Stopwatch, Timings, Visit, Voucher,
+    Receipt, Route, Rows, Sealed, Stopwatch, Timings, Visit, Voucher,
 };
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -171,17 +171,15 @@ impl Staged {
     }
 
     /// The whole receipt: what the gateway sent, and those of the nodes' pairs that still stand.
-    pub(crate) fn complete(
-        &self,
-        Remainder { mut receipt, standing }: Remainder,
-    ) -> Result<Receipt> {
+    pub(crate) fn complete(&self, mut receipt: Receipt, standing: &[bool]) -> Result<Receipt> {
         let matched = self.brief.read()?.matched;
         let matched = receipt.matches.iter_mut().zip(matched).filter(|(_, of)| of.is_some());
         for (task, (matches, _)) in matched.enumerate() {
-            for (of_order, _) in self.matches.iter().zip(&standing).filter(|(_, stands)| **stands) {
+            let Some(batches) = &mut matches.batches else { continue };
+            for (of_order, _) in self.matches.iter().zip(standing).filter(|(_, stands)| **stands) {
                 let pairs =
                     of_order.get(task).ok_or_else(|| Error::internal("pairs went astray"))?;
-                matches.batches.extend((pairs.num_rows() > 0).then(|| pairs.clone()));
+                batches.extend((pairs.num_rows() > 0).then(|| pairs.clone()));
             }
         }
         receipt.timings.0.splice(..0, self.timings.0.iter().cloned());

@@ -146,7 +146,7 @@ proptest! {
             let again = store.sky.receipt("left", &receipt.key, Call::default())?.unwrap();
             for (index, all) in [&mut with_right, &mut with_left].into_iter().enumerate() {
                 let [first, second] = [&receipt, &again].map(|receipt| {
-                    let mut claims = claims(&receipt.matches[index].batches);
+                    let mut claims = claims(receipt.matches[index].batches.as_ref().unwrap());
                     claims.sort_by_cached_key(ToString::to_string);
                     claims
                 });

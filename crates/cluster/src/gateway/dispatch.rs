@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Members, NodeId, State};
 use skyweave_protocol::Reply;
-use skyweave_query::{Assignment, Backlog, PIECE_BYTES, Piece, Plan, Unit, schedule, slices_of};
+use skyweave_query::{
+    Assignment, Backlog, PIECE_BYTES, Piece, Plan, Portion, Unit, naming_bytes, schedule, slices_of,
+};
 use skyweave_sky::Cell;
 use skyweave_store::{SegmentId, batch_bytes};
 
@@ -28,6 +30,9 @@ const MOST_PIECES_OF_ROWS: usize = 48;
 
 /// Sharing out this many takes less time than waiting for a core may.
 const FEW_CELLS: usize = 512;
+
+/// A plan takes this much for each of its cells, until it is carried out.
+const BYTES_PER_CELL: usize = 2 * size_of::<Portion>();
 
 /// A plan, with what it takes to carry it out.
 pub(super) struct Job {
@@ -62,11 +67,14 @@ struct Bundle {
     assignment: Option<Assignment>,
 }
 
-impl From<Unit> for Bundle {
-    fn from(unit: Unit) -> Self {
-        Self { units: vec![unit], assignment: None }
+impl From<Vec<Unit>> for Bundle {
+    fn from(units: Vec<Unit>) -> Self {
+        Self { units, assignment: None }
     }
 }
+
+/// The uploaded segments that travel with a request.
+type Carried = HashMap<SegmentId, Arc<Kept>>;
 
 impl Gateway {
     /// A job whose segments, as `state` has them, stay where they are for as long as it lives.
@@ -87,20 +95,23 @@ impl Gateway {
         if sends_rows {
             width = width.min(MOST_PIECES_OF_ROWS);
         }
-        let window = Arc::new(job.ticket.window(if sends_rows { PIECE_BYTES } else { 0 }));
+        // The pieces of a receipt have sizes that are known beforehand.
+        let is_guessed = sends_rows && !job.plan.task.is_receipt();
+        let window = Arc::new(job.ticket.window(if is_guessed { PIECE_BYTES } else { 0 }));
         let (gateway, job) = (self.clone(), Arc::new(job));
         let replies = async move {
+            let planned = job.ticket.hold_plan(cells.len() * BYTES_PER_CELL)?;
             let backlog = gateway.backlog(&job, cells, width).await?;
             job.expected_time.get_or_init(|| backlog.expected_time());
             let backlog = Arc::new(Mutex::new(backlog));
             let bundles = gateway.bundles(&job, &backlog);
-            let answer =
-                move |bundle| start(gateway.clone().answer(job.clone(), window.clone(), bundle));
+            let begin = move |bundle| gateway.clone().begin(job.clone(), window.clone(), bundle);
             let reply = move |(Piece { batches, rows, .. }, room): (Piece, Room)| {
+                let _held = &planned;
                 let progress = backlog.lock().progress();
                 room.until_taken(Reply { batches, rows, progress, ..Reply::default() })
             };
-            Ok::<_, Error>(schedule(bundles, width, answer).map_ok(reply).try_flatten())
+            Ok::<_, Error>(schedule(bundles, width, begin).map_ok(reply).try_flatten())
         };
         replies.try_flatten_stream().boxed()
     }
@@ -157,17 +168,32 @@ impl Gateway {
         bundles.flatten().filter(|bundle| !bundle.units.is_empty())
     }
 
+    /// Waits for memory for a request and for its piece, and then sets the request going.
+    async fn begin(
+        self: Arc<Self>,
+        job: Arc<Job>,
+        window: Arc<Window>,
+        bundle: Bundle,
+    ) -> impl Future<Output = Result<(Piece, Room)>> {
+        let (task, units) = (&job.plan.task, &bundle.units);
+        let named = slices_of(units).map(|(_, slice)| slice.segment);
+        let uploads: Carried = named
+            .filter_map(|segment| Some((segment, job.uploads.get(&segment)?.clone())))
+            .collect();
+        let carried_bytes: usize = uploads.values().map(|kept| batch_bytes(&kept.rows)).sum();
+        let piece_bytes = if task.is_receipt() { task.piece_bytes(units) } else { 0 };
+        let room = window.room(naming_bytes(units) + carried_bytes + piece_bytes).await;
+        start(self.answer(job, window, bundle, uploads, room))
+    }
+
     async fn answer(
         self: Arc<Self>,
         job: Arc<Job>,
         window: Arc<Window>,
         Bundle { units, assignment }: Bundle,
+        uploads: Carried,
+        room: Room,
     ) -> Result<(Piece, Room)> {
-        let named = slices_of(&units).map(|(_, slice)| slice.segment);
-        let uploads: HashMap<_, _> = named
-            .filter_map(|segment| Some((segment, job.uploads.get(&segment)?.clone())))
-            .collect();
-        let room = window.room(uploads.values().map(|kept| batch_bytes(&kept.rows)).sum()).await;
         let carried = uploads.iter().map(|(segment, kept)| (*segment, kept.rows.clone())).collect();
         let mut piece = self.send(&job, units, assignment, carried).await?;
         if uploads.values().any(|kept| kept.scratch.has_spilled()) {

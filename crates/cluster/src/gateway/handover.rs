@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Entry, Segment, State, Target, Version};
-use skyweave_protocol::{Brief, Handover, Ingest, Remainder, Stopwatch, Visit, Voucher};
+use skyweave_protocol::{Brief, Handover, Ingest, Remainder, Visit, Voucher};
 use skyweave_sky::Cell;
 
 use super::Gateway;
@@ -13,7 +13,7 @@ use super::commit::{Stored, commit_of};
 impl Gateway {
     /// Whatever comes of this, nothing is discarded, for another gateway may commit the same vouchers.
     pub(super) async fn take_over(self: &Arc<Self>, handover: Handover) -> Result<Remainder> {
-        let mut stopwatch = Stopwatch::start();
+        let mut arrival = self.arrive(handover.waited).await?;
         let direct = self.settings.direct.as_ref().ok_or_else(|| {
             Error::Unavailable(
                 "this gateway takes only visits that it relays; send the rows".into(),
@@ -30,7 +30,7 @@ impl Gateway {
             commit_of(&ingest, Target::Existing(created), fingerprint, brief.epoch, segments);
         self.enrol().await?;
         let (version, state) = self.roster.propose(&Entry::Commit(commit)).await?;
-        stopwatch.lap("commit");
+        arrival.stopwatch.lap("commit");
 
         let stands = |voucher: &Voucher| {
             voucher.is_matched && is_undisturbed(&state, &brief, version, &voucher.segments)
@@ -43,9 +43,9 @@ impl Gateway {
         let of_match = |matched: &Option<_>| if matched.is_some() { &settled[..] } else { &[] };
         let settled: Vec<_> = brief.matched.iter().map(of_match).collect();
         let stored = Stored { state, version, rows: fingerprint.rows };
-        let receipt = self.conclude(&ingest, stored, &settled, stopwatch).await?;
+        let acknowledgement = self.acknowledge(&ingest, stored, &settled, arrival)?;
         metrics::counter!("skyweave_direct_visits_total").increment(1);
-        Ok(Remainder { receipt, standing })
+        Ok(Remainder { acknowledgement, standing })
     }
 }
 

@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use skyweave_batch::{Cuts, Intake, Purpose};
-use skyweave_error::{Error, Result, invalid};
+use skyweave_error::{Result, invalid};
 use skyweave_ledger::{Entry, Fingerprint, State, Target, Version, conflict};
-use skyweave_protocol::{Heading, Ingest, Receipt, Rows, Stopwatch};
+use skyweave_protocol::{Acknowledgement, Heading, Ingest, Rows, Stopwatch};
 use skyweave_sky::Radius;
 
 use super::Gateway;
 use super::commit::{Stored, commit_of};
-use super::receipt::Settled;
 use super::sorting::{Incoming, Sorted};
 use super::staging::Staging;
 use crate::turns::Asker;
@@ -33,31 +32,10 @@ impl Gateway {
         self: &Arc<Self>,
         ingest: &Ingest,
         rows: Rows,
-    ) -> Result<Receipt> {
-        let mut stopwatch = Stopwatch::start();
-        let stored = self.store(ingest, rows, &mut stopwatch).await?;
-        self.conclude(ingest, stored, &[], stopwatch).await
-    }
-
-    /// The receipt of a batch that is stored, less the pairs that are `settled`.
-    pub(super) async fn conclude(
-        self: &Arc<Self>,
-        ingest: &Ingest,
-        stored: Stored,
-        settled: Settled<'_>,
-        mut stopwatch: Stopwatch,
-    ) -> Result<Receipt> {
-        let receipt = self.receipt_of(ingest, stored, settled).await;
-        stopwatch.lap("match");
-        let receipt = receipt.map_err(|error| {
-            Error::OutcomeUnknown(format!(
-                "the batch is stored, but has no receipt yet ({error}); send the same key again"
-            ))
-        })?;
-        let timings = stopwatch.finish("skyweave_ingest_seconds");
-        let (catalog, key, version) = (&ingest.catalog, &ingest.key, receipt.version.0);
-        tracing::info!(catalog, key, rows = receipt.rows, version, %timings, "ingested");
-        Ok(Receipt { timings, ..receipt })
+    ) -> Result<Acknowledgement> {
+        let mut arrival = self.arrive(ingest.waited).await?;
+        let stored = self.store(ingest, rows, &mut arrival.stopwatch).await?;
+        self.acknowledge(ingest, stored, &[], arrival)
     }
 
     /// Commits the batch, unless the same is there already.

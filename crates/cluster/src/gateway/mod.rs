@@ -34,9 +34,9 @@ use futures::stream::BoxStream;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Change, Entry, Ledger, State, Version};
 use skyweave_protocol::{
-    CatalogSummary, Chart, Connect, Handover, Heading, Health, Ingest, Metrics, Outline, Ping,
-    Prepared, Priority, Receipt, Remainder, Reply, Route, Rows, Run, Running, Service, Shipment,
-    User,
+    Acknowledgement, CatalogSummary, Chart, Connect, Handover, Heading, Health, Ingest, Metrics,
+    Outline, Ping, Prepared, Priority, Receipt, Remainder, Reply, Route, Rows, Run, Running,
+    Service, Shipment, User,
 };
 use skyweave_query::Question;
 use skyweave_sky::TilingPolicy;
@@ -173,10 +173,8 @@ impl Ping for Gateway {
 
 #[async_trait]
 impl Service for Gateway {
-    async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Receipt> {
-        let timed = self.waits.time(ingest.waited);
-        let _admitted = self.admit().await?;
-        self.take_batch(&ingest, rows).await.inspect(timed)
+    async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Acknowledgement> {
+        self.take_batch(&ingest, rows).await
     }
 
     async fn chart(self: Arc<Self>, catalog: String) -> Result<Option<Chart>> {
@@ -189,17 +187,11 @@ impl Service for Gateway {
     }
 
     async fn hand_over(self: Arc<Self>, handover: Handover) -> Result<Remainder> {
-        let timed = self.waits.time(handover.waited);
-        let _admitted = self.admit().await?;
-        self.take_over(handover).await.inspect(|remainder| timed(&remainder.receipt))
+        self.take_over(handover).await
     }
 
     async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>> {
-        let state = self.latest().await?;
-        let Some(catalog) = state.catalogs.get(&catalog) else { return Ok(None) };
-        let Some(batch) = catalog.batches.get(&key) else { return Ok(None) };
-        let _admitted = self.admit().await?;
-        self.receipt_for(&state, catalog, &key, batch, &batch.matches, &[]).await.map(Some)
+        receipt::look_up(&self.latest().await?, &catalog, &key)
     }
 
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {

@@ -7,7 +7,7 @@ use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_batch::{Intake, Purpose};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Holders, Layout, SegmentIndex, Snapshot, State, Version};
+use skyweave_ledger::{Batch, Catalog, Holders, Layout, SegmentIndex, Snapshot, State, Version};
 use skyweave_protocol::{Heading, Prepared, Reply, Rows, Run, Save, Stopwatch, Want};
 use skyweave_query::{Binding, Find, Plan, Query, Side, Source, Task};
 use skyweave_sky::{Key, Radius};
@@ -36,7 +36,7 @@ impl Gateway {
         query: Query,
         uploads: &[Heading],
     ) -> Result<Prepared> {
-        let (state, version) = self.pin(query.at).await?;
+        let (state, version) = self.pin_query(&query).await?;
         let (task, intakes) = self.bind(query, uploads, &state, version, Want::Rows)?;
         let columns = |(number, heading): (usize, &Heading)| {
             let sides = [Side::Left, Side::Right].into_iter().zip(task.binding().query.sources());
@@ -78,7 +78,7 @@ impl Gateway {
         mut place: Place,
     ) -> Result<(BoxStream<'static, Result<Reply>>, Place)> {
         let mut stopwatch = Stopwatch::start();
-        let (state, version) = self.pin(query.at).await?;
+        let (state, version) = self.pin_query(&query).await?;
         stopwatch.lap("pin");
         let headings: Vec<_> = uploads.iter().map(|rows| rows.heading.clone()).collect();
         let (task, _) = self.bind(query, &headings, &state, version, run.want)?;
@@ -125,9 +125,7 @@ impl Gateway {
         let task = job.plan.task.clone();
         for (source, side) in task.binding().query.sources().zip([Side::Left, Side::Right]) {
             job.plan.sources.push(match source {
-                Source::Catalog(name) => {
-                    state.catalogs.at(name, version)?.having(task.ids(side), version)
-                }
+                Source::Catalog(name) => snapshot(&task, side, name, state, version)?,
                 Source::Upload(number) => {
                     Snapshot { segments: uploaded[*number].clone(), ..Snapshot::default() }
                 }
@@ -173,6 +171,22 @@ impl Gateway {
         state.check_version(version).map(|()| (state, version))
     }
 
+    /// The same for a query. One that names a batch is answered at that batch's version.
+    async fn pin_query(&self, query: &Query) -> Result<(State, Version)> {
+        let (state, version) = self.pin(query.at).await?;
+        let Some(key) = &query.batch else { return Ok((state, version)) };
+        let Source::Catalog(name) = &query.left else {
+            return Err(invalid!("a table has no batches; name a catalog, or leave the batch out"));
+        };
+        let own = batch_in(state.catalogs.at(name, version)?, key)?.version;
+        if query.at.is_some_and(|at| at != own) {
+            return Err(invalid!(
+                "batch '{key}' is matched at its own version, which is {own}; ask for no other"
+            ));
+        }
+        state.check_version(own).map(|()| (state, own))
+    }
+
     fn bind(
         &self,
         query: Query,
@@ -184,9 +198,9 @@ impl Gateway {
         let intakes = self.intakes(&query, uploads)?;
         let layouts = layouts(&query, &intakes, state, version)?;
         let binding = Binding {
+            left_since: if query.batch.is_some() { version } else { Version::default() },
             query,
             layouts,
-            left_since: Version::default(),
             is_count: want != Want::Rows,
             pushdown: None,
         };
@@ -257,6 +271,30 @@ impl Gateway {
         }
         Ok(index)
     }
+}
+
+/// The rows of the catalog called `name` that one side of `task` may read.
+pub(super) fn snapshot(
+    task: &Task,
+    side: Side,
+    name: &str,
+    state: &State,
+    version: Version,
+) -> Result<Snapshot> {
+    let catalog = state.catalogs.at(name, version)?;
+    Ok(match (&task.binding().query.batch, side) {
+        (Some(key), Side::Left) => catalog.only(batch_in(catalog, key)?),
+        _ => catalog.having(task.ids(side), version),
+    })
+}
+
+fn batch_in<'a>(catalog: &'a Catalog, key: &str) -> Result<&'a Batch> {
+    catalog.batches.get(key).ok_or_else(|| {
+        let name = &catalog.name;
+        Error::NotFound(format!(
+            "catalog '{name}' has no batch with the key '{key}'; check the key"
+        ))
+    })
 }
 
 /// The layout of each of the query's sources.

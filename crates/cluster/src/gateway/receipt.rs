@@ -1,91 +1,85 @@
 //! Receipts. Their matches are a query of the batch at its own version, so they never change.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::TryStreamExt;
-use futures::future::try_join_all;
-use skyweave_error::Result;
-use skyweave_ledger::{Batch, Catalog, Load, Snapshot, State, Version};
-use skyweave_protocol::{Ingest, Matches, Receipt, Timings};
+use futures::future::ready;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{Batch, Catalog, Load, State, Version};
+use skyweave_protocol::{
+    Acknowledgement, Ingest, Matches, Receipt, Reply, Sequel, Stopwatch, Timings,
+};
 use skyweave_query::{Plan, Task};
 use skyweave_sky::{Cell, Radius};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::Gateway;
 use super::commit::Stored;
 use super::sharing::Ticket;
+use super::waits::Wait;
+
+/// A batch may name any number of catalogs, and each that is being matched holds a piece or more.
+const CATALOGS_AT_ONCE: usize = 4;
 
 /// For each of a batch's matches, the cells whose left rows' pairs its sender has already, in order.
 pub(super) type Settled<'a> = &'a [&'a [Cell]];
 
+/// A call that brings a batch, from its arrival until the last of its pairs has been read.
+pub(super) struct Arrival {
+    pub(super) stopwatch: Stopwatch,
+    wait: Wait,
+    place: OwnedSemaphorePermit,
+}
+
 impl Gateway {
-    /// The receipt for an ingest that has been stored.
-    pub(super) async fn receipt_of(
+    /// Admits a batch whose sender has `waited` for some time already.
+    pub(super) async fn arrive(&self, waited: Duration) -> Result<Arrival> {
+        let wait = Wait::begin(waited);
+        let place = self.admit().await?;
+        Ok(Arrival { stopwatch: Stopwatch::start(), wait, place })
+    }
+
+    /// Acknowledges a batch that is stored. Its pairs follow, but for those that are `settled`.
+    pub(super) fn acknowledge(
         self: &Arc<Self>,
         ingest: &Ingest,
-        Stored { state, version, rows }: Stored,
+        stored: Stored,
         settled: Settled<'_>,
-    ) -> Result<Receipt> {
-        let Ingest { catalog: name, key, matches, part, .. } = ingest;
-        // A part is older than the catalog that its load goes on to create.
-        let later = || part.and(state.catalogs.get(name));
-        let catalog = state.catalogs.at(name, version).ok().or_else(later);
-        match (catalog.and_then(|of| Some((of, of.batches.get(key)?))), part) {
-            (Some((catalog, batch)), _) => {
-                let matches = if matches.is_empty() { &batch.matches } else { matches };
-                self.receipt_for(&state, catalog, key, batch, matches, settled).await
-            }
-            (None, Some(part)) => {
-                let load = state.catalogs.load(name, key);
-                let parts_awaited = load.map_or(part.count, Load::parts_awaited);
-                Ok(Receipt { parts_awaited, ..bare(key, version, rows) })
-            }
-            (None, None) => Ok(Receipt { has_expired: true, ..bare(key, version, rows) }),
-        }
-    }
-
-    pub(super) async fn receipt_for(
-        self: &Arc<Self>,
-        state: &State,
-        catalog: &Catalog,
-        key: &str,
-        batch: &Batch,
-        matches: &[(String, Radius)],
-        settled: Settled<'_>,
-    ) -> Result<Receipt> {
-        let receipt = bare(key, batch.version, batch.fingerprint.rows);
-        if batch.version < state.calendar.horizon {
-            return Ok(Receipt { has_expired: true, ..receipt });
-        }
-        if matches.is_empty() {
-            return Ok(receipt);
-        }
-        let left = catalog.only(batch);
-        let with = |(number, (right, radius)): (usize, &(String, Radius))| {
+        Arrival { mut stopwatch, wait, place }: Arrival,
+    ) -> Result<Acknowledgement> {
+        let (receipt, plans) = receipt_of(ingest, &stored).map_err(although_stored)?;
+        let ticket = self.desk.issue_for_receipt();
+        let pairs = |(number, plan)| {
             let settled = settled.get(number).copied().unwrap_or_default();
-            self.match_batch(state, catalog, left.clone(), right.clone(), *radius, settled)
+            let replies = self.find_pairs(plan, &stored.state, settled, ticket.clone());
+            replies.map_ok(move |reply| Sequel::Pairs(number, reply.batches))
         };
-        let matches: Vec<_> = matches.iter().enumerate().map(with).collect();
-        Ok(Receipt { matches: try_join_all(matches).await?, ..receipt })
+        let pairs: Vec<_> = plans.into_iter().enumerate().map(pairs).collect();
+        let pairs = stream::iter(pairs).flatten_unordered(CATALOGS_AT_ONCE);
+
+        let (gateway, span) = (self.clone(), tracing::Span::current());
+        let (catalog, key) = (ingest.catalog.clone(), ingest.key.clone());
+        let Receipt { rows, version, .. } = receipt;
+        let finish = async move {
+            stopwatch.lap("match");
+            gateway.waits.end(wait, version);
+            let (timings, version) = (stopwatch.finish("skyweave_ingest_seconds"), version.0);
+            tracing::info!(parent: &span, catalog, key, rows, version, %timings, "ingested");
+            Ok(Sequel::Timings(timings))
+        };
+        let rest = ticket.watch(pairs.chain(stream::once(finish)).boxed(), place);
+        Ok(Acknowledgement { receipt, rest: rest.map_err(although_stored).boxed() })
     }
 
-    async fn match_batch(
+    /// The answer to `plan`, without the pairs of the left rows in the `settled` cells.
+    fn find_pairs(
         self: &Arc<Self>,
+        mut plan: Plan,
         state: &State,
-        catalog: &Catalog,
-        batch: Snapshot,
-        name: String,
-        radius: Radius,
         settled: &[Cell],
-    ) -> Result<Matches> {
-        let version = batch.versions.newest;
-        // A key that is sent again may name a catalog that came later. It has no matches with that.
-        let later = |_| state.catalogs.at(&name, state.version());
-        let right = state.catalogs.at(&name, version).or_else(later)?;
-        let sides = [catalog, right].map(|of| (&of.name[..], &of.layout));
-        let task = Arc::new(Task::of_receipt(sides[0], sides[1], radius, version)?);
-        let schema = task.schema().clone();
-        let mut plan =
-            Plan { task, tiling: state.tiling.clone(), sources: vec![batch, right.at(version)] };
+        ticket: Arc<Ticket>,
+    ) -> BoxStream<'static, Result<Reply>> {
         // Another attempt may have committed the batch, and cut it less finely.
         settled.iter().for_each(|&cell| plan.tiling.refine_to(cell));
         let is_settled = |cell: Cell| {
@@ -93,10 +87,72 @@ impl Gateway {
             before.last().is_some_and(|of| of.contains(cell))
         };
         let cells = plan.cells_but(is_settled);
-        let replies = self.dispatch(self.job(plan, state, Ticket::unlimited()), cells);
-        let batches = replies.map_ok(|reply| reply.batches).try_concat().await?;
-        Ok(Matches { catalog: name, schema, batches })
+        let replies = self.dispatch(self.job(plan, state, ticket), cells);
+        replies.try_filter(|reply| ready(reply.rows > 0)).boxed()
     }
+}
+
+/// Any other kind of error would tell the sender that nothing was stored.
+fn although_stored(error: Error) -> Error {
+    Error::OutcomeUnknown(format!(
+        "the batch is stored, but its matches were not found ({error}); send the same key again"
+    ))
+}
+
+/// The receipt of the batch that has `key`, if there is one. Its pairs are left to a query.
+pub(super) fn look_up(state: &State, catalog: &str, key: &str) -> Result<Option<Receipt>> {
+    let Some(catalog) = state.catalogs.get(catalog) else { return Ok(None) };
+    let Some(batch) = catalog.batches.get(key) else { return Ok(None) };
+    Ok(Some(receipt_for(state, catalog, key, batch, &batch.matches)?.0))
+}
+
+/// The receipt for an ingest that has been stored, and a plan for each of its matches.
+fn receipt_of(ingest: &Ingest, stored: &Stored) -> Result<(Receipt, Vec<Plan>)> {
+    let Ingest { catalog: name, key, matches, part, .. } = ingest;
+    let &Stored { ref state, version, rows } = stored;
+    // A part is older than the catalog that its load goes on to create.
+    let later = || part.and(state.catalogs.get(name));
+    let catalog = state.catalogs.at(name, version).ok().or_else(later);
+    match (catalog.and_then(|of| Some((of, of.batches.get(key)?))), part) {
+        (Some((catalog, batch)), _) => {
+            let matches = if matches.is_empty() { &batch.matches } else { matches };
+            receipt_for(state, catalog, key, batch, matches)
+        }
+        (None, Some(part)) => {
+            let load = state.catalogs.load(name, key);
+            let parts_awaited = load.map_or(part.count, Load::parts_awaited);
+            Ok((Receipt { parts_awaited, ..bare(key, version, rows) }, Vec::new()))
+        }
+        (None, None) => Ok((Receipt { has_expired: true, ..bare(key, version, rows) }, Vec::new())),
+    }
+}
+
+fn receipt_for(
+    state: &State,
+    catalog: &Catalog,
+    key: &str,
+    batch: &Batch,
+    matches: &[(String, Radius)],
+) -> Result<(Receipt, Vec<Plan>)> {
+    let (version, mut plans) = (batch.version, Vec::new());
+    let mut receipt = bare(key, version, batch.fingerprint.rows);
+    receipt.has_expired = version < state.calendar.horizon;
+    if receipt.has_expired || matches.is_empty() {
+        return Ok((receipt, plans));
+    }
+    let left = catalog.only(batch);
+    for &(ref name, radius) in matches {
+        // A key that is sent again may name a catalog that came later. It has no matches with that.
+        let later = |_| state.catalogs.at(name, state.version());
+        let right = state.catalogs.at(name, version).or_else(later)?;
+        let sides = [catalog, right].map(|of| (&of.name[..], &of.layout));
+        let task = Arc::new(Task::of_receipt(sides[0], sides[1], radius, version)?);
+        let schema = task.schema().clone();
+        receipt.matches.push(Matches { catalog: name.clone(), radius, schema, batches: None });
+        let sources = vec![left.clone(), right.at(version)];
+        plans.push(Plan { task, tiling: state.tiling.clone(), sources });
+    }
+    Ok((receipt, plans))
 }
 
 fn bare(key: &str, version: Version, rows: u64) -> Receipt {

@@ -6,6 +6,8 @@ use std::time::Duration;
 use skyweave_ledger::{State, Version};
 use skyweave_query::{Plan, Side, Source, Task};
 
+use super::query::snapshot;
+
 /// One core could answer a small query in this time, so its place is soon free again.
 const TIME_OF_A_SMALL_QUERY: Duration = Duration::from_millis(250);
 
@@ -16,14 +18,12 @@ pub(super) fn are_small(
     version: Version,
 ) -> bool {
     let spend = |allowed, task: Arc<Task>| {
-        let snapshot = |(source, side): (&Source, Side)| match source {
-            Source::Catalog(name) => {
-                Some(state.catalogs.at(name, version).ok()?.having(task.ids(side), version))
-            }
+        let rows_of = |(source, side): (&Source, Side)| match source {
+            Source::Catalog(name) => snapshot(&task, side, name, state, version).ok(),
             Source::Upload(_) => None,
         };
         let sides = task.binding().query.sources().zip([Side::Left, Side::Right]);
-        let sources = sides.map(snapshot).collect::<Option<_>>()?;
+        let sources = sides.map(rows_of).collect::<Option<_>>()?;
         Plan { task, tiling: state.tiling.clone(), sources }.time_left_of(allowed, &state.members)
     };
     tasks.into_iter().try_fold(TIME_OF_A_SMALL_QUERY, spend).is_some()

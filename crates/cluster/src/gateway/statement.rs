@@ -63,7 +63,8 @@ impl Gateway {
             heading.schema.fields().iter().map(|field| field.name().clone()).collect()
         };
         let empty = empty_uploads(&statement, uploads.iter())?;
-        let leaves = self.leaves(&statement, Want::Rows, Vec::new(), Ticket::unlimited()).await?;
+        let leaves =
+            self.leaves(&statement, Want::Rows, Vec::new(), self.desk.issue_for_receipt()).await?;
         let (state, version) = leaves.pinned.clone();
         let context = leaves.context(empty, CancellationToken::new());
         let plan = async move {

@@ -18,7 +18,7 @@ const MOST_CELLS_WEIGHED: usize = 512;
 impl Gateway {
     /// The keys that divide the left rows of `query` about evenly, or none if they are few.
     pub(super) fn cuts_for(&self, query: &Query, state: &State, version: Version) -> Vec<Key> {
-        let Source::Catalog(name) = &query.left else { return Vec::new() };
+        let (Source::Catalog(name), None) = (&query.left, &query.batch) else { return Vec::new() };
         let left = state.catalogs.at(name, version).ok().filter(|left| !left.layout.is_saved());
         let Some(left) = left else { return Vec::new() };
         let is_wanted =

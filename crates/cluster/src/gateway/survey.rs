@@ -17,20 +17,34 @@ use skyweave_store::SegmentId;
 use super::Gateway;
 use super::dispatch::Job;
 
+/// The nodes are asked about this many copies in one round, which takes a few megabytes.
+const COPIES_IN_A_ROUND: usize = 30_000;
+
+/// For each node, the segments that it should have, with the columns that the query reads.
+type Asks = BTreeMap<NodeId, BTreeMap<SegmentId, Option<Vec<usize>>>>;
+
 impl Gateway {
     /// The keys of those of `cells` that need a segment which no answering node has, in order.
     pub(super) async fn survey(&self, job: &Job, cells: Vec<Cell>) -> Result<Vec<Range<Key>>> {
-        let mut asks: BTreeMap<NodeId, BTreeMap<SegmentId, Option<Vec<usize>>>> = BTreeMap::new();
-        for &cell in &cells {
-            for (side, slice) in slices_of(&job.plan.units(cell)) {
-                for holder in &slice.holders {
-                    let of_node = asks.entry(holder.node).or_default();
-                    of_node
-                        .entry(slice.segment)
-                        .or_insert_with(|| Some(job.plan.task.columns_of(side, slice)));
-                }
+        let (mut missing, mut cells) = (Vec::<Range<Key>>::new(), &cells[..]);
+        while !cells.is_empty() {
+            let (asks, asked) = first_asks(job, cells);
+            let (round, later) = cells.split_at(asked);
+            let unseen = self.unseen(job, asks).await?;
+            let is_missing = |&&cell: &&Cell| {
+                slices_of(&job.plan.units(cell)).any(|(_, slice)| unseen.contains(&slice.segment))
+            };
+            for cell in round.iter().filter(is_missing) {
+                let before = missing.pop_if(|last| last.end == cell.keys().start);
+                missing.push(before.unwrap_or(cell.keys()).start..cell.keys().end);
             }
+            cells = later;
         }
+        Ok(missing)
+    }
+
+    /// Those of the segments in `asks` that no answering node has.
+    async fn unseen(&self, job: &Job, asks: Asks) -> Result<HashSet<SegmentId>> {
         let ask = |(node, wanted): (NodeId, BTreeMap<_, _>)| async move {
             let wanted: Vec<Wanted> = wanted.into_iter().collect();
             let peer = self.roster.peer(&job.members, node)?;
@@ -54,14 +68,25 @@ impl Gateway {
                 "part of the saved result is unreachable, and no part of the sky stands for it; try again".into(),
             ));
         }
+        Ok(unseen)
+    }
+}
 
-        let mut missing: Vec<Range<Key>> = Vec::new();
-        for cell in cells {
-            if slices_of(&job.plan.units(cell)).any(|(_, slice)| unseen.contains(&slice.segment)) {
-                let before = missing.pop_if(|last| last.end == cell.keys().start);
-                missing.push(before.unwrap_or(cell.keys()).start..cell.keys().end);
+/// One round's asks, and how many of the first `cells` they are for, which is one at least.
+fn first_asks(job: &Job, cells: &[Cell]) -> (Asks, usize) {
+    let (mut asks, mut copies) = (Asks::new(), 0);
+    for (before, &cell) in cells.iter().enumerate() {
+        if copies >= COPIES_IN_A_ROUND {
+            return (asks, before);
+        }
+        for (side, slice) in slices_of(&job.plan.units(cell)) {
+            for holder in &slice.holders {
+                asks.entry(holder.node).or_default().entry(slice.segment).or_insert_with(|| {
+                    copies += 1;
+                    Some(job.plan.task.columns_of(side, slice))
+                });
             }
         }
-        Ok(missing)
     }
+    (asks, cells.len())
 }

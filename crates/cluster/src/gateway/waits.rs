@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_ledger::{Entry, Tonight, Version};
-use skyweave_protocol::Receipt;
 use tokio::time::Instant;
 
 use super::Gateway;
@@ -16,11 +15,23 @@ const REPORT_EVERY: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct Waits(Mutex<Vec<(Version, Duration)>>);
 
+/// A sender's wait that has not ended yet.
+pub(super) struct Wait {
+    before: Duration,
+    arrived: Instant,
+}
+
+impl Wait {
+    /// That of a batch which arrives now, and had waited `before` that.
+    pub(super) fn begin(before: Duration) -> Self {
+        Self { before, arrived: Instant::now() }
+    }
+}
+
 impl Waits {
-    /// Gives what to call with the receipt of a batch that arrives now, having `waited` before.
-    pub(super) fn time(&self, waited: Duration) -> impl FnOnce(&Receipt) {
-        let arrived = Instant::now();
-        move |receipt| self.note(receipt.version, waited.saturating_add(arrived.elapsed()))
+    /// Notes that the batch of `version` has had its last pair.
+    pub(super) fn end(&self, Wait { before, arrived }: Wait, version: Version) {
+        self.note(version, before.saturating_add(arrived.elapsed()));
     }
 
     fn note(&self, version: Version, wait: Duration) {

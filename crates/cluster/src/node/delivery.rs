@@ -16,6 +16,7 @@ use skyweave_ledger::{Holders, Segment};
 use skyweave_protocol::{
     Brief, Delivered, Delivery, Hedge, Order, Patience, Stage, Stop, Stopwatch, User, Voucher,
 };
+use skyweave_query::{Task, Unit};
 use skyweave_store::{SegmentId, batch_bytes};
 
 use super::StorageNode;
@@ -25,6 +26,24 @@ use crate::shelf::{Fetched, Shelf};
 /// A copy takes a round trip and two syncs, about 10 ms. A gateway takes over from silent nodes.
 pub(super) const fn hedge() -> Hedge {
     Hedge::new(Duration::from_millis(30), Patience::BRIEF.silence)
+}
+
+/// A visit that names so many catalogs that its pairs may take more than this is matched by a gateway.
+const MOST_PAIRS_BYTES: usize = 128 << 20;
+
+/// One of a visit's matches that a node is to find, with an order's units for it.
+type Matching<'a> = (Arc<Task>, &'a [Unit]);
+
+/// What there is to match for `order`, unless it is too much.
+fn matching<'a>(brief: &Brief, order: &'a Order) -> Option<Vec<Matching<'a>>> {
+    let each = brief.tasks().ok()?.into_iter().zip(&order.units);
+    let all =
+        each.filter_map(|(task, units)| Some((Arc::new(task?), &units[..]))).collect::<Vec<_>>();
+    (pairs_bytes(&all) <= MOST_PAIRS_BYTES).then_some(all)
+}
+
+fn pairs_bytes(matching: &[Matching<'_>]) -> usize {
+    matching.iter().map(|(task, units)| task.piece_bytes(units)).sum()
 }
 
 impl StorageNode {
@@ -43,7 +62,9 @@ impl StorageNode {
         let stand_ins = order.stand_ins().filter(|_| !delivery.is_first);
         let here = order.stops.iter().chain(stand_ins).find(|stop| stop.disk == disk);
         let here = here.ok_or_else(|| self.other_disk())?;
-        let _room = self.admit(&delivery).await?;
+        let matching = if delivery.is_first { matching(&brief, &order) } else { None };
+        let pairs_bytes = matching.as_deref().map_or(0, pairs_bytes);
+        let _room = self.admit(&delivery, pairs_bytes).await?;
 
         let lap = |phase| stopwatch.lock().lap(phase);
         let restored = self.restore_keys(&brief, &order, &delivery).inspect(|_| lap("keys"));
@@ -59,7 +80,7 @@ impl StorageNode {
             let rows = restored.await?;
             let (stored, matches) = tokio::join!(
                 store(&rows).inspect(|_| lap("store")),
-                self.match_order(&brief, &order, &rows).inspect(|_| lap("join")),
+                self.match_order(matching, &order, &rows).inspect(|_| lap("join")),
             );
             stored.map(|()| (rows, matches))
         };
@@ -148,19 +169,18 @@ impl StorageNode {
     /// A gateway can then find them as it would any others.
     async fn match_order(
         &self,
-        brief: &Brief,
+        matching: Option<Vec<Matching<'_>>>,
         order: &Order,
         rows: &[RecordBatch],
     ) -> Option<Vec<RecordBatch>> {
         let carried: HashMap<SegmentId, _> =
             order.segments.iter().map(|segment| segment.id).zip(rows.to_vec()).collect();
         let mut matches = Vec::new();
-        for (task, units) in brief.tasks().ok()?.into_iter().zip(&order.units) {
-            let Some(task) = task.map(Arc::new) else { continue };
+        for (task, units) in matching? {
             metrics::counter!("skyweave_units_total").increment(units.len() as u64);
             self.traffic.count(&task, units, &User::default());
             let shelf = Shelf::new(Some(self.store.clone()), carried.clone(), Fetched::new());
-            let piece = shelf.answer(self.workers.lane(true), task.clone(), units.clone()).await;
+            let piece = shelf.answer(self.workers.lane(true), task.clone(), units.to_vec()).await;
             let piece = piece.ok().filter(|piece| piece.rest.is_empty())?;
             matches.push(concat_batches(task.schema(), &piece.batches).ok()?);
         }

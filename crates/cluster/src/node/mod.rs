@@ -4,6 +4,7 @@ mod chores;
 mod delivery;
 mod fetch;
 mod greeting;
+mod queue;
 mod stocktaking;
 mod strangers;
 mod traffic;
@@ -23,17 +24,19 @@ use skyweave_protocol::{
     Connect, Delivered, Delivery, Destination, Errand, Greeting, Hedge, Hello, Made, Node, Ping,
     Priority, Seal, SegmentList, Stage, Stock, Sweep, Wanted, Work,
 };
-use skyweave_query::{PIECE_BYTES, Piece, units_in_a_turn};
+use skyweave_query::{Piece, naming_bytes, units_in_a_turn};
 use skyweave_sky::Cell;
 use skyweave_store::{DiskId, Epoch, Scratch, SegmentId, StagingId, Store, batch_bytes, fresh_id};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 use self::fetch::Fetcher;
 use self::greeting::Greetings;
+use self::queue::Queue;
 use self::stocktaking::Stocktaking;
 use self::strangers::Guards;
 use self::traffic::Traffic;
 use self::yielding::{Sweeping, Visits, Yielding};
+use crate::account::Holding;
 use crate::lane::Lane;
 use crate::shelf::{Fetched, Shelf};
 use crate::turns::Asker;
@@ -50,9 +53,6 @@ const LEAST_WAITING_KIB: usize = 8 << 10;
 /// Some are fetched while others wait for their sync, which they then share.
 const COPIES_OF_PIECES_AT_ONCE: usize = 4;
 
-/// Past this many requests for a core, those of whoever has most are refused.
-const MOST_WAITING_WORK: usize = 4096;
-
 /// A node over one disk.
 pub struct StorageNode {
     name: String,
@@ -65,6 +65,7 @@ pub struct StorageNode {
     free_kib: [Arc<Semaphore>; 2],
     seal: Option<Seal>,
     guards: Guards,
+    queue: Queue,
     /// The latest fence that a gateway has told it of.
     fence: AtomicU64,
     passing_on: Hedge,
@@ -104,6 +105,7 @@ impl StorageNode {
             free_kib: [(); 2].map(|()| Arc::new(Semaphore::new(MOST_WAITING_KIB))),
             seal,
             guards: Guards::new(),
+            queue: Queue::new(),
             fence: AtomicU64::default(),
             passing_on: delivery::hedge(),
             traffic: Traffic::default(),
@@ -168,7 +170,8 @@ impl StorageNode {
     /// Answers a few cells in each turn, so that a large request keeps nobody waiting for long.
     async fn answer_from(&self, work: &Work, fetched: Fetched) -> Result<Piece> {
         let (mut whole, mut bytes, mut units) = (Piece::default(), 0, &work.units[..]);
-        while !units.is_empty() && whole.rest.is_empty() && bytes < PIECE_BYTES {
+        let piece_bytes = work.task.piece_bytes(units);
+        while !units.is_empty() && whole.rest.is_empty() && bytes < piece_bytes {
             let (turn, later) = units.split_at(units_in_a_turn(units));
             let shelf = Shelf::new(Some(self.store.clone()), work.carried.clone(), fetched.clone());
             let piece = shelf.answer(self.lane_for(work), work.task.clone(), turn.to_vec()).await?;
@@ -187,10 +190,13 @@ impl StorageNode {
     }
 
     /// Gateways limit the receipts that they ask for. An embedded store's queries have nowhere else to go.
-    fn check_room(&self, work: &Work) -> Result<()> {
-        if Priority::current() == Priority::High || self.lane_for(work).has_room(MOST_WAITING_WORK)
-        {
-            return Ok(());
+    fn join_queue(&self, work: &Work) -> Result<Option<Holding>> {
+        if Priority::current() == Priority::High {
+            return Ok(None);
+        }
+        let carried_bytes: usize = work.carried.values().map(batch_bytes).sum();
+        if let Some(room) = self.queue.join(&work.user, naming_bytes(&work.units) + carried_bytes) {
+            return Ok(Some(room));
         }
         metrics::counter!("skyweave_overloads_total").increment(1);
         let (name, user) = (&self.name, &work.user);
@@ -248,7 +254,7 @@ impl Node for StorageNode {
     }
 
     async fn answer(&self, work: Work) -> Result<Piece> {
-        self.check_room(&work)?;
+        let _room = self.join_queue(&work)?;
         let began = work.destination.and_then(|_| self.workers.clock());
         metrics::counter!("skyweave_units_total").increment(work.units.len() as u64);
         if work.task.is_receipt() {

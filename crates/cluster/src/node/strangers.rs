@@ -40,12 +40,17 @@ impl Guards {
 }
 
 impl StorageNode {
-    /// Room for a sender's delivery. A copy needs none, or full nodes would wait for each other.
-    pub(super) async fn admit(&self, delivery: &Delivery) -> Result<Option<OwnedSemaphorePermit>> {
+    /// Room for a sender's delivery and for its pairs. A copy needs none, or full nodes would wait for each other.
+    pub(super) async fn admit(
+        &self,
+        delivery: &Delivery,
+        pairs_bytes: usize,
+    ) -> Result<Option<OwnedSemaphorePermit>> {
         if !delivery.is_first {
             return Ok(None);
         }
-        let bytes = COPIES_IN_MEMORY * delivery.rows.iter().map(batch_bytes).sum::<usize>();
+        let rows_bytes: usize = delivery.rows.iter().map(batch_bytes).sum();
+        let bytes = COPIES_IN_MEMORY * rows_bytes + pairs_bytes;
         let kib = (bytes >> 10).clamp(LEAST_DELIVERED_KIB, MOST_DELIVERED_KIB) as u32;
         take_turn(&self.guards.free_kib, kib, WAIT_FOR_ROOM).await.map(Some).ok_or_else(|| {
             Error::overloaded(format!("node {} has too many visits; try again", self.name))

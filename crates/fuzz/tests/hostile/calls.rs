@@ -52,7 +52,9 @@ fn list(length: usize, values: ArrayRef) -> ArrayRef {
 }
 
 fn send(table: Rows) -> Result<u64> {
-    visit(async |site| Ok(site.gateway.clone().ingest(ingest("new", "a"), table).await?.rows))
+    visit(async |site| {
+        Ok(site.gateway.clone().ingest(ingest("new", "a"), table).await?.receipt.rows)
+    })
 }
 
 #[track_caller]

@@ -110,7 +110,15 @@ fn a_visit_commits_once_and_only_with_a_voucher_for_each_of_its_own_orders() {
         }
         assert_eq!(batches_of_night(racks).await, 1);
         let version = async || {
-            racks.gateway.clone().hand_over(genuine.clone()).await.unwrap().receipt.version
+            racks
+                .gateway
+                .clone()
+                .hand_over(genuine.clone())
+                .await
+                .unwrap()
+                .acknowledgement
+                .receipt
+                .version
         };
         assert_eq!(version().await, version().await);
         assert_eq!(batches_of_night(racks).await, 2);
@@ -125,7 +133,7 @@ fn a_handover_is_refused_as_of_a_version_before_its_catalog_was_dropped_or_its_m
         let mut cargo = cargo(racks, "a");
         let anew = async |catalog, as_of| {
             let ingest = Ingest { as_of, ..ingest(catalog, "anew") };
-            admin.clone().ingest(ingest, rows(stars(40))).await.unwrap().version
+            admin.clone().ingest(ingest, rows(stars(40))).await.unwrap().receipt.version
         };
         cargo.outline.visit.created = anew("night", as_of).await;
         cargo.outline.visit.matches[0].0 = "comets".into();
@@ -136,7 +144,10 @@ fn a_handover_is_refused_as_of_a_version_before_its_catalog_was_dropped_or_its_m
             |as_of| racks.gateway.clone().hand_over(Handover { as_of, ..genuine.clone() });
         assert_refused(hand_over(Version(2)).await, "was dropped");
         assert_refused(hand_over(as_of).await, "is newer");
-        assert_eq!(hand_over(latest).await.unwrap().receipt.version, Version(latest.0 + 1));
+        assert_eq!(
+            hand_over(latest).await.unwrap().acknowledgement.receipt.version,
+            Version(latest.0 + 1)
+        );
     });
 }
 

@@ -1,5 +1,6 @@
 //! Answering units. The same units and segments give the same piece on any node.
 
+mod gathered;
 mod nearest;
 mod pairs;
 mod partners;
@@ -7,6 +8,7 @@ mod rank;
 mod run;
 mod searched;
 
+use std::cell::OnceCell;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch, RecordBatchOptions};
@@ -15,9 +17,11 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::Angle;
 use skyweave_store::{batch_bytes, detach};
 
+use crate::portion::share_of_cell;
 use crate::task::Output;
 use crate::{Find, Keep, Piece, Segments, Side, Slice, Task, Unit};
-use run::Run;
+use gathered::{Gathered, groups};
+use run::{Run, once};
 use searched::Searched;
 
 /// A piece is cut off near this size, and the rest of its unit is answered separately.
@@ -26,35 +30,67 @@ pub const PIECE_BYTES: usize = 16 << 20;
 /// That is judged by the mean row. However long the longest, no more than this is built at once.
 const MOST_BUILT_BYTES: usize = 3 * PIECE_BYTES;
 
-/// It is also cut off near this many steps of filters, a second or so, to give others their turn.
+/// It is also cut off near this many steps of filters and joins, a second or so, to give others their turn.
 const PIECE_STEPS: usize = 1 << 30;
+
+/// Joining one slice with another takes this many, however few their rows.
+const STEPS_PER_JOIN: usize = 1000;
 
 /// The join itself holds this much for each pair.
 const BYTES_PER_PAIR: usize = 16;
 
+/// A receipt's piece has room for this many times the pairs that are expected, but is never tiny.
+const SLACK_OF_A_RECEIPT: f64 = 4.0;
+const LEAST_PIECE_BYTES: usize = 256 << 10;
+
+/// A pair of a receipt takes this much, if its ids are numbers: the join's, two ids and a separation.
+const BYTES_PER_PAIR_OF_A_RECEIPT: f64 = (BYTES_PER_PAIR + 24) as f64;
+
 impl Task {
+    /// The size near which the piece for `units` is cut off.
+    ///
+    /// Hundreds of visits ask for pieces at once, and memory is set aside for each beforehand. So a
+    /// receipt's piece is only as large as its left rows are likely to need.
+    pub fn piece_bytes(&self, units: &[Unit]) -> usize {
+        let Some(join) = self.binding().query.join.as_ref().filter(|_| self.is_receipt()) else {
+            return PIECE_BYTES;
+        };
+        let expected_pairs = |alike: &[Unit]| {
+            let left: usize = alike.iter().map(|unit| unit.left.rows.len()).sum();
+            let right: usize = alike[0].right.iter().map(|slice| slice.rows.len()).sum();
+            left as f64 * (1.0 + right as f64 * share_of_cell(join.radius, alike[0].cell()))
+        };
+        let pairs: f64 = units.chunk_by(Unit::searches_like).map(expected_pairs).sum();
+        let bytes = SLACK_OF_A_RECEIPT * BYTES_PER_PAIR_OF_A_RECEIPT * pairs;
+        (bytes as usize).clamp(LEAST_PIECE_BYTES, PIECE_BYTES)
+    }
+
     /// Answers as much of `units` as fits in one piece, which shares no memory with the segments.
     pub fn answer(&self, units: &[Unit], segments: &dyn Segments) -> Result<Piece> {
         let mut whole = Piece::default();
-        let (mut bytes, mut steps) = (0, 0);
+        let (mut bytes, mut steps, piece_bytes) = (0, 0, self.piece_bytes(units));
         for alike in units.chunk_by(Unit::searches_like) {
+            let groups: Vec<_> = groups(alike).map(|group| (group, OnceCell::new())).collect();
             let right = Searched::new(self, Side::Right, &alike[0].right, segments);
             let rivals = Searched::new(self, Side::Left, &alike[0].rivals, segments);
-            for unit in alike {
-                if bytes >= PIECE_BYTES || steps >= PIECE_STEPS || !whole.rest.is_empty() {
-                    whole.rest.push(unit.clone());
+            for (group, gathered) in &groups {
+                if bytes >= piece_bytes || steps >= PIECE_STEPS || !whole.rest.is_empty() {
+                    whole.rest.extend_from_slice(group);
                     continue;
                 }
                 segments.check_wanted()?;
-                let left = Run::unfiltered(self, Side::Left, &unit.left, segments)?;
-                let filter_steps = left.filter_steps()?;
-                if filter_steps > PIECE_STEPS && left.rows.len() > 1 {
-                    let halves = halves(&unit.left, left.rows);
-                    whole.rest.extend(halves.map(|left| Unit { left, ..unit.clone() }));
-                    continue;
-                }
-                steps += filter_steps;
-                let piece = self.answer_one(unit, left, [&right, &rivals], segments)?;
+                let mut answer = |unit, segments| {
+                    self.answer_one(unit, [&right, &rivals], segments, piece_bytes, &mut steps)
+                };
+                let piece = if let [unit] = group {
+                    answer(unit, segments)?
+                } else {
+                    let gathered = once(gathered, || Gathered::of(self, group, segments))?;
+                    let piece = gathered.as_ref().map(|all| answer(&all.unit, all)).transpose()?;
+                    // No other node knows the gathered rows, so none of them can be left over.
+                    let handed_back = || Piece { rest: group.to_vec(), ..Piece::default() };
+                    piece.filter(|piece| piece.rest.is_empty()).unwrap_or_else(handed_back)
+                };
                 bytes += piece.batches.iter().map(batch_bytes).sum::<usize>();
                 whole.rows += piece.rows;
                 whole.batches.extend(piece.batches);
@@ -78,10 +114,18 @@ impl Task {
     fn answer_one<'a>(
         &'a self,
         unit: &'a Unit,
-        mut left: Run<'a>,
         [right, rivals]: [&'a Searched<'a>; 2],
         segments: &'a dyn Segments,
+        piece_bytes: usize,
+        steps: &mut usize,
     ) -> Result<Piece> {
+        let mut left = Run::unfiltered(self, Side::Left, &unit.left, segments)?;
+        let filter_steps = left.filter_steps()?;
+        if filter_steps > PIECE_STEPS && left.rows.len() > 1 {
+            let rest = halves(&unit.left, left.rows).map(|left| Unit { left, ..unit.clone() });
+            return Ok(Piece { rest: rest.collect(), ..Piece::default() });
+        }
+        *steps += filter_steps + STEPS_PER_JOIN * unit.right.len();
         left.selected = left.passing(Side::Left)?;
         if let Some(region) = &self.binding().query.region {
             left = left.within(region);
@@ -94,7 +138,7 @@ impl Task {
             Job { task: self, unit, segments, left, right, rivals, radius: join.radius.angle() };
         match join.find {
             Find::All if unit.is_for_unmatched => job.nearest(1, Keep::Unmatched),
-            Find::All => job.pairs(),
+            Find::All => job.pairs(piece_bytes),
             Find::Nearest(_) if join.keep == Keep::Unmatched => job.nearest(1, join.keep),
             Find::Nearest(k) => job.nearest(k.get().into(), join.keep),
             Find::Mutual => job.nearest(1, join.keep),

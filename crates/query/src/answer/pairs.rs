@@ -13,7 +13,7 @@ use crate::{Piece, Side, Slice, Unit};
 
 impl Job<'_> {
     /// Joins the left rows with one right slice after another, until the piece is full.
-    pub(super) fn pairs(&self) -> Result<Piece> {
+    pub(super) fn pairs(&self, piece_bytes: usize) -> Result<Piece> {
         let left = &self.left;
         let (left_rows, left_bytes) = (left.selected_rows(), left.output_bytes_per_row()?);
         let left_widest = left.widest_output_bytes()?;
@@ -24,7 +24,7 @@ impl Job<'_> {
             is_for_unmatched: false,
         };
         let mut piece = Piece::default();
-        let mut room_bytes = PIECE_BYTES;
+        let mut room_bytes = piece_bytes;
         let mut slices = self.right.slices.iter().enumerate();
         while room_bytes > 0
             && let Some((number, slice)) = slices.next()

@@ -185,7 +185,7 @@ impl<'a> Run<'a> {
     }
 
     /// Each row's version, if the segment has several.
-    fn versions(&self) -> Result<Option<ScalarBuffer<u64>>> {
+    pub(super) fn versions(&self) -> Result<Option<ScalarBuffer<u64>>> {
         let column = self.slice.versions.is_mixed().then(|| self.task.layout(self.side).version());
         column.map(|column| values::<UInt64Type>(&self.column(column)?)).transpose()
     }

@@ -47,7 +47,8 @@ pub(crate) fn on_receipt(
     let own: BTreeSet<_> = parcel.rows.iter().map(|row| &row.id).collect();
     for (catalog, radius) in asked {
         let matches = receipt.matches.iter().filter(|matches| matches.catalog == *catalog);
-        let claims = matches.flat_map(|matches| claims(&matches.batches));
+        let claims =
+            matches.flat_map(|matches| claims(matches.batches.as_deref().unwrap_or_default()));
         let (inner, outer): (Vec<Claim>, _) =
             claims.partition(|claim| claim.right_id.as_ref().is_some_and(|id| own.contains(id)));
         let mut others: Vec<Source> = world.history.lock().rows(catalog, receipt.version);

@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_client::{Courier, Session};
 use skyweave_cluster::{Gateway, Workers};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{
-    Brief, CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics, Outline, Peer, Ping,
-    Prepared, Receipt, Remainder, Reply, Route, Rows, Run, Running, Service, Shipment, User, Want,
+    Acknowledgement, Brief, CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics,
+    Outline, Peer, Ping, Prepared, Receipt, Remainder, Reply, Route, Rows, Run, Running, Service,
+    Shipment, User, Want,
 };
 use skyweave_query::Question;
 use skyweave_store::SegmentId;
@@ -105,12 +106,23 @@ impl Link {
     }
 }
 
+/// Finds a receipt's pairs on its gateway, so that they cross the link together with it.
+async fn drain(Acknowledgement { receipt, rest }: Acknowledgement) -> Result<Acknowledgement> {
+    let rest: Vec<_> = rest.try_collect().await?;
+    Ok(Acknowledgement { receipt, rest: stream::iter(rest).map(Ok).boxed() })
+}
+
 /// The planted bug: a gateway that stores a batch behind the back of its receipt.
-async fn acknowledge_early(gateway: Arc<Gateway>, ingest: Ingest, rows: Rows) -> Result<Receipt> {
+async fn acknowledge_early(
+    gateway: Arc<Gateway>,
+    ingest: Ingest,
+    rows: Rows,
+) -> Result<Acknowledgement> {
     let (key, version) = (ingest.key.clone(), Version(gateway.clone().version().await?.0 + 1));
     tokio::spawn(gateway.ingest(ingest, rows));
     let (rows, parts_awaited, matches, has_expired, timings) = Default::default();
-    Ok(Receipt { key, version, rows, parts_awaited, matches, has_expired, timings })
+    let receipt = Receipt { key, version, rows, parts_awaited, matches, has_expired, timings };
+    Ok(Acknowledgement::alone(receipt))
 }
 
 /// The planted bug: a brief which says that it was planned just now.
@@ -129,13 +141,14 @@ impl Ping for Link {
 
 #[async_trait]
 impl Service for Link {
-    async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Receipt> {
+    async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Acknowledgement> {
         routes::on_relay(&self.world, &ingest);
         let rows = self.upload(rows).await?;
         if self.world.bug == Some(Bug::AcknowledgesEarly) && self.world.dice.one_in(10) {
             return self.call(|gateway| acknowledge_early(gateway, ingest, rows)).await;
         }
-        self.call_or(Error::OutcomeUnknown, |gateway| gateway.ingest(ingest, rows)).await
+        let serve = async |gateway: Arc<Gateway>| drain(gateway.ingest(ingest, rows).await?).await;
+        self.call_or(Error::OutcomeUnknown, serve).await
     }
 
     async fn chart(self: Arc<Self>, catalog: String) -> Result<Option<Chart>> {
@@ -160,7 +173,8 @@ impl Service for Link {
             let handover = if is_planted { postdate(&world, handover)? } else { handover };
             let remainder = gateway.hand_over(handover.clone()).await;
             routes::on_handover(&world, &handover, &remainder);
-            remainder
+            let Remainder { acknowledgement, standing } = remainder?;
+            Ok(Remainder { acknowledgement: drain(acknowledgement).await?, standing })
         };
         self.call_or(Error::OutcomeUnknown, serve).await
     }

@@ -7,8 +7,9 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{
-    CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics, Outline, Ping, Prepared,
-    Receipt, Remainder, Reply, Route, Rows, Run, Running, Service, Shipment, User,
+    Acknowledgement, CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics, Outline,
+    Ping, Prepared, Receipt, Remainder, Reply, Route, Rows, Run, Running, Sequel, Service,
+    Shipment, User,
 };
 use skyweave_query::Question;
 use skyweave_store::SegmentId;
@@ -60,23 +61,14 @@ impl RemoteGateway {
     }
 }
 
-/// A receipt, and then the batches of its matches, each with the number of its catalog.
-async fn receive_receipt(mut inbox: Inbox) -> Result<Option<Receipt>> {
-    let Some(mut receipt) = inbox.note::<Option<Receipt>>().await? else { return Ok(None) };
-    let mut series = receive_series::<usize>(Arc::new(Mutex::new(inbox)));
-    while let Some((number, batches)) = series.try_next().await? {
-        receipt
-            .matches
-            .get_mut(number)
-            .ok_or_else(|| Error::internal("matches of no catalog"))?
-            .batches
-            .extend(batches);
-    }
-    Ok(Some(receipt))
-}
-
-async fn receive_due_receipt(inbox: Inbox) -> Result<Receipt> {
-    receive_receipt(inbox).await?.ok_or_else(|| Error::internal("an ingest has no receipt"))
+/// A receipt, and then the series that completes it.
+async fn receive_acknowledgement(mut inbox: Inbox) -> Result<Acknowledgement> {
+    let receipt = inbox.note().await?;
+    let rest = receive_series(Arc::new(Mutex::new(inbox))).map_ok(|received| match received {
+        (Sequel::Pairs(number, _), batches) => Sequel::Pairs(number, batches),
+        (other, _) => other,
+    });
+    Ok(Acknowledgement { receipt, rest: rest.boxed() })
 }
 
 #[async_trait]
@@ -91,9 +83,9 @@ impl Ping for RemoteGateway {
 
 #[async_trait]
 impl Service for RemoteGateway {
-    async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Receipt> {
+    async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Acknowledgement> {
         let inbox = self.ask(Request::Ingest(ingest, rows.heading.clone()), vec![rows]).await?;
-        receive_due_receipt(inbox).await
+        receive_acknowledgement(inbox).await
     }
 
     async fn chart(self: Arc<Self>, catalog: String) -> Result<Option<Chart>> {
@@ -107,11 +99,11 @@ impl Service for RemoteGateway {
     async fn hand_over(self: Arc<Self>, handover: Handover) -> Result<Remainder> {
         let mut inbox = self.ask(Request::HandOver(handover), Vec::new()).await?;
         let standing = inbox.note().await?;
-        Ok(Remainder { standing, receipt: receive_due_receipt(inbox).await? })
+        Ok(Remainder { standing, acknowledgement: receive_acknowledgement(inbox).await? })
     }
 
     async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>> {
-        receive_receipt(self.ask(Request::Receipt { catalog, key }, Vec::new()).await?).await
+        self.ask(Request::Receipt { catalog, key }, Vec::new()).await?.note().await
     }
 
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {

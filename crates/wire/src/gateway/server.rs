@@ -7,7 +7,9 @@ use async_trait::async_trait;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Change;
-use skyweave_protocol::{Heading, Priority, Receipt, Remainder, Rows, Run, Service, User};
+use skyweave_protocol::{
+    Acknowledgement, Heading, Priority, Receipt, Remainder, Rows, Run, Sequel, Service, User,
+};
 use skyweave_security::{Right, Tokens, check_exposure};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
@@ -124,22 +126,28 @@ impl Port {
             Rows { heading, batches: batches.try_flatten().boxed() }
         };
         // A key that is sent again gets the matches that its first sender asked for.
-        let readable = |mut receipt: Receipt| {
-            receipt.matches.retain(|_| self.tokens.check(Some(token), Right::Read).is_ok());
-            Some(receipt)
+        let readable = |sent: Acknowledgement| {
+            if sent.receipt.matches.is_empty()
+                || self.tokens.check(Some(token), Right::Read).is_ok()
+            {
+                return sent;
+            }
+            Acknowledgement::alone(Receipt { matches: Vec::new(), ..sent.receipt })
         };
         Ok(match request {
             Request::Ping => single(&(), &[]),
             Request::Ingest(ingest, heading) => {
-                send_receipt(readable(gateway.ingest(ingest, rows(heading)).await?))
+                send_acknowledgement(readable(gateway.ingest(ingest, rows(heading)).await?))
             }
             Request::Chart(catalog) => single(&gateway.chart(catalog).await?, &[]),
             Request::Route(outline) => single(&gateway.route(outline).await?, &[]),
             Request::HandOver(handover) => {
-                let Remainder { receipt, standing } = gateway.hand_over(handover).await?;
-                single(&standing, &[]).chain(send_receipt(readable(receipt))).boxed()
+                let Remainder { acknowledgement, standing } = gateway.hand_over(handover).await?;
+                single(&standing, &[])
+                    .chain(send_acknowledgement(readable(acknowledgement)))
+                    .boxed()
             }
-            Request::Receipt { catalog, key } => send_receipt(gateway.receipt(catalog, key).await?),
+            Request::Receipt { catalog, key } => single(&gateway.receipt(catalog, key).await?, &[]),
             Request::Catalogs => single(&gateway.catalogs().await?, &[]),
             Request::Version => single(&gateway.version().await?, &[]),
             Request::Rehearse(change) => single(&gateway.rehearse(change).await?, &[]),
@@ -171,11 +179,10 @@ impl Port {
     }
 }
 
-fn send_receipt(receipt: Option<Receipt>) -> Outbox {
-    let head = single(&receipt, &[]);
-    let matches = receipt.into_iter().flat_map(|receipt| receipt.matches).enumerate();
-    let batches = matches.flat_map(|(number, matches)| {
-        matches.batches.into_iter().map(move |batch| Ok((number, vec![batch])))
+fn send_acknowledgement(Acknowledgement { receipt, rest }: Acknowledgement) -> Outbox {
+    let rest = rest.map_ok(|sequel| match sequel {
+        Sequel::Pairs(number, batches) => (Sequel::Pairs(number, Vec::new()), batches),
+        other => (other, Vec::new()),
     });
-    head.chain(send_series(stream::iter(batches))).boxed()
+    single(&receipt, &[]).chain(send_series(rest)).boxed()
 }

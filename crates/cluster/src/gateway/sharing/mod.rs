@@ -1,6 +1,5 @@
 //! Sharing a gateway among its users: admitting queries, bounding what they hold, and ending them.
 
-mod account;
 mod pool;
 mod reading;
 mod rota;
@@ -18,15 +17,22 @@ use skyweave_protocol::{Run, Running, User};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use self::account::{Account, Holding};
 use self::rota::Rota;
 use self::streams::Debtor;
 pub(super) use self::ticket::Ticket;
 pub(super) use self::window::{Room, Window};
 use super::WAIT_FOR_A_TURN;
+use crate::account::{Account, Holding};
 
 /// More of a user's queries than this would only wait to be refused, with their uploads in memory.
 const MOST_WAITING: usize = 32;
+
+/// The stock of memory for the pairs of receipts, which is apart from what queries share. Receipts
+/// count as one user of it: they can have half, and beyond that one piece for each of their matches.
+const RECEIPT_MEMORY_BYTES: usize = 512 << 20;
+
+/// The stock of memory for plans. A plan of the whole sky on a large cluster takes a few megabytes.
+const PLAN_MEMORY_BYTES: usize = 512 << 20;
 
 /// What a gateway has for queries. One user gets at most half of each, and one query a third.
 #[derive(Clone, Copy, Debug)]
@@ -83,16 +89,19 @@ impl Limits {
 }
 
 /// The accounts of a gateway, a user or a query.
+#[derive(Clone)]
 struct Accounts {
     answer_memory: Arc<Account>,
     working_memory: Arc<Account>,
     upload_disk: Arc<Account>,
+    plan_memory: Arc<Account>,
 }
 
 impl Accounts {
     fn of_stocks(sizes: [usize; 3]) -> Self {
         let [answer_memory, working_memory, upload_disk] = sizes.map(Account::of_stock);
-        Self { answer_memory, working_memory, upload_disk }
+        let plan_memory = Account::of_stock(PLAN_MEMORY_BYTES);
+        Self { answer_memory, working_memory, upload_disk, plan_memory }
     }
 
     fn open(&self) -> Self {
@@ -100,6 +109,7 @@ impl Accounts {
             answer_memory: self.answer_memory.open(),
             working_memory: self.working_memory.open(),
             upload_disk: self.upload_disk.open(),
+            plan_memory: self.plan_memory.open(),
         }
     }
 }
@@ -133,6 +143,7 @@ pub(super) struct Desk {
     accounts: Accounts,
     shares: Mutex<BTreeMap<User, Arc<Share>>>,
     tickets: Mutex<Vec<Weak<Ticket>>>,
+    receipts: (Accounts, Arc<Debtor>),
 }
 
 impl Desk {
@@ -141,7 +152,15 @@ impl Desk {
         let accounts =
             Accounts::of_stocks([answer_memory_bytes, working_memory_bytes, upload_disk_bytes]);
         let (shares, tickets) = Default::default();
-        Self { limits, places: Account::of_stock(limits.queries), accounts, shares, tickets }
+        let receipts = (Accounts::of_stocks([RECEIPT_MEMORY_BYTES, 0, 0]).open(), Arc::default());
+        let places = Account::of_stock(limits.queries);
+        Self { limits, places, accounts, shares, tickets, receipts }
+    }
+
+    /// A ticket for the pairs of a receipt, which wait for nothing that queries hold.
+    pub(super) fn issue_for_receipt(&self) -> Arc<Ticket> {
+        let (accounts, debtor) = self.receipts.clone();
+        Arc::new(Ticket::blank(accounts, debtor, self.limits))
     }
 
     /// A ticket for `run`, by which it can be listed and cancelled from now on.

@@ -27,29 +27,38 @@ impl Ticket {
         Rows { heading, batches: self.rota.pace(batches.boxed()) }
     }
 
-    /// The same rows, until the run must end. Then `replies` and `place` are dropped, whether or
-    /// not anybody is reading, and the next reply is the reason.
+    /// The same rows in small replies, each in its user's turn, until the run must end.
     pub(crate) fn deliver(self: Arc<Self>, replies: Replies, place: Place) -> Replies {
         let (ticket, most_bytes) = (self.clone(), self.limits.reply_bytes);
         let parts = replies.map_ok(move |reply| stream::iter(divide(reply, most_bytes)).map(Ok));
-        let replies = self.rota.pace(parts.try_flatten().boxed()).inspect_ok(move |reply| {
+        let replies = self.rota.pace(parts.try_flatten().boxed());
+        self.watch(replies.inspect_ok(move |reply| ticket.note_reply(reply)).boxed(), place)
+    }
+
+    /// The same items, until the run must end. Then `items` and `place` are dropped, whether or
+    /// not anybody is reading, and the next item is the reason.
+    pub(crate) fn watch<Item: Send + 'static>(
+        self: Arc<Self>,
+        items: BoxStream<'static, Result<Item>>,
+        place: impl Send + 'static,
+    ) -> BoxStream<'static, Result<Item>> {
+        let items = items.inspect(move |_| {
             let _held = &place;
-            ticket.note_reply(reply);
         });
-        let shared = Arc::new(Mutex::new((replies.boxed(), Waker::noop().clone())));
+        let shared = Arc::new(Mutex::new((items.boxed(), Waker::noop().clone())));
         let (ticket, watched) = (self.clone(), shared.clone());
         let watchdog = AbortOnDropHandle::new(tokio::spawn(async move {
             let reason = ticket.end().await;
             tracing::info!(user = %ticket.user, query = ticket.id, %reason, "ended");
-            let (replies, reader) = &mut *watched.lock();
-            *replies = stream::once(ready(Err(reason))).boxed();
+            let (items, reader) = &mut *watched.lock();
+            *items = stream::once(ready(Err(reason))).boxed();
             reader.wake_by_ref();
         }));
         self.note_idle(true);
         let next = stream::poll_fn(move |context| {
-            let (_held, (replies, reader)) = (&watchdog, &mut *shared.lock());
+            let (_held, (items, reader)) = (&watchdog, &mut *shared.lock());
             reader.clone_from(context.waker());
-            let polled = replies.poll_next_unpin(context);
+            let polled = items.poll_next_unpin(context);
             self.note_idle(matches!(polled, Poll::Ready(_)));
             polled
         });

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-use super::account::{Account, Holding};
+use crate::account::{Account, Holding};
 
 /// The last of a user's runs to go beyond their credit. No other may until it holds nothing.
 pub(super) type Debtor = Mutex<Weak<Streams>>;

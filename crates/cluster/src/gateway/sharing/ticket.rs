@@ -16,6 +16,7 @@ use super::pool::Pool;
 use super::rota::Rota;
 use super::streams::{Debtor, Streams};
 use super::{Accounts, Limits, Window};
+use crate::account::Holding;
 use crate::turns::Asker;
 
 /// A run's claim on the gateway. Whatever works for the run holds it.
@@ -68,16 +69,8 @@ impl Ticket {
         })
     }
 
-    /// For a receipt's matches, which wait for nothing that queries hold, and are never ended.
-    pub(crate) fn unlimited() -> Arc<Self> {
-        Arc::new(Self::blank(
-            Accounts::of_stocks([Limits::PLENTY; 3]),
-            Arc::default(),
-            Limits::EMBEDDED,
-        ))
-    }
-
-    fn blank(accounts: Accounts, debtor: Arc<Debtor>, limits: Limits) -> Self {
+    /// A ticket that is nobody's, and has no deadline.
+    pub(super) fn blank(accounts: Accounts, debtor: Arc<Debtor>, limits: Limits) -> Self {
         let (user, id, rota, question, state, cancelled) = Default::default();
         let (issued, time_allowed) = (Instant::now(), Duration::MAX);
         let streams = Streams::new(accounts.answer_memory.clone(), debtor);
@@ -108,6 +101,15 @@ impl Ticket {
     /// A window for one stream of pieces, each of which may be as large as `piece_bytes`.
     pub(crate) fn window(&self, piece_bytes: usize) -> Window {
         Window::new(&self.streams, piece_bytes)
+    }
+
+    /// Memory for a plan, out of the user's share.
+    pub(crate) fn hold_plan(&self, bytes: usize) -> Result<Holding> {
+        self.accounts.plan_memory.try_take(bytes).ok_or_else(|| {
+            Error::overloaded(
+                "your plans fill your share of the gateway; try again, or ask about less at once",
+            )
+        })
     }
 
     /// Memory for the operators of SQL, out of the user's share. They get an error past it.

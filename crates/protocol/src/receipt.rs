@@ -1,0 +1,111 @@
+//! Receipts, and how their pairs reach a client.
+//!
+//! A gateway acknowledges a batch as soon as it is committed, and then streams the pairs, so it
+//! never holds more than a few pieces of them. The client gathers as many as it has room for.
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{Version, schema_bytes};
+use skyweave_query::{Query, Source};
+use skyweave_sky::Radius;
+use skyweave_store::batch_bytes;
+
+use crate::Timings;
+
+/// A client gathers no more pairs than this for one receipt, which is about eleven million.
+const MOST_GATHERED_BYTES: usize = 256 << 20;
+
+/// Proof that a batch is stored, with its matches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The batch's key.
+    pub key: String,
+    /// The first version that has the batch or, while parts are awaited, that has this part.
+    pub version: Version,
+    /// How many rows the batch has or, while parts are awaited, this part.
+    pub rows: u64,
+    /// How many parts of a bulk load are still to come. The batch is visible if this is 0.
+    pub parts_awaited: u32,
+    /// Its pairs with everything that was committed before it, by catalog, until it expires.
+    pub matches: Vec<Matches>,
+    /// Whether its version has expired, so that it has no matches any more.
+    pub has_expired: bool,
+    /// Where the time went, on the gateway and on the direct route.
+    pub timings: Timings,
+}
+
+/// A batch's pairs with one catalog.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Matches {
+    /// The catalog on the right.
+    pub catalog: String,
+    /// The greatest separation of a pair.
+    pub radius: Radius,
+    /// `left_id`, `right_id` and `sep_arcsec`.
+    #[serde(with = "schema_bytes")]
+    pub schema: SchemaRef,
+    /// All the pairs. None if they were too many to gather or did not all arrive, and must be read
+    /// with [`Receipt::query`].
+    #[serde(skip)]
+    pub batches: Option<Vec<RecordBatch>>,
+}
+
+impl Receipt {
+    /// The query whose answer is one of this receipt's `matches`. The batch is in `catalog`.
+    pub fn query(&self, catalog: &str, matches: &Matches) -> Query {
+        let [left, right] = [catalog, &matches.catalog].map(|name| Source::Catalog(name.into()));
+        let (batch, at) = (Some(self.key.clone()), Some(self.version));
+        Query { batch, at, ..Query::all_pairs(left, right, matches.radius) }
+    }
+}
+
+/// A gateway's word that a batch is stored. Its pairs are found as they are read.
+pub struct Acknowledgement {
+    /// The receipt, which has no pairs and no timings yet.
+    pub receipt: Receipt,
+    /// The rest of it. The pairs are complete if, and only if, this ends without an error.
+    pub rest: BoxStream<'static, Result<Sequel>>,
+}
+
+/// A part of a receipt that follows its acknowledgement.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Sequel {
+    /// More pairs, for the match that has this number.
+    Pairs(usize, #[serde(skip)] Vec<RecordBatch>),
+    /// Where the time went, which is known last.
+    Timings(Timings),
+}
+
+impl Acknowledgement {
+    /// For a receipt that is complete as it is.
+    pub fn alone(receipt: Receipt) -> Self {
+        Self { receipt, rest: stream::empty().boxed() }
+    }
+
+    /// The receipt with all its pairs or, if they are too many to hold, with none.
+    pub async fn gather(self) -> Result<Receipt> {
+        let Self { mut receipt, mut rest } = self;
+        let (mut gathered, mut bytes) = (vec![Vec::new(); receipt.matches.len()], 0);
+        while let Some(sequel) = rest.try_next().await? {
+            match sequel {
+                Sequel::Timings(timings) => receipt.timings = timings,
+                Sequel::Pairs(number, batches) => {
+                    bytes += batches.iter().map(batch_bytes).sum::<usize>();
+                    if bytes > MOST_GATHERED_BYTES {
+                        return Ok(receipt);
+                    }
+                    let unknown =
+                        || Error::internal("pairs came for a match that was not asked for");
+                    gathered.get_mut(number).ok_or_else(unknown)?.extend(batches);
+                }
+            }
+        }
+        for (matches, batches) in receipt.matches.iter_mut().zip(gathered) {
+            matches.batches = Some(batches);
+        }
+        Ok(receipt)
+    }
+}

@@ -1,0 +1,66 @@
+# What a request may hold
+
+## The problem
+
+Two calls could make a gateway hold any amount of memory. The client then tried the next gateway, so one call ended them all.
+
+- **A receipt.** The gateway collected all of a batch's pairs before it answered. A visit of 10,000 rows at 600" has
+  500 million pairs with a crowded field, which is 12 GB. Anybody who could read could ask for that receipt again.
+- **A plan.** While a replica is down, a cell's batches are not merged. A self-match then had a unit for each left segment,
+  and each unit named every right segment.
+
+## Receipts
+
+| option | for | against |
+|---|---|---|
+| Collect the pairs under a budget, and leave them out past it | the smallest change | Whether a visit gets its pairs would depend on what other visits are doing. The acknowledgement still waits for the matching |
+| Spill them to the gateway's disk | any size works | It writes 12 GB that the client can't hold either |
+| **Acknowledge first, and stream the pairs** | The gateway holds a few pieces. The sender learns of the commit even if matching fails | The client needs a limit of its own, and a way to read the pairs later |
+
+I built only the third. The client gathers up to 256 MiB. Past that, or past its timeout, it returns the receipt without pairs,
+and reads them when they are asked for. That needed no new kind of call: a query may now name one batch as its left side.
+Looking a receipt up uses the same query, so a reader no longer gets a visit's priority on the nodes.
+
+Streaming alone does not bound memory, because 256 visits can each have 48 requests under way, and a piece may be 16 MiB.
+To set 16 MiB aside for each would let about twenty requests run at once, and the night would wait. So a receipt's piece is
+cut off at four times the pairs that its rows are expected to have, and that much is set aside. A node charges the same
+amount when it admits a delivery on the direct route.
+
+| one visit of 10,000 rows at 600", then a reader's look-up | before | after |
+|---|---|---|
+| largest gateway | past 4 GiB, all five in turn | 257 MiB |
+| the sender gets | an error | its receipt, in about 1 s |
+
+**What it costs.** `receipt.matches[name]` can now raise, where `ingest` used to. It raises the same `OutcomeUnknown`, so a
+sender who does both in one `try` sees no difference, except that the reading has a timeout of its own.
+
+## Plans
+
+I guessed that the memory was still the problem. It was not: an earlier change had made neighbouring units share their list of
+right segments. But the time was still the square, for two reasons. Each unit was a request of its own, which named and opened
+every right segment again. And each left segment was joined with each right one.
+
+Now a cell's small units share a request. The node sorts their left rows into one run, and joins that with each right segment once.
+If the answer does not fit in a piece, the units are handed back and asked for in halves.
+
+| batches of 10 rows, self-matched, with a replica down | before | after |
+|---|--:|--:|
+| 1,000 | 1.6 s | 0.2 s |
+| 2,000 | 7.3 s | 0.4 s |
+| 8,000 | timed out at 30 s | 1.1 s |
+
+These are single runs on a busy machine. I considered sorting the right side together instead. But what is left over from a piece
+names right segments, and no other node would know a run that exists only in one node's memory. The left side has the same
+difficulty, which is why a gathered run is answered whole or not at all.
+
+## What else is now charged
+
+- The list of segments in each request, to the query's answer memory. A query plans its next request only when the last has been given memory.
+- A plan's list of cells, to a stock of its own. It is not working memory, because an upload fills that to the brim before the plan is made.
+- The requests that wait on a node, by their size and not only by their number.
+- A survey for a partial answer asks about 30,000 copies at a time, where it used to list the whole catalog.
+
+## What is left
+
+The segments themselves still pile up when small visits come faster than they are merged, and every gateway tracks each one.
+That is a matter of the write path's design, and no budget on a request cures it.

@@ -1,0 +1,68 @@
+"""A stored batch gets its receipt, however many its pairs are and whether or not they can be found."""
+
+import json
+import re
+from pathlib import Path
+
+import pyarrow.parquet as pq
+import pytest
+
+import skyweave
+from tests import brute_force
+from tests.cluster.conftest import OPTICAL
+from tests.local_cluster import Cluster
+from tests.skies import crowds, knot
+
+# Every row of a knot is within ten arcseconds of every other.
+STARS, VISIT = knot(50_000), knot(2000)
+PAIRS = len(STARS) * len(VISIT)
+
+
+def peak_mib(process):
+    status = Path(f"/proc/{process['pid']}/status").read_text()
+    return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) >> 10
+
+
+def test_no_process_holds_the_pairs_of_a_huge_receipt(tmp_path):
+    with Cluster(tmp_path, "--nodes=5") as cluster, cluster.connect() as sky:
+        sky.ingest("knot", STARS)
+        sky.ingest("night", VISIT.slice(0, 1))
+        receipts = [sky.ingest("night", VISIT, key=key, radius={"knot": 10}) for key in "abc"]
+        assert cluster.counter("skyweave_direct_visits_total", gateways=True)
+        with cluster.connect("guest") as guest:
+            receipts.append(guest.receipt("night", "a"))
+            assert guest.match("night", "knot", 10, batch="a").count() == PAIRS
+        for receipt in receipts:
+            assert (receipt.rows, receipt.unread) == (len(VISIT), {"knot": 10})
+            assert "unread pairs with knot" in repr(receipt)
+        # The pairs of one receipt are 2,300 MiB.
+        assert max(map(peak_mib, cluster.processes())) < 1000
+
+
+def test_pairs_that_are_too_many_for_a_receipt_are_read_when_they_are_wanted(
+    cluster, sky, tmp_path
+):
+    sky.ingest("knot", knot(6000))
+    receipt = sky.ingest("night", VISIT, key="visit", radius={"knot": 10})
+    assert receipt.unread
+    assert len(receipt.matches["knot"]) == 6000 * len(VISIT)
+
+    pq.write_table(VISIT, path := tmp_path / "visit.parquet")
+    again = ("ingest", "night", path, "--key=visit", "--match=knot=10")
+    for output in ((), ("-o", tmp_path / "pairs")):
+        printed = json.loads(cluster.operate(*again, *output).stdout)
+        assert printed["matches"] == {"knot": 6000 * len(VISIT)}
+    assert pq.read_metadata(tmp_path / "pairs/knot.parquet").num_rows == 6000 * len(VISIT)
+
+
+def test_a_stored_batch_is_acknowledged_though_its_pairs_are_unreachable(cluster, sky):
+    visit = crowds(3, first_id=20_000)
+    first = sky.ingest("night", visit, key="visit", radius={"optical": 3})
+    cluster.send(nodes := cluster.processes(role="node"))
+    again = sky.ingest("night", visit, key="visit", radius={"optical": 3}, timeout=10)
+    assert (again, list(again.matches), again.unread) == (first, ["optical"], {"optical": 3})
+    with pytest.raises(skyweave.OutcomeUnknown, match="the batch is stored"):
+        again.matches["optical"]
+    cluster.start(nodes)
+    assert cluster.status()["healthy"]
+    brute_force.assert_same(again.matches["optical"], brute_force.match(visit, OPTICAL, 3))
