@@ -15,6 +15,7 @@ use skyweave_query::{
 };
 use skyweave_sky::Cell;
 use skyweave_store::{SegmentId, batch_bytes};
+use tokio::time::Instant;
 
 use super::Gateway;
 use super::save::Saving;
@@ -34,6 +35,10 @@ const FEW_CELLS: usize = 512;
 /// A plan takes this much for each of its cells, until it is carried out.
 const BYTES_PER_CELL: usize = 2 * size_of::<Portion>();
 
+/// Visits take their turns on a node as they come. Those that are still being matched after this long
+/// take theirs as another user would, so that one endless visit leaves the rest half of each core.
+const TIME_OF_A_QUICK_RECEIPT: Duration = Duration::from_secs(1);
+
 /// A plan, with what it takes to carry it out.
 pub(super) struct Job {
     pub(super) plan: Plan,
@@ -44,6 +49,7 @@ pub(super) struct Job {
     pub(super) saving: Option<Arc<Saving>>,
     /// Known once its cells have been weighed.
     expected_time: OnceLock<Duration>,
+    began: Instant,
     _lease: Lease,
 }
 
@@ -51,7 +57,11 @@ impl Job {
     /// Whose turns its work takes, and how large it is.
     pub(super) fn asker(&self) -> Asker {
         let expected_time = self.expected_time.get().copied().unwrap_or_default();
-        Asker { expected_time, ..self.ticket.asker() }
+        let mut asker = Asker { expected_time, ..self.ticket.asker() };
+        if self.plan.task.is_receipt() && self.began.elapsed() > TIME_OF_A_QUICK_RECEIPT {
+            asker.user = "(slow visits)".into();
+        }
+        asker
     }
 
     /// The same job, whose pieces the nodes store for `saving` if they can as they are.
@@ -81,7 +91,16 @@ impl Gateway {
     pub(super) fn job(&self, plan: Plan, state: &State, ticket: Arc<Ticket>) -> Job {
         let (members, uploads) = (state.members.clone(), HashMap::new());
         let (expected_time, _lease) = (OnceLock::new(), self.roster.lease(state));
-        Job { plan, members, uploads, ticket, saving: None, expected_time, _lease }
+        Job {
+            plan,
+            members,
+            uploads,
+            ticket,
+            saving: None,
+            expected_time,
+            began: Instant::now(),
+            _lease,
+        }
     }
 
     /// The answer for the left rows of `cells`.

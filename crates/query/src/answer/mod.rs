@@ -8,13 +8,14 @@ mod rank;
 mod run;
 mod searched;
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch, RecordBatchOptions};
 use arrow::compute::{concat_batches, filter};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::Angle;
+use skyweave_sky::join::MOST_MEASURED;
 use skyweave_store::{batch_bytes, detach};
 
 use crate::portion::share_of_cell;
@@ -35,6 +36,9 @@ const PIECE_STEPS: usize = 1 << 30;
 
 /// Joining one slice with another takes this many, however few their rows.
 const STEPS_PER_JOIN: usize = 1000;
+
+/// So a piece ends about when the join would give up its core.
+const STEPS_PER_SEPARATION: usize = PIECE_STEPS / MOST_MEASURED;
 
 /// The join itself holds this much for each pair.
 const BYTES_PER_PAIR: usize = 16;
@@ -68,19 +72,19 @@ impl Task {
     /// Answers as much of `units` as fits in one piece, which shares no memory with the segments.
     pub fn answer(&self, units: &[Unit], segments: &dyn Segments) -> Result<Piece> {
         let mut whole = Piece::default();
-        let (mut bytes, mut steps, piece_bytes) = (0, 0, self.piece_bytes(units));
+        let (mut bytes, effort, piece_bytes) = (0, Effort::default(), self.piece_bytes(units));
         for alike in units.chunk_by(Unit::searches_like) {
             let groups: Vec<_> = groups(alike).map(|group| (group, OnceCell::new())).collect();
             let right = Searched::new(self, Side::Right, &alike[0].right, segments);
             let rivals = Searched::new(self, Side::Left, &alike[0].rivals, segments);
             for (group, gathered) in &groups {
-                if bytes >= piece_bytes || steps >= PIECE_STEPS || !whole.rest.is_empty() {
+                if bytes >= piece_bytes || effort.is_spent() || !whole.rest.is_empty() {
                     whole.rest.extend_from_slice(group);
                     continue;
                 }
                 segments.check_wanted()?;
-                let mut answer = |unit, segments| {
-                    self.answer_one(unit, [&right, &rivals], segments, piece_bytes, &mut steps)
+                let answer = |unit, segments| {
+                    self.answer_one(unit, [&right, &rivals], segments, piece_bytes, &effort)
                 };
                 let piece = if let [unit] = group {
                     answer(unit, segments)?
@@ -117,15 +121,14 @@ impl Task {
         [right, rivals]: [&'a Searched<'a>; 2],
         segments: &'a dyn Segments,
         piece_bytes: usize,
-        steps: &mut usize,
+        effort: &Effort,
     ) -> Result<Piece> {
         let mut left = Run::unfiltered(self, Side::Left, &unit.left, segments)?;
         let filter_steps = left.filter_steps()?;
         if filter_steps > PIECE_STEPS && left.rows.len() > 1 {
-            let rest = halves(&unit.left, left.rows).map(|left| Unit { left, ..unit.clone() });
-            return Ok(Piece { rest: rest.collect(), ..Piece::default() });
+            return Ok(in_halves(unit, left.rows));
         }
-        *steps += filter_steps + STEPS_PER_JOIN * unit.right.len();
+        effort.add(filter_steps + STEPS_PER_JOIN * unit.right.len());
         left.selected = left.passing(Side::Left)?;
         if let Some(region) = &self.binding().query.region {
             left = left.within(region);
@@ -137,11 +140,11 @@ impl Task {
         let job =
             Job { task: self, unit, segments, left, right, rivals, radius: join.radius.angle() };
         match join.find {
-            Find::All if unit.is_for_unmatched => job.nearest(1, Keep::Unmatched),
-            Find::All => job.pairs(piece_bytes),
-            Find::Nearest(_) if join.keep == Keep::Unmatched => job.nearest(1, join.keep),
-            Find::Nearest(k) => job.nearest(k.get().into(), join.keep),
-            Find::Mutual => job.nearest(1, join.keep),
+            Find::All if unit.is_for_unmatched => job.nearest(1, Keep::Unmatched, effort),
+            Find::All => job.pairs(piece_bytes, effort),
+            Find::Nearest(_) if join.keep == Keep::Unmatched => job.nearest(1, join.keep, effort),
+            Find::Nearest(k) => job.nearest(k.get().into(), join.keep, effort),
+            Find::Mutual => job.nearest(1, join.keep, effort),
         }
     }
 
@@ -205,12 +208,36 @@ struct Job<'a> {
     radius: Angle,
 }
 
+/// How many steps a piece has taken so far.
+#[derive(Default)]
+struct Effort(Cell<usize>);
+
+impl Effort {
+    fn add(&self, steps: usize) {
+        self.0.set(self.0.get().saturating_add(steps));
+    }
+
+    fn add_measured(&self, separations: usize) {
+        self.add(STEPS_PER_SEPARATION * separations);
+    }
+
+    fn is_spent(&self) -> bool {
+        self.0.get() >= PIECE_STEPS
+    }
+}
+
+/// A piece that answers nothing, and hands back these `rows` of a unit's left segment in halves.
+fn in_halves(unit: &Unit, rows: Range<usize>) -> Piece {
+    let rest = halves(&unit.left, rows).map(|left| Unit { left, ..unit.clone() });
+    Piece { rest: rest.collect(), ..Piece::default() }
+}
+
 /// Smaller shares of `units`, of which a stage made too much for one piece.
 fn divide(units: &[Unit]) -> Result<Vec<Unit>> {
     match units {
         [unit] if unit.left.rows.len() > 1 => {
             let rows = unit.left.rows.start as usize..unit.left.rows.end as usize;
-            Ok(halves(&unit.left, rows).map(|left| Unit { left, ..unit.clone() }).collect())
+            Ok(in_halves(unit, rows).rest)
         }
         [_] => Err(invalid!("the statement makes too much of a single row; choose fewer columns")),
         _ => Ok(units.to_vec()),

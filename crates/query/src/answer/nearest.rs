@@ -12,7 +12,7 @@ use skyweave_sky::join::{Nearest, Neighbour, RunRow};
 use super::rank::{Identity, Ranks};
 use super::run::Run;
 use super::searched::Searched;
-use super::{BYTES_PER_PAIR, Job, MOST_BUILT_BYTES, PIECE_BYTES, halves};
+use super::{BYTES_PER_PAIR, Effort, Job, MOST_BUILT_BYTES, PIECE_BYTES, halves, in_halves};
 use crate::pace::null_bytes;
 use crate::{Keep, Piece, Side, Unit};
 
@@ -27,7 +27,7 @@ struct Ranked<'a> {
 
 impl Job<'_> {
     /// The `k` nearest of as many left rows as fit. If the unit names rivals, they must be mutual.
-    pub(super) fn nearest(mut self, k: usize, keep: Keep) -> Result<Piece> {
+    pub(super) fn nearest(mut self, k: usize, keep: Keep, effort: &Effort) -> Result<Piece> {
         let right = Ranked::of(self.right)?;
         let k = k.min(right.runs.iter().map(|run| run.rows.len()).sum()).max(1);
         // Even with no rows on the right, there are its nulls.
@@ -49,28 +49,11 @@ impl Job<'_> {
             rest: rest.map(|left| Unit { left, ..self.unit.clone() }).collect(),
             ..Piece::default()
         };
+        let all_rows = self.left.rows.clone();
         self.left = self.left.only(0..fitting);
-
-        let (left, ranks) = (self.left.points(), self.left.ranks()?);
-        let mut rows: Vec<Row> = Vec::new();
-        if self.task.pair_test.is_some() {
-            // A statement asks only whether a row has a partner, and not which is the nearest.
-            let partners = self.any_partners(&right.runs)?;
-            rows.extend(left.selected_rows().map(|row| (row, partners[row])));
-        } else {
-            let nearest = self.search(left, |row| ranks.identity(row), &right, k);
-            for row in left.selected_rows() {
-                match nearest.of(row) {
-                    [] => rows.push((row, None)),
-                    neighbours => {
-                        rows.extend(neighbours.iter().map(|&neighbour| (row, Some(neighbour))))
-                    }
-                }
-            }
-        }
-        if !self.unit.rivals.is_empty() {
-            self.part_the_unrequited(&mut rows, ranks, &right)?;
-        }
+        let Some(mut rows) = self.partners(&right, k, effort)? else {
+            return Ok(in_halves(self.unit, all_rows));
+        };
         rows.retain(|(_, partner)| {
             keep == Keep::Left || partner.is_some() == (keep == Keep::Matched)
         });
@@ -83,13 +66,43 @@ impl Job<'_> {
         Ok(piece)
     }
 
-    /// Takes away each partner whose own nearest left row is another.
+    /// Each left row with each of its partners, or with none. None if finding them takes too long.
+    fn partners(&self, right: &Ranked<'_>, k: usize, effort: &Effort) -> Result<Option<Vec<Row>>> {
+        let (left, ranks) = (self.left.points(), self.left.ranks()?);
+        let mut rows: Vec<Row> = Vec::new();
+        if self.task.pair_test.is_some() {
+            // A statement asks only whether a row has a partner, and not which is the nearest.
+            let Some(partners) = self.any_partners(&right.runs, effort)? else { return Ok(None) };
+            rows.extend(left.selected_rows().map(|row| (row, partners[row])));
+        } else {
+            let nearest = self.search(left, |row| ranks.identity(row), right, k);
+            effort.add_measured(nearest.measured());
+            if nearest.has_given_up() {
+                return Ok(None);
+            }
+            for row in left.selected_rows() {
+                match nearest.of(row) {
+                    [] => rows.push((row, None)),
+                    neighbours => {
+                        rows.extend(neighbours.iter().map(|&neighbour| (row, Some(neighbour))))
+                    }
+                }
+            }
+        }
+        if self.unit.rivals.is_empty() {
+            return Ok(Some(rows));
+        }
+        self.part_the_unrequited(rows, ranks, right, effort)
+    }
+
+    /// Takes away each partner whose own nearest left row is another, unless that takes too long.
     fn part_the_unrequited(
         &self,
-        rows: &mut [Row],
+        mut rows: Vec<Row>,
         left: &Ranks,
         right: &Ranked<'_>,
-    ) -> Result<()> {
+        effort: &Effort,
+    ) -> Result<Option<Vec<Row>>> {
         let partners: Vec<RunRow> =
             rows.iter().filter_map(|(_, partner)| Some(partner.as_ref()?.at)).collect();
         let (mut keys, mut ra_deg, mut dec_deg) = (Vec::new(), Vec::new(), Vec::new());
@@ -102,6 +115,10 @@ impl Job<'_> {
         let points = Points { keys: &keys, ra_deg: &ra_deg, dec_deg: &dec_deg, selected: None };
         let rivals = Ranked::of(self.rivals)?;
         let nearest = self.search(points, |partner| right.identity(partners[partner]), &rivals, 1);
+        effort.add_measured(nearest.measured());
+        if nearest.has_given_up() {
+            return Ok(None);
+        }
         for (index, (row, partner)) in
             rows.iter_mut().filter(|(_, partner)| partner.is_some()).enumerate()
         {
@@ -111,7 +128,7 @@ impl Job<'_> {
                 *partner = None;
             }
         }
-        Ok(())
+        Ok(Some(rows))
     }
 
     fn search<'p>(

@@ -8,12 +8,12 @@ use skyweave_error::{Error, Result};
 use skyweave_sky::join::{Pairs, pairs_within};
 
 use super::run::Run;
-use super::{BYTES_PER_PAIR, Job, MOST_BUILT_BYTES, PIECE_BYTES, halves};
+use super::{BYTES_PER_PAIR, Effort, Job, MOST_BUILT_BYTES, PIECE_BYTES, halves};
 use crate::{Piece, Side, Slice, Unit};
 
 impl Job<'_> {
     /// Joins the left rows with one right slice after another, until the piece is full.
-    pub(super) fn pairs(&self, piece_bytes: usize) -> Result<Piece> {
+    pub(super) fn pairs(&self, piece_bytes: usize, effort: &Effort) -> Result<Piece> {
         let left = &self.left;
         let (left_rows, left_bytes) = (left.selected_rows(), left.output_bytes_per_row()?);
         let left_widest = left.widest_output_bytes()?;
@@ -37,6 +37,7 @@ impl Job<'_> {
             let pair_bytes = BYTES_PER_PAIR + left_bytes + right.output_bytes_per_row()?;
             let prober = if left_rows <= right_rows { Side::Left } else { Side::Right };
             let mut pairs = self.join(right, prober, room_bytes.div_ceil(pair_bytes))?;
+            effort.add_measured(pairs.measured);
             self.test(&mut pairs, right, prober)?;
             let found = pairs.separation_arcsec.len();
             let right_widest = if found > 0 { right.widest_output_bytes()? } else { 0 };
@@ -53,7 +54,7 @@ impl Job<'_> {
                 break;
             }
             let bytes = (found * pair_bytes).max(most_bytes / (MOST_BUILT_BYTES / PIECE_BYTES));
-            room_bytes = room_bytes.saturating_sub(bytes);
+            room_bytes = if effort.is_spent() { 0 } else { room_bytes.saturating_sub(bytes) };
 
             let probing = if prober == Side::Left { left } else { right };
             for half in

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Float64Array, UInt32Array};
 use arrow::compute::take;
 use skyweave_error::{Error, Result};
-use skyweave_sky::join::{Neighbour, Pairs, RunRow, pairs_within};
+use skyweave_sky::join::{MOST_MEASURED, Neighbour, Pairs, RunRow, pairs_within};
 use skyweave_sky::{Angle, Points};
 
 use super::run::Run;
-use super::{BYTES_PER_PAIR, Job, PIECE_BYTES};
+use super::{BYTES_PER_PAIR, Effort, Job, PIECE_BYTES};
 use crate::{Output, Side};
 
 impl Job<'_> {
@@ -45,10 +45,15 @@ impl Job<'_> {
         Ok(())
     }
 
-    /// For each left row, any one partner among `right` that passes the test.
-    pub(super) fn any_partners(&self, right: &[&Run<'_>]) -> Result<Vec<Option<Neighbour>>> {
+    /// For each left row, any one partner among `right` that passes the test. None if finding them
+    /// for several rows takes too long.
+    pub(super) fn any_partners(
+        &self,
+        right: &[&Run<'_>],
+        effort: &Effort,
+    ) -> Result<Option<Vec<Option<Neighbour>>>> {
         let left = self.left.points();
-        let mut partners = vec![None; left.keys.len()];
+        let (mut partners, mut measured) = (vec![None; left.keys.len()], 0);
         let mut is_alone: Vec<_> = (0..partners.len()).map(|row| left.is_selected(row)).collect();
         for (number, run) in (0..).zip(right) {
             let searched = run.points();
@@ -56,6 +61,9 @@ impl Job<'_> {
                 BYTES_PER_PAIR + self.left.output_bytes_per_row()? + run.output_bytes_per_row()?;
             let (mut done, enough) = (0, PIECE_BYTES.div_ceil(pair_bytes));
             while done < partners.len() {
+                if measured > MOST_MEASURED && partners.len() > 1 {
+                    return Ok(None);
+                }
                 let probing = Points {
                     keys: &left.keys[done..],
                     ra_deg: &left.ra_deg[done..],
@@ -72,9 +80,11 @@ impl Job<'_> {
                     is_alone[row as usize] = false;
                 }
                 done += pairs.rows_done;
+                measured += pairs.measured;
+                effort.add_measured(pairs.measured);
             }
         }
-        Ok(partners)
+        Ok(Some(partners))
     }
 }
 

@@ -11,3 +11,7 @@ mod tree;
 
 pub use nearest::{Nearest, Neighbour, RunRow};
 pub use pairs::{Pairs, pairs_within};
+
+/// A call gives up its core after measuring this many separations, which takes about a second. Rows
+/// just outside the radius must all be measured, so a call may get that far without finding anything.
+pub const MOST_MEASURED: usize = 1 << 26;

@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::ops::ControlFlow;
 
+use super::MOST_MEASURED;
 use super::sweep::Sweep;
 use super::tree::{BUILD_COST_PER_ROW, Tree};
 use crate::reach::Reach;
@@ -35,6 +36,7 @@ pub struct Nearest<'a, Tie> {
     /// `k` places for each probing row, of which the first `counts[row]` are filled, in order.
     neighbours: Vec<Neighbour>,
     counts: Vec<u32>,
+    measured: usize,
 }
 
 impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
@@ -42,7 +44,18 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
     pub fn new(probing: Points<'a>, radius: Angle, k: usize, break_tie: Tie) -> Self {
         let rows = probing.keys.len();
         let neighbours = vec![Neighbour::default(); rows * k];
-        Self { probing, radius, k, break_tie, neighbours, counts: vec![0; rows] }
+        Self { probing, radius, k, break_tie, neighbours, counts: vec![0; rows], measured: 0 }
+    }
+
+    /// About how many separations have been measured so far.
+    pub fn measured(&self) -> usize {
+        self.measured
+    }
+
+    /// Whether the search took too long and was stopped, so that its neighbours mean nothing. The
+    /// caller should then ask about fewer rows. A search for a single row is never stopped.
+    pub fn has_given_up(&self) -> bool {
+        self.measured > MOST_MEASURED && self.counts.len() > 1
     }
 
     /// The neighbours of a probing row, nearest first.
@@ -66,6 +79,9 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
         let mut waste_allowed = BUILD_COST_PER_ROW * searched.keys.len();
         let mut candidates = Vec::new();
         for row in probing.selected_rows() {
+            if self.has_given_up() {
+                return;
+            }
             let key = probing.keys[row];
             let is_eligible =
                 |other: &usize| searched.is_selected(*other) && !is_itself(row, *other);
@@ -89,6 +105,7 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
                 waste_allowed = waste_allowed.saturating_sub(candidates.len().saturating_sub(few));
             }
 
+            self.measured += 1 + candidates.len();
             if is_gathered {
                 for other in candidates.iter().copied().filter(is_eligible) {
                     self.offer(row, Neighbour { separation: separation(other), at: at(other) });
@@ -109,6 +126,7 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
                     let mut one =
                         Nearest::new(probing.only(row), self.radius, self.k + 1, &self.break_tie);
                     one.descend(tree, run, 0, self.radius, |_| true);
+                    self.measured += one.measured;
                     unknown.insert((position, one.of(0).to_vec()))
                 }
             };
@@ -127,7 +145,7 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
         limit: Angle,
         is_eligible: impl Fn(&usize) -> bool,
     ) {
-        tree.search(self.probing.position(row), limit, |separation, pile| {
+        let measured = tree.search(self.probing.position(row), limit, |separation, pile| {
             // A pile is in order, so after one row of it is refused, all the rest would be.
             let mut others = pile.iter().filter(|&&other| is_eligible(&(other as usize)));
             others.all(|&other| {
@@ -135,6 +153,7 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
             });
             limit.min(self.limit(row))
         });
+        self.measured += measured;
     }
 
     /// How far a row may be and still become a neighbour of `row`.

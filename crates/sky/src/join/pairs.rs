@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::ops::ControlFlow;
 
+use super::MOST_MEASURED;
 use super::sweep::Sweep;
 use super::tree::{BUILD_COST_PER_ROW, Tree};
 use crate::reach::Reach;
@@ -11,9 +12,6 @@ use crate::{Angle, Points};
 /// Candidates are gathered this many at a time and then measured together: the measuring loop has
 /// no branch that depends on the data, and they all stay in the first-level cache.
 const CANDIDATES_PER_BLOCK: usize = 1024;
-
-/// A call returns after this many candidates (about a second), even if none of them was a pair.
-const CANDIDATES_PER_CALL: usize = 1 << 26;
 
 /// An even sky fills windows with up to 2.8 candidates for each pair. Many more mean a crowd.
 const USUAL_CANDIDATES_PER_PAIR: usize = 8;
@@ -29,6 +27,8 @@ pub struct Pairs {
     pub separation_arcsec: Vec<f64>,
     /// The pairs of this many probing rows are here. The rest are left for another call.
     pub rows_done: usize,
+    /// About how many separations were measured to find them.
+    pub measured: usize,
 }
 
 impl Pairs {
@@ -84,10 +84,13 @@ pub fn pairs_within(
                     consider(partner);
                     ControlFlow::Continue(())
                 })),
-                Some(tree) => Tree::search(tree, probing.position(row), radius, |_, pile| {
-                    pile.iter().for_each(|&partner| consider(partner as usize));
-                    radius
-                }),
+                Some(tree) => {
+                    let measured = Tree::search(tree, probing.position(row), radius, |_, pile| {
+                        pile.iter().for_each(|&partner| consider(partner as usize));
+                        radius
+                    });
+                    candidates += measured;
+                }
             }
             row += 1;
             if candidates >= block_end {
@@ -95,7 +98,7 @@ pub fn pairs_within(
             }
         }
         pairs.measure(probing, searched, radius);
-        if pairs.probing.len() >= enough || candidates >= CANDIDATES_PER_CALL {
+        if pairs.probing.len() >= enough || candidates >= MOST_MEASURED {
             break;
         }
         let waste = candidates.saturating_sub(USUAL_CANDIDATES_PER_PAIR * (found + row));
@@ -103,6 +106,6 @@ pub fn pairs_within(
             tree = Some(Tree::new(searched, |_, _| Ordering::Equal));
         }
     }
-    pairs.rows_done = row;
+    (pairs.rows_done, pairs.measured) = (row, candidates);
     pairs
 }

@@ -97,18 +97,18 @@ impl<'a> Tree<'a> {
     }
 
     /// Visits the spots within `limit` of `centre`, nearer ones mostly first, with their separation
-    /// and rows. Each visit returns the limit for the rest of the search.
+    /// and rows. Each visit returns the limit for the rest of the search. It gives how many it measured.
     pub(super) fn search(
         &self,
         centre: Position,
         mut limit: Angle,
         mut visit: impl FnMut(Angle, &[u32]) -> Angle,
-    ) {
+    ) -> usize {
         let squared_chord = |arc: Angle| (2.0 * sine(arc.degrees() / 2.0) + CHORD_SLACK).powi(2);
         let vector = centre.unit_vector();
         let distance = |node: usize| self.nodes[node].squared_distance(vector);
         let mut farthest = squared_chord(limit);
-        let mut pending = vec![(1, 0..self.spots.len())];
+        let (mut pending, mut measured) = (vec![(1, 0..self.spots.len())], 0);
         while let Some((node, spots)) = pending.pop() {
             if distance(node) > farthest {
                 continue;
@@ -120,6 +120,7 @@ impl<'a> Tree<'a> {
                 pending.extend(children);
                 continue;
             }
+            measured += spots.len();
             for spot in &self.spots[spots] {
                 let rows = &self.rows[spot.rows.start as usize..spot.rows.end as usize];
                 let separation = centre.separation(self.points.position(rows[0] as usize));
@@ -129,6 +130,7 @@ impl<'a> Tree<'a> {
                 }
             }
         }
+        measured
     }
 }
 

@@ -1,9 +1,11 @@
 //! The join's kernels against measuring every pair.
 
+use std::cmp::Ordering;
+
 use proptest::collection::vec;
 use proptest::prelude::*;
-use skyweave_sky::join::{Nearest, RunRow, pairs_within};
-use skyweave_sky::{Angle, Points};
+use skyweave_sky::join::{MOST_MEASURED, Nearest, RunRow, pairs_within};
+use skyweave_sky::{Angle, Points, Position};
 
 use crate::cases;
 use crate::places::{position, radius_arcsec, step, walk};
@@ -79,4 +81,21 @@ proptest! {
             prop_assert_eq!(found.collect::<Vec<_>>(), expected);
         }
     }
+}
+
+#[test]
+fn a_crowd_inside_a_ring_of_near_misses_is_not_measured_in_one_call() {
+    let (centre, radius) = (Position::new(10.0, 5.0).unwrap(), Angle::from_arcsec(1.0));
+    let circle = |arcsec| {
+        let steps = Vec::from_iter((0..20_000).map(|step| (1.0, f64::from(step))));
+        Rows::around(centre, arcsec, &steps)
+    };
+    let (crowd, ring) = (circle(1e-7), circle(1.000_001));
+
+    let pairs = pairs_within(crowd.points(), ring.points(), radius, usize::MAX, |_, _| true);
+    assert!(pairs.probing.is_empty() && (1..crowd.keys.len()).contains(&pairs.rows_done));
+    let mut nearest = Nearest::new(crowd.points(), radius, 1, |_, _| Ordering::Equal);
+    nearest.search(0, ring.points(), |_, _| false);
+    assert!(nearest.has_given_up());
+    assert!(pairs.measured.max(nearest.measured()) < 2 * MOST_MEASURED);
 }
