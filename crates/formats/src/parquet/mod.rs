@@ -5,6 +5,7 @@ mod footer;
 mod guard;
 mod open;
 mod pages;
+mod times;
 mod write;
 
 pub(crate) use open::Files;

@@ -14,6 +14,7 @@ use parquet::file::properties::WriterProperties;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_store::batch_bytes;
 
+use super::times;
 use crate::parallel::{Job, in_order};
 
 /// Small enough that many row groups fit in the budget, here and when the file is read.
@@ -27,6 +28,7 @@ pub(crate) fn write(
     mut batches: impl Iterator<Item = Result<RecordBatch>>,
 ) -> Result<()> {
     let failed = |cause| failure(path, cause);
+    let schema = &times::written_schema(schema);
     let (mut file, encoders) = properties(schema)
         .and_then(|properties| ArrowWriter::try_new(out, schema.clone(), Some(properties)))
         .and_then(ArrowWriter::into_serialized_writer)
@@ -36,6 +38,7 @@ pub(crate) fn write(
         let (mut group, mut rows, mut bytes) = (Vec::new(), 0, 0);
         while rows < ROW_GROUP_ROWS && bytes < ROW_GROUP_BYTES {
             let Some(batch) = batches.next().transpose()? else { break };
+            let batch = times::convert(&batch, schema)?;
             rows += batch.num_rows();
             bytes += batch_bytes(&batch);
             group.push(batch);
