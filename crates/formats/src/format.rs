@@ -11,6 +11,7 @@ use flate2::Compression;
 use flate2::write::GzEncoder;
 use skyweave_error::{Error, Result, invalid};
 
+use crate::decimals::check_fit_doubles;
 use crate::input::InputFile;
 use crate::sequential::Sequential;
 use crate::source::Source;
@@ -69,6 +70,10 @@ impl Format {
         batches: impl Iterator<Item = Result<RecordBatch>>,
     ) -> Result<()> {
         let failed = |cause| Error::writing(path, &cause);
+        let batches = batches.map(|batch| match self {
+            Self::Parquet | Self::Csv => batch,
+            Self::Ecsv | Self::Fits | Self::VoTable => check_fit_doubles(batch?),
+        });
         let write = |out: &mut (dyn Write + Send)| match self {
             Self::Parquet => parquet::write(out, path, schema, batches),
             Self::Csv => csv::write(out, csv::delimiter_of(path), schema, batches, failed),

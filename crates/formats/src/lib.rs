@@ -8,6 +8,7 @@ mod batch;
 mod bucket;
 mod columns;
 mod csv;
+mod decimals;
 mod ecsv;
 mod files;
 mod fits;
