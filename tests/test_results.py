@@ -92,6 +92,16 @@ def test_a_write_never_replaces_its_own_input(sky, sides, tmp_path, source):
     assert pq.read_table(file) == LEFT
 
 
+def test_a_write_never_replaces_a_file_that_its_input_folder_links_to(sky, sides, tmp_path):
+    pq.write_table(LEFT, file := tmp_path / "stars.parquet")
+    (folder := tmp_path / "links").mkdir()
+    (link := folder / "link.parquet").symlink_to(file)
+    for output in (file, link):
+        with pytest.raises(skyweave.InvalidInput, match="overwrite the input"):
+            sky.match(folder, sides[1], 2).write(output)
+    assert pq.read_table(link) == LEFT
+
+
 @pytest.mark.parametrize("option", ["margin", "rows_per_partition"])
 def test_an_export_to_one_file_refuses_the_options_of_a_collection(sky, sides, tmp_path, option):
     with pytest.raises(skyweave.InvalidInput, match="is one file"):

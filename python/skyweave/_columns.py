@@ -12,7 +12,7 @@ from skyweave.errors import InvalidInput
 
 
 def table_of(given: Mapping[Any, Any], names: Names, known_names: Callable[[], Names]) -> pa.Table:
-    """A table of these columns, with positions in degrees. A unit is kept as field metadata."""
+    """A table of these columns, with positions in degrees. Units are kept as field metadata."""
     columns = _split_coordinates({_arguments.text("a column's name", n): given[n] for n in given})
     arrays = {name: _array(name, column) for name, column in columns.items()}
     units = {name: getattr(column, "unit", None) for name, column in columns.items()}
@@ -25,10 +25,19 @@ def table_of(given: Mapping[Any, Any], names: Names, known_names: Callable[[], N
                 arrays[name] = _scaled(name, arrays[name], factor)
             units[name] = "deg"
     fields = [
-        pa.field(name, array.type, metadata={"unit": str(units[name])} if name in units else None)
+        pa.field(name, array.type, metadata=_labels(columns[name], units.get(name)))
         for name, array in arrays.items()
     ]
     return pa.Table.from_arrays(list(arrays.values()), schema=pa.schema(fields))
+
+
+def _labels(column: Any, unit: Any) -> dict[str, str] | None:
+    """What a column's file would keep of it: its unit, its description and its UCD."""
+    labels = {"unit": None if unit is None else str(unit)}
+    if is_instance(column, "numpy", "ndarray") and hasattr(column, "info"):
+        labels |= {"description": column.info.description}
+        labels |= {key: (column.info.meta or {}).get(key) for key in ("ucd", "utype", "xtype")}
+    return {key: text for key, text in labels.items() if isinstance(text, str)} or None
 
 
 def _split_coordinates(columns: dict[str, Any]) -> dict[str, Any]:

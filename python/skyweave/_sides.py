@@ -50,12 +50,6 @@ def check_distinct(uploads: list[Upload], tables: list[_native.Table]) -> None:
             )
 
 
-def input_paths(uploads: list[Upload]) -> list[str]:
-    """The files, folders and patterns that an answer is read from."""
-    paths = (upload[:2] for upload in uploads if isinstance(upload[1], str | os.PathLike))
-    return [_arguments.path(argument, path) for argument, path in paths]
-
-
 def _source(side: str, given: Any, names: Names, uploads: list[Upload]) -> str | int:
     """A catalog's name or, once a table has been added to `uploads`, its place there."""
     if not _is_catalog_name(given):

@@ -41,10 +41,9 @@ class Result:
         timeout: float | None,
         progress: bool | None,
         radius_arcsec: float | None,
-        input_paths: list[str],
     ):
         self._answer, self._label, self._timeout, self._progress = answer, label, timeout, progress
-        self._radius_arcsec, self._input_paths = radius_arcsec, input_paths
+        self._radius_arcsec = radius_arcsec
 
     @property
     def version(self) -> int:
@@ -83,10 +82,9 @@ class Result:
         """Streams the rows to a file, which appears only whole, and counts them.
 
         Its name ends in .parquet, or in .fits, .vot, .ecsv, .csv or .tsv and perhaps then in .gz.
+        It may not replace a file that this result is read from.
         """
         path = _arguments.path("path", path)
-        if any(_native.is_part_of(path, source) for source in self._input_paths):
-            raise InvalidInput(f"{path} would overwrite the input; choose another path")
         with self._call(timeout) as call:
             return self._answer.write(path, call)
 

@@ -11,7 +11,7 @@ from skyweave import _arguments, _batch, _html, _native
 from skyweave._arguments import flag, integer, radius_arcsec, text, timeout_seconds
 from skyweave._call import Call
 from skyweave._question import Pairing, Question, Statement, version
-from skyweave._sides import Upload, check_distinct, input_paths, sources
+from skyweave._sides import Upload, check_distinct, sources
 from skyweave._tables import Names, sending
 from skyweave.errors import Error, InvalidInput, NotFound, OutcomeUnknown, Unavailable
 from skyweave.records import Catalog, Catalogs, Export, Receipt, RunningQuery
@@ -427,4 +427,4 @@ class Sky:
             answer = self._open().query(question, tables, allow_partial, call)
         pairing = question.pairing if isinstance(question, Question) else None
         radius = pairing.radius_arcsec if pairing else None
-        return Result(answer, *limits, radius, input_paths(uploads))
+        return Result(answer, *limits, radius)

@@ -235,3 +235,15 @@ def test_a_paused_node_sends_no_visit_through_a_gateway_when_racks_are_few(tmp_p
         assert is_direct(receipt)
         assert pairs(receipt) == expected
         assert sky.search("night").count() == len(VISIT)
+
+
+def test_a_visit_may_respell_a_unit_but_not_change_it(sky, name):
+    def visit_in(unit):
+        position = VISIT.schema.get_field_index("mag")
+        field = VISIT.field(position).with_metadata({"unit": unit})
+        return VISIT.cast(VISIT.schema.set(position, field))
+
+    prepare(sky, name, visit_in("Jy / sr"))
+    assert is_direct(sky.ingest(name, visit_in("Jy sr-1")))
+    with pytest.raises(skyweave.InvalidInput, match="'mag' is in 'mJy / sr'"):
+        sky.ingest(name, visit_in("mJy / sr"))

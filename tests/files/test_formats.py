@@ -9,7 +9,6 @@ import pytest
 from astropy.io import fits, votable
 from astropy.table import Table
 
-import skyweave
 from tests.files.samples import (
     DESCRIPTION,
     STARS,
@@ -184,18 +183,3 @@ source_id,ra,dec,transits,variable,flux
         "flux": [[1.5, None], None],
     }
     assert metadata_of(table, "source_id") == {"ucd": "meta.id"}
-
-
-def test_positions_in_another_unit_are_not_taken_for_degrees(load, tmp_path):
-    Table(POSITIONS, units={"ra": u.rad}).write(tmp_path / "a.fits")
-    with pytest.raises(skyweave.InvalidInput, match=r"'ra' is in 'rad'.* Table\.read\(path\)"):
-        load(tmp_path / "a.fits")
-    converted = load(Table.read(tmp_path / "a.fits")).to_arrow()
-    assert converted["ra"].to_pylist() == pytest.approx(np.degrees(POSITIONS["ra"]))
-
-
-@pytest.mark.parametrize("unit", ["mdeg", "10**-7 deg"])
-def test_positions_in_parts_of_a_degree_are_not_taken_for_degrees(load, tmp_path, unit):
-    Table(POSITIONS, units={"ra": unit}).write(tmp_path / "a.ecsv")
-    with pytest.raises(skyweave.InvalidInput, match="give positions in degrees"):
-        load(tmp_path / "a.ecsv")

@@ -103,8 +103,8 @@ pub(crate) fn column_type(field: &Field, is_id: bool, is_position: bool) -> Resu
         let remedy = if stored_type(given) == Some(DataType::Utf8) {
             FROM_SEXAGESIMAL
         } else {
-            "give positions in degrees. A file is never converted, but an astropy table is: \
-             in Python, pass Table.read(path)"
+            "give positions in degrees. A file in a usual unit of angle is converted if you name \
+             its columns as ra and dec, and an astropy table in any: in Python, pass Table.read(path)"
         };
         return Err(invalid!("column '{name}' is in '{unit}'; {remedy}"));
     }

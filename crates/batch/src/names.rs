@@ -17,6 +17,13 @@ pub struct ColumnNames {
     pub dec: Option<String>,
 }
 
+impl ColumnNames {
+    /// Which of the columns of `schema` hold RA and declination, as far as they can be found.
+    pub fn positions(&self, schema: &Schema) -> Vec<usize> {
+        [Role::Ra, Role::Dec].into_iter().filter_map(|role| role.find(self, schema)).collect()
+    }
+}
+
 /// What a column is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Role {

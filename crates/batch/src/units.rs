@@ -1,6 +1,8 @@
-//! Whether two spellings are of one unit. Nothing is ever converted, so no name is looked up.
+//! Whether two spellings are of one unit. Only positions are ever converted, so the only units
+//! that are known by name are those of angle.
 
 use std::collections::BTreeMap;
+use std::f64::consts::PI;
 
 use arrow::datatypes::Field;
 
@@ -20,7 +22,28 @@ pub fn clashing_units<'a>(ours: &'a Field, theirs: &'a Field) -> Option<[&'a str
     (!is_same).then_some([ours, theirs])
 }
 
-pub(crate) fn unit_of(field: &Field) -> Option<&str> {
+/// How many degrees a column's unit is, if that is a known unit of angle other than the degree.
+pub fn degrees_per_unit(field: &Field) -> Option<f64> {
+    let (scale, powers) = factors(unit_of(field).filter(|unit| !is_degrees(unit))?)?;
+    let (name, _) =
+        powers.first_key_value().filter(|(_, power)| powers.len() == 1 && **power == 1)?;
+    let degrees = match name.as_str() {
+        "rad" | "radian" | "radians" => 180.0 / PI,
+        "mrad" => 0.18 / PI,
+        "hourangle" => 15.0,
+        "deg" => 1.0,
+        "mdeg" => 1e-3,
+        "arcmin" => 1.0 / 60.0,
+        "arcsec" => 1.0 / 3600.0,
+        "mas" => 1.0 / 3.6e6,
+        "uas" => 1.0 / 3.6e9,
+        _ => return None,
+    };
+    Some(scale * degrees)
+}
+
+/// A column's unit, unless it has none.
+pub fn unit_of(field: &Field) -> Option<&str> {
     field.metadata().get("unit").map(|unit| unit.trim()).filter(|unit| !unit.is_empty())
 }
 

@@ -116,7 +116,9 @@ impl Answer {
     }
 
     /// Writes the rows to a file of any format, which appears only if it is whole, and counts them.
+    /// It refuses to replace a file that the answer is read from.
     pub fn write(&self, path: &Path, call: Call) -> Result<u64> {
+        self.uploads.iter().try_for_each(|input| input.table.check_not_overwritten_by(path))?;
         skyweave_formats::write_file(path, self.schema(), self.rows(call))
     }
 

@@ -26,8 +26,14 @@ impl From<Table> for Input {
 }
 
 impl Input {
+    /// Takes a table of files, whose positions are converted to degrees if they are in another unit.
     /// A HATS catalog gives any names that are left out, and loses the columns of its filing.
     pub fn new(table: Table, names: ColumnNames) -> Result<Self> {
+        let Self { table, names } = Self::without_filing(table, names)?;
+        Ok(Self { table: table.with_degrees_in(&names.positions(&table.schema()))?, names })
+    }
+
+    fn without_filing(table: Table, names: ColumnNames) -> Result<Self> {
         let Some(hats) = table.hats() else { return Ok(Self { table, names }) };
         let [id, ra, dec] = hats.roles();
         let names =

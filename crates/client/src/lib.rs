@@ -51,7 +51,7 @@ pub use sky::Sky;
 pub use skyweave_backup::Summary as BackupSummary;
 pub use skyweave_batch::ColumnNames;
 pub use skyweave_error::{Error, Result};
-pub use skyweave_formats::{Table, is_part_of};
+pub use skyweave_formats::Table;
 pub use skyweave_ledger::{Layout, Part, Status, Version};
 pub use skyweave_protocol::{
     CatalogSummary, Health, Matches, Metrics, NodeHealth, Receipt, Running, Timings,

@@ -1,54 +1,140 @@
-//! Matches the columns of a folder's files by name.
+//! Matches the columns of a folder's files by name, and makes them from what each file stores.
 
 use std::collections::HashMap;
 use std::fmt::Display;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
-use skyweave_batch::clashing_units;
-use skyweave_error::{Result, invalid};
+use skyweave_batch::{clashing_units, unit_of};
+use skyweave_error::{Result, contain, invalid};
 
+use crate::batch::assemble;
 use crate::input::InputFile;
+use crate::parallel::Job;
+use crate::partitions::PartitionTypes;
+use crate::recipe::Column;
+use crate::source::Selection;
 
-/// The schema of a table whose files have these, and where each of its columns is in each file.
-pub(crate) fn shared(files: &[(&InputFile, SchemaRef)]) -> Result<(SchemaRef, Vec<Vec<usize>>)> {
-    let names = |schema: &Schema| -> Vec<_> {
-        schema.fields().iter().map(|field| field.name().clone()).collect()
+/// The columns that one file gives to its table.
+pub(crate) struct FileColumns {
+    file: InputFile,
+    stored: SchemaRef,
+    /// After [`share`], these have the table's order and types.
+    columns: Vec<Column>,
+}
+
+impl FileColumns {
+    pub(crate) fn new(file: &InputFile, stored: SchemaRef, columns: Vec<Column>) -> Self {
+        Self { file: file.clone(), stored, columns }
+    }
+
+    fn names(&self) -> Vec<String> {
+        self.columns.iter().map(|column| column.field.name().clone()).collect()
+    }
+}
+
+/// How some of a table's columns are read from one file.
+pub(crate) struct Reading {
+    /// The stored columns to decode, each once and in the file's order.
+    pub(crate) stored: Selection,
+    file: String,
+    columns: Vec<Column>,
+    schema: SchemaRef,
+}
+
+/// How to read `selection` from each of the `files`.
+pub(crate) fn readings(files: &[FileColumns], selection: &Selection) -> Result<Vec<Arc<Reading>>> {
+    let reading = |FileColumns { file, stored, columns }: &FileColumns| {
+        let columns: Vec<_> = selection.columns.iter().map(|&at| columns[at].clone()).collect();
+        let mut needs = Vec::new();
+        for column in &columns {
+            let refusal =
+                |reason| invalid!("the column `{}` of {file} {reason}", column.field.name());
+            column.list_needs(&mut needs).map_err(refusal)?;
+        }
+        needs.sort_unstable();
+        needs.dedup();
+        let (stored, schema) = (Selection::of(stored, needs)?, selection.schema.clone());
+        Ok(Arc::new(Reading { stored, file: file.to_string(), columns, schema }))
     };
-    let (first, first_names) = (files[0].0, names(&files[0].1));
-    let mut fields: Vec<Field> =
-        files[0].1.fields().iter().map(|field| (**field).clone()).collect();
-    let mut all_positions = Vec::new();
-    for (file, schema) in files {
-        let positions = positions((first, &first_names), (file, &names(schema)))?;
-        for (field, &position) in fields.iter_mut().zip(&positions) {
-            let other = schema.field(position);
-            let differs = |what: &str, ours: &dyn Display, theirs: &dyn Display| {
-                invalid!(
-                    "the column `{}` is {ours} in {first} but {theirs} in {file}; \
+    files.iter().map(reading).collect()
+}
+
+impl Reading {
+    /// Turns a job that decodes the stored columns into one that gives the table's.
+    pub(crate) fn finish(self: &Arc<Self>, job: Job<RecordBatch>) -> Job<RecordBatch> {
+        let reading = self.clone();
+        job.and_then(move |decoded| reading.make(&decoded))
+    }
+
+    fn make(&self, decoded: &RecordBatch) -> Result<RecordBatch> {
+        let stored = |position| {
+            decoded.column(self.stored.columns.partition_point(|&other| other < position)).clone()
+        };
+        let make = |column: &Column| {
+            contain(|| column.make(&stored, decoded.num_rows())).map_err(|cause| {
+                let (name, file) = (column.field.name(), &self.file);
+                invalid!("cannot read the column `{name}` of {file} ({cause}); mend it")
+            })
+        };
+        let columns = self.columns.iter().map(make).collect::<Result<_>>()?;
+        assemble(&self.schema, columns, decoded.num_rows())
+    }
+}
+
+/// The schema of the table that has these files. Each gets its partition's columns, and then has
+/// its columns put in the table's order.
+pub(crate) fn share(files: &mut [FileColumns]) -> Result<SchemaRef> {
+    let inputs: Vec<_> = files.iter().map(|columns| columns.file.clone()).collect();
+    let partition_types = PartitionTypes::of(inputs.iter());
+    for FileColumns { file, columns, .. } in files.iter_mut() {
+        partition_types.add_columns(file, columns);
+    }
+    let (first, first_names) = (&inputs[0], files[0].names());
+    let mut fields: Vec<_> = files[0].columns.iter().map(|column| column.field.clone()).collect();
+    let mut unit_givers = vec![first; fields.len()];
+    for (file, own) in inputs.iter().zip(files.iter_mut()) {
+        let positions = positions((first, &first_names), (file, &own.names()))?;
+        own.columns = positions.iter().map(|&position| own.columns[position].clone()).collect();
+        for ((field, unit_giver), column) in
+            fields.iter_mut().zip(&mut unit_givers).zip(&own.columns)
+        {
+            let other = &column.field;
+            let differs =
+                |what: &str, first: &InputFile, ours: &dyn Display, theirs: &dyn Display| {
+                    invalid!(
+                        "the column `{}` is {ours} in {first} but {theirs} in {file}; \
                      give it one {what} in every file of the folder",
-                    other.name()
-                )
-            };
+                        other.name()
+                    )
+                };
             if let Some([ours, theirs]) = clashing_units(field, other) {
-                return Err(differs("unit", &ours, &theirs));
+                return Err(differs("unit", unit_giver, &ours, &theirs));
+            }
+            // Otherwise a first file without a unit would let the later ones disagree.
+            if let (None, Some(unit)) = (unit_of(field), unit_of(other)) {
+                field.metadata_mut().insert("unit".into(), unit.into());
+                *unit_giver = file;
             }
             let (ours, theirs) = (field.data_type(), other.data_type());
             if ours != theirs {
                 if loosened(ours) != loosened(theirs) {
-                    return Err(differs("type", ours, theirs));
+                    return Err(differs("type", first, ours, theirs));
                 }
                 field.set_data_type(loosened(ours));
             }
             field.set_nullable(field.is_nullable() || other.is_nullable());
         }
-        all_positions.push(positions);
     }
-    Ok((Arc::new(Schema::new(fields)), all_positions))
+    for (column, field) in files.iter_mut().flat_map(|own| own.columns.iter_mut().zip(&fields)) {
+        column.field.set_data_type(field.data_type().clone());
+    }
+    Ok(Arc::new(Schema::new(fields)))
 }
 
 /// The type without what writers choose freely inside it: nullability, metadata and item names.
-fn loosened(data_type: &DataType) -> DataType {
+pub(crate) fn loosened(data_type: &DataType) -> DataType {
     let child =
         |name: &str, old: &FieldRef| Arc::new(Field::new(name, loosened(old.data_type()), true));
     match data_type {

@@ -4,7 +4,7 @@ use std::fmt;
 use std::fs::{File, Metadata};
 use std::io::{self, Read};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use flate2::read::MultiGzDecoder;
@@ -12,12 +12,14 @@ use skyweave_error::{Error, Result, invalid};
 
 use crate::bucket::Object;
 use crate::format::is_gzipped;
+use crate::partitions::Partition;
 
 /// A file as it was when its table was opened. No descriptor is kept, because a folder may hold
 /// more files than a process may have open.
 #[derive(Clone, Debug)]
 pub(crate) struct InputFile {
     pub(crate) path: PathBuf,
+    pub(crate) partition: Partition,
     place: Place,
 }
 
@@ -40,11 +42,11 @@ impl InputFile {
             return Err(invalid!("{} is not a regular file; save it as one", path.display()));
         }
         let absolute = std::path::absolute(&path).map_err(|cause| unreadable(&path, &cause))?;
-        Ok(Self { path, place: Place::Disk { absolute, found } })
+        Ok(Self { path, partition: Vec::new(), place: Place::Disk { absolute, found } })
     }
 
     pub(crate) fn in_bucket(address: String, object: Object) -> Self {
-        Self { path: address.into(), place: Place::Bucket(object) }
+        Self { path: address.into(), partition: Vec::new(), place: Place::Bucket(object) }
     }
 
     /// The contents, decompressed if the name ends in `.gz`. Only a reader that goes on to their
@@ -79,6 +81,14 @@ impl InputFile {
                 Ok(copy)
             }
         }
+    }
+
+    /// Whether this is the file that has that metadata, under whatever name or link.
+    pub(crate) fn is(&self, other: &Metadata) -> bool {
+        let identity = |file: &Metadata| (file.dev(), file.ino());
+        // The file may have been replaced since it was found, so it is looked up again.
+        matches!(&self.place, Place::Disk { absolute, .. }
+            if absolute.metadata().is_ok_and(|now| identity(&now) == identity(other)))
     }
 
     /// As it is stored, which may be compressed.

@@ -4,11 +4,13 @@
 //! [`write_csv`] hand rows back. Threads belong to one call or one iterator and end with it, so
 //! all of this works in a forked child.
 
+mod astropy;
 mod batch;
 mod bucket;
 mod columns;
 mod csv;
 mod decimals;
+mod degrees;
 mod ecsv;
 mod files;
 mod fits;
@@ -19,7 +21,9 @@ mod output;
 mod packed;
 mod parallel;
 mod parquet;
+mod partitions;
 mod printed;
+mod recipe;
 mod sequential;
 mod source;
 mod spool;
@@ -29,7 +33,6 @@ pub mod votable;
 
 pub use batch::Batches;
 pub use csv::{csv_header, csv_rows, read_csv};
-pub use files::is_part_of;
 pub use format::Format;
 pub use hats::{HatsCatalog, HatsCollection, RowsByCell};
 pub use output::{is_closed_pipe, write_csv, write_file};

@@ -41,6 +41,11 @@ impl<T: Send + 'static> Job<T> {
         Self::new(bytes, 1, iter::once_with(work))
     }
 
+    /// The same job, which also takes each of its results through one more `step`.
+    pub(crate) fn and_then(self, step: impl Fn(T) -> Result<T> + Send + 'static) -> Self {
+        Self { results: Box::new(self.results.map(move |result| step(result?))), ..self }
+    }
+
     /// Reports an error in its turn, after the results of the jobs before it.
     pub(crate) fn failed(error: Error) -> Self {
         Self::once(0, || Err(error))

@@ -8,9 +8,10 @@ use arrow::datatypes::SchemaRef;
 use skyweave_error::Result;
 
 use crate::batch::Batches;
-use crate::columns;
+use crate::columns::{self, FileColumns};
 use crate::input::InputFile;
 use crate::parallel::{Job, in_order};
+use crate::recipe::Column;
 use crate::source::{Selection, Source};
 
 pub(crate) type Jobs = Box<dyn Iterator<Item = Job<RecordBatch>> + Send>;
@@ -19,7 +20,13 @@ pub(crate) type Jobs = Box<dyn Iterator<Item = Job<RecordBatch>> + Send>;
 pub(crate) trait SequentialFile: Sized + Send + Sync + 'static {
     fn open(file: InputFile) -> Result<Self>;
 
+    /// The columns that it stores.
     fn schema(&self) -> SchemaRef;
+
+    /// The columns that those stand for.
+    fn columns(&self) -> Vec<Column> {
+        Column::all_stored(&self.schema())
+    }
 
     fn rows(&self) -> Option<u64>;
 
@@ -31,22 +38,21 @@ pub(crate) struct Sequential<Part> {
     schema: SchemaRef,
     files: Vec<InputFile>,
     parts: Vec<Arc<Part>>,
-    /// Where each of the table's columns is in each file.
-    positions: Vec<Vec<usize>>,
+    columns: Vec<FileColumns>,
 }
 
 impl<Part: SequentialFile> Sequential<Part> {
     pub(crate) fn open(files: Vec<InputFile>) -> Result<Self> {
         let open = |file| Job::once(0, || Part::open(file).map(Arc::new));
         let parts = in_order(files.iter().cloned().map(open)).collect::<Result<Vec<_>>>()?;
-        let schemas: Vec<_> = zip(&files, parts.iter().map(|part| part.schema())).collect();
-        let (schema, positions) = columns::shared(&schemas)?;
-        Ok(Self { schema, files, parts, positions })
+        let of_file =
+            |(file, part): (_, &Arc<Part>)| FileColumns::new(file, part.schema(), part.columns());
+        let mut columns: Vec<_> = zip(&files, &parts).map(of_file).collect();
+        Ok(Self { schema: columns::share(&mut columns)?, files, parts, columns })
     }
 
     fn count(part: &Arc<Part>) -> Option<u64> {
-        let nothing =
-            Selection { columns: Vec::new(), schema: part.schema().project(&[]).ok()?.into() };
+        let nothing = Selection::of(&part.schema(), Vec::new()).ok()?;
         let batches = in_order(part.clone().jobs(nothing).ok()?);
         Some(batches.map_while(Result::ok).map(|batch| batch.num_rows() as u64).sum())
     }
@@ -62,12 +68,12 @@ impl<Part: SequentialFile> Source for Sequential<Part> {
     }
 
     fn read(&self, selection: Selection) -> Result<Batches> {
-        let jobs =
-            zip(self.parts.clone(), self.positions.clone()).flat_map(move |(part, positions)| {
-                let columns = selection.columns.iter().map(|&column| positions[column]).collect();
-                part.jobs(Selection { columns, schema: selection.schema.clone() })
-                    .unwrap_or_else(|error| Box::new([Job::failed(error)].into_iter()))
-            });
+        let readings = columns::readings(&self.columns, &selection)?;
+        let jobs = zip(self.parts.clone(), readings).flat_map(|(part, reading)| {
+            part.jobs(reading.stored.clone())
+                .unwrap_or_else(|error| Box::new([Job::failed(error)].into_iter()))
+                .map(move |job| reading.finish(job))
+        });
         Ok(Box::new(in_order(jobs)))
     }
 

@@ -5,7 +5,8 @@ use std::fmt;
 use arrow::array::{RecordBatch, RecordBatchReader};
 use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
-use skyweave_error::{Result, invalid};
+use skyweave_batch::clashing_units;
+use skyweave_error::{Error, Result, invalid};
 
 use crate::batch::{Batches, assemble};
 
@@ -35,9 +36,23 @@ pub(crate) struct Selection {
 }
 
 impl Selection {
+    /// These `columns` of a source whose schema is `whole`.
+    pub(crate) fn of(whole: &SchemaRef, columns: Vec<usize>) -> Result<Self> {
+        Ok(Self { schema: whole.project(&columns).map_err(Error::internal)?.into(), columns })
+    }
+
     /// Selects from a batch that a caller claims has the schema `whole`.
     pub(crate) fn take(&self, batch: &RecordBatch, whole: &SchemaRef) -> Result<RecordBatch> {
-        let batch = conform(batch, whole)?;
+        let (found, batch) = (batch.schema_ref(), conform(batch, whole)?);
+        for (found, declared) in found.fields().iter().zip(whole.fields()) {
+            if let Some([new, known]) = clashing_units(found, declared) {
+                return Err(invalid!(
+                    "a batch has the column `{}` in '{new}', but its table has it in '{known}'; \
+                     convert it, so that every batch has the same unit",
+                    found.name()
+                ));
+            }
+        }
         let columns = self.columns.iter().map(|&column| batch.column(column).clone());
         assemble(&self.schema, columns.collect(), batch.num_rows())
     }

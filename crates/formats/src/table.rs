@@ -1,7 +1,7 @@
 //! Rows that a caller hands over, whether in files, in memory or in a stream.
 
 use std::fmt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchReader};
@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
 
 use crate::batch::{Batches, bounded};
+use crate::degrees::InDegrees;
 use crate::hats::HatsCatalog;
+use crate::input::InputFile;
 use crate::source::{Generated, Memory, Selection, Source, Stream};
 use crate::{files, spool};
 
@@ -20,21 +22,38 @@ pub struct Table {
     source: Arc<dyn Source>,
     selection: Selection,
     hats: Option<Arc<HatsCatalog>>,
+    origin: Arc<Origin>,
+}
+
+/// Where a table's rows are read from. It is empty for a table that is not in files.
+#[derive(Default)]
+struct Origin {
+    /// The file or the folder that was named, with its links resolved.
+    place: Option<PathBuf>,
+    files: Vec<InputFile>,
 }
 
 impl Table {
     /// A file, or the files under a folder or of a shell's pattern in the order of their paths, on
     /// a disk or at `s3://bucket/key`. A server must never call this with a user's path. Names
-    /// that start with `.` or `_` and files of unknown kinds are skipped. Columns are matched by name.
+    /// that start with `.` or `_` are skipped, as are documents and checksums. Any other file of an
+    /// unknown kind is refused. Columns are matched by name, and a folder `band=g` adds one.
     ///
     /// This reads the headers or footers of files, but the whole of CSV files to find their types.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
-        if let Some(hats) = HatsCatalog::find(path.as_ref())? {
-            let table = Self::whole(hats.open()?);
-            return Ok(Self { hats: Some(Arc::new(hats)), ..table });
-        }
-        let (format, files) = files::find(path.as_ref())?;
-        Ok(Self::whole(format.open(files)?))
+        let hats = HatsCatalog::find(path.as_ref())?;
+        let (source, files) = match &hats {
+            Some(hats) => {
+                let files = hats.partitions()?;
+                (hats.open(files.clone())?, files)
+            }
+            None => {
+                let (format, files) = files::find(path.as_ref())?;
+                (format.open(files.clone())?, files)
+            }
+        };
+        let origin = Arc::new(Origin { place: path.as_ref().canonicalize().ok(), files });
+        Ok(Self { hats: hats.map(Arc::new), origin, ..Self::whole(source) })
     }
 
     /// Batches in memory. One that doesn't fit `schema` is an error when it is read.
@@ -59,7 +78,12 @@ impl Table {
     fn whole(source: Arc<dyn Source>) -> Self {
         let schema = source.schema();
         let columns = (0..schema.fields().len()).collect();
-        Self { source, selection: Selection { columns, schema }, hats: None }
+        Self {
+            source,
+            selection: Selection { columns, schema },
+            hats: None,
+            origin: Arc::default(),
+        }
     }
 
     /// A table that can be read any number of times: this one, or else a copy of its stream, in
@@ -86,6 +110,33 @@ impl Table {
             schema: Arc::new(schema.project(&chosen).map_err(Error::internal)?),
         };
         Ok(Self { selection, ..self.clone() })
+    }
+
+    /// The same table, with each of these columns converted to degrees if it is in another unit of
+    /// angle. A column in a unit that is not known is left as it is.
+    pub fn with_degrees_in(&self, columns: &[usize]) -> Result<Self> {
+        let columns: Vec<_> = columns.iter().map(|&at| self.selection.columns[at]).collect();
+        let source = Arc::new(InDegrees::new(self.source.clone(), &columns));
+        let selection = Selection::of(&source.schema(), self.selection.columns.clone())?;
+        Ok(Self { source, selection, ..self.clone() })
+    }
+
+    /// Refuses an `output` that would replace one of this table's files, under any name or link, or
+    /// any other file in its folder.
+    pub fn check_not_overwritten_by(&self, output: &Path) -> Result<()> {
+        let (Ok(found), Ok(resolved)) = (output.metadata(), output.canonicalize()) else {
+            return Ok(());
+        };
+        let Origin { place, files } = &*self.origin;
+        let file = files.iter().find(|file| file.is(&found)).map(|file| &file.path);
+        match file.or(place.as_ref().filter(|place| resolved.starts_with(place))) {
+            Some(input) => Err(invalid!(
+                "writing {} would overwrite the input {}; choose another name",
+                output.display(),
+                input.display()
+            )),
+            None => Ok(()),
+        }
     }
 
     /// What the table says about itself, if it is a HATS catalog or a collection's main one.

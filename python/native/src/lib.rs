@@ -21,7 +21,7 @@ mod _native {
         grid::cells_of_grid,
         region::Region,
         sky::Sky,
-        table::{Feed, Table, is_part_of, position_columns},
+        table::{Feed, Table, position_columns},
     };
 
     #[pymodule_export]

@@ -79,12 +79,6 @@ impl Feed {
     }
 }
 
-/// Whether `file` exists, and is `input`, lies in that folder or matches that pattern.
-#[pyfunction]
-pub(crate) fn is_part_of(python: Python<'_>, file: PathBuf, input: PathBuf) -> bool {
-    python.detach(|| client::is_part_of(&file, &input))
-}
-
 /// The columns that a table with this schema would have its RA and declination read from.
 #[pyfunction]
 pub(crate) fn position_columns(schema: PyArrowType<Schema>, names: Names) -> PyResult<[String; 2]> {

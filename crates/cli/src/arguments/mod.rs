@@ -16,5 +16,5 @@ pub(crate) use limits::LimitOptions;
 pub(crate) use output::OutputOptions;
 pub(crate) use question::{Asked, QuestionOptions};
 pub(crate) use region::RegionOptions;
-pub(crate) use sides::{check_output, temporary_store};
+pub(crate) use sides::temporary_store;
 pub(crate) use store::StoreOptions;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf, absolute};
 use skyweave_batch::Purpose;
 use skyweave_client::{Input, Radius, Side, Sky, Source, Table};
 use skyweave_error::{Result, invalid};
-use skyweave_formats::{Format, is_part_of};
+use skyweave_formats::Format;
 
 use super::{ColumnOptions, OutputOptions, StoreOptions};
 use crate::input::InputFile;
@@ -65,7 +65,7 @@ impl SideOptions {
         let sky = (may_be_stored || output.is_saved()).then(|| store.open()).transpose()?;
         let output = output.file();
         let mut files = Vec::new();
-        let mut source = |side| self.source(side, sky.as_ref(), output, &mut files, watch);
+        let mut source = |side| self.source(side, sky.as_ref(), &mut files, watch);
         let sources = [source(Side::Left)?, source(Side::Right)?];
         if files.is_empty() && self.both.is_given() {
             return Err(invalid!(
@@ -85,7 +85,6 @@ impl SideOptions {
         &self,
         side: Side,
         sky: Option<&Sky>,
-        output: Option<&Path>,
         files: &mut Vec<InputFile>,
         watch: &Watch,
     ) -> Result<Source> {
@@ -102,7 +101,6 @@ impl SideOptions {
             }
             return Ok(Source::Catalog(name));
         }
-        check_output(output, path)?;
         let twin = files.first().filter(|left| is_same_file(&left.path, path));
         let table = twin.map_or_else(|| Table::open(path), |twin| Ok(twin.input.table.clone()))?;
         let input = Input::new(table, self.both.names(own))?;
@@ -137,14 +135,6 @@ fn is_bare(path: &Path) -> bool {
 fn is_same_file(one: &Path, other: &Path) -> bool {
     let resolve = |path: &Path| path.canonicalize().or_else(|_| absolute(path));
     matches!((resolve(one), resolve(other)), (Ok(one), Ok(other)) if one == other)
-}
-
-pub(crate) fn check_output(output: Option<&Path>, input: &Path) -> Result<()> {
-    if output.is_some_and(|output| is_part_of(output, input)) {
-        let input = input.display();
-        return Err(invalid!("the output would overwrite the input {input}; choose another name"));
-    }
-    Ok(())
 }
 
 /// A large match spills to its store, and the system's temporary folder is often memory.

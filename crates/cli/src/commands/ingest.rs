@@ -9,7 +9,7 @@ use skyweave_client::{Batch, Input, Matches, Part, Radius, Receipt, Table};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::write_file;
 
-use crate::arguments::{ColumnOptions, StoreOptions, check_output, values};
+use crate::arguments::{ColumnOptions, StoreOptions, values};
 use crate::input::InputFile;
 use crate::{signals, terminal};
 
@@ -56,11 +56,11 @@ impl Ingest {
         let watch = self.store.watch();
         let matches = self.matches.iter().map(|text| self.match_of(text));
         let matches = matches.collect::<Result<Vec<_>>>()?;
-        for (catalog, _) in &matches {
-            let output = self.output.as_ref().map(|folder| pairs_file(folder, catalog));
-            check_output(output.as_deref(), &self.path)?;
-        }
         let input = Input::new(Table::open(&self.path)?, self.columns.names([&None; 3]))?;
+        if let Some(folder) = &self.output {
+            let mut outputs = matches.iter().map(|(catalog, _)| pairs_file(folder, catalog));
+            outputs.try_for_each(|output| input.table.check_not_overwritten_by(&output))?;
+        }
         let sky = self.store.open_or_create()?;
         let catalogs = match sky.catalogs(watch.call()) {
             // A token may have the right to ingest and not to read.

@@ -7,7 +7,7 @@ use skyweave_client::{ColumnNames, Input, Statement, Table, Version};
 use skyweave_error::{Result, invalid};
 use skyweave_formats::Format;
 
-use crate::arguments::{OutputOptions, StoreOptions, check_output, temporary_store};
+use crate::arguments::{OutputOptions, StoreOptions, temporary_store};
 
 const EXAMPLES: &str = "\
 Files alone need no store, except to --save. Their temporary one is in TMPDIR, or else beside the output.
@@ -42,7 +42,6 @@ impl Sql {
         let watch = self.store.watch();
         output.map(Format::of).transpose()?;
         let open = |(name, path): &(String, PathBuf)| {
-            check_output(output, path)?;
             Ok((name.clone(), Input::new(Table::open(path)?, ColumnNames::default())?))
         };
         let (uploads, inputs) = self.tables.iter().map(open).collect::<Result<_>>()?;

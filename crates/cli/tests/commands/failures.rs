@@ -45,6 +45,16 @@ fn a_match_never_overwrites_its_own_input() {
 }
 
 #[test]
+fn a_match_never_overwrites_a_file_that_its_input_folder_links_to() {
+    let folder = Folder::new();
+    std::fs::create_dir(folder.path("links")).unwrap();
+    std::os::unix::fs::symlink("../right.csv", folder.path("links/link.csv")).unwrap();
+    for output in ["right.csv", "links/link.csv"] {
+        folder.fail(&format!("match left.csv links -r 1 -o {output}"), 2, &["overwrite the input"]);
+    }
+}
+
+#[test]
 fn an_ingest_never_overwrites_its_own_input_with_its_pairs() {
     let folder = Folder::with_store();
     folder.succeed("export left right.parquet --store sky");

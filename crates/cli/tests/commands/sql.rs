@@ -5,6 +5,17 @@ use crate::Folder;
 const FAINTEST_FIRST: &str = "id\n3\n4\n2\n1\n";
 
 #[test]
+fn a_partition_is_a_column_however_its_folder_is_named() {
+    let folder = Folder::new();
+    std::fs::create_dir_all(folder.path("hive/band=g")).unwrap();
+    folder.write("hive/band=g/a.csv", "id\n1\n");
+    for place in ["hive", "./hive/", "hive/*/*.csv", "./hive/*/*.csv", "./h*"] {
+        folder.succeed(&format!("sql 'SELECT * FROM t' --table 't={place}' -o out.csv"));
+        assert_eq!(folder.read("out.csv"), "id,band\n1,g\n", "{place}");
+    }
+}
+
+#[test]
 fn a_statement_is_an_argument_a_file_or_standard_input() {
     let folder = Folder::new();
     let text = "-- By brightness.\nSELECT id FROM t ORDER BY mag DESC";

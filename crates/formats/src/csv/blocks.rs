@@ -5,7 +5,6 @@ use std::fmt::Display;
 use std::io::Read;
 use std::iter;
 
-use arrow::datatypes::Field;
 use memchr::memchr_iter;
 use skyweave_error::{Error, Result, invalid};
 
@@ -29,8 +28,8 @@ pub(crate) struct Block {
 pub(crate) struct Sheet {
     pub(crate) file: InputFile,
     pub(crate) names: Vec<String>,
-    /// The columns, if the comments before the header are those of ECSV.
-    pub(crate) declared: Option<Vec<Field>>,
+    /// What the comments before the header declare, if they are those of ECSV.
+    pub(crate) declared: Option<ecsv::Header>,
     delimiter: u8,
     header_bytes: usize,
     first_line: u64,
@@ -51,9 +50,8 @@ impl Sheet {
 
         // Bytes that aren't text are reported with their own line, when their block is parsed.
         let text = rest.utf8_chunks().next().map_or("", |chunk| chunk.valid());
-        let ecsv = ecsv_header(&head[..comments_bytes], &file)?;
-        let delimiter = ecsv.as_ref().map_or(delimiter_of(&file.path), |ecsv| ecsv.delimiter);
-        let declared = ecsv.map(|ecsv| ecsv.fields);
+        let declared = ecsv_header(&head[..comments_bytes], &file)?;
+        let delimiter = declared.as_ref().map_or(delimiter_of(&file.path), |ecsv| ecsv.delimiter);
         let (mut records, mut names) = (Records::new(text, delimiter), Vec::new());
         records.next_into(&mut names).map_err(|flaw| flawed(&file, line, flaw))?;
         let header_bytes = comments_bytes + records.position;

@@ -15,6 +15,7 @@ use std::path::Path;
 pub(crate) use blocks::{Block, Sheet};
 pub use memory::read_csv;
 pub(crate) use read::Files;
+pub(crate) use values::Fit;
 pub(crate) use write::write;
 pub use write::{csv_header, csv_rows};
 

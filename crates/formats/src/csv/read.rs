@@ -5,19 +5,21 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use skyweave_error::Result;
+use skyweave_error::{Result, invalid};
 
 use super::blocks::{Block, Sheet};
 use super::values::{Column, Fit};
 use crate::batch::{Batches, assemble};
-use crate::columns;
+use crate::columns::{self, FileColumns};
 use crate::input::InputFile;
 use crate::parallel::{Job, in_order};
+use crate::recipe;
 use crate::source::{Selection, Source};
 
 pub(crate) struct Files {
     schema: SchemaRef,
     parts: Vec<Arc<Part>>,
+    columns: Vec<FileColumns>,
     /// The rows of each block of each file.
     rows: Vec<Vec<usize>>,
 }
@@ -25,7 +27,7 @@ pub(crate) struct Files {
 /// One file of a table.
 struct Part {
     sheet: Sheet,
-    /// Where each of the table's columns is in this file.
+    /// Where each of the first file's columns is in this file.
     positions: Vec<usize>,
 }
 
@@ -34,6 +36,12 @@ impl Files {
         let sheets = files.into_iter().map(Sheet::open).collect::<Result<Vec<_>>>()?;
         let (first, names) = (sheets[0].file.clone(), sheets[0].names.clone());
         let part = |sheet: Sheet| {
+            if sheet.declared.is_some() {
+                return Err(invalid!(
+                    "{first} is plain CSV but {} is ECSV; move one of them away",
+                    sheet.file
+                ));
+            }
             let positions = columns::positions((&first, &names), (&sheet.file, &sheet.names))?;
             Ok(Arc::new(Part { sheet, positions }))
         };
@@ -54,7 +62,12 @@ impl Files {
             rows[index].push(block_rows);
         }
         let fields = zip(names, fits).map(|(name, fit)| Field::new(name, fit.data_type(), true));
-        Ok(Self { schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())), parts, rows })
+        let stored = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        let of_file = |part: &Arc<Part>| {
+            FileColumns::new(&part.sheet.file, stored.clone(), recipe::Column::all_stored(&stored))
+        };
+        let mut columns: Vec<_> = parts.iter().map(of_file).collect();
+        Ok(Self { schema: columns::share(&mut columns)?, parts, columns, rows })
     }
 }
 
@@ -136,10 +149,11 @@ impl Source for Files {
     }
 
     fn read(&self, selection: Selection) -> Result<Batches> {
-        let (selection, parts) = (Arc::new(selection), zip(self.parts.clone(), self.rows.clone()));
-        Ok(Box::new(in_order(
-            parts.flat_map(move |(part, rows)| part.jobs(rows, selection.clone())),
-        )))
+        let readings = columns::readings(&self.columns, &selection)?;
+        let parts = zip(self.parts.clone(), self.rows.clone()).zip(readings);
+        Ok(Box::new(in_order(parts.flat_map(|((part, rows), reading)| {
+            part.jobs(rows, Arc::new(reading.stored.clone())).map(move |job| reading.finish(job))
+        }))))
     }
 
     fn locate(&self, mut row: u64) -> Option<String> {

@@ -10,7 +10,7 @@ use arrow::datatypes::{ArrowPrimitiveType, DataType};
 
 /// What has been true of every field of a column so far, as a set of bits.
 #[derive(Clone, Copy)]
-pub(super) struct Fit(u8);
+pub(crate) struct Fit(u8);
 
 const SIGNED: u8 = 1;
 const UNSIGNED: u8 = 2;
@@ -20,9 +20,10 @@ const BOOLEAN: u8 = 16;
 
 impl Fit {
     /// The fit of a column with no values.
-    pub(super) const ANY: Self = Self(u8::MAX);
+    pub(crate) const ANY: Self = Self(u8::MAX);
+    pub(crate) const ONLY_TEXT: Self = Self(0);
 
-    pub(super) fn admit(&mut self, field: &str) {
+    pub(crate) fn admit(&mut self, field: &str) {
         if self.0 != 0 && !field.is_empty() {
             self.0 &= fit_of(field);
         }
@@ -32,7 +33,7 @@ impl Fit {
         self.0 &= other.0;
     }
 
-    pub(super) fn data_type(self) -> DataType {
+    pub(crate) fn data_type(self) -> DataType {
         let all = |bit| self.0 & bit != 0;
         if all(SIGNED) {
             DataType::Int64

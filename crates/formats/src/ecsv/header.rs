@@ -1,6 +1,6 @@
 //! The YAML that declares a table's columns.
 
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use yaml_rust2::scanner::{Scanner, TokenType};
 use yaml_rust2::{Yaml, YamlLoader};
 
@@ -25,9 +25,14 @@ const DATATYPES: [(&str, DataType); 13] = [
 /// The metadata that ECSV has no key of its own for.
 const IN_META: [&str; 3] = ["ucd", "utype", "xtype"];
 
+/// The loader calls itself for each level, so a header of any depth could overflow the stack.
+const DEEPEST: usize = 64;
+
 pub(crate) struct Header {
     pub(crate) fields: Vec<Field>,
     pub(crate) delimiter: u8,
+    /// How astropy has spread some of its columns over several of the fields.
+    pub(crate) serialized: Yaml,
 }
 
 impl Header {
@@ -37,7 +42,9 @@ impl Header {
         let header = documents.first()?;
         let fields = header["datatype"].as_vec()?.iter().map(field).collect::<Option<_>>()?;
         let delimiter = if header["delimiter"].as_str() == Some(",") { b',' } else { b' ' };
-        Some(Self { fields, delimiter })
+        let mut found = maps(&header["meta"]).iter().map(|map| &map["__serialized_columns__"]);
+        let serialized = found.find(|entry| !entry.is_badvalue()).cloned();
+        Some(Self { fields, delimiter, serialized: serialized.unwrap_or(Yaml::Null) })
     }
 
     /// The comments that start a file of `schema` whose fields are separated by commas.
@@ -76,13 +83,23 @@ pub(super) fn declaration(data_type: &DataType) -> Option<String> {
     }
 }
 
-/// `yaml` with each alias made a plain word. The loader copies what an alias stands for, so a few
-/// lines of them could fill any memory, and astropy uses them only for what is not read here.
+/// `yaml` with each alias made a plain word, unless it is nested too deep. The loader copies what an
+/// alias stands for, so a few lines of them could fill any memory, and astropy uses them only for
+/// what is not read here.
 fn without_aliases(yaml: &str) -> Option<String> {
-    let mut characters: Vec<_> = yaml.chars().collect();
+    use TokenType as T;
+    let (mut characters, mut depth) = (yaml.chars().collect::<Vec<_>>(), 0_usize);
     for token in Scanner::new(yaml.chars()) {
-        if let TokenType::Alias(_) = token.1 {
-            *characters.get_mut(token.0.index()).filter(|star| **star == '*')? = '_';
+        match token.1 {
+            T::Alias(_) => *characters.get_mut(token.0.index()).filter(|star| **star == '*')? = '_',
+            T::BlockSequenceStart
+            | T::BlockMappingStart
+            | T::FlowSequenceStart
+            | T::FlowMappingStart => {
+                depth = Some(depth + 1).filter(|&depth| depth <= DEEPEST)?;
+            }
+            T::BlockEnd | T::FlowSequenceEnd | T::FlowMappingEnd => depth = depth.saturating_sub(1),
+            _ => {}
         }
     }
     Some(characters.into_iter().collect())
@@ -101,10 +118,10 @@ fn field(column: &Yaml) -> Option<Field> {
         }
         shape.is_sound().then(|| shape.data_type())
     };
+    let datatype = column["datatype"].as_str()?;
     let data_type =
-        named(column["datatype"].as_str()?).or_else(|| array(column["subtype"].as_str()?));
-    // An ordered map is a list of maps of one key each.
-    let meta = column["meta"].as_vec().map_or(std::slice::from_ref(&column["meta"]), Vec::as_slice);
+        named(datatype).or(time_type(datatype)).or_else(|| array(column["subtype"].as_str()?));
+    let meta = maps(&column["meta"]);
     let own = ["unit", "description"].map(|key| (key, text(&column[key])));
     let others = IN_META.map(|key| (key, meta.iter().find_map(|map| text(&map[key]))));
     let metadata =
@@ -113,7 +130,26 @@ fn field(column: &Yaml) -> Option<Field> {
     Some(field.with_metadata(metadata.collect()))
 }
 
-fn text(yaml: &Yaml) -> Option<String> {
+/// The standard has no times, but astropy declares a NumPy column of them by its own type.
+fn time_type(datatype: &str) -> Option<DataType> {
+    let unit = match datatype.strip_prefix("datetime64")? {
+        "[D]" => return Some(DataType::Date32),
+        "[s]" => TimeUnit::Second,
+        "[ms]" => TimeUnit::Millisecond,
+        "[us]" => TimeUnit::Microsecond,
+        "[ns]" => TimeUnit::Nanosecond,
+        _ => return None,
+    };
+    Some(DataType::Timestamp(unit, None))
+}
+
+/// An ordered map is a list of maps of one key each. A plain map is given as a list of one.
+fn maps(yaml: &Yaml) -> &[Yaml] {
+    yaml.as_vec().map_or(std::slice::from_ref(yaml), Vec::as_slice)
+}
+
+/// A name or a label, even one that looks like a number.
+pub(crate) fn text(yaml: &Yaml) -> Option<String> {
     match yaml {
         Yaml::String(text) | Yaml::Real(text) => Some(text.clone()).filter(|text| !text.is_empty()),
         Yaml::Integer(number) => Some(number.to_string()),

@@ -5,6 +5,6 @@ mod read;
 mod values;
 mod write;
 
-pub(crate) use header::Header;
+pub(crate) use header::{Header, text as yaml_text};
 pub(crate) use read::Part;
 pub(crate) use write::write;

@@ -8,24 +8,28 @@ use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use skyweave_error::{Result, invalid};
 
 use super::values::Declared;
+use crate::astropy;
 use crate::batch::assemble;
 use crate::csv::{Block, Sheet};
 use crate::input::InputFile;
 use crate::parallel::Job;
+use crate::recipe::Column;
 use crate::sequential::{Jobs, SequentialFile};
 use crate::source::Selection;
 
 pub(crate) struct Part {
     sheet: Sheet,
     schema: SchemaRef,
+    columns: Vec<Column>,
 }
 
 impl SequentialFile for Part {
     fn open(file: InputFile) -> Result<Self> {
         let mut sheet = Sheet::open(file)?;
         match sheet.declared.take() {
-            Some(fields) if fields.len() == sheet.names.len() => {
-                Ok(Self { sheet, schema: Arc::new(Schema::new(fields)) })
+            Some(header) if header.fields.len() == sheet.names.len() => {
+                let schema = Arc::new(Schema::new(header.fields.clone()));
+                Ok(Self { sheet, columns: astropy::columns(&schema, &header), schema })
             }
             _ => Err(invalid!("{} has no ECSV header for its columns; write it again", sheet.file)),
         }
@@ -33,6 +37,10 @@ impl SequentialFile for Part {
 
     fn schema(&self) -> SchemaRef {
         self.schema.clone()
+    }
+
+    fn columns(&self) -> Vec<Column> {
+        self.columns.clone()
     }
 
     fn rows(&self) -> Option<u64> {

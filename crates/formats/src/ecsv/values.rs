@@ -67,9 +67,9 @@ impl Declared {
     }
 }
 
-/// Where the standard has nothing, the Gaia archive writes `null`, and STILTS `nan`.
+/// Where the standard has nothing, the Gaia archive writes `null`, STILTS `nan` and NumPy `NaT`.
 fn means_null(word: &str) -> bool {
-    matches!(word, "null" | "nan" | "NaN")
+    matches!(word, "null" | "nan" | "NaN" | "NaT")
 }
 
 fn nest(

@@ -5,18 +5,20 @@ use std::iter;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{Schema, SchemaRef};
 use skyweave_error::{Error, Result, invalid};
 
 use super::column::{Column, Heap};
 use super::header::Header;
 use super::{BLOCK_BYTES, MOST_COLUMNS};
+use crate::astropy::{self, TimeFormat, UNSOUND_HEADER, time_column};
 use crate::batch::{BATCH_BYTES, BATCH_ROWS, assemble};
 use crate::ecsv;
 use crate::format::is_gzipped;
 use crate::input::{Contents, InputFile};
 use crate::packed::Shape;
 use crate::parallel::Job;
+use crate::recipe::{self, Recipe};
 use crate::sequential::{Jobs, SequentialFile};
 use crate::source::Selection;
 
@@ -24,6 +26,8 @@ pub(crate) struct Part {
     file: InputFile,
     schema: SchemaRef,
     columns: Vec<Column>,
+    /// What the stored columns stand for.
+    restored: Vec<recipe::Column>,
     rows: u64,
     row_bytes: usize,
     /// Where the rows start, where the heap does, and where it ends.
@@ -59,15 +63,19 @@ impl SequentialFile for Part {
         } else if !is_gzipped(&file.path) && file.size_bytes() < start + bytes {
             return Err(file.cut_short());
         }
-        let mut fields: Vec<_> = columns.iter().map(|column| column.field.clone()).collect();
-        describe(&mut fields, &header.comments);
-        let (schema, offsets) =
-            (Arc::new(Schema::new(fields)), [0, heap, bytes].map(|at| start + at));
-        Ok(Self { file, schema, columns, rows, row_bytes, offsets })
+        let fields: Vec<_> = columns.iter().map(|column| column.field.clone()).collect();
+        let schema = Arc::new(Schema::new(fields));
+        let restored = restore(&file, &header, &schema)?;
+        let offsets = [0, heap, bytes].map(|at| start + at);
+        Ok(Self { file, schema, columns, restored, rows, row_bytes, offsets })
     }
 
     fn schema(&self) -> SchemaRef {
         self.schema.clone()
+    }
+
+    fn columns(&self) -> Vec<recipe::Column> {
+        self.restored.clone()
     }
 
     fn rows(&self) -> Option<u64> {
@@ -174,17 +182,32 @@ fn skip(contents: &mut Contents, bytes: u64, file: &InputFile) -> Result<()> {
     }
 }
 
-/// Adds what astropy keeps in comments, as an ECSV header whose long lines end in a backslash.
-fn describe(fields: &mut [Field], comments: &[String]) {
-    let lines = comments.iter().skip_while(|line| *line != "--BEGIN-ASTROPY-SERIALIZED-COLUMNS--");
-    let lines = lines.skip(1).take_while(|line| !line.starts_with("--END-ASTROPY"));
+/// The columns that the `stored` ones stand for. astropy keeps its header among the comments, where
+/// a long line ends in a backslash and goes on in the next.
+fn restore(file: &InputFile, header: &Header, stored: &Schema) -> Result<Vec<recipe::Column>> {
+    let lines = header.comments.iter();
+    let lines = lines.skip_while(|line| *line != "--BEGIN-ASTROPY-SERIALIZED-COLUMNS--").skip(1);
+    let lines = lines.take_while(|line| !line.starts_with("--END-ASTROPY"));
     let yaml = lines.map(|line| format!("{line}\n")).collect::<String>().replace("\\\n", "");
-    for declared in ecsv::Header::parse(&yaml).map_or(Vec::new(), |header| header.fields) {
-        if let Some(field) = fields.iter_mut().find(|field| field.name() == declared.name()) {
-            let metadata = declared.metadata().clone().into_iter().chain(field.metadata().clone());
-            field.set_metadata(metadata.collect());
-        }
-    }
+    let columns = match ecsv::Header::parse(&yaml) {
+        Some(declared) => astropy::columns(stored, &declared),
+        None if yaml.is_empty() => recipe::Column::all_stored(stored),
+        None => return Err(invalid!("{file} {UNSOUND_HEADER}")),
+    };
+    Ok(columns.into_iter().map(|column| as_time(&column, header).unwrap_or(column)).collect())
+}
+
+/// astropy leaves a `Time` out of its header, and writes it as the FITS standard has it: as pairs
+/// of numbers that add up to Julian dates, with the scale as their type of coordinate.
+fn as_time(column: &recipe::Column, header: &Header) -> Option<recipe::Column> {
+    let Recipe::Stored(position) = column.recipe else { return None };
+    let key = |stem: &str| header.text(&format!("{stem}{}", position + 1));
+    let is_pair_of_days = key("TFORM") == Some("2D") && key("TCUNI") == Some("d");
+    let scale =
+        key("TCTYP").filter(|_| is_pair_of_days && header.number("JDREF", None) == Some(0.0))?;
+    let remedy = "in Python, pass Table.read(path, astropy_native=True) in place of the path";
+    let time = time_column(scale, TimeFormat::JulianDate, vec![column.clone()], remedy);
+    Some(recipe::Column { field: time.field.with_name(column.field.name()), ..time })
 }
 
 fn unsound(file: &InputFile, what: &str) -> Error {

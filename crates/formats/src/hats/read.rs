@@ -10,7 +10,7 @@ use super::properties::{self, Properties};
 use super::{CATALOG_PROPERTIES, COLLECTION_PROPERTIES, INDEX, ROLE_PROPERTIES};
 use crate::files;
 use crate::format::Format;
-use crate::input::unreadable;
+use crate::input::{InputFile, unreadable};
 use crate::source::Source;
 
 /// What a HATS catalog says about itself.
@@ -65,7 +65,7 @@ impl HatsCatalog {
     }
 
     /// Beside the partitions there may be other tables, such as a thumbnail that repeats some rows.
-    pub(crate) fn open(&self) -> Result<Arc<dyn Source>> {
+    pub(crate) fn partitions(&self) -> Result<Vec<InputFile>> {
         let dataset = self.folder.join("dataset");
         let mut partitions = Vec::new();
         for entry in fs::read_dir(&dataset).map_err(|cause| unreadable(&dataset, &cause))? {
@@ -81,6 +81,11 @@ impl HatsCatalog {
             ));
         }
         partitions.sort_by(|left, right| left.path.cmp(&right.path));
+        Ok(partitions)
+    }
+
+    /// Opens the partitions, and checks that they have as many rows as the properties say.
+    pub(crate) fn open(&self, partitions: Vec<InputFile>) -> Result<Arc<dyn Source>> {
         let source = Format::Parquet.open(partitions)?;
         let promised = self.properties.get("hats_nrows").and_then(|rows| rows.parse::<u64>().ok());
         match promised.zip(source.rows()) {

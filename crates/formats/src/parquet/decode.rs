@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::compute::cast;
 use arrow::error::ArrowError;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
@@ -17,19 +16,14 @@ use super::guard::{MISCOUNTED, damaged, guarded};
 use super::open::Part;
 use super::pages::CheckedGroup;
 use crate::batch::{BATCH_BYTES, BATCH_ROWS, Batches, assemble};
+use crate::columns::Reading;
 use crate::parallel::{BUDGET_BYTES, Job, SMALL_JOB_BYTES, cores, in_order, side_by_side};
-use crate::source::Selection;
 
-pub(super) fn read(parts: &[Arc<Part>], selection: &Selection) -> Batches {
-    let selection = Arc::new(selection.clone());
+pub(super) fn read(parts: &[Arc<Part>], readings: Vec<Arc<Reading>>) -> Batches {
     let mut groups = Vec::new();
-    for part in parts {
-        let mut roots: Vec<_> = selection.columns.iter().map(|&c| part.positions[c]).collect();
-        roots.sort_unstable();
-        roots.dedup();
-        let roots: Arc<[usize]> = roots.into();
+    for (part, reading) in parts.iter().zip(readings) {
         for index in 0..part.footer.metadata().num_row_groups() {
-            groups.push(RowGroup::new(part.clone(), index, roots.clone(), selection.clone()));
+            groups.push(RowGroup::new(part.clone(), index, reading.clone()));
         }
     }
     let total_bytes = groups.iter().map(|group| group.bytes).fold(0, usize::saturating_add);
@@ -40,20 +34,23 @@ pub(super) fn read(parts: &[Arc<Part>], selection: &Selection) -> Batches {
 struct RowGroup {
     part: Arc<Part>,
     index: usize,
-    /// The file's top-level columns to decode, in the file's order.
-    roots: Arc<[usize]>,
-    selection: Arc<Selection>,
+    reading: Arc<Reading>,
     rows: usize,
     /// About how large those columns are once decoded.
     bytes: usize,
 }
 
 impl RowGroup {
-    fn new(part: Arc<Part>, index: usize, roots: Arc<[usize]>, selection: Arc<Selection>) -> Self {
+    fn new(part: Arc<Part>, index: usize, reading: Arc<Reading>) -> Self {
         let rows = part.footer.metadata().row_group(index).num_rows() as usize;
-        let group = Self { part, index, roots, selection, rows, bytes: 0 };
-        let bytes = group.chunks(&group.roots).map(decoded_bytes).fold(1, usize::saturating_add);
+        let group = Self { part, index, reading, rows, bytes: 0 };
+        let bytes = group.chunks(group.roots()).map(decoded_bytes).fold(1, usize::saturating_add);
         Self { bytes, ..group }
+    }
+
+    /// The file's top-level columns to decode, in the file's order.
+    fn roots(&self) -> &[usize] {
+        &self.reading.stored.columns
     }
 
     fn chunks(&self, roots: &[usize]) -> impl Iterator<Item = &ColumnChunkMetaData> {
@@ -85,7 +82,7 @@ impl RowGroup {
         let batches_ahead = (ahead_bytes / (self.batch_rows() * self.row_bytes()))
             .min(self.rows.div_ceil(self.batch_rows()));
         let (mut readers, mut rows_left, mut ended) = (Vec::new(), self.rows, false);
-        let bytes = self.bytes;
+        let (bytes, reading) = (self.bytes, self.reading.clone());
         let mut advance = move || {
             if readers.is_empty() {
                 readers = self.readers(lanes)?;
@@ -97,16 +94,16 @@ impl RowGroup {
             ended = !matches!(next, Some(Ok(_)));
             next
         });
-        Job::new(bytes, batches_ahead, batches)
+        reading.finish(Job::new(bytes, batches_ahead, batches))
     }
 
     /// Up to `lanes` readers, each of a run of the columns.
     fn readers(&self, lanes: usize) -> Result<Vec<ParquetRecordBatchReader>> {
         let Part { file, footer, .. } = &*self.part;
-        let columns = self.roots.len();
+        let columns = self.roots().len();
         let lanes = lanes.min(columns).max(1);
         let reader = |lane: usize| {
-            let roots = &self.roots[lane * columns / lanes..(lane + 1) * columns / lanes];
+            let roots = &self.roots()[lane * columns / lanes..(lane + 1) * columns / lanes];
             // Opened anew, because readers of one descriptor would move each other's position.
             let opened = file.open_parts(self.chunks(roots).filter_map(stored_range))?;
             guarded(file, || {
@@ -134,7 +131,7 @@ impl RowGroup {
         readers: &mut [ParquetRecordBatchReader],
         rows_left: &mut usize,
     ) -> Result<Option<RecordBatch>> {
-        let Part { file, positions, .. } = &*self.part;
+        let file = &self.part.file;
         let pieces = side_by_side(readers, |reader| guarded(file, || next_piece(reader)))?;
         let rows = self.batch_rows().min(*rows_left);
         if pieces.iter().any(|piece| piece.as_ref().map_or(0, RecordBatch::num_rows) != rows) {
@@ -145,17 +142,9 @@ impl RowGroup {
         }
         *rows_left -= rows;
 
-        let decoded: Vec<_> = pieces.iter().flatten().flat_map(RecordBatch::columns).collect();
-        let Selection { columns, schema } = &*self.selection;
-        let columns = guarded(file, || {
-            let wanted = columns.iter().zip(schema.fields()).map(|(&column, field)| {
-                let array = decoded[self.roots.partition_point(|&root| root < positions[column])];
-                // The types differ at most in the nullability and names of their children.
-                cast(array, field.data_type())
-            });
-            wanted.collect()
-        })?;
-        assemble(schema, columns, rows).map(Some).map_err(|cause| damaged(file, cause))
+        let decoded = pieces.iter().flatten().flat_map(RecordBatch::columns).cloned().collect();
+        let batch = assemble(&self.reading.stored.schema, decoded, rows);
+        batch.map(Some).map_err(|cause| damaged(file, cause))
     }
 }
 

@@ -4,40 +4,42 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
-use skyweave_error::Result;
+use skyweave_error::{Result, invalid};
 
 use super::decode;
 use super::footer::{look_over, open_footer};
 use super::guard::{MISCOUNTED, damaged, guarded};
+use crate::astropy::{self, UNSOUND_HEADER};
 use crate::batch::Batches;
-use crate::columns;
+use crate::columns::{self, FileColumns};
+use crate::ecsv;
 use crate::input::InputFile;
 use crate::parallel::{Job, in_order};
+use crate::recipe::Column;
 use crate::source::{Selection, Source};
 
 pub(crate) struct Files {
     schema: SchemaRef,
     parts: Vec<Arc<Part>>,
+    columns: Vec<FileColumns>,
 }
 
 /// One file of a table.
 pub(super) struct Part {
     pub(super) file: InputFile,
     pub(super) footer: ArrowReaderMetadata,
-    /// Where each of the table's columns is in this file.
-    pub(super) positions: Vec<usize>,
     rows: u64,
 }
 
 impl Files {
     pub(crate) fn open(files: Vec<InputFile>) -> Result<Self> {
-        let jobs = files.into_iter().map(|file| Job::once(0, || Part::open(file)));
-        let mut parts = in_order(jobs).collect::<Result<Vec<_>>>()?;
-        let schemas: Vec<_> =
-            parts.iter().map(|part| (&part.file, part.footer.schema().clone())).collect();
-        let (schema, positions) = columns::shared(&schemas)?;
-        parts.iter_mut().zip(positions).for_each(|(part, positions)| part.positions = positions);
-        Ok(Self { schema, parts: parts.into_iter().map(Arc::new).collect() })
+        let open = |file| {
+            let part = Part::open(file)?;
+            Ok((part.columns()?, Arc::new(part)))
+        };
+        let jobs = files.into_iter().map(|file| Job::once(0, move || open(file)));
+        let (mut columns, parts): (Vec<_>, _) = in_order(jobs).collect::<Result<_>>()?;
+        Ok(Self { schema: columns::share(&mut columns)?, parts, columns })
     }
 }
 
@@ -60,7 +62,18 @@ impl Part {
         if empty_groups.flat_map(|group| group.columns()).any(|chunk| chunk.num_values() != 0) {
             return Err(damaged(&file, MISCOUNTED));
         }
-        Ok(Self { file, footer, positions: Vec::new(), rows: rows.unsigned_abs() })
+        Ok(Self { file, footer, rows: rows.unsigned_abs() })
+    }
+
+    fn columns(&self) -> Result<FileColumns> {
+        let stored = self.footer.schema();
+        let header = stored.metadata().get("table_meta_yaml").map(|yaml| ecsv::Header::parse(yaml));
+        let columns = match header {
+            None => Column::all_stored(stored),
+            Some(Some(header)) => astropy::columns(stored, &header),
+            Some(None) => return Err(invalid!("{} {UNSOUND_HEADER}", self.file)),
+        };
+        Ok(FileColumns::new(&self.file, stored.clone(), columns))
     }
 }
 
@@ -74,7 +87,7 @@ impl Source for Files {
     }
 
     fn read(&self, selection: Selection) -> Result<Batches> {
-        Ok(decode::read(&self.parts, &selection))
+        Ok(decode::read(&self.parts, columns::readings(&self.columns, &selection)?))
     }
 
     fn locate(&self, mut row: u64) -> Option<String> {

@@ -1,0 +1,200 @@
+//! Gives back the columns of a table that astropy has saved as ECSV, FITS or Parquet.
+//!
+//! In all three formats astropy adds the same YAML header. It lists each stored column with its
+//! unit. Under `__serialized_columns__` it says which stored columns together make one masked
+//! column, `SkyCoord` or `Time`. The columns made here are those that the Python package makes of
+//! the table in memory, and one that only astropy could convert is refused when it is read.
+
+mod time;
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema};
+use yaml_rust2::Yaml;
+
+pub(crate) use time::{TimeFormat, time_column};
+
+use crate::columns::loosened;
+use crate::ecsv::{Header, yaml_text};
+use crate::packed::Shape;
+use crate::recipe::{Column, Recipe};
+
+/// What a refusal says of a header that is there but cannot be understood.
+pub(crate) const UNSOUND_HEADER: &str =
+    "has an unsound astropy header, which may hold its masks and units; write it again";
+
+const LET_ASTROPY_READ: &str = "in Python, pass Table.read(path) in place of the path";
+
+/// The columns of a file that stores those of `schema`, and has this `header`.
+pub(crate) fn columns(schema: &Schema, header: &Header) -> Vec<Column> {
+    let stored = Stored::new(schema, header);
+    // Each entry takes the place of the first of the stored columns that it is made from.
+    let (mut entries, mut used) = (HashMap::new(), HashSet::new());
+    for (name, entry) in members(&header.serialized) {
+        let positions = stored.positions_in(entry);
+        entries.extend(positions.iter().min().map(|&first| (first, (name, entry))));
+        used.extend(positions);
+    }
+    let is_position = |name: &str| matches!(name, "ra" | "dec");
+    let mut has_positions = stored.positions.keys().any(|name| is_position(name))
+        || entries.values().any(|(name, _)| is_position(name));
+    let mut columns = Vec::new();
+    for (position, column) in stored.columns.iter().enumerate() {
+        match entries.get(&position) {
+            Some((name, entry)) if is_coordinate(entry) => {
+                let prefix = if has_positions { format!("{name}_") } else { String::new() };
+                let part = |part| named(stored.coordinate(entry, part), format!("{prefix}{part}"));
+                columns.extend(["ra", "dec"].map(part));
+                has_positions = true;
+            }
+            Some((name, entry)) => columns.push(named(stored.restore(entry), name.clone())),
+            None if used.contains(&position) => {}
+            None => columns.push(column.clone()),
+        }
+    }
+    columns
+}
+
+/// The stored columns, with what the header says of each.
+struct Stored<'a> {
+    columns: Vec<Column>,
+    positions: HashMap<&'a str, usize>,
+}
+
+impl<'a> Stored<'a> {
+    fn new(schema: &'a Schema, header: &Header) -> Self {
+        let names = schema.fields().iter().map(|field| field.name().as_str());
+        let positions: HashMap<_, _> = names.zip(0..).collect();
+        let mut columns = Column::all_stored(schema);
+        for declared in &header.fields {
+            if let Some(&position) = positions.get(declared.name().as_str()) {
+                describe(&mut columns[position], position, declared);
+            }
+        }
+        Self { columns, positions }
+    }
+
+    /// The positions of all the stored columns that `entry` names, however deep.
+    fn positions_in(&self, entry: &Yaml) -> Vec<usize> {
+        match yaml_text(&entry["name"]) {
+            Some(name) => self.positions.get(name.as_str()).copied().into_iter().collect(),
+            None => members(entry).flat_map(|(_, member)| self.positions_in(member)).collect(),
+        }
+    }
+
+    fn restore(&self, entry: &Yaml) -> Column {
+        let has = |key: &str| !entry[key].is_badvalue();
+        match (class_of(entry), yaml_text(&entry["name"])) {
+            (None, Some(name)) => match self.positions.get(name.as_str()) {
+                Some(&position) => self.columns[position].clone(),
+                None => refused(format!("needs `{name}`, which is missing; write the file again")),
+            },
+            (None, None) => self.structure(entry),
+            (Some("Time"), _) => self.time(entry),
+            (Some(class), _) if class != "TimeDelta" && has("value") => {
+                self.restore(&entry["value"])
+            }
+            (Some(_), _) if has("data") && has("mask") => {
+                let [values, mask] = ["data", "mask"].map(|key| self.restore(&entry[key]));
+                let data_type = loosened(values.field.data_type());
+                let field = values.field.clone().with_data_type(data_type).with_nullable(true);
+                Column { field, recipe: Recipe::Masked(Box::new([values, mask])) }
+            }
+            (Some(_), _) if has("data") => self.restore(&entry["data"]),
+            (Some(class), _) => refused(format!(
+                "is an astropy {class}, which cannot be stored; make plain columns of it"
+            )),
+        }
+    }
+
+    fn structure(&self, entry: &Yaml) -> Column {
+        let parts: Vec<_> =
+            members(entry).map(|(name, member)| named(self.restore(member), name)).collect();
+        let data_type = DataType::Struct(parts.iter().map(|part| part.field.clone()).collect());
+        Column { field: Field::new("", data_type, true), recipe: Recipe::Structure(parts) }
+    }
+
+    fn time(&self, entry: &Yaml) -> Column {
+        let scale = entry["scale"].as_str().unwrap_or_default();
+        let (format, keys): (_, &[&str]) = match entry["format"].as_str().unwrap_or_default() {
+            _ if entry["value"].is_badvalue() => (TimeFormat::JulianDate, &["jd1", "jd2"]),
+            "jd" => (TimeFormat::JulianDate, &["value"]),
+            "mjd" => (TimeFormat::ModifiedJulianDate, &["value"]),
+            "iso" | "isot" | "fits" | "datetime64" => (TimeFormat::Calendar, &["value"]),
+            other => {
+                let reason = format!("is a Time in the format '{other}'; {LET_ASTROPY_READ}");
+                return time::refused_time(reason);
+            }
+        };
+        let parts: Vec<_> = keys.iter().map(|&key| self.restore(&entry[key])).collect();
+        if parts.iter().any(|part| part.field.data_type().is_nested()) {
+            return time::refused_time(format!(
+                "has several times in each row; {LET_ASTROPY_READ}"
+            ));
+        }
+        time_column(scale, format, parts, LET_ASTROPY_READ)
+    }
+
+    /// The RA or the declination of a coordinate, if it was saved as those of ICRS.
+    fn coordinate(&self, entry: &Yaml, part: &str) -> Column {
+        let frame = entry["frame"].as_str().or(class_of(entry)).unwrap_or_default();
+        if frame.eq_ignore_ascii_case("icrs") && !entry[part].is_badvalue() {
+            return self.restore(&entry[part]);
+        }
+        let representation = entry["representation_type"].as_str().unwrap_or_default();
+        refused(format!(
+            "comes from a {representation} coordinate in the frame '{frame}', which only astropy \
+             can convert to RA and declination in ICRS; {LET_ASTROPY_READ}"
+        ))
+    }
+}
+
+/// Adds the unit and the description that the header declares, and undoes what Parquet has changed.
+fn describe(column: &mut Column, position: usize, declared: &Field) {
+    let field = &mut column.field;
+    let metadata = declared.metadata().clone().into_iter().chain(field.metadata().clone());
+    field.set_metadata(metadata.collect());
+    let lengths = Shape::of(declared.data_type()).lengths;
+    match field.data_type() {
+        // NumPy's strings of bytes are text in every other format.
+        DataType::Binary if *declared.data_type() == DataType::Utf8 => {
+            field.set_data_type(DataType::Utf8);
+        }
+        DataType::FixedSizeList(item, length)
+            if lengths.len() > 1
+                && !item.data_type().is_nested()
+                && lengths.iter().product::<usize>() == *length as usize =>
+        {
+            let nest = |inner, &length: &usize| {
+                DataType::FixedSizeList(Arc::new(Field::new_list_field(inner, true)), length as i32)
+            };
+            field.set_data_type(lengths.iter().fold(item.data_type().clone(), nest));
+            column.recipe = Recipe::Flattened(position);
+        }
+        _ => {}
+    }
+}
+
+/// The keys and values of a map, less the one that holds a column's own free-form metadata.
+fn members(entry: &Yaml) -> impl Iterator<Item = (String, &Yaml)> {
+    let pairs = entry.as_hash().into_iter().flatten();
+    pairs.filter_map(|(key, value)| Some((yaml_text(key).filter(|key| key != "__info__")?, value)))
+}
+
+/// The name of the Python class, without its module.
+fn class_of(entry: &Yaml) -> Option<&str> {
+    entry["__class__"].as_str()?.rsplit('.').next()
+}
+
+fn is_coordinate(entry: &Yaml) -> bool {
+    class_of(entry).is_some() && entry["representation_type"].as_str().is_some()
+}
+
+fn named(column: Column, name: String) -> Column {
+    Column { field: column.field.with_name(name), ..column }
+}
+
+fn refused(reason: String) -> Column {
+    Column { field: Field::new("", DataType::Float64, true), recipe: Recipe::Refused(reason) }
+}

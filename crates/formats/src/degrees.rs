@@ -1,0 +1,72 @@
+//! Converts the positions of a file from another unit of angle to degrees, as they are read.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, Float64Type, Schema, SchemaRef};
+use skyweave_batch::degrees_per_unit;
+use skyweave_error::{Error, Result};
+
+use crate::batch::{Batches, assemble};
+use crate::source::{Selection, Source};
+
+pub(crate) struct InDegrees {
+    source: Arc<dyn Source>,
+    schema: SchemaRef,
+    /// What each column is multiplied by, if it is converted.
+    factors: Vec<Option<f64>>,
+}
+
+impl InDegrees {
+    /// Converts each of the `columns` that holds numbers in a known unit of angle.
+    pub(crate) fn new(source: Arc<dyn Source>, columns: &[usize]) -> Self {
+        let convert = |(column, field): (usize, &Arc<Field>)| {
+            let is_wanted = columns.contains(&column) && field.data_type().is_numeric();
+            let Some(factor) = degrees_per_unit(field).filter(|_| is_wanted) else {
+                return (field.clone(), None);
+            };
+            let mut field = (**field).clone().with_data_type(DataType::Float64);
+            field.metadata_mut().insert("unit".into(), "deg".into());
+            (Arc::new(field), Some(factor))
+        };
+        let (fields, factors): (Vec<_>, _) =
+            source.schema().fields().iter().enumerate().map(convert).unzip();
+        Self { source, schema: Arc::new(Schema::new(fields)), factors }
+    }
+}
+
+impl Source for InDegrees {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn rows(&self) -> Option<u64> {
+        self.source.rows()
+    }
+
+    fn read(&self, Selection { columns, schema }: Selection) -> Result<Batches> {
+        let factors: Vec<_> = columns.iter().map(|&column| self.factors[column]).collect();
+        let batches = self.source.read(Selection::of(&self.source.schema(), columns)?)?;
+        Ok(Box::new(batches.map(move |batch: Result<RecordBatch>| {
+            let batch = batch?;
+            let columns = batch.columns().iter().zip(&factors).map(|(values, factor)| {
+                factor.map_or_else(|| Ok(values.clone()), |factor| multiply(values, factor))
+            });
+            assemble(&schema, columns.collect::<Result<_>>()?, batch.num_rows())
+        })))
+    }
+
+    fn locate(&self, row: u64) -> Option<String> {
+        self.source.locate(row)
+    }
+
+    fn is_repeatable(&self) -> bool {
+        self.source.is_repeatable()
+    }
+}
+
+fn multiply(values: &ArrayRef, factor: f64) -> Result<ArrayRef> {
+    let values = cast(values, &DataType::Float64).map_err(Error::internal)?;
+    Ok(Arc::new(values.as_primitive::<Float64Type>().unary::<_, Float64Type>(|x| x * factor)))
+}

@@ -1,0 +1,43 @@
+"""Values in one unit never come back under the label of another, by whatever way they were sent."""
+
+import pyarrow as pa
+import pytest
+from astropy.table import Table
+
+from skyweave import InvalidInput
+
+
+def fluxes(unit):
+    table = pa.table({"id": [1], "ra": [1.0], "dec": [1.0], "flux": [5.0]})
+    flux = table.field("flux").with_metadata({"unit": unit})
+    return table.cast(table.schema.set(3, flux))
+
+
+def stream(*units):
+    batches = (fluxes(unit).to_batches()[0] for unit in units)
+    return pa.RecordBatchReader.from_batches(fluxes(units[0]).schema, batches)
+
+
+def test_the_batches_of_a_stream_may_respell_a_unit_but_not_change_it(sky, name):
+    with pytest.raises(InvalidInput, match=r"`flux` in 'mJy'.* in 'Jy'; convert"):
+        sky.ingest(name, stream("Jy", "mJy"))
+    with pytest.raises(InvalidInput, match=r"`flux` in 'mJy'.* in 'Jy'; convert"):
+        sky.sql("SELECT flux FROM t", tables={"t": stream("Jy", "mJy")}).to_arrow()
+    assert sky.ingest(name, stream("Jy / sr", "Jy.sr**-1")).rows == 2
+
+
+def test_the_parts_of_a_load_may_respell_a_unit_but_not_change_it(sky, name):
+    sky.ingest(name, fluxes("Jy / sr"), key="load", part=(0, 2))
+    with pytest.raises(InvalidInput, match="'flux' is in 'mJy / sr'"):
+        sky.ingest(name, fluxes("mJy / sr"), key="load", part=(1, 2))
+    sky.ingest(name, fluxes("Jy sr-1"), key="load", part=(1, 2))
+    assert sky.search(name).count() == 2
+
+
+@pytest.mark.parametrize("ending", ["parquet", "fits", "ecsv"])
+def test_the_files_of_a_folder_may_not_differ_in_unit(sky, name, tmp_path, ending):
+    for stem, unit in [("a", None), ("b", "Jy"), ("c", "mJy")]:
+        table = Table(fluxes("").to_pydict(), units={"flux": unit})
+        table.write(tmp_path / f"{stem}.{ending}")
+    with pytest.raises(InvalidInput, match=rf"Jy in .*b\.{ending} but mJy in .*c\.{ending}"):
+        sky.ingest(name, tmp_path)
