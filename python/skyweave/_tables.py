@@ -47,7 +47,7 @@ def sending(
     try:
         rows = _to_arrow(argument, table, names, known_names)
         if isinstance(rows, pa.Table):
-            native, feeder = _native.Table.of_memory(rows, names), None
+            native, feeder = _native.Table.of_memory(rows.schema, rows.to_batches(), names), None
         elif rows in _begun:
             raise InvalidInput(f"the stream given as {argument} has been read from; make a new one")
         else:

@@ -38,7 +38,7 @@ impl Answer {
     }
 
     fn save(&self, python: Python<'_>, name: &str, waiter: Waiter) -> PyResult<u64> {
-        waiter.wait(python, || self.0.save(name, waiter.call())).map(|version| version.0)
+        waiter.wait_for_change(python, || self.0.save(name, waiter.call())).map(|version| version.0)
     }
 
     fn table<'py>(&self, python: Python<'py>, waiter: Waiter) -> PyResult<Bound<'py, PyAny>> {

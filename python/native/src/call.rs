@@ -1,6 +1,7 @@
 //! Waiting for the client without the GIL, and raising what it fails with.
 
 use std::ops::ControlFlow;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -29,6 +30,19 @@ pub(crate) fn raise(error: Error) -> PyErr {
         Error::OutcomeUnknown(message) => errors::OutcomeUnknown::new_err(message),
         Error::Cancelled(message) => errors::Cancelled::new_err(message),
     }
+}
+
+/// Does `work`, and makes an error of a panic, which Python would not even take for an `Exception`.
+pub(crate) fn guarded<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_panic(work).unwrap_or_else(|message| Err(Error::internal(message)))
+}
+
+/// The result of `work`, or else the message of its panic.
+pub(crate) fn catch_panic<T>(work: impl FnOnce() -> T) -> Result<T, String> {
+    catch_unwind(AssertUnwindSafe(work)).map_err(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str);
+        message.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic").to_owned()
+    })
 }
 
 /// One call from Python, which may be several of the client's under one deadline.
@@ -70,8 +84,21 @@ impl Waiter {
         python: Python<'_>,
         work: impl FnOnce() -> Result<T> + Send,
     ) -> PyResult<T> {
-        let result = python.detach(work);
+        let result = python.detach(|| guarded(work));
         self.interruption.lock().take().map_or_else(|| result.map_err(raise), Err)
+    }
+
+    /// The same for `work` that changes the store, which it may have done before it panicked.
+    pub(crate) fn wait_for_change<T: Send>(
+        &self,
+        python: Python<'_>,
+        work: impl FnOnce() -> Result<T> + Send,
+    ) -> PyResult<T> {
+        let doubt = |message| {
+            let error = Error::internal(message);
+            Err(Error::OutcomeUnknown(format!("the change may have been made, despite an {error}")))
+        };
+        self.wait(python, || catch_panic(work).unwrap_or_else(doubt))
     }
 
     fn watch(&self, progress: Progress) -> ControlFlow<()> {

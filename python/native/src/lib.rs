@@ -4,6 +4,7 @@
 //! Nothing waits while it holds the GIL.
 
 mod answer;
+mod batch;
 mod call;
 mod grid;
 mod region;

@@ -3,7 +3,7 @@
 use pyo3::prelude::*;
 use skyweave_client::{self as client, Angle, Cell, Key, Position, Result};
 
-use crate::call::raise;
+use crate::call::{guarded, raise};
 
 /// A checked part of the sky. All angles are in degrees.
 #[pyclass(frozen, module = "skyweave._native")]
@@ -11,7 +11,7 @@ pub(crate) struct Region(pub(crate) client::Region);
 
 impl Region {
     fn checked(make: impl FnOnce() -> Result<client::Region>) -> PyResult<Self> {
-        make().map(Self).map_err(raise)
+        guarded(make).map(Self).map_err(raise)
     }
 }
 

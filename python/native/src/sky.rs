@@ -12,7 +12,7 @@ use skyweave_client::{
 };
 
 use crate::answer::Answer;
-use crate::call::{Waiter, raise};
+use crate::call::{Waiter, guarded, raise};
 use crate::region::Region;
 use crate::table::{Table, export};
 
@@ -35,7 +35,10 @@ impl Sky {
             margin: margin_arcsec.map_or(Ok(usual.margin), radius)?,
             ..usual
         };
-        python.detach(|| client::Sky::open_with(folder, tiling)).map(Self).map_err(raise)
+        python
+            .detach(|| guarded(|| client::Sky::open_with(folder, tiling)))
+            .map(Self)
+            .map_err(raise)
     }
 
     #[staticmethod]
@@ -46,7 +49,7 @@ impl Sky {
         authority: Option<PathBuf>,
     ) -> PyResult<Self> {
         python
-            .detach(|| client::Sky::connect(url, token, authority.as_deref()))
+            .detach(|| guarded(|| client::Sky::connect(url, token, authority.as_deref())))
             .map(Self)
             .map_err(raise)
     }
@@ -69,7 +72,10 @@ impl Sky {
             part: part.map(|(index, count)| Part { index, count }),
         };
         let python = table.py();
-        receipt_fields(python, waiter.wait(python, || self.0.ingest(batch, waiter.call()))?)
+        receipt_fields(
+            python,
+            waiter.wait_for_change(python, || self.0.ingest(batch, waiter.call()))?,
+        )
     }
 
     fn receipt<'py>(
@@ -112,15 +118,15 @@ impl Sky {
         key: &str,
         waiter: Waiter,
     ) -> PyResult<u64> {
-        Ok(waiter.wait(python, || self.0.retract(catalog, key, waiter.call()))?.0)
+        Ok(waiter.wait_for_change(python, || self.0.retract(catalog, key, waiter.call()))?.0)
     }
 
     fn drop(&self, python: Python<'_>, catalog: &str, waiter: Waiter) -> PyResult<u64> {
-        Ok(waiter.wait(python, || self.0.drop(catalog, waiter.call()))?.0)
+        Ok(waiter.wait_for_change(python, || self.0.drop(catalog, waiter.call()))?.0)
     }
 
     fn expire(&self, python: Python<'_>, oldest: u64, waiter: Waiter) -> PyResult<u64> {
-        Ok(waiter.wait(python, || self.0.expire(Version(oldest), waiter.call()))?.0)
+        Ok(waiter.wait_for_change(python, || self.0.expire(Version(oldest), waiter.call()))?.0)
     }
 
     fn export(

@@ -12,7 +12,8 @@ use pyo3::prelude::*;
 use skyweave_batch::{Intake, Purpose};
 use skyweave_client::{self as client, ColumnNames, Input, Radius};
 
-use crate::call::raise;
+use crate::batch::Batch;
+use crate::call::{guarded, raise};
 
 /// The columns of ids, RA and declination, where the caller named them.
 #[derive(FromPyObject)]
@@ -32,13 +33,16 @@ pub(crate) struct Table(pub(crate) Input);
 impl Table {
     #[staticmethod]
     fn of_path(python: Python<'_>, path: PathBuf, names: Names) -> PyResult<Self> {
-        let table = python.detach(|| client::Table::open(path)).map_err(raise)?;
-        Input::new(table, names.into()).map(Self).map_err(raise)
+        python
+            .detach(|| guarded(|| Input::new(client::Table::open(path)?, names.into())))
+            .map(Self)
+            .map_err(raise)
     }
 
     #[staticmethod]
-    fn of_memory(table: PyArrowType<arrow_pyarrow::Table>, names: Names) -> Self {
-        let (batches, schema) = table.0.into_inner();
+    fn of_memory(schema: PyArrowType<Schema>, batches: Vec<Batch>, names: Names) -> Self {
+        let (schema, batches) =
+            (Arc::new(schema.0), batches.into_iter().map(|batch| batch.0).collect());
         Self(Input { table: client::Table::from_batches(schema, batches), names: names.into() })
     }
 
@@ -69,7 +73,7 @@ pub(crate) struct Feed(Option<SyncSender<Option<RecordBatch>>>);
 #[pymethods]
 impl Feed {
     /// Waits to hand over a batch, or `None` for the end. False means that nobody is reading.
-    fn send(&self, python: Python<'_>, batch: Option<PyArrowType<RecordBatch>>) -> bool {
+    fn send(&self, python: Python<'_>, batch: Option<Batch>) -> bool {
         let batch = batch.map(|batch| batch.0);
         python.detach(|| self.0.as_ref().is_some_and(|sender| sender.send(batch).is_ok()))
     }
@@ -87,7 +91,7 @@ pub(crate) fn position_columns(schema: PyArrowType<Schema>, names: Names) -> PyR
 
 fn positions(schema: &Schema, names: &ColumnNames) -> PyResult<[String; 2]> {
     let purpose = Purpose::Upload(Radius::USUAL_MARGIN);
-    let layout = Intake::new(schema, names, purpose).map_err(raise)?.layout;
+    let layout = guarded(|| Intake::new(schema, names, purpose)).map_err(raise)?.layout;
     Ok([layout.ra, layout.dec].map(|column| layout.schema.field(column).name().clone()))
 }
 
