@@ -39,6 +39,8 @@ fn misuse_is_invalid_input() {
 #[test]
 fn a_match_never_overwrites_its_own_input() {
     let folder = Folder::new();
+    // With the same columns in both files, the folder is a table too.
+    folder.write("left.csv", &folder.read("right.csv"));
     for sides in ["right.csv left.csv", "left.csv ./right.csv", "left.csv .", "left.csv 'r*.csv'"] {
         folder.fail(&format!("match {sides} -r 1 -o right.csv"), 2, &["overwrite the input"]);
     }

@@ -81,5 +81,7 @@ fn a_path_with_no_table_is_refused() {
     fs::write(folder.path().join("a.txt"), "id\n1\n").unwrap();
     assert_refused(Table::open(folder.path().join("a.parquet")), &["cannot read", "a.parquet"]);
     assert_refused(Table::open(folder.path().join("a.txt")), &["a.txt", ".parquet, .csv"]);
+    assert_refused(Table::open(folder.path()), &["a.txt may hold rows"]);
+    fs::rename(folder.path().join("a.txt"), folder.path().join("README")).unwrap();
     assert_refused(Table::open(folder.path()), &["holds no table"]);
 }
