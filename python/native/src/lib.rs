@@ -4,6 +4,7 @@
 //! Nothing waits while it holds the GIL.
 
 mod answer;
+mod batch;
 mod call;
 mod grid;
 mod region;
@@ -21,7 +22,7 @@ mod _native {
         grid::cells_of_grid,
         region::Region,
         sky::Sky,
-        table::{Feed, Table, is_part_of, position_columns},
+        table::{Feed, Table, position_columns},
     };
 
     #[pymodule_export]

@@ -39,8 +39,20 @@ fn misuse_is_invalid_input() {
 #[test]
 fn a_match_never_overwrites_its_own_input() {
     let folder = Folder::new();
+    // With the same columns in both files, the folder is a table too.
+    folder.write("left.csv", &folder.read("right.csv"));
     for sides in ["right.csv left.csv", "left.csv ./right.csv", "left.csv .", "left.csv 'r*.csv'"] {
         folder.fail(&format!("match {sides} -r 1 -o right.csv"), 2, &["overwrite the input"]);
+    }
+}
+
+#[test]
+fn a_match_never_overwrites_a_file_that_its_input_folder_links_to() {
+    let folder = Folder::new();
+    std::fs::create_dir(folder.path("links")).unwrap();
+    std::os::unix::fs::symlink("../right.csv", folder.path("links/link.csv")).unwrap();
+    for output in ["right.csv", "links/link.csv"] {
+        folder.fail(&format!("match left.csv links -r 1 -o {output}"), 2, &["overwrite the input"]);
     }
 }
 
