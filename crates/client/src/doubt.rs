@@ -77,7 +77,7 @@ impl Doubt {
                 return Err(Error::Unavailable("an attempt was overtaken; try again".into()));
             }
             Ok(_) => {}
-            Err(Error::OutcomeUnknown(_)) if *attempt == Attempt::InDoubt => {}
+            Err(ref error) if *attempt == Attempt::InDoubt && !is_verdict(error) => {}
             Err(_) => *attempt = Attempt::Dead,
         }
         result
@@ -119,6 +119,12 @@ impl Doubt {
             _ => error,
         }
     }
+}
+
+/// Whether `error` shows that its attempt did not commit. An internal error may have come after the
+/// commit, while either end was handling the reply.
+fn is_verdict(error: &Error) -> bool {
+    !matches!(error, Error::OutcomeUnknown(_)) && !error.is_internal()
 }
 
 pub(crate) fn in_doubt(cause: &Error, key: &str) -> Error {
@@ -163,6 +169,13 @@ mod tests {
         doubt.attempt_change(ready(Err::<(), _>(timed_out()))).now_or_never();
         assert!(!doubt.is_clear());
         assert!(matches!(doubt.conclude(timed_out(), "a"), Error::OutcomeUnknown(_)));
+    }
+
+    #[test]
+    fn an_internal_error_is_no_proof_that_a_commit_failed() {
+        let (doubt, error) = (Doubt::default(), Error::internal("a bug").within("the receipt"));
+        doubt.attempt_change(ready(Err::<(), _>(error.clone()))).now_or_never();
+        assert!(matches!(doubt.conclude(error, "a"), Error::OutcomeUnknown(_)));
     }
 
     #[test]

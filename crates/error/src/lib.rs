@@ -39,6 +39,7 @@ pub enum Error {
     Cancelled(String),
 }
 
+const INTERNAL: &str = "internal error: ";
 const OVERLOADED: &str = "overloaded: ";
 const OUTDATED: &str = "outdated: ";
 
@@ -66,7 +67,13 @@ impl Error {
 
     /// A failure that no input should be able to cause.
     pub fn internal(cause: impl Display) -> Self {
-        Self::Unavailable(format!("internal error: {cause}; please report this"))
+        Self::Unavailable(format!("{INTERNAL}{cause}; please report this"))
+    }
+
+    /// Whether [`Error::internal`] is behind this. Nobody foresaw such a failure, so it does not
+    /// show how far the call had come.
+    pub fn is_internal(&self) -> bool {
+        matches!(self, Self::Unavailable(message) if message.contains(INTERNAL))
     }
 
     /// A refusal by a process that is well, but has no room for the call just now.

@@ -12,7 +12,7 @@ use skyweave_error::{Error, Result, invalid};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::log::check_reached;
-use crate::{Checkpoint, Log, Position, Stretch};
+use crate::{Checkpoint, Log, Position, Stretch, WriteError};
 
 /// A rollback journal holds no lock between transactions. A write-ahead log would save two syncs a
 /// commit, but its standing locks do not survive `fork`, which Python's users call freely.
@@ -145,21 +145,13 @@ impl Log for EmbeddedLog {
         Vec::new()
     }
 
-    async fn append(&self, entry: Vec<u8>) -> Result<Position> {
+    async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
         let closed = || Error::Unavailable("the store has been closed; open it again".into());
-        let lock = self.lock.as_ref().map(|lock| lock.upgrade().ok_or_else(closed)).transpose()?;
+        let lock = self.lock.as_ref().map(|lock| lock.upgrade().ok_or_else(closed)).transpose();
+        let (lock, path) = (lock.map_err(WriteError::Refused)?, self.path.clone());
         let appended = self.with(move |connection| {
             let _held = lock;
-            let transaction = connection.transaction_with_behavior(Immediate)?;
-            transaction.execute("INSERT INTO log (entry) VALUES (?)", [entry])?;
-            let position = Position(transaction.last_insert_rowid() as u64);
-            match transaction.commit() {
-                Ok(()) => Ok(Ok(position)),
-                Err(cause) if is_rolled_back(&cause) => Err(cause),
-                Err(cause) => Ok(Err(Error::OutcomeUnknown(format!(
-                    "the ledger failed as it committed ({cause}); check the disk and send the same key again"
-                )))),
-            }
+            Ok(insert_entry(connection, &entry, &path))
         });
         appended.await?
     }
@@ -201,6 +193,23 @@ impl Log for EmbeddedLog {
             (SELECT rowid FROM chunks WHERE checkpoint NOT IN (SELECT id FROM checkpoints))";
         while self.giving_way(|connection| connection.execute(one_orphan, [])).await? > 0 {}
         Ok(())
+    }
+}
+
+/// Appends `entry` to the log in the file at `path`, in a transaction of its own.
+fn insert_entry(
+    connection: &mut Connection,
+    entry: &[u8],
+    path: &Path,
+) -> Result<Position, WriteError> {
+    let refused = |cause| WriteError::Refused(unavailable(path, &cause));
+    let transaction = connection.transaction_with_behavior(Immediate).map_err(refused)?;
+    transaction.execute("INSERT INTO log (entry) VALUES (?)", [entry]).map_err(refused)?;
+    let position = Position(transaction.last_insert_rowid() as u64);
+    match transaction.commit() {
+        Ok(()) => Ok(position),
+        Err(cause) if is_rolled_back(&cause) => Err(refused(cause)),
+        Err(cause) => Err(WriteError::InDoubt(unavailable(path, &cause))),
     }
 }
 

@@ -7,7 +7,7 @@ use parking_lot::{Mutex, RwLock};
 use skyweave_error::{Error, Result};
 
 use crate::codec::{decode, encode};
-use crate::{Checkpoint, Entry, Log, Position, State, Version};
+use crate::{Checkpoint, Entry, Log, Position, State, Version, WriteError};
 
 /// A proposer asks for its verdict at once, unless it was paused, and then it is left in doubt.
 const MOST_VERDICTS: usize = 1 << 14;
@@ -40,22 +40,17 @@ impl Ledger {
     }
 
     /// Appends `entry`. Gives the first version that shows its effect, and a state that has it.
-    ///
-    /// After `OutcomeUnknown` it may have taken effect, or may yet. After any other error it never will.
-    pub async fn propose(&self, entry: &Entry) -> Result<(Version, State)> {
+    pub async fn propose(&self, entry: &Entry) -> Result<(Version, State), WriteError> {
         let known = self.state.read().position;
-        let position = self.log.append(encode(entry)?).await?;
-        let unread = |cause: &dyn std::fmt::Display| {
-            Error::OutcomeUnknown(format!(
-                "the ledger took the request, but what came of it is not known ({cause}); send the same again"
-            ))
-        };
+        let position = self.log.append(encode(entry).map_err(WriteError::Refused)?).await?;
         if position <= known {
-            return Err(unread(&format_args!("it has gone back from position {known}")));
+            let cause = format!("the ledger has gone back from position {known}");
+            return Err(WriteError::InDoubt(Error::Unavailable(cause)));
         }
-        let state = self.through(position).await.map_err(|error| unread(&error))?;
+        let state = self.through(position).await?;
         let verdict = self.verdicts.lock().remove(&position);
-        Ok((verdict.ok_or_else(|| unread(&"the log has moved on"))??, state))
+        let verdict = verdict.ok_or_else(|| Error::Unavailable("the log has moved on".into()))?;
+        Ok((verdict.map_err(WriteError::Refused)?, state))
     }
 
     /// The state as far as it has been read, which may be behind the log.

@@ -25,6 +25,7 @@ mod segments;
 mod state;
 mod tonight;
 mod version;
+mod write_error;
 
 pub use calendar::{Beat, Calendar};
 pub use catalog::{Batch, Catalog, Snapshot};
@@ -46,3 +47,4 @@ pub use segments::{Segment, SegmentIndex, SegmentKey};
 pub use state::{State, Term};
 pub use tonight::{Arrival, Tonight};
 pub use version::{Version, Versions};
+pub use write_error::WriteError;

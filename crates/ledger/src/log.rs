@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use skyweave_error::{Error, Result};
 
-use crate::Position;
+use crate::{Position, WriteError};
 
 /// What stands for the beginning of a log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,10 +27,7 @@ pub struct Stretch {
 #[async_trait]
 pub trait Log: Send + Sync {
     /// Appends an entry at most once.
-    ///
-    /// `OutcomeUnknown` means that it may be in the log, or may yet land. After any other error it
-    /// is not there and never will be.
-    async fn append(&self, entry: Vec<u8>) -> Result<Position>;
+    async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError>;
 
     /// The position of an entry (0 if there is none) no older than any append that returned before
     /// this call began.

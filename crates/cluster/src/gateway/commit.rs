@@ -1,7 +1,7 @@
 //! The one ledger entry that makes a batch visible.
 
-use skyweave_error::{Error, Result};
-use skyweave_ledger::{Commit, Entry, Fingerprint, Segment, State, Target, Version};
+use skyweave_error::Result;
+use skyweave_ledger::{Commit, Entry, Fingerprint, Segment, State, Target, Version, WriteError};
 use skyweave_protocol::Ingest;
 use skyweave_store::Epoch;
 
@@ -48,9 +48,9 @@ impl Gateway {
         let proposed = self.roster.propose(entry).await;
         staging.meet(match &proposed {
             Ok((_, state)) => Fate::Committed(state.position),
-            Err(Error::OutcomeUnknown(_)) => Fate::InDoubt,
-            Err(_) => Fate::Garbage,
+            Err(WriteError::InDoubt(_)) => Fate::InDoubt,
+            Err(WriteError::Refused(_)) => Fate::Garbage,
         });
-        proposed
+        Ok(proposed?)
     }
 }

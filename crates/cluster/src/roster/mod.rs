@@ -9,7 +9,9 @@ use std::time::Duration;
 use futures::future::TryFutureExt;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Entry, Ledger, Member, Members, NodeId, Position, State, Status, Version};
+use skyweave_ledger::{
+    Entry, Ledger, Member, Members, NodeId, Position, State, Status, Version, WriteError,
+};
 use skyweave_protocol::{Connect, Greeting, Hello, Priority};
 use skyweave_store::ClusterId;
 use tokio::time::{Instant, sleep};
@@ -131,12 +133,12 @@ impl Roster {
 
     /// Appends an entry, unless the ledger has lost some. One more would hide that for good, for it
     /// could land beyond all that the nodes have seen.
-    pub(crate) async fn propose(&self, entry: &Entry) -> Result<(Version, State)> {
+    pub(crate) async fn propose(&self, entry: &Entry) -> Result<(Version, State), WriteError> {
         if self.is_out_of_touch() || self.ledger.known().position < *self.highest_position.lock() {
-            self.latest().await?;
+            self.latest().await.map_err(WriteError::Refused)?;
         }
         let entry = entry.clone();
-        self.with_ledger(|ledger| async move { ledger.propose(&entry).await }).await
+        self.with_ledger(|ledger| async move { Ok(ledger.propose(&entry).await) }).await?
     }
 
     /// Calls to the ledger wait for one another, so one on a low thread would hold up visits.
@@ -155,8 +157,8 @@ impl Roster {
     pub(crate) async fn record(&self, entry: &Entry) -> Result<State> {
         match self.propose(entry).await {
             Ok((_, state)) => Ok(state),
-            Err(Error::OutcomeUnknown(problem)) => Err(Error::Unavailable(problem)),
-            Err(error) => Err(error),
+            Err(WriteError::InDoubt(cause)) => Err(Error::Unavailable(cause.to_string())),
+            Err(WriteError::Refused(reason)) => Err(reason),
         }
     }
 

@@ -13,12 +13,12 @@ use skyweave_error::{Error, Result};
 use tokio::time::Instant;
 
 use super::EtcdLog;
-use super::blob::Haste;
+use super::blob::{Haste, Upload};
 use super::keys::SLACK;
 use super::members::{Answered, Unanswered, deadline};
 use super::protocol::{Operation, Range, Test, Transaction};
 use super::values::{Body, Manifest};
-use crate::{Log, Position};
+use crate::{Log, Position, WriteError};
 
 /// Bounds the size of a page of entries.
 const MOST_INLINE_BYTES: usize = 64 << 10;
@@ -27,24 +27,8 @@ const MOST_INLINE_BYTES: usize = 64 << 10;
 const HEAD_KEEPS_FOR: Duration = Duration::from_secs(10);
 
 impl EtcdLog {
-    pub(super) async fn append_once(&self, entry: Vec<u8>) -> Result<Position> {
-        let overtaken =
-            || Error::Unavailable("the ledger kept overtaking an append; try again".into());
-        let (body, upload) = if entry.len() <= MOST_INLINE_BYTES {
-            (Body::Inline(&entry).encode()?, None)
-        } else {
-            let upload = self.upload(&entry, Haste::OF_AN_ENTRY).await?.ok_or_else(overtaken)?;
-            (Body::Blob(upload.blob.clone()).encode()?, Some(upload))
-        };
-        // A member that is paused, cut off or still starting keeps what it is sent and says nothing.
-        // So while the quorum is missed a pin goes first, whose fate does not matter.
-        if self.members.is_quorum_missed() {
-            self.pin().await?;
-        }
-        if self.head_seen.lock().is_none_or(|seen| seen.elapsed() > HEAD_KEEPS_FOR) {
-            let found = self.members.read(&[Range::key(&self.keys.head())], 0).await?;
-            self.see_head(found.revision_in(0));
-        }
+    pub(super) async fn append_once(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
+        let (body, upload) = self.prepare(&entry).await.map_err(WriteError::Refused)?;
         let (name, last_try) = (self.new_name(), deadline());
         // Each shelf gets the full time, so that giving up on a busy ledger leaves no doubt.
         while Instant::now() < last_try {
@@ -69,23 +53,42 @@ impl EtcdLog {
             }
             if head < shelf {
                 // What a ledger that forgets will do with the other copies cannot be known.
-                return Err(Error::OutcomeUnknown(format!(
+                return Err(WriteError::InDoubt(Error::Unavailable(format!(
                     "the ledger has gone back from position {shelf} to {head}; restore its newest copy"
-                )));
+                ))));
             }
             let is_intact = Manifest::decode(answer.first(2)).is_ok_and(|it| it.floor <= shelf);
             if others_in_doubt && !is_intact {
-                return Err(Error::OutcomeUnknown(
-                    "the ledger was folded while an answer was lost; send the same key again"
-                        .into(),
-                ));
+                let cause = "the ledger was folded while an answer was lost";
+                return Err(WriteError::InDoubt(Error::Unavailable(cause.into())));
             }
             if head < shelf + SLACK {
                 // The shelf was good, so the claim is gone.
                 break;
             }
         }
-        Err(overtaken())
+        Err(WriteError::Refused(overtaken()))
+    }
+
+    /// Does all that comes before the entry is filed, none of which can put it in the log. Gives
+    /// the value to file, and the blob that it names if the entry is large.
+    async fn prepare(&self, entry: &[u8]) -> Result<(Vec<u8>, Option<Upload>)> {
+        let (body, upload) = if entry.len() <= MOST_INLINE_BYTES {
+            (Body::Inline(entry).encode()?, None)
+        } else {
+            let upload = self.upload(entry, Haste::OF_AN_ENTRY).await?.ok_or_else(overtaken)?;
+            (Body::Blob(upload.blob.clone()).encode()?, Some(upload))
+        };
+        // A member that is paused, cut off or still starting keeps what it is sent and says nothing.
+        // So while the quorum is missed a pin goes first, whose fate does not matter.
+        if self.members.is_quorum_missed() {
+            self.pin().await?;
+        }
+        if self.head_seen.lock().is_none_or(|seen| seen.elapsed() > HEAD_KEEPS_FOR) {
+            let found = self.members.read(&[Range::key(&self.keys.head())], 0).await?;
+            self.see_head(found.revision_in(0));
+        }
+        Ok((body, upload))
     }
 
     fn filing(&self, shelf: u64, name: &str, body: &[u8]) -> Transaction {
@@ -110,10 +113,10 @@ impl EtcdLog {
     }
 }
 
-fn unsettled(Unanswered { error, in_doubt }: Unanswered) -> Error {
-    if in_doubt {
-        Error::OutcomeUnknown(format!("{error}, then send the same key again"))
-    } else {
-        error
-    }
+fn unsettled(Unanswered { error, in_doubt }: Unanswered) -> WriteError {
+    if in_doubt { WriteError::InDoubt(error) } else { WriteError::Refused(error) }
+}
+
+fn overtaken() -> Error {
+    Error::Unavailable("the ledger kept overtaking an append; try again".into())
 }

@@ -28,7 +28,7 @@ use self::keys::Keys;
 use self::members::{Members, deadline};
 use self::protocol::{Answer, EtcdMember, Operation, Transaction};
 use crate::log::check_reached;
-use crate::{Checkpoint, Log, Position, Stretch};
+use crate::{Checkpoint, Log, Position, Stretch, WriteError};
 
 /// A [`Log`] on etcd. A request moves from member to member, and gives up after five seconds.
 pub struct EtcdLog {
@@ -104,7 +104,7 @@ impl Log for EtcdLog {
         self.members.failing(&[protocol::Range::key(&self.keys.head())]).await
     }
 
-    async fn append(&self, entry: Vec<u8>) -> Result<Position> {
+    async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
         self.append_once(entry).await
     }
 

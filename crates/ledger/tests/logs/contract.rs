@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use skyweave_error::Error;
-use skyweave_ledger::{Checkpoint, EmbeddedLog, Log, Position, Stretch};
+use skyweave_ledger::{Checkpoint, EmbeddedLog, Log, Position, Stretch, WriteError};
 
 use crate::checkpoint_at;
 use crate::etcd_members::{Etcd, log_at};
@@ -232,10 +232,10 @@ async fn followers_see_no_gap_while_folds_race_with_appends(logs: Handles) {
     for (number, appended) in acknowledged.take() {
         match appended {
             Ok(position) => certain.push((position, number)),
-            Err(Error::OutcomeUnknown(_)) => {
+            Err(WriteError::InDoubt(_)) => {
                 logged.iter().position(|it| *it == number).map(|place| logged.remove(place));
             }
-            Err(error) => assert!(matches!(error, Error::Unavailable(_))),
+            Err(error) => assert!(matches!(error, WriteError::Refused(Error::Unavailable(_)))),
         }
     }
     certain.sort();

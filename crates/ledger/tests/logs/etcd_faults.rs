@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use skyweave_error::Error;
-use skyweave_ledger::{Log, Position};
+use skyweave_ledger::{Log, Position, WriteError};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
@@ -148,15 +148,15 @@ async fn without_a_quorum_calls_fail_and_tell_the_truth() {
     let (doubtful, pin) = tokio::join!(at_leader.append("doubtful".into()), log.pin());
     assert!(matches!(pin, Err(Error::Unavailable(why)) if why.contains("quorum")));
     let refused = log.append("refused".into()).await;
-    assert!(matches!(refused, Err(Error::Unavailable(_))), "{refused:?}");
+    assert!(matches!(refused, Err(WriteError::Refused(Error::Unavailable(_)))), "{refused:?}");
 
     lost.iter().for_each(|member| etcd.restart(*member));
     etcd.leader().await;
     let after = log.append("after".into()).await.unwrap();
     let mut read = log.read(Position(0), log.pin().await.unwrap()).await.unwrap().entries;
     match doubtful {
-        Err(Error::OutcomeUnknown(_)) => read.retain(|entry| entry.1 != b"doubtful"),
-        other => assert!(matches!(other, Err(Error::Unavailable(_)))),
+        Err(WriteError::InDoubt(_)) => read.retain(|entry| entry.1 != b"doubtful"),
+        other => assert!(matches!(other, Err(WriteError::Refused(Error::Unavailable(_))))),
     }
     assert_eq!(read, [(before, b"before".to_vec()), (after, b"after".to_vec())]);
 }
@@ -175,7 +175,7 @@ async fn once_the_quorum_is_missed_no_entry_is_left_with_a_member_that_is_still_
 
     assert!(matches!(log.pin().await, Err(Error::Unavailable(_))));
     let refused = log.append("refused".into()).await;
-    assert!(matches!(refused, Err(Error::Unavailable(_))), "{refused:?}");
+    assert!(matches!(refused, Err(WriteError::Refused(Error::Unavailable(_)))), "{refused:?}");
 
     (1..3).for_each(|member| etcd.restart(member));
     etcd.leader().await;
@@ -191,7 +191,7 @@ async fn an_append_that_was_sent_and_never_answered_is_of_unknown_outcome() {
     let log = log_at(std::slice::from_ref(&relay.address), "sky").await;
     log.pin().await.unwrap();
     relay.pass_answers.send_replace(false);
-    assert!(matches!(log.append("a".into()).await, Err(Error::OutcomeUnknown(_))));
+    assert!(matches!(log.append("a".into()).await, Err(WriteError::InDoubt(_))));
     let direct = etcd.log().await;
     assert_eq!(
         direct.read(Position(0), direct.pin().await.unwrap()).await.unwrap().entries.len(),
@@ -202,5 +202,8 @@ async fn an_append_that_was_sent_and_never_answered_is_of_unknown_outcome() {
 #[tokio::test]
 async fn connecting_needs_no_member() {
     let log = log_at(&free_addresses(3), "sky").await;
-    assert!(matches!(log.append("a".into()).await, Err(Error::Unavailable(_))));
+    assert!(matches!(
+        log.append("a".into()).await,
+        Err(WriteError::Refused(Error::Unavailable(_)))
+    ));
 }

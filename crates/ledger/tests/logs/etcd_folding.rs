@@ -5,7 +5,7 @@ use std::pin::pin;
 use etcd_client::GetOptions;
 use futures::future::join_all;
 use skyweave_error::Error;
-use skyweave_ledger::{Log, Position, Stretch};
+use skyweave_ledger::{Log, Position, Stretch, WriteError};
 
 use crate::checkpoint_at;
 use crate::etcd_members::Etcd;
@@ -60,7 +60,7 @@ async fn an_append_that_folds_overtake_at_any_step_tells_the_truth() {
             let copies = [early, late].concat();
             match appended {
                 Ok(position) => assert!(copies == [(position, vec![7; bytes])]),
-                Err(Error::OutcomeUnknown(_)) => {
+                Err(WriteError::InDoubt(_)) => {
                     assert!(copies.len() <= 1);
                     unknown += copies.len();
                 }

@@ -55,6 +55,8 @@ async fn a_ledger_that_has_gone_back_takes_no_entry() {
     log.append("lost".into()).await.unwrap();
     let all = etcd_client::DeleteOptions::new().with_prefix();
     etcd.client(0).await.delete("sky/", Some(all)).await.unwrap();
-    assert!(log.append("next".into()).await.unwrap_err().to_string().contains("gone back"));
+    assert!(
+        Error::from(log.append("next".into()).await.unwrap_err()).to_string().contains("gone back")
+    );
     assert_eq!(log.pin().await, Ok(Position(0)));
 }
