@@ -54,7 +54,11 @@ pub async fn back_up(
     place.sync(FOLDER).await?;
     let present = &BTreeSet::from_iter(place.list(FOLDER).await?);
 
-    let looks = contents.segments().map(|(_, of)| find_or_ask(place, present, of, &want));
+    // The gateway keeps segments for this back-up only while it goes on asking for some. So those
+    // that have no file are asked for first, before the long work of checking the others.
+    let mut needed = Vec::from_iter(contents.segments().map(|(_, segment)| segment));
+    needed.sort_by_cached_key(|segment| files_of(segment.id, present).next().is_some());
+    let looks = needed.into_iter().map(|segment| find_or_ask(place, present, segment, &want));
     let last_look = stream::once(async { want.close_channel() }).map(|()| Ok(None));
     let found = stream::iter(looks).buffer_unordered(FILES_AT_ONCE).chain(last_look);
     let copy = |(id, rows): (_, RecordBatch)| async move {
@@ -84,6 +88,12 @@ pub async fn back_up(
     place.sync("").await.map(|()| summary)
 }
 
+/// Those of the files that are `present` which are named for the segment `id`.
+fn files_of(id: SegmentId, present: &BTreeSet<String>) -> impl Iterator<Item = &String> {
+    let stem = segment_file::stem(id);
+    present.range(stem.clone()..).take_while(move |file| file.starts_with(&stem))
+}
+
 /// Reads what is there of a segment, for a file may have been damaged since it was written.
 async fn find_or_ask(
     place: &Place,
@@ -91,8 +101,8 @@ async fn find_or_ask(
     segment: &Segment,
     want: &mpsc::UnboundedSender<SegmentId>,
 ) -> Result<Option<Kept>> {
-    let (id, stem) = (segment.id, segment_file::stem(segment.id));
-    for file in present.range(stem.clone()..).take_while(|file| file.starts_with(&stem)) {
+    let id = segment.id;
+    for file in files_of(id, present) {
         if segment_file::read(place, id, file).await.is_ok() {
             return Ok(Some(Kept {
                 id,

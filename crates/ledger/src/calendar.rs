@@ -48,6 +48,11 @@ impl Calendar {
         self.now.0.saturating_sub(last.0) >= (self.lease_seconds / 3).max(1)
     }
 
+    /// For how many seconds work that goes on has kept the fence from moving as it otherwise would.
+    pub fn fence_delay_seconds(&self) -> u64 {
+        self.now.0.saturating_sub(self.lease_seconds).saturating_sub(self.fence.0)
+    }
+
     /// Succeeds if what was written in `epoch` cannot have been collected.
     pub(crate) fn admit(&self, epoch: Epoch) -> Result<()> {
         if epoch < self.fence {

@@ -19,6 +19,8 @@ pub struct Health {
     pub oldest_version: Version,
     /// The catalog and the key of each bulk load that awaits parts. It is kept until retracted.
     pub unfinished_loads: Vec<(String, String)>,
+    /// For how long a call that is still under way has held up garbage collection, and so drains.
+    pub held_up_seconds: u64,
     /// How many segments there are.
     pub segments: u64,
     /// How many lack the sound copies, on disks that answer, to survive a rack and a node.

@@ -22,7 +22,7 @@ pub(crate) struct LimitOptions {
     /// Disk for uploads that do not fit in that [default: 12288]
     #[arg(long, value_name = "MIB")]
     upload_disk: Option<u32>,
-    /// End a query whose client has neither sent nor read for this long [default: 600]
+    /// End a call whose client has neither sent nor read for this long [default: 600]
     #[arg(long, value_name = "SECONDS", value_parser = values::seconds)]
     end_idle_after: Option<Duration>,
 }

@@ -10,6 +10,9 @@ use skyweave_error::Result;
 use crate::arguments::StoreOptions;
 use crate::terminal;
 
+/// Twice the time after which a stalled client is ended by default, so no mere stall explains it.
+const LONG_HOLD_UP_SECONDS: u64 = 1200;
+
 /// Show how each node is, and whether all data is fully replicated
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  skyweave health --check --url grpc://gateway:7100")]
@@ -55,6 +58,7 @@ impl Health {
             "version": health.version,
             "oldest_version": health.oldest_version,
             "unfinished_loads": health.unfinished_loads,
+            "held_up_seconds": health.held_up_seconds,
             "segments": health.segments,
             "endangered_segments": health.endangered_segments,
             "unreachable_segments": health.unreachable_segments,
@@ -69,6 +73,12 @@ impl Health {
             for (field, value) in report.as_object().into_iter().flatten() {
                 let value = value.as_str().map_or_else(|| value.to_string(), String::from);
                 terminal::print(format_args!("{field:22}{value}"))?;
+            }
+            if health.held_up_seconds >= LONG_HOLD_UP_SECONDS {
+                terminal::print(
+                    "\nA long call is keeping garbage from being collected, and drains from ending. \
+                     Look for it in `skyweave queries`, or for a back-up or a restore.",
+                )?;
             }
         }
         Ok(if self.check && !health.is_healthy() { ExitCode::FAILURE } else { ExitCode::SUCCESS })

@@ -11,6 +11,7 @@ use skyweave_protocol::Shipment;
 use skyweave_store::SegmentId;
 
 use super::Gateway;
+use super::stalls::LapsingLease;
 use crate::peers::read_from;
 use crate::workers::start;
 
@@ -23,14 +24,15 @@ impl Gateway {
         wanted: BoxStream<'static, Result<SegmentId>>,
     ) -> Result<Shipment> {
         let state = self.latest().await?;
-        let lease = self.roster.lease(&state);
+        // A client may spend hours checking the files that it has, so a silent one is not ended. It
+        // only loses its lease. What it asks for after that is either still there, or an error.
+        let lease = LapsingLease::new(self.roster.lease(&state), self.settings.limits.idle);
         let contents = state.contents()?;
         let known: HashMap<_, _> = (contents.segments())
             .map(|(catalog, segment)| (segment.id, (catalog.layout.clone(), segment.clone())))
             .collect();
         let read = move |id| {
-            // The lease lasts for as long as the stream that owns this.
-            let _ = &lease;
+            lease.renew();
             let (gateway, members) = (self.clone(), state.members.clone());
             let found = known.get(&id).cloned();
             start(async move {

@@ -161,10 +161,10 @@ fn ask(
     patience: Patience,
 ) -> BoxStream<'static, News> {
     staging.involve(node, &peer);
-    // The request outlives its caller and holds the staging, so that garbage is discarded after it.
-    let (staging, called) = (staging.clone(), peer.clone());
+    // The request outlives its caller and delays the settlement, so that garbage goes after it.
+    let (settlement, called) = (staging.settlement.clone(), peer.clone());
     let request =
-        tokio::spawn(async move { called.watch(stored).await.inspect(|()| drop(staging)) });
+        tokio::spawn(async move { called.watch(stored).await.inspect(|()| drop(settlement)) });
     let next = move |(request, is_overdue): (Option<JoinHandle<Result<()>>>, bool)| {
         let (peer, segments) = (peer.clone(), segments.clone());
         async move {
@@ -179,4 +179,28 @@ fn ask(
         }
     };
     stream::unfold((Some(request), false), next).boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use skyweave_protocol::{Connect, Node, Peer};
+    use skyweave_store::memory::Memory;
+    use skyweave_store::{Epoch, Scratch, Store};
+
+    use super::*;
+    use crate::leases::Leases;
+    use crate::{StorageNode, Workers};
+
+    /// A node whose disk is stuck still answers pings, so such a request may never end.
+    #[tokio::test]
+    async fn a_request_that_outlives_its_batch_does_not_keep_the_lease() {
+        let store = Arc::new(Store::on(Arc::new(Memory::default())).unwrap());
+        let (spill, nobody): (_, Connect) = (Scratch::in_memory(), Arc::new(|_| unreachable!()));
+        let node = StorageNode::new("a", "1", store, spill, Workers::inline(), nobody, None);
+        let (peer, leases) = (Peer::<dyn Node>::new("a", node), Leases::default());
+        let staging = Staging::new(leases.take(Epoch(1)));
+        drop(ask(&staging, NodeId(0), peer, std::future::pending(), Vec::new(), Patience::BRIEF));
+        drop(staging);
+        assert_eq!(leases.oldest(), None);
+    }
 }

@@ -85,11 +85,12 @@ impl Gateway {
         };
         stopwatch.lap("admit");
         if let Some((version, fingerprint)) = earlier {
-            let _lease = self.roster.lease(&state);
             if self.fingerprint(incoming).await? != fingerprint {
                 return Err(conflict(&ingest.catalog, &ingest.key));
             }
             stopwatch.lap("check");
+            // No lease was held while the rows came, so the segments may have changed meanwhile.
+            let state = self.roster.ledger.known();
             return Ok(Stored { state, version, rows: fingerprint.rows });
         }
         let sorted = self.sort(incoming, &self.scratch).await?;

@@ -120,6 +120,7 @@ fn health(state: &State, census: &Census) -> Health {
         version: state.version(),
         oldest_version: state.calendar.horizon,
         unfinished_loads: state.catalogs.loads().cloned().collect(),
+        held_up_seconds: state.calendar.fence_delay_seconds(),
         segments: 0,
         endangered_segments: 0,
         unreachable_segments: 0,

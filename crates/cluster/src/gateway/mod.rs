@@ -18,6 +18,7 @@ mod sharing;
 mod size;
 mod sorting;
 mod staging;
+mod stalls;
 mod stand_ins;
 mod statement;
 mod stripes;
@@ -47,6 +48,7 @@ pub use self::orders::DirectRoute;
 use self::overview::Lookout;
 use self::sharing::Desk;
 pub use self::sharing::Limits;
+use self::stalls::rows_unless_stalled;
 use self::summary::summarise;
 use self::tally::Tally;
 use self::waits::Waits;
@@ -176,6 +178,7 @@ impl Service for Gateway {
     async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Receipt> {
         let timed = self.waits.time(ingest.waited);
         let _admitted = self.admit().await?;
+        let rows = rows_unless_stalled(rows, self.settings.limits.idle);
         self.take_batch(&ingest, rows).await.inspect(timed)
     }
 
@@ -251,6 +254,7 @@ impl Service for Gateway {
     async fn metrics(self: Arc<Self>, with_nodes: bool) -> Result<Vec<Metrics>> {
         let mut metrics = if with_nodes { self.node_metrics().await } else { Vec::new() };
         self.desk.measure();
+        self.roster.measure();
         metrics.push(Metrics { node: None, text: telemetry::render() });
         Ok(metrics)
     }

@@ -13,6 +13,7 @@ use skyweave_store::{SegmentId, batch_bytes};
 
 use super::Gateway;
 use super::staging::{GROUP_BYTES, Group, Staging};
+use super::stalls::unless_stalled;
 
 /// The segments that are yet to come, by their names in the back-up, and their columns.
 type Awaited = HashMap<SegmentId, (Segment, SchemaRef)>;
@@ -38,6 +39,7 @@ impl Gateway {
             }
         }
         let state = self.place(&contents, state).await?;
+        let segments = unless_stalled(segments, self.settings.limits.idle);
         let groups = groups(segments, awaited).map_ok(|(bytes, group)| (bytes, || Ok(group)));
         let mut staged = self.stage_groups(&staging, groups.boxed(), &state, false).await?;
 

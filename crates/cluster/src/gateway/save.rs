@@ -123,8 +123,8 @@ impl Gateway {
             ticket,
         });
         let replies = answer(saving.clone())?;
-        // Each piece waits until the reader has had word of it. So no reader can stall the commit,
-        // which nothing ends, and keep its lease for ever.
+        // Each piece waits until the reader has had word of it. So the commit does not begin
+        // while the reader is behind, and a save that is ended then has certainly done nothing.
         let (news, progress) = mpsc::channel(0);
         let replies = replies.and_then(move |reply @ Reply { rows, progress, .. }| {
             let (mut news, word) = (news.clone(), Reply { rows, progress, ..Reply::default() });

@@ -32,6 +32,13 @@ pub(super) type Group = Vec<(Segment, RecordBatch)>;
 pub(super) struct Staging {
     pub(super) id: StagingId,
     pub(super) lease: Lease,
+    pub(super) settlement: Arc<Settlement>,
+}
+
+/// Tells the nodes what became of a staging, when it is dropped. A request to a node may keep this
+/// for as long as that node is stuck, so the lease is no part of it.
+pub(super) struct Settlement {
+    id: StagingId,
     peers: Mutex<BTreeMap<NodeId, NodePeer>>,
     fate: Mutex<Fate>,
 }
@@ -48,25 +55,23 @@ pub(super) enum Fate {
 
 impl Staging {
     pub(super) fn new(lease: Lease) -> Arc<Self> {
-        Arc::new(Self {
-            id: StagingId::fresh(),
-            lease,
-            peers: Mutex::default(),
-            fate: Mutex::new(Fate::Garbage),
-        })
+        let id = StagingId::fresh();
+        let settlement =
+            Settlement { id, peers: Mutex::default(), fate: Mutex::new(Fate::Garbage) };
+        Arc::new(Self { id, lease, settlement: Arc::new(settlement) })
     }
 
     /// Notes that `node` may come to have some of it.
     pub(super) fn involve(&self, node: NodeId, peer: &NodePeer) {
-        self.peers.lock().insert(node, peer.clone());
+        self.settlement.peers.lock().insert(node, peer.clone());
     }
 
     pub(super) fn meet(&self, fate: Fate) {
-        *self.fate.lock() = fate;
+        *self.settlement.fate.lock() = fate;
     }
 }
 
-impl Drop for Staging {
+impl Drop for Settlement {
     fn drop(&mut self) {
         let position = match *self.fate.get_mut() {
             Fate::Garbage => None,

@@ -82,6 +82,14 @@ impl Roster {
         self.leases.take(state.calendar.now)
     }
 
+    /// Brings up to date the gauges that show whether collection is held up, and by which process.
+    pub(crate) fn measure(&self) {
+        let calendar = self.ledger.known().calendar;
+        let age = self.leases.oldest().map_or(0, |since| calendar.now.0.saturating_sub(since.0));
+        metrics::gauge!("skyweave_oldest_lease_seconds").set(age as f64);
+        metrics::gauge!("skyweave_held_up_seconds").set(calendar.fence_delay_seconds() as f64);
+    }
+
     pub(crate) fn sightings(&self) -> Sightings {
         self.sightings.lock().clone()
     }

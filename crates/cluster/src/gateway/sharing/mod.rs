@@ -39,7 +39,7 @@ pub struct Limits {
     pub working_memory_bytes: usize,
     /// Disk for uploads that do not fit in that.
     pub upload_disk_bytes: usize,
-    /// A query is ended once its client has neither sent nor read anything for this long.
+    /// A call is ended once its client has neither sent nor read anything for this long.
     pub idle: Duration,
     /// Rows are handed to a reader in replies of about this size at most.
     pub reply_bytes: usize,

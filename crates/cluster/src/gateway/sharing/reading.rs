@@ -1,7 +1,7 @@
 //! A run's traffic with its client, who may stop sending or reading at any moment, and for good.
 
 use std::sync::Arc;
-use std::task::{Poll, Waker};
+use std::task::Waker;
 
 use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
@@ -12,19 +12,15 @@ use skyweave_store::batch_bytes;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Place, Ticket};
+use crate::gateway::stalls::rows_unless_stalled;
 
 type Replies = BoxStream<'static, Result<Reply>>;
 
 impl Ticket {
-    /// The same rows. The run is idle for as long as it waits for them.
-    pub(crate) fn receive(self: &Arc<Self>, Rows { heading, mut batches }: Rows) -> Rows {
-        let ticket = self.clone();
-        let batches = stream::poll_fn(move |context| {
-            let polled = batches.poll_next_unpin(context);
-            ticket.note_idle(polled.is_pending());
-            polled
-        });
-        Rows { heading, batches: self.rota.pace(batches.boxed()) }
+    /// The same rows, in their user's turns, which end with an error if their sender stalls.
+    pub(crate) fn receive(&self, rows: Rows) -> Rows {
+        let Rows { heading, batches } = rows_unless_stalled(rows, self.limits.idle);
+        Rows { heading, batches: self.rota.pace(batches) }
     }
 
     /// The same rows, until the run must end. Then `replies` and `place` are dropped, whether or
@@ -36,22 +32,18 @@ impl Ticket {
             let _held = &place;
             ticket.note_reply(reply);
         });
-        let shared = Arc::new(Mutex::new((replies.boxed(), Waker::noop().clone())));
+        let shared = Arc::new(Mutex::new(replies.boxed()));
         let (ticket, watched) = (self.clone(), shared.clone());
         let watchdog = AbortOnDropHandle::new(tokio::spawn(async move {
             let reason = ticket.end().await;
             tracing::info!(user = %ticket.user, query = ticket.id, %reason, "ended");
-            let (replies, reader) = &mut *watched.lock();
-            *replies = stream::once(ready(Err(reason))).boxed();
-            reader.wake_by_ref();
+            *watched.lock() = stream::once(ready(Err(reason))).boxed();
+            Waker::from(ticket.reader.clone()).wake();
         }));
-        self.note_idle(true);
+        self.reader.await_reader();
         let next = stream::poll_fn(move |context| {
-            let (_held, (replies, reader)) = (&watchdog, &mut *shared.lock());
-            reader.clone_from(context.waker());
-            let polled = replies.poll_next_unpin(context);
-            self.note_idle(matches!(polled, Poll::Ready(_)));
-            polled
+            let _held = &watchdog;
+            self.reader.poll(&mut *shared.lock(), context)
         });
         next.boxed()
     }

@@ -16,6 +16,7 @@ use super::pool::Pool;
 use super::rota::Rota;
 use super::streams::{Debtor, Streams};
 use super::{Accounts, Limits, Window};
+use crate::gateway::stalls::ReaderWatch;
 use crate::turns::Asker;
 
 /// A run's claim on the gateway. Whatever works for the run holds it.
@@ -24,6 +25,7 @@ pub(crate) struct Ticket {
     pub(super) id: String,
     pub(super) limits: Limits,
     pub(super) rota: Rota,
+    pub(super) reader: Arc<ReaderWatch>,
     question: String,
     issued: Instant,
     time_allowed: Duration,
@@ -38,8 +40,6 @@ struct State {
     fate: Fate,
     rows: u64,
     progress: f64,
-    /// Since when the run has been waiting for its client, if it is.
-    idle_since: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -78,7 +78,7 @@ impl Ticket {
     }
 
     fn blank(accounts: Accounts, debtor: Arc<Debtor>, limits: Limits) -> Self {
-        let (user, id, rota, question, state, cancelled) = Default::default();
+        let (user, id, rota, reader, question, state, cancelled) = Default::default();
         let (issued, time_allowed) = (Instant::now(), Duration::MAX);
         let streams = Streams::new(accounts.answer_memory.clone(), debtor);
         Self {
@@ -86,6 +86,7 @@ impl Ticket {
             id,
             limits,
             rota,
+            reader,
             question,
             issued,
             time_allowed,
@@ -148,21 +149,24 @@ impl Ticket {
     /// How long the run can surely go on unless it is cancelled, or why it cannot.
     fn check(&self) -> Result<Duration> {
         let mut state = self.state.lock();
-        let idle = state.idle_since.map_or(Duration::ZERO, |since| since.elapsed());
-        let reason = match (&state.fate, self.time_left(), self.limits.idle.saturating_sub(idle)) {
+        let idle = self.limits.idle;
+        let patience_left = idle.saturating_sub(self.reader.waited());
+        let reason = match (&state.fate, self.time_left(), patience_left) {
             (Fate::Ended(reason), ..) => return Err(reason.clone()),
-            (Fate::Shielded, ..) => return Ok(Duration::MAX),
+            (Fate::Shielded, _, Duration::ZERO) => Error::OutcomeUnknown(format!(
+                "the save was ended during its commit, after waiting {idle:?} for its client; ask again"
+            )),
+            (Fate::Shielded, ..) => return Ok(patience_left),
             (_, Duration::ZERO, _) => {
-                "the call timed out; make it again, allowing it longer".into()
+                Error::Unavailable("the call timed out; make it again, allowing it longer".into())
             }
-            (.., Duration::ZERO) => format!(
-                "the query was ended after waiting {:?} for its client; ask again, and keep reading",
-                self.limits.idle
-            ),
-            (_, time_left, patience_left) => return Ok(time_left.min(patience_left)),
+            (.., Duration::ZERO) => Error::Unavailable(format!(
+                "the query was ended after waiting {idle:?} for its client; ask again, and keep reading"
+            )),
+            (_, time_left, _) => return Ok(time_left.min(patience_left)),
         };
-        state.fate = Fate::Ended(Error::Unavailable(reason.clone()));
-        Err(Error::Unavailable(reason))
+        state.fate = Fate::Ended(reason.clone());
+        Err(reason)
     }
 
     pub(super) fn time_left(&self) -> Duration {
@@ -179,10 +183,6 @@ impl Ticket {
         }
         self.cancelled.notify_waiters();
         Ok(true)
-    }
-
-    pub(super) fn note_idle(&self, is_idle: bool) {
-        self.state.lock().idle_since = is_idle.then(Instant::now);
     }
 
     pub(super) fn note_reply(&self, reply: &Reply) {

@@ -1,0 +1,108 @@
+//! Noticing that a client has stalled, so that it cannot hold a lease for ever.
+//!
+//! Whatever holds a lease while it waits for a client must wait through one of these.
+
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+
+use futures::future::ready;
+use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use skyweave_error::{Error, Result};
+use skyweave_protocol::Rows;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::leases::Lease;
+
+/// The items that a client sends, which end with an error if any takes longer than `idle` to come.
+pub(super) fn unless_stalled<T: Send + 'static>(
+    items: BoxStream<'static, Result<T>>,
+    idle: Duration,
+) -> BoxStream<'static, Result<T>> {
+    let next = move |mut items: BoxStream<'static, Result<T>>| async move {
+        let item = timeout(idle, items.try_next()).await.map_err(|_| {
+            Error::Unavailable(format!(
+                "the call was ended after waiting {idle:?} for its client; make it again, and keep sending"
+            ))
+        })?;
+        Ok(item?.map(|item| (item, items)))
+    };
+    stream::try_unfold(items, next).boxed()
+}
+
+/// The same for a table. A sender of empty batches makes no progress, and so has stalled too.
+pub(super) fn rows_unless_stalled(Rows { heading, batches }: Rows, idle: Duration) -> Rows {
+    let batches = batches.try_filter(|batch| ready(batch.num_rows() > 0));
+    Rows { heading, batches: unless_stalled(batches.boxed(), idle) }
+}
+
+/// Measures for how long a stream has been waiting for its reader.
+///
+/// A stream waits for its reader after it has given an item, and also after it has woken the
+/// reader to say that it can go on. The second case matters because a server may ask for one more
+/// item, find none ready, and then wait for ever for room to send those that it has.
+#[derive(Default)]
+pub(super) struct ReaderWatch {
+    awaited_since: Mutex<Option<Instant>>,
+    reader: AtomicWaker,
+}
+
+impl ReaderWatch {
+    /// Polls `items` on behalf of the reader.
+    pub(super) fn poll<Items: Stream + Unpin>(
+        self: &Arc<Self>,
+        items: &mut Items,
+        reader: &Context<'_>,
+    ) -> Poll<Option<Items::Item>> {
+        self.reader.register(reader.waker());
+        *self.awaited_since.lock() = None;
+        let polled = items.poll_next_unpin(&mut Context::from_waker(&Waker::from(self.clone())));
+        if polled.is_ready() {
+            self.await_reader();
+        }
+        polled
+    }
+
+    /// Notes that the stream is now waiting for its reader, unless it was already.
+    pub(super) fn await_reader(&self) {
+        self.awaited_since.lock().get_or_insert_with(Instant::now);
+    }
+
+    /// For how long it has been waiting. That is zero while the reader is waiting for the stream.
+    pub(super) fn waited(&self) -> Duration {
+        self.awaited_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+}
+
+impl Wake for ReaderWatch {
+    fn wake(self: Arc<Self>) {
+        self.await_reader();
+        self.reader.wake();
+    }
+}
+
+/// A lease that is given up for good once it has not been renewed for a while.
+pub(super) struct LapsingLease {
+    renewal: Arc<Notify>,
+    _holder: AbortOnDropHandle<()>,
+}
+
+impl LapsingLease {
+    pub(super) fn new(lease: Lease, idle: Duration) -> Self {
+        let renewal = Arc::new(Notify::new());
+        let renewed = renewal.clone();
+        let holder = tokio::spawn(async move {
+            while timeout(idle, renewed.notified()).await.is_ok() {}
+            drop(lease);
+        });
+        Self { renewal, _holder: AbortOnDropHandle::new(holder) }
+    }
+
+    pub(super) fn renew(&self) {
+        self.renewal.notify_one();
+    }
+}
