@@ -90,6 +90,47 @@ impl Catalogs {
         self.loads.keys()
     }
 
+    /// The columns that a batch or a part with `key` must be cut with, unless it is the first for
+    /// the name. If an unfinished load has set them, this also gives that load's key.
+    ///
+    /// A load's parts cannot be cut again. So while there is no catalog, whatever may create one
+    /// takes the columns of a load that is under way, and that load can still join it.
+    pub fn layout_to_use(
+        &self,
+        name: &str,
+        key: &str,
+    ) -> Result<Option<(&Arc<Layout>, Option<&str>)>> {
+        if let Some(catalog) = self.get(name) {
+            if self.load(name, key).is_some_and(|load| load.layout != catalog.layout) {
+                return Err(invalid!(
+                    "catalog '{name}' was created with other columns ({}) just as load '{key}' began, \
+                     so that load cannot finish; retract it, and then send all its parts again",
+                    catalog.layout.column_names()
+                ));
+            }
+            return Ok(Some((&catalog.layout, None)));
+        }
+        let loads = self.loads.iter().filter(|((loaded, _), _)| loaded == name);
+        let chosen = loads.min_by_key(|((_, theirs), load)| (theirs != key, load.created));
+        Ok(chosen.map(|((_, key), load)| (&load.layout, Some(key.as_str()))))
+    }
+
+    /// Succeeds if rows that were cut with `layout` still have [the right one](Self::layout_to_use).
+    pub fn check_layout(&self, name: &str, key: &str, layout: &Layout) -> Result<()> {
+        self.check_name(name, layout.is_saved())?;
+        let Some((theirs, _)) = self.layout_to_use(name, key)?.filter(|of| **of.0 != *layout)
+        else {
+            return Ok(());
+        };
+        let problem = format!(
+            "catalog '{name}' was begun meanwhile with other columns ({}); send the batch again with those",
+            theirs.column_names()
+        );
+        // If only their order or their metadata differ, the very same rows will do next time.
+        let will_fit = layout.has_names_and_types_of(theirs);
+        Err(if will_fit { Error::Unavailable(problem) } else { Error::InvalidInput(problem) })
+    }
+
     /// Every segment that must be kept, with the version that created its catalog or its load.
     pub fn segments(&self) -> impl Iterator<Item = (Version, &Segment)> {
         let catalogs = self.by_creation.values().map(|of| (of.created, &of.segments));
@@ -253,14 +294,11 @@ impl Catalogs {
         if layout.is_saved() && given_up.any(|(_, at)| *at > commit.as_of) {
             return Err(taken(name));
         }
-        let joined = [catalog.map(|of| &of.layout), self.load(name, key).map(|of| &of.layout)];
-        match joined.into_iter().flatten().find(|theirs| *theirs != layout) {
-            None => Ok(layout.clone()),
-            Some(theirs) => Err(invalid!(
-                "catalog '{name}' was created meanwhile with other columns ({}); send the batch again with those",
-                theirs.column_names()
-            )),
+        // Another key's load makes no entry void. Only gateways give way to one, before they propose.
+        if catalog.is_some() || self.load(name, key).is_some() {
+            self.check_layout(name, key, layout)?;
         }
+        Ok(layout.clone())
     }
 
     fn publish(

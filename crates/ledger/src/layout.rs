@@ -1,5 +1,6 @@
 //! What a catalog's columns are, and how wide its margin is.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -93,6 +94,15 @@ impl Layout {
             fields.push(Arc::new(Field::new("_version", DataType::UInt64, false)));
         }
         Arc::new(Schema::new(fields))
+    }
+
+    /// Whether the columns have the same names and types as those of `other`, in any order.
+    pub(crate) fn has_names_and_types_of(&self, other: &Self) -> bool {
+        let [ours, theirs] = [self, other].map(|layout| {
+            let fields = layout.schema.fields().iter();
+            BTreeMap::from_iter(fields.map(|field| (field.name(), field.data_type())))
+        });
+        ours == theirs
     }
 
     /// The names of the users' columns, for a message.

@@ -128,14 +128,14 @@ impl Gateway {
                     }
                 }
             }
-            let load = state.catalogs.load(catalog, key).map(|load| &load.layout);
-            let known = load.or(state.catalogs.get(catalog).map(|catalog| &catalog.layout));
+            let (known, load) = state.catalogs.layout_to_use(catalog, key)?.unzip();
             let purpose =
                 known.map_or(Purpose::Create(self.settings.tiling.margin), Purpose::Append);
-            let is_new = known.is_none();
+            let is_new = state.catalogs.get(catalog).is_none();
             match Intake::new(&heading.schema, &heading.names, purpose) {
                 Err(_) if earlier.is_some() => Err(conflict(catalog, key)),
-                intake => Ok((Admitted { state, intake: intake?, earlier }, is_new)),
+                Err(error) => Err(name_load(error, load.flatten())),
+                Ok(intake) => Ok((Admitted { state, intake, earlier }, is_new)),
             }
         };
         match admit(self.roster.recent().await?) {
@@ -161,6 +161,12 @@ impl Gateway {
         }
         Ok((cuts, state))
     }
+}
+
+/// Explains the refusal of a table whose columns differ from those that an unfinished `load` has set.
+fn name_load(refusal: Error, load: Option<&str>) -> Error {
+    let Some(load) = load else { return refusal };
+    invalid!("{refusal}. The unfinished load '{load}' set the columns; to set others, retract it")
 }
 
 pub(super) fn check_names(catalog: &str, key: &str) -> Result<()> {
