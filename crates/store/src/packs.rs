@@ -196,13 +196,15 @@ impl Packs {
 
     /// What is known of a pack as its file is now, unless that is gone. Reads no column.
     pub(crate) fn survey(&self, name: PackName) -> Option<Notes> {
-        let _ = self.stamp(name);
-        let notes = self.notes.read().get(&name).cloned()?;
-        if !matches!(notes.contents, Contents::Unknown) {
-            return Some(notes);
+        let is_unseen = self.stamp(name).is_err();
+        let mut notes = self.notes.read().get(&name).cloned()?;
+        if matches!(notes.contents, Contents::Unknown) {
+            let _ = self.read(name);
+            notes = self.notes.read().get(&name).cloned()?;
         }
-        let _ = self.read(name);
-        self.notes.read().get(&name).cloned()
+        // If the disk gave an error, the file may have changed or gone since these notes were made.
+        notes.is_unchecked |= is_unseen;
+        Some(notes)
     }
 
     /// Opens a pack for ordinary reads, with its directory as it is now.

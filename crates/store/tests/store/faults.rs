@@ -133,3 +133,18 @@ fn a_copy_made_since_opening_has_its_name_synced_before_another_goes_for_it() {
     assert!(sweep(&store, 2, [0]) > 0);
     assert_eq!(readable(&open(&disk.after_power_loss(true)), [0]), [0]);
 }
+
+#[test]
+fn a_file_that_cannot_be_looked_at_counts_as_unchecked_and_not_as_lost() {
+    let disk = Memory::default();
+    let store = open(&disk);
+    stage(&store, 1, [0]).unwrap();
+    let stock = || {
+        let (lacking, usage) = store.take_stock(&[id(0)]);
+        (lacking.len(), usage.unchecked_bytes > 0)
+    };
+    disk.state().failing = 0..1 << 20;
+    assert_eq!(stock(), (0, true));
+    disk.state().failing = 0..0;
+    assert_eq!(stock(), (0, false));
+}
