@@ -111,15 +111,27 @@ pub(crate) struct Packs {
 impl Packs {
     pub(crate) fn on(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let packs = Self { disk, notes: RwLock::default(), open: Cache::new(MOST_OPEN_PACKS) };
-        packs.list()?;
+        packs.list_where(|_| true)?;
         packs.notes.write().values_mut().for_each(|notes| notes.is_unchecked = true);
         Ok(packs)
     }
 
     /// Learns of packs that something else has put in the folder.
+    ///
+    /// On a disk that is not shared, such a pack is what a failed write could not delete. It may
+    /// be whole without being durable, so it counts only once it has been synced.
     pub(crate) fn list(&self) -> io::Result<()> {
+        let sync = |name: PackName| {
+            self.disk.open(&name.to_string())?.sync()?;
+            self.disk.sync_folder()
+        };
+        self.list_where(|name| self.disk.is_shared() || sync(name).is_ok())
+    }
+
+    fn list_where(&self, may_count: impl Fn(PackName) -> bool) -> io::Result<()> {
         for name in self.disk.list()?.iter().filter_map(|name| PackName::parse(name)) {
-            if !self.notes.read().contains_key(&name) {
+            let is_new = !self.notes.read().contains_key(&name);
+            if is_new && may_count(name) {
                 let stamp = self.disk.stamp(&name.to_string()).unwrap_or_default();
                 self.notes.write().entry(name).or_insert(Notes { stamp, ..Notes::default() });
             }

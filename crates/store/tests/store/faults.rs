@@ -148,3 +148,18 @@ fn a_file_that_cannot_be_looked_at_counts_as_unchecked_and_not_as_lost() {
     disk.state().failing = 0..0;
     assert_eq!(stock(), (0, false));
 }
+
+/// The steward lets other copies go on the strength of this answer.
+#[test]
+fn what_a_failed_stage_could_not_delete_counts_as_held_only_if_it_is_durable() {
+    let disk = Memory::default();
+    open(&disk);
+    for first in 0..20 {
+        let (disk, store) = failing(&disk, first, 1 << 20);
+        let _ = stage(&store, 1, [0]);
+        disk.state().failing = 0..0;
+        if store.lacks(&[id(0)]).is_empty() {
+            assert_eq!(readable(&open(&disk.after_power_loss(false)), [0]), [0], "step {first}");
+        }
+    }
+}
