@@ -150,9 +150,11 @@ async fn health_and_the_metrics_say_for_how_long_a_slow_call_has_held_up_collect
         (health.held_up_seconds, gauges.map(|name| metrics.value(name) as u64))
     };
     let replies = site.search("stars").await;
-    sleep(IDLE - Duration::from_secs(1)).await;
+    sleep(IDLE * 3 / 4).await;
     let (in_health, [in_metrics, oldest_lease]) = held_up().await;
-    assert!(IDLE.as_secs() / 2 < in_health && in_health == in_metrics && in_metrics < oldest_lease);
+    // The two are read one after the other, and a beat may come between.
+    assert!(in_health.abs_diff(in_metrics) <= 2, "{in_health} and {in_metrics}");
+    assert!((IDLE.as_secs() / 3..oldest_lease).contains(&in_metrics), "{in_metrics}");
     drop(replies);
     sleep(IDLE).await;
     assert_eq!(held_up().await.0, 0);
