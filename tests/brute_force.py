@@ -36,7 +36,7 @@ def match(left, right, radius, find="all", k=1, keep="matched"):
             partners = [j for j in partners[:1] if nearest_first(apart[:, j], left_ids)[0] == i]
         if not partners and keep != "matched":
             rows.append((left_id, None, None))
-        if left is right and find == "all":
+        if left is right and find == "all" and keep == "matched":
             partners = [j for j in partners if (left_id, i) < (right_ids[j], j)]
         if keep != "unmatched":
             rows += [(left_id, right_ids[j], apart[i, j]) for j in partners]

@@ -45,6 +45,27 @@ def test_a_self_match_never_pairs_a_row_with_itself(sky, left, mode):
     assert_same(sky.match(LEFT, LEFT, radius=3, **mode).to_arrow(), expected)
 
 
+@pytest.mark.parametrize("radius", [3, 11])
+@pytest.mark.parametrize("limits", [(99, 99), (22, 22), (22, 19), (19, 22)], ids=str)
+def test_a_self_match_that_keeps_left_rows_is_a_left_join(sky, left, name, limits, radius):
+    where = {"left": f"mag < {limits[0]}", "right": f"mag < {limits[1]}"}
+    region = skyweave.Cone(0, 0, 10 / 3600)
+    pairs = sky.match(left, left, radius, keep="left", region=region, where=where)
+    joined = sky.sql(
+        f"""SELECT a.id AS left_id, b.id AS right_id FROM {left} a LEFT JOIN {left} b
+            ON separation_arcsec(a.ra, a.dec, b.ra, b.dec) <= {radius}
+            AND a.id <> b.id AND b.{where["right"]}
+            WHERE a.{where["left"]} AND in_cone(a.ra, a.dec, 0, 0, 10.0 / 3600)"""
+    )
+    found = id_pairs(pairs.to_arrow())
+    asked = sky.search(left, region, where=where["left"]).to_arrow()["id"].to_pylist()
+    assert asked
+    assert {left_id for left_id, _ in found} == set(asked)
+    assert found == id_pairs(joined.to_arrow())
+    pairs.save(name)
+    assert found == id_pairs(sky.sql(f"SELECT * FROM {name}").to_arrow())
+
+
 @pytest.mark.parametrize("find", FINDS, ids=str)
 @pytest.mark.parametrize("radius", [11, 300, 3600])
 def test_a_radius_wider_than_the_margin_loses_nothing(sky, stored, radius, find):
@@ -63,7 +84,9 @@ def test_ties_go_to_the_smaller_id(sky, stored):
 def test_ids_need_not_be_unique(sky, stored):
     table = with_column(LEFT, "id", LEFT["id"].to_numpy() % 5)
     catalog = stored(table)
-    assert_same(sky.match(catalog, catalog, 3).to_arrow(), brute_force.match(table, table, 3))
+    for keep in ("matched", "left"):
+        pairs = sky.match(catalog, catalog, 3, keep=keep)
+        assert_same(pairs.to_arrow(), brute_force.match(table, table, 3, keep=keep))
 
 
 def test_the_radius_is_inclusive(sky, left, right):

@@ -132,10 +132,11 @@ class Sky:
                 if it has a `/` or a table's extension. A table with no ids has its rows numbered.
                 With the same on both sides, no row is paired with itself.
             region: Selects left rows only.
-            find: `"all"` (in a self-match, each pair once with the smaller id on the left), the
-                `k` `"nearest"` (ties go to the smaller id), or `"mutual"` nearest.
+            find: `"all"`, the `k` `"nearest"` (ties go to the smaller id), or `"mutual"` nearest.
+                In a self-match, `"all"` gives each pair once, with the smaller id on the left.
             keep: Which left rows appear: the `"matched"`, every one (`"left"`), or the
-                `"unmatched"`. One with no partner has nulls on the right.
+                `"unmatched"`. One with no partner has nulls on the right. With `"left"`, each row
+                comes with all its partners, so a self-match then has each pair both ways round.
             columns: More columns: `"left_mag"`, `"right_mag"`, `"mag"` for each side that has it,
                 `"*"` for all, or `{"left": [...], "right": [...]}`.
             where: Filters rows before matching, by comparisons, arithmetic and common functions.

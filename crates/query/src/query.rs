@@ -77,7 +77,8 @@ pub struct Join {
 /// Which of a left row's partners count. A row is never its own partner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Find {
-    /// All. In a self-match each pair comes once, with the smaller id on the left.
+    /// All. In a self-match each pair comes once, with the smaller id on the left. The exception
+    /// is [`Keep::Left`], where every row is on the left of all its pairs.
     All,
     /// This many of the nearest. Ties go to the smaller id, and then to the earlier row.
     Nearest(NonZeroU16),

@@ -33,15 +33,14 @@ impl Allowance {
 
         let found = partners.rows.len();
         partners.rows.retain(|row| row.partner.is_some_and(|to| question.reports(left, to.row)));
-        let listed_elsewhere = partners.rows.len() < found;
-        if listed_elsewhere {
+        if partners.rows.len() < found {
             partners = Self::any_of(partners.rows);
         }
 
         let mut allowance =
             if question.keep == Keep::Unmatched { Self::default() } else { partners };
         if question.keep != Keep::Matched && may_be_alone {
-            let must_appear = must_be_alone || (question.keep == Keep::Left && !listed_elsewhere);
+            let must_appear = must_be_alone || question.keep == Keep::Left;
             allowance.fewest = usize::from(must_appear);
             allowance.room = allowance.room.max(1);
             let size = allowance.room;

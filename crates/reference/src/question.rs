@@ -8,7 +8,8 @@ use crate::source::Source;
 /// Which of a left row's neighbours are its partners.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Find {
-    /// All of them. In a self-match each pair comes once, the smaller (id, index) on the left.
+    /// All of them. In a self-match each pair comes once, the smaller (id, index) on the left,
+    /// except that [`Keep::Left`] has each pair both ways round.
     All,
     /// The nearest so many. Ties go to the smaller (id, index).
     Nearest(usize),
@@ -128,6 +129,7 @@ impl<'a> Question<'a> {
     pub(crate) fn reports(&self, left: usize, right: usize) -> bool {
         self.right.is_some()
             || self.find != Find::All
+            || self.keep == Keep::Left
             || (&self.left[left].id, left) < (&self.left[right].id, right)
     }
 }

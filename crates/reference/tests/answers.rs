@@ -39,13 +39,14 @@ fn a_mutual_match_sees_rivals_that_are_not_selected() {
 }
 
 #[test]
-fn a_self_match_lists_a_pair_once_and_counts_both_its_rows_as_matched() {
+fn a_self_match_lists_a_pair_once_unless_it_keeps_every_left_row() {
     let rows = line(&[(4, 0.0), (3, 0.5), (8, 20.0), (8, 20.0), (1, 40.0)]);
-    let all = Question { keep: Keep::Left, ..Question::within(&rows, 1.0) };
-    assert_eq!(indices(all), [(1, Some(0)), (2, Some(3)), (4, None)]);
-    for find in [Find::Nearest(1), Find::Mutual] {
+    let all = Question::within(&rows, 1.0);
+    assert_eq!(indices(all), [(1, Some(0)), (2, Some(3))]);
+    assert_eq!(indices(Question { keep: Keep::Unmatched, ..all }), [(4, None)]);
+    for find in [Find::All, Find::Nearest(1), Find::Mutual] {
         let each_way = [(0, Some(1)), (1, Some(0)), (2, Some(3)), (3, Some(2)), (4, None)];
-        assert_eq!(indices(Question { find, ..all }), each_way);
+        assert_eq!(indices(Question { find, keep: Keep::Left, ..all }), each_way);
     }
 }
 

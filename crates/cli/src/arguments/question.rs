@@ -21,7 +21,7 @@ pub(crate) struct QuestionOptions {
     /// How many of the nearest [default: 1]
     #[arg(short, long)]
     k: Option<NonZeroU16>,
-    /// Which left rows appear
+    /// Which left rows appear. With 'left', a self-match has each pair both ways round
     #[arg(long, default_value = "matched")]
     keep: KeepChoice,
     /// Filter each side that has these columns before matching, as in 'mag < 20'

@@ -129,7 +129,7 @@ impl Ask {
                 rows.push((star.serial, None));
             }
             for (arcsec, other) in partners {
-                let is_turned = (self.is_self && self.find == Find::All)
+                let is_turned = (self.is_self && self.find == Find::All && self.keep != Keep::Left)
                     && (self.passes(0, other) && self.passes(1, star))
                     && (&other.id, other.serial) < (&star.id, star.serial);
                 if self.keep != Keep::Unmatched && !is_turned {

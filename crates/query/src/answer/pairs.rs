@@ -9,7 +9,7 @@ use skyweave_sky::join::{Pairs, pairs_within};
 
 use super::run::Run;
 use super::{BYTES_PER_PAIR, Job, MOST_BUILT_BYTES, PIECE_BYTES, halves};
-use crate::{Piece, Side, Slice, Unit};
+use crate::{Keep, Piece, Side, Slice, Unit};
 
 impl Job<'_> {
     /// Joins the left rows with one right slice after another, until the piece is full.
@@ -93,9 +93,15 @@ impl Job<'_> {
         if !self.task.is_self_match() || right.slice.versions.newest < left_since {
             return Ok(self.join_if(right, prober, enough, |_, _| true));
         }
+        let (left_ranks, right_ranks) = (self.left.ranks()?, right.ranks()?);
+        // Every left row must appear on the left, so each gets all its partners.
+        if self.task.binding().query.join.as_ref().is_some_and(|join| join.keep == Keep::Left) {
+            return Ok(self.join_if(right, prober, enough, |left_row, right_row| {
+                left_ranks.identity(left_row) != right_ranks.identity(right_row)
+            }));
+        }
         // Each pair is also met the other way round, unless one row is kept off its side, by a
         // filter or by being older than a receipt's batch.
-        let (left_ranks, right_ranks) = (self.left.ranks()?, right.ranks()?);
         let (may_be_right, may_be_left) = (self.left.swappable()?, right.swappable()?);
         let passes =
             |passing: Option<&[bool]>, row: usize| passing.is_none_or(|passing| passing[row]);
