@@ -7,7 +7,7 @@ import mocpy
 import numpy as np
 import pytest
 
-from skyweave import MOC, Box, Cone, Polygon
+from skyweave import MOC, Box, Cone, InvalidInput, Polygon
 from tests import brute_force
 from tests.brute_force import assert_same, separations_arcsec, vectors
 from tests.skies import all_sky, crowds, rows_of
@@ -68,3 +68,21 @@ def test_a_left_row_inside_keeps_its_partners_outside(sky, stored):
     expected = brute_force.match(left_inside, right, 6)
     assert len(expected) > len(brute_force.match(left_inside, right_inside, 6))
     assert_same(sky.match(stored(left), stored(right), 6, region=Cone(*cone)).to_arrow(), expected)
+
+
+SQUARE = [(0, 0), (10, 0), (10, 10), (0, 10)]
+
+
+@pytest.mark.parametrize(
+    "vertices",
+    [
+        pytest.param(SQUARE * 2, id="twice round"),
+        pytest.param([(0, 0), (5, 5), (10, 10), (10, 0), (5, 5), (0, 10)], id="bow tie"),
+    ],
+)
+def test_a_polygon_that_is_not_simple_is_refused_in_python_and_in_sql(sky, stars, vertices):
+    with pytest.raises(InvalidInput, match="crosses or touches itself"):
+        Polygon(vertices)
+    test = f"in_polygon(ra, dec, {', '.join(map(str, np.ravel(vertices)))})"
+    with pytest.raises(InvalidInput, match="crosses or touches itself"):
+        sky.sql(f"SELECT id FROM {stars} WHERE {test}").count()

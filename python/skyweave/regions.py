@@ -104,7 +104,8 @@ class Box(Region):
 class Polygon(Region):
     """A polygon with great-circle edges, convex or not, that fits in a hemisphere.
 
-    It may not cross itself. Its vertices are pairs of RA and declination, or a `SkyCoord`.
+    It may not cross or touch itself, or go round twice. Its vertices are pairs of RA and
+    declination, or a `SkyCoord`. The last may repeat the first.
 
     >>> Polygon([(0, 0), (10, 0), (5, 8)])
     Polygon(((0.0, 0.0), (10.0, 0.0), (5.0, 8.0)))

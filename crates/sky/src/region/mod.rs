@@ -83,8 +83,8 @@ impl Region {
         Ok(Self(Shape::Rectangle(Rectangle::new(ra_deg, dec_deg)?)))
     }
 
-    /// A polygon with great-circle edges, convex or not, that fits in a hemisphere and does not cross
-    /// itself.
+    /// A polygon with great-circle edges, convex or not, that fits in a hemisphere and neither
+    /// crosses nor touches itself. The last vertex may repeat the first.
     pub fn polygon(vertices: &[Position]) -> Result<Self> {
         Ok(Self(Shape::Polygon(vertices.to_vec().try_into()?)))
     }

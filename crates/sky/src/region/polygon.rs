@@ -11,9 +11,9 @@ type Vector = [f64; 3];
 /// A point this many radians (2e-10") from an edge is on it: rounding could put it on either side.
 const ON_THE_EDGE: f64 = 1e-15;
 
-/// Edges cross only if each reaches this many radians (2e-8") to both sides of the other. Edges that
-/// merely touch, or lie on one great circle, differ by rounding alone.
-const ACROSS_THE_EDGE: f64 = 1e-13;
+/// Parts of the outline touch if they are within this many radians (2e-8") of each other. Two ways of
+/// writing one vertex, such as with RA -0.1 and 359.9, differ by a hundredth of that.
+const TOUCHING: f64 = 1e-13;
 
 /// Every node that gets the polygon compares each edge with each other, and each row with them all.
 const MOST_VERTICES: usize = 4096;
@@ -34,8 +34,10 @@ impl TryFrom<Vec<Position>> for Polygon {
 
     fn try_from(corners: Vec<Position>) -> Result<Self> {
         let mut vertices: Vec<Vector> = corners.iter().map(|corner| corner.unit_vector()).collect();
-        vertices.dedup();
-        if vertices.len() > 1 && vertices.first() == vertices.last() {
+        vertices.dedup_by(|next, kept| chord(*next, *kept) <= TOUCHING);
+        while let [first, .., last] = vertices[..]
+            && chord(first, last) <= TOUCHING
+        {
             vertices.pop();
         }
         if !(3..=MOST_VERTICES).contains(&vertices.len()) {
@@ -51,9 +53,9 @@ impl TryFrom<Vec<Position>> for Polygon {
         let first_axis = unit(cross(aside, middle));
         let polygon =
             Self { corners, vertices, middle, axes: [first_axis, cross(middle, first_axis)] };
-        if polygon.crosses_itself() {
+        if !polygon.is_simple() {
             return Err(invalid!(
-                "the polygon crosses itself; give its vertices in order around it"
+                "the polygon crosses or touches itself; give its vertices in order, once around it, or give a MOC"
             ));
         }
         Ok(polygon)
@@ -81,20 +83,22 @@ impl Polygon {
         if self.encloses(point) { Overlap::Whole } else { Overlap::None }
     }
 
-    fn edges(&self) -> impl Iterator<Item = (Vector, Vector)> {
+    fn ends(&self) -> impl Iterator<Item = (Vector, Vector)> {
         self.vertices.iter().copied().zip(self.vertices.iter().copied().cycle().skip(1))
     }
 
+    /// Whether edges meet only where one ends and the next begins.
+    ///
     /// Within a hemisphere, two edges cross if each has an end on either side of the other's circle.
-    fn crosses_itself(&self) -> bool {
-        let with_normal = |(from, to)| [from, to, unit(cross(from, minus(to, from)))];
-        let edges: Vec<_> = self.edges().map(with_normal).collect();
-        let divides = |&[origin, _, normal]: &[Vector; 3], &[from, to, _]: &[Vector; 3]| {
-            let (from, to) = (dot(minus(from, origin), normal), dot(minus(to, origin), normal));
-            from.min(to) < -ACROSS_THE_EDGE && from.max(to) > ACROSS_THE_EDGE
-        };
-        edges.iter().enumerate().any(|(place, edge)| {
-            edges[..place].iter().any(|other| divides(edge, other) && divides(other, edge))
+    /// In any other way of meeting, such as overlapping or turning back, a vertex lies on an edge
+    /// that is not one of its own two.
+    fn is_simple(&self) -> bool {
+        let edges: Vec<Edge> = self.ends().map(Edge::new).collect();
+        edges.iter().enumerate().all(|(place, edge)| {
+            let mut beyond_its_ends = edges[place..].iter().chain(&edges[..place]).skip(2);
+            !beyond_its_ends.any(|other| {
+                edge.is_within(other.from, TOUCHING) || (edge.divides(other) && other.divides(edge))
+            })
         })
     }
 
@@ -110,19 +114,45 @@ impl Polygon {
             (from_y > y) != (to_y > y)
                 && x < from_x + (y - from_y) / (to_y - from_y) * (to_x - from_x)
         };
-        self.edges().filter(crosses).count() % 2 == 1
+        self.ends().filter(crosses).count() % 2 == 1
     }
 
-    /// Sines and chords are shorter than their arcs, so this errs towards true.
     fn has_edge_within(&self, point: Vector, radians: f64) -> bool {
-        self.edges().any(|(from, to)| {
-            // Subtracting first keeps the digits of a very short edge.
-            let (normal, offset) = (unit(cross(from, minus(to, from))), minus(point, from));
-            let is_beside = dot(offset, cross(normal, from)) >= 0.0
-                && dot(minus(point, to), cross(normal, to)) <= 0.0;
-            dot(offset, offset).sqrt() <= radians
-                || (is_beside && dot(offset, normal).abs() <= radians)
-        })
+        self.ends().any(|ends| Edge::new(ends).is_within(point, radians))
+    }
+}
+
+/// An arc of the great circle that lies at right angles to `normal`.
+struct Edge {
+    from: Vector,
+    to: Vector,
+    normal: Vector,
+}
+
+impl Edge {
+    fn new((from, to): (Vector, Vector)) -> Self {
+        // Subtracting first keeps the digits of a very short edge.
+        Self { from, to, normal: unit(cross(from, minus(to, from))) }
+    }
+
+    /// How far `point` is from the edge's circle. The sign tells the two sides apart.
+    fn height_of(&self, point: Vector) -> f64 {
+        dot(minus(point, self.from), self.normal)
+    }
+
+    /// Whether the ends of `other` lie clearly on opposite sides of this edge's circle.
+    fn divides(&self, other: &Self) -> bool {
+        let (from, to) = (self.height_of(other.from), self.height_of(other.to));
+        from.min(to) < -TOUCHING && from.max(to) > TOUCHING
+    }
+
+    /// Whether `point` is near the edge or its start. Its end is left to the next edge. Sines and
+    /// chords are shorter than their arcs, so this errs towards true.
+    fn is_within(&self, point: Vector, radians: f64) -> bool {
+        let along = |end| dot(minus(point, end), cross(self.normal, end));
+        let is_beside = || along(self.from) >= 0.0 && along(self.to) <= 0.0;
+        chord(point, self.from) <= radians
+            || (self.height_of(point).abs() <= radians && is_beside())
     }
 }
 
@@ -153,6 +183,11 @@ fn dot(a: Vector, b: Vector) -> f64 {
 
 fn cross(a: Vector, b: Vector) -> Vector {
     [a[1] * b[2] - a[2] * b[1], a[2] * b[0] - a[0] * b[2], a[0] * b[1] - a[1] * b[0]]
+}
+
+fn chord(a: Vector, b: Vector) -> f64 {
+    let offset = minus(a, b);
+    dot(offset, offset).sqrt()
 }
 
 fn unit(vector: Vector) -> Vector {

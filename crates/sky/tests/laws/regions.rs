@@ -127,17 +127,54 @@ fn the_cones_that_trap_other_libraries_lose_no_cell() {
     assert_ne!(cone.overlap(Cell::new(8, 196_575).unwrap()), Overlap::None);
 }
 
-#[test]
-fn a_polygon_may_touch_itself_but_not_cross_itself() {
+/// The polygon from each of its vertices in turn, in both directions and at several sizes. Its
+/// edges along the equator and along meridians are exactly straight.
+fn every_way(corners: &[(u8, u8)]) -> Vec<Vec<Position>> {
+    let mut ways = Vec::new();
     for size_deg in [1e-6, 1.0, 15.0] {
-        let polygon = |corners: &[(u8, u8)]| {
-            let place =
-                |&(x, y): &(u8, u8)| at(359.0 + f64::from(x) * size_deg, f64::from(y) * size_deg);
-            Region::polygon(&corners.iter().map(place).collect::<Vec<_>>())
-        };
-        let bow_tie = polygon(&[(0, 0), (1, 1), (1, 0), (0, 1)]);
-        assert!(bow_tie.unwrap_err().to_string().contains("crosses itself"));
-        polygon(&[(0, 0), (0, 1), (0, 2), (0, 3), (0, 4), (3, 4), (3, 0), (2, 0), (1, 0)]).unwrap();
-        polygon(&[(0, 0), (4, 0), (4, 4), (0, 0), (2, 1), (3, 2), (3, 1), (2, 1)]).unwrap();
+        let place =
+            |&(x, y): &(u8, u8)| at(359.0 + f64::from(x) * size_deg, f64::from(y) * size_deg);
+        let mut vertices = Vec::from_iter(corners.iter().map(place));
+        for _ in corners {
+            vertices.rotate_left(1);
+            ways.extend([vertices.clone(), vertices.iter().rev().copied().collect()]);
+        }
     }
+    ways
+}
+
+#[test]
+fn a_polygon_that_crosses_or_touches_itself_is_refused() {
+    let shapes: [(&str, &[(u8, u8)]); 9] = [
+        ("a bow tie", &[(0, 0), (1, 1), (1, 0), (0, 1)]),
+        ("a bow tie with a vertex at its knot", &[(0, 0), (1, 1), (2, 2), (2, 0), (1, 1), (0, 2)]),
+        ("a vertex that passes through an edge", &[(1, 0), (1, 4), (2, 4), (1, 2), (0, 0)]),
+        ("a vertex that rests on an edge", &[(0, 0), (4, 0), (4, 2), (2, 0), (0, 2)]),
+        ("twice round", &[(0, 0), (2, 0), (1, 2), (0, 0), (2, 0), (1, 2)]),
+        ("a keyhole", &[(0, 0), (4, 0), (4, 4), (0, 0), (2, 1), (3, 2), (3, 1), (2, 1)]),
+        ("a spike", &[(0, 0), (4, 0), (2, 0), (1, 2)]),
+        ("overlapping edges", &[(0, 0), (4, 0), (4, 2), (3, 0), (1, 0), (0, 2)]),
+        ("a line", &[(0, 0), (0, 1), (0, 3)]),
+    ];
+    for (name, corners) in shapes {
+        for vertices in every_way(corners) {
+            let refusal = Region::polygon(&vertices).expect_err(name).to_string();
+            assert!(refusal.contains("crosses or touches itself"), "{name}: {refusal}");
+        }
+    }
+}
+
+#[test]
+fn a_polygon_may_have_vertices_in_line_and_may_repeat_one_at_once() {
+    let shapes: [&[(u8, u8)]; 3] = [
+        &[(0, 0), (0, 1), (0, 2), (0, 3), (0, 4), (3, 4), (3, 0), (2, 0), (1, 0)],
+        &[(0, 0), (1, 0), (1, 1), (2, 1), (2, 0), (3, 0), (3, 2), (0, 2)],
+        &[(0, 0), (2, 0), (2, 0), (1, 2), (0, 0)],
+    ];
+    for vertices in shapes.into_iter().flat_map(every_way) {
+        Region::polygon(&vertices).unwrap();
+    }
+    // One place can be written in two ways.
+    Region::polygon(&[at(-0.1, 0.0), at(5.0, 0.0), at(2.0, 3.0), at(719.9, 0.0)]).unwrap();
+    Region::polygon(&[at(0.0, 80.0), at(40.0, 80.0), at(40.0, 90.0), at(0.0, 90.0)]).unwrap();
 }
