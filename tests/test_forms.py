@@ -91,6 +91,7 @@ REFUSED_VALUES = {
     "first_value(mag ORDER BY 1)": "a column's name",
     "count(n, mag)": "give it one",
     "named(n)": "no function 'named'",
+    "range_key(n)": "no function 'range_key'",
     "sqr(n)": "such as 'sqrt'",
     "position('b', s)": "position('x' IN name)",
     "row_number()": "needs a window",
@@ -100,10 +101,12 @@ REFUSED_VALUES = {
     "count(*) OVER (ORDER BY id ROWS BETWEEN 1 FOLLOWING AND 18446744073709551615 FOLLOWING)": (
         "write UNBOUNDED"
     ),
-    _FRAME("n RANGE 9999999999"): "does not suit",
-    _FRAME("CAST(n AS INT UNSIGNED) RANGE BETWEEN 3 PRECEDING AND 1"): "does not suit",
+    _FRAME("n RANGE INTERVAL '1 day'"): "does not suit",
+    _FRAME("CAST(t AS TIME) RANGE INTERVAL '1 hour'"): "does not suit",
     _FRAME("CAST(t AS DATE) RANGE 2"): "does not suit",
     _FRAME("CAST(t AS DATE) RANGE INTERVAL '36 hours'"): "does not suit",
+    _FRAME("t RANGE INTERVAL '-2 days'"): "cannot be negative",
+    _FRAME("n RANGE '-2'"): "cannot be negative",
     _FRAME("t RANGE 2"): "does not suit",
     _FRAME("band RANGE 1"): "does not suit",
     "f <> true IN (true, false)": "needs brackets",

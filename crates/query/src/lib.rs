@@ -29,7 +29,7 @@ pub use backlog::{Assignment, Backlog};
 pub use effort::Efforts;
 pub use failure::{broke, carry, explain};
 pub use functions::{Positions, SkyFunction};
-pub use numbers::{NumberFunction, as_written, comparable, exactly};
+pub use numbers::{NumberFunction, WIDE_KEY, as_written, comparable, exactly};
 pub use pace::execute_paced;
 pub use plan::Plan;
 pub use portion::Portion;

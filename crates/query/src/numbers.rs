@@ -46,9 +46,16 @@ pub enum NumberFunction {
     Widen,
     /// The first argument, if it fits the integer type of the second.
     Narrow,
+    /// The key of a `RANGE` frame, in a form that the frame's offsets cannot make overflow. An
+    /// integer or a decimal becomes a [`WIDE_KEY`]. A time has no wider type, so it is an error if
+    /// the intervals that follow it as arguments would take it out of its own.
+    RangeKey,
 }
 
-static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 8]> = LazyLock::new(|| {
+/// It holds any integer or 128-bit decimal exactly, and its 256 bits have room for the sum of two.
+pub const WIDE_KEY: DataType = DataType::Decimal256(76, 38);
+
+static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 9]> = LazyLock::new(|| {
     use NumberFunction as F;
     let named = [
         (F::Canonical, "canonical"),
@@ -59,6 +66,7 @@ static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 8]> = LazyLock::new(|| {
         (F::Multiply, "multiply"),
         (F::Widen, "widen"),
         (F::Narrow, "narrow"),
+        (F::RangeKey, "range_key"),
     ];
     named.map(|(function, name)| {
         let signature = Signature::variadic_any(Volatility::Immutable);
@@ -73,8 +81,12 @@ impl NumberFunction {
 
     /// This function of `arguments`.
     pub fn call(self, arguments: impl Into<Vec<Expr>>) -> Expr {
-        let function = FUNCTIONS[self as usize].clone();
-        Expr::ScalarFunction(ScalarFunction::new_udf(function, arguments.into()))
+        Expr::ScalarFunction(ScalarFunction::new_udf(self.function(), arguments.into()))
+    }
+
+    /// The function itself, as DataFusion takes it.
+    pub fn function(self) -> Arc<ScalarUDF> {
+        FUNCTIONS[self as usize].clone()
     }
 }
 
@@ -215,6 +227,25 @@ fn flip(bits: i64) -> i64 {
     if bits < 0 { bits ^ i64::MAX } else { bits }
 }
 
+fn can_widen(key: &DataType) -> bool {
+    use DataType::{Decimal32, Decimal64, Decimal128, Decimal256};
+    match key {
+        Decimal32(..) | Decimal64(..) | Decimal128(..) | Decimal256(..=38, _) => true,
+        _ => key.is_integer(),
+    }
+}
+
+/// The times that come first in `arguments`, if each of the other arguments can be added to them.
+fn with_room_to_move(arguments: &[ColumnarValue]) -> Result<ColumnarValue> {
+    let times = &arguments[0];
+    if arguments[1..].iter().any(|interval| apply(times, interval, add).is_err()) {
+        return Err(carry(invalid!(
+            "a RANGE reaches beyond the times that its key's type can hold; write UNBOUNDED, or a shorter INTERVAL"
+        )));
+    }
+    Ok(times.clone())
+}
+
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Callable {
     function: NumberFunction,
@@ -255,6 +286,7 @@ impl ScalarUDFImpl for Callable {
             NumberFunction::FromOrdinal => DataType::Float64,
             NumberFunction::Widen => DataType::Decimal128(38, 0),
             NumberFunction::Narrow => given[1].data_type().clone(),
+            NumberFunction::RangeKey if can_widen(given[0].data_type()) => WIDE_KEY,
             _ => given[0].data_type().clone(),
         };
         let is_nullable = given.iter().any(|field| field.is_nullable());
@@ -287,8 +319,15 @@ impl ScalarUDFImpl for Callable {
                 };
                 Ok(Arc::new(wide.with_data_type(wanted.clone())))
             }),
-            NumberFunction::Narrow => each(&|wide| {
-                cast_with_options(wide, wanted, &CastOptions { safe: false, ..Default::default() })
+            NumberFunction::RangeKey if wanted.is_temporal() => {
+                return with_room_to_move(arguments);
+            }
+            NumberFunction::Narrow | NumberFunction::RangeKey => each(&|numbers| {
+                cast_with_options(
+                    numbers,
+                    wanted,
+                    &CastOptions { safe: false, ..Default::default() },
+                )
             }),
         };
         result.map_err(|cause| {

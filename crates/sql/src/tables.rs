@@ -13,11 +13,11 @@ use datafusion::execution::SessionStateDefaults as Defaults;
 use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner};
 use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
 use skyweave_error::invalid;
-use skyweave_query::{SkyFunction, carry};
+use skyweave_query::{NumberFunction, SkyFunction, carry};
 
 use crate::Context;
 use crate::cells::Scan;
-use crate::exact::{NAMED, Named};
+use crate::exact::{NAMED, Named, RANGE_KEY};
 use crate::uniqueness::ForgetUniqueness;
 use crate::upload::UploadTable;
 
@@ -31,6 +31,9 @@ const AGGREGATES: &str = "avg bit_and bit_or bit_xor bool_and bool_or corr count
     covar_samp first_value last_value max median min percentile_cont regr_intercept regr_r2 \
     regr_slope stddev stddev_pop sum var var_pop";
 
+/// We put calls of these into a statement after it has been checked. Its author cannot.
+const HIDDEN: [&str; 2] = [NAMED, RANGE_KEY];
+
 struct Functions {
     scalars: Vec<Arc<ScalarUDF>>,
     aggregates: Vec<Arc<AggregateUDF>>,
@@ -43,7 +46,8 @@ static FUNCTIONS: LazyLock<Functions> = LazyLock::new(|| {
     let (mut scalars, mut aggregates) =
         (Defaults::default_scalar_functions(), Defaults::default_aggregate_functions());
     scalars.retain(|function| SCALARS.split(' ').any(|name| name == function.name()));
-    scalars.extend(SkyFunction::all().chain([Named::function()]));
+    scalars
+        .extend(SkyFunction::all().chain([Named::function(), NumberFunction::RangeKey.function()]));
     aggregates.retain(|function| AGGREGATES.split(' ').any(|name| name == function.name()));
     let (windows, planners) =
         (Defaults::default_window_functions(), Defaults::default_expr_planners());
@@ -135,12 +139,13 @@ pub(crate) fn find_function(
     has_window: bool,
 ) -> skyweave_error::Result<(&'static str, Kind)> {
     match (scalar(name), aggregate(name), window(name)) {
-        (Some(found), _, _) if found.name() != NAMED => Ok((found.name(), Kind::Scalar)),
+        (Some(found), _, _) if !HIDDEN.contains(&found.name()) => Ok((found.name(), Kind::Scalar)),
         (_, _, Some(found)) if has_window => Ok((found.name(), Kind::Window)),
         (_, Some(found), _) => Ok((found.name(), Kind::Aggregate)),
         (_, _, Some(_)) => Err(invalid!("{name} needs a window; add 'OVER (ORDER BY ...)'")),
         _ => {
-            let known = FUNCTIONS.scalars.iter().map(|of| of.name()).filter(|&of| of != NAMED);
+            let known =
+                FUNCTIONS.scalars.iter().map(|of| of.name()).filter(|of| !HIDDEN.contains(of));
             let known = known.chain(FUNCTIONS.aggregates.iter().map(|of| of.name()));
             let known = known.chain(FUNCTIONS.windows.iter().map(|of| of.name()));
             let name = format!("{name:.80}").to_lowercase();

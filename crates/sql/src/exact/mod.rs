@@ -21,7 +21,7 @@ use datafusion::optimizer::{Optimizer, OptimizerRule};
 use filters::PushFilters;
 use keys::ExactKeys;
 pub(crate) use names::{NAMED, Named, call, name_apart};
-pub(crate) use rephrase::{plain_query, rephrase};
+pub(crate) use rephrase::{RANGE_KEY, plain_query, rephrase};
 pub(crate) use screen::PutScreens;
 use simplify::Simplify;
 pub(crate) use simplify::rewrite_keeping_names;

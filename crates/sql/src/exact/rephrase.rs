@@ -4,15 +4,18 @@ use std::mem::replace;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    CharacterLength, DataType, Distinct, Expr, Ident, Query, Select, SetExpr, Statement,
-    TableAlias, TableFactor, TableWithJoins, TypedString, UnaryOperator, Value, VisitMut,
-    VisitorMut,
+    CharacterLength, DataType, Distinct, Expr, Function, Ident, NamedWindowExpr, Query, Select,
+    SetExpr, Statement, TableAlias, TableFactor, TableWithJoins, TypedString, UnaryOperator, Value,
+    VisitMut, VisitorMut, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use skyweave_error::{Error, Result};
 
 use super::call;
+
+/// The name of [`NumberFunction::RangeKey`](skyweave_query::NumberFunction::RangeKey).
+pub(crate) const RANGE_KEY: &str = "range_key";
 
 pub(crate) fn rephrase(statement: &mut Statement) -> Result<()> {
     statement.visit(&mut Rephrasing { names_given: 0 }).break_value().map_or(Ok(()), Err)
@@ -43,8 +46,13 @@ impl Rephrasing {
 impl VisitorMut for Rephrasing {
     type Break = Error;
 
-    /// In these clauses a name given by `AS` would hide a column whose table has no name.
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        for definition in &mut select.named_window {
+            if let NamedWindowExpr::WindowSpec(window) = &mut definition.1 {
+                guard_range_key(window);
+            }
+        }
+        // In these clauses a name given by `AS` would hide a column whose table has no name.
         if select.having.is_some() || select.qualify.is_some() {
             select.from.iter_mut().for_each(|tables| self.name_subqueries(tables));
         }
@@ -64,6 +72,9 @@ impl VisitorMut for Rephrasing {
             {
                 **expr = Expr::Nested(Box::new(take(expr)));
             }
+            Expr::Function(Function { over: Some(WindowType::WindowSpec(window)), .. }) => {
+                guard_range_key(window);
+            }
             // The length in `VARCHAR(3)` would be passed over.
             Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => {
                 if let DataType::Char(Some(length)) | DataType::Varchar(Some(length)) = data_type
@@ -77,6 +88,29 @@ impl VisitorMut for Rephrasing {
         }
         Continue(())
     }
+}
+
+/// DataFusion adds the offsets of a `RANGE` to its key in the key's own type. Where that overflows,
+/// the frame takes in rows that are outside it, so the key is first given to [`RANGE_KEY`].
+fn guard_range_key(WindowSpec { order_by, window_frame, .. }: &mut WindowSpec) {
+    let ([key], Some(frame)) = (&mut order_by[..], window_frame) else { return };
+    let is_descending = key.options.asc == Some(false);
+    let offset = |bound: &WindowFrameBound| match bound {
+        WindowFrameBound::Preceding(offset) => Some((offset.clone()?, is_descending)),
+        WindowFrameBound::Following(offset) => Some((offset.clone()?, !is_descending)),
+        WindowFrameBound::CurrentRow => None,
+    };
+    let offsets =
+        Vec::from_iter(frame.end_bound.iter().chain([&frame.start_bound]).filter_map(offset));
+    if frame.units != WindowFrameUnits::Range || offsets.is_empty() {
+        return;
+    }
+    let intervals = offsets.into_iter().filter(|(offset, _)| matches!(**offset, Expr::Interval(_)));
+    let signed = intervals.map(|(interval, is_added)| match is_added {
+        true => *interval,
+        false => Expr::UnaryOp { op: UnaryOperator::Minus, expr: Box::new(Expr::Nested(interval)) },
+    });
+    key.expr = call(RANGE_KEY, [key.expr.clone()].into_iter().chain(signed));
 }
 
 /// The right side of a `UNION` or its like is given the left's names for what it computes, and would

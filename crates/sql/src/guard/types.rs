@@ -12,10 +12,7 @@ use datafusion::logical_expr::{
     WindowFrameUnits,
 };
 use skyweave_error::{Error, invalid};
-use skyweave_query::carry;
-
-/// Where a key and its offset overflow, the frame runs on into the nulls.
-const WIDEST_32_BIT_RANGE: f64 = 1e9;
+use skyweave_query::{WIDE_KEY, carry};
 
 /// Refuses the rest, in a plan that is still as it was written.
 pub(crate) fn check_types(plan: &LogicalPlan) -> Result<()> {
@@ -73,26 +70,31 @@ pub(super) fn nested_cast() -> Error {
 }
 
 /// An offset is still text, which DataFusion would make into whatever type the key has.
+/// A key that was an integer or a decimal has been widened by now.
 fn range_problem(frame: &WindowFrame, key: &DataType) -> Option<Error> {
     use {DataType as T, WindowFrameBound as B};
     let suits = |offset: &str| match (key, offset.parse::<f64>()) {
-        (T::Int64 | T::Float32 | T::Float64, Ok(_)) | (T::Timestamp(_, _), Err(_)) => true,
-        (T::Int32, Ok(offset)) => offset <= WIDEST_32_BIT_RANGE,
+        (T::Float32 | T::Float64, Ok(_)) | (T::Timestamp(_, _), Err(_)) => true,
+        (_, Ok(_)) => *key == WIDE_KEY,
         (T::Date32, Err(_)) => {
             parse_interval_month_day_nano(offset).is_ok_and(|offset| offset.nanoseconds == 0)
         }
         _ => false,
     };
-    let is_right = |bound: &B| match bound {
-        B::Preceding(offset) | B::Following(offset) => {
-            offset.try_as_str().flatten().is_none_or(suits)
-        }
-        B::CurrentRow => true,
-    };
-    let is_right = is_right(&frame.start_bound) && is_right(&frame.end_bound);
-    (frame.units == WindowFrameUnits::Range && !is_right).then(|| {
+    let offsets = [&frame.start_bound, &frame.end_bound].map(|bound| match bound {
+        B::Preceding(offset) | B::Following(offset) => offset.try_as_str().flatten(),
+        B::CurrentRow => None,
+    });
+    let mut offsets =
+        offsets.into_iter().flatten().filter(|_| frame.units == WindowFrameUnits::Range);
+    if offsets.clone().flat_map(str::split_whitespace).any(|part| part.starts_with('-')) {
+        return Some(invalid!(
+            "an offset of a RANGE cannot be negative; choose its direction with PRECEDING or FOLLOWING"
+        ));
+    }
+    (!offsets.all(suits)).then(|| {
         invalid!(
-            "this RANGE does not suit its key's type, {key}; CAST the key to BIGINT or DOUBLE for a number, or to TIMESTAMP for an INTERVAL"
+            "this RANGE does not suit its key's type; CAST the key to BIGINT or DOUBLE for a number, or to TIMESTAMP for an INTERVAL"
         )
     })
 }
