@@ -1,5 +1,6 @@
 //! Computing off the async threads, in fair turns, and no more at once than there are cores.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -58,22 +59,23 @@ impl Lane {
         &self,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        let mut turn = self.wait_for_turn().await?;
+        self.threads.run(self.priority, move || turn.spend_on(work)).await
+    }
+
+    /// The same for async work that only computes, and needs a deep stack, as planning SQL does.
+    pub(crate) async fn compute_aside<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let (mut turn, mut work) = (self.wait_for_turn().await?, Box::pin(work));
+        let counted = poll_fn(move |context| turn.spend_on(|| work.as_mut().poll(context)));
+        self.threads.run_aside(counted).await
+    }
+
+    async fn wait_for_turn(&self) -> Result<Turn> {
         let (turn, called) = Turn::queue_for(self);
-        called.await.map_err(Error::internal)?;
-        let (threads, priority) = (self.threads, self.priority);
-        let timed = move || {
-            let (before, result) = (thread_cpu_time(), work());
-            let spent = match threads {
-                Threads::Pooled => thread_cpu_time().saturating_sub(before),
-                Threads::Inline => SIMULATED_TURN,
-            };
-            if priority == Priority::Low {
-                metrics::gauge!("skyweave_query_cpu_seconds_total").increment(spent);
-            }
-            turn.end(spent);
-            result
-        };
-        threads.run(priority, timed).await
+        called.await.map(|()| turn).map_err(Error::internal)
     }
 
     /// Waits until `bytes` of working memory are free, and holds them until the permit is dropped.
@@ -85,30 +87,39 @@ impl Lane {
 
 /// A place in the queue, and then a core. Dropping it gives up whichever it is.
 struct Turn {
-    queue: Queue,
-    asker: Asker,
+    lane: Lane,
     place: Place,
     spent: Duration,
 }
 
 impl Turn {
-    fn queue_for(Lane { queue, asker, .. }: &Lane) -> (Self, oneshot::Receiver<()>) {
+    fn queue_for(lane: &Lane) -> (Self, oneshot::Receiver<()>) {
         let (bell, called) = oneshot::channel();
-        let place = queue.lock().join(asker, bell);
-        call_next(queue);
-        let (queue, asker) = (queue.clone(), asker.clone());
-        (Self { queue, asker, place, spent: Duration::ZERO }, called)
+        let place = lane.queue.lock().join(&lane.asker, bell);
+        call_next(&lane.queue);
+        (Self { lane: lane.clone(), place, spent: Duration::ZERO }, called)
     }
 
-    fn end(mut self, spent: Duration) {
-        self.spent = spent;
+    /// Does `work` on this thread, and counts its processor time against the asker.
+    fn spend_on<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        let (before, result) = (thread_cpu_time(), work());
+        let spent = match self.lane.threads {
+            Threads::Pooled => thread_cpu_time().saturating_sub(before),
+            Threads::Inline => SIMULATED_TURN,
+        };
+        if self.lane.priority == Priority::Low {
+            metrics::gauge!("skyweave_query_cpu_seconds_total").increment(spent);
+        }
+        self.spent += spent;
+        result
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.queue.lock().leave(&self.asker, self.place, self.spent);
-        call_next(&self.queue);
+        let Lane { queue, asker, .. } = &self.lane;
+        queue.lock().leave(asker, self.place, self.spent);
+        call_next(queue);
     }
 }
 
@@ -152,6 +163,13 @@ mod tests {
 
     #[tokio::test]
     async fn a_user_is_charged_for_the_time_that_was_really_spent() {
+        for is_aside in [false, true] {
+            assert_eq!(order_of_service(is_aside).await, "abbba");
+        }
+    }
+
+    /// User `a` asks twice for 50 ms, and then `b` asks three times for next to nothing.
+    async fn order_of_service(is_aside: bool) -> String {
         let (lane, order) = (one_core(), Arc::new(Mutex::new(String::new())));
         let work = |user: &'static str| {
             let lane = lane.clone().on_behalf_of(&Asker { user: user.into(), ..Asker::default() });
@@ -163,9 +181,15 @@ mod tests {
                 order.lock().push_str(user);
                 Ok(())
             };
-            async move { lane.compute(spin).await }
+            async move {
+                if is_aside {
+                    lane.compute_aside(async move { spin() }).await
+                } else {
+                    lane.compute(spin).await
+                }
+            }
         };
         join_all(["a", "a", "b", "b", "b"].map(work)).await;
-        assert_eq!(*order.lock(), "abbba");
+        order.lock().clone()
     }
 }

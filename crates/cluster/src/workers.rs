@@ -163,6 +163,19 @@ impl Threads {
             Self::Inline => work(),
         }
     }
+
+    /// Runs `work` on a thread of its own, with a stack as deep as those of [`Workers::aside`]. On
+    /// one of those, it would hold up every statement that is waiting for the same thread.
+    pub(crate) async fn run_aside<T: Send + 'static>(
+        self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        if self == Self::Inline {
+            return work.await;
+        }
+        let runtime = aside_runtime()?;
+        runtime.spawn_blocking(|| runtime.handle().block_on(work)).await.map_err(Error::internal)?
+    }
 }
 
 fn aside_runtime() -> Result<&'static Runtime> {

@@ -36,7 +36,7 @@ use skyweave_ledger::{Change, Entry, Ledger, State, Version};
 use skyweave_protocol::{
     CatalogSummary, Chart, Connect, Handover, Heading, Health, Ingest, Metrics, Outline, Ping,
     Prepared, Priority, Receipt, Remainder, Reply, Route, Rows, Run, Running, Service, Shipment,
-    User,
+    User, Want,
 };
 use skyweave_query::Question;
 use skyweave_sky::TilingPolicy;
@@ -259,10 +259,16 @@ impl Service for Gateway {
         self: Arc<Self>,
         question: Question,
         uploads: Vec<Heading>,
+        user: User,
     ) -> Result<Prepared> {
-        match question {
+        let run = Run { user, ..Run::new(question, Want::Rows) };
+        let ticket = self.desk.unlisted_ticket(&run);
+        let _place = self.desk.admit(&ticket, true).await?;
+        match run.question {
             Question::Query(query) => self.prepare_query(query, &uploads).await,
-            Question::Statement(statement) => self.prepare_statement(statement, &uploads).await,
+            Question::Statement(statement) => {
+                self.prepare_statement(statement, &uploads, ticket).await
+            }
         }
     }
 

@@ -58,16 +58,17 @@ impl Gateway {
         self: &Arc<Self>,
         statement: Statement,
         uploads: &[Heading],
+        ticket: Arc<Ticket>,
     ) -> Result<Prepared> {
         let names = |heading: &Heading| {
             heading.schema.fields().iter().map(|field| field.name().clone()).collect()
         };
         let empty = empty_uploads(&statement, uploads.iter())?;
-        let leaves = self.leaves(&statement, Want::Rows, Vec::new(), Ticket::unlimited()).await?;
+        let leaves = self.leaves(&statement, Want::Rows, Vec::new(), ticket).await?;
         let (state, version) = leaves.pinned.clone();
-        let context = leaves.context(empty, CancellationToken::new());
+        let context = leaves.clone().context(empty, CancellationToken::new());
         let plan = async move {
-            let planned = Planned::new(&statement, context, Want::Rows).await?;
+            let planned = leaves.plan(&statement, context, Want::Rows).await?;
             // A stripe is a partial answer, which lacks the other stripes.
             let may_be_striped = planned.check_may_be_partial(&[]).is_ok();
             let striped = planned.only_task().ok().flatten().filter(|_| may_be_striped);
@@ -95,20 +96,21 @@ impl Gateway {
         let leaves = self.leaves(&statement, want, run.missing.clone(), ticket).await?;
         let stop = CancellationToken::new();
         let stop_when_dropped = stop.clone().drop_guard();
-        let (context, missing, (state, version)) =
+        let (planner, missing, (state, version)) =
             (leaves.clone(), run.missing, leaves.pinned.clone());
         let plan = async move {
             for (upload, rows) in uploads.iter_mut().zip(rows) {
                 upload.receive(rows.batches, &scratch).await?;
             }
-            let context = context.context(uploads, stop);
+            let context = planner.clone().context(uploads, stop);
             // A count is planned otherwise than its rows, and it is their plan that decides.
             if is_partial && want != Want::Rows {
-                Planned::new(&statement, context.clone(), Want::Rows)
+                planner
+                    .plan(&statement, context.clone(), Want::Rows)
                     .await?
                     .check_may_be_partial(&missing)?;
             }
-            let planned = Planned::new(&statement, context, want).await?;
+            let planned = planner.plan(&statement, context, want).await?;
             if is_partial && want == Want::Rows {
                 planned.check_may_be_partial(&missing)?;
             }
@@ -148,6 +150,18 @@ impl Gateway {
 }
 
 impl Leaves {
+    /// Plans `statement` when it is its user's turn for a core, and charges them for the time.
+    async fn plan(
+        &self,
+        statement: &Statement,
+        context: Arc<Context>,
+        want: Want,
+    ) -> Result<Planned> {
+        let lane = self.gateway.workers.lane(false).on_behalf_of(&self.ticket.asker());
+        let statement = statement.clone();
+        lane.compute_aside(async move { Planned::new(&statement, context, want).await }).await
+    }
+
     async fn run(
         &self,
         task: Arc<Task>,

@@ -212,8 +212,9 @@ impl Service for Link {
         self: Arc<Self>,
         question: Question,
         uploads: Vec<Heading>,
+        user: User,
     ) -> Result<Prepared> {
-        self.call(|gateway| gateway.prepare(question, uploads)).await
+        self.call(|gateway| gateway.prepare(question, uploads, user)).await
     }
 
     async fn run(self: Arc<Self>, run: Run, uploads: Vec<Rows>) -> Result<Replies> {

@@ -40,7 +40,8 @@ struct Tally {
 /// A [`Tally`] on each line. The last is whole, or else is an error.
 pub(super) async fn tallies(caller: Caller, asked: Parameters) -> Result<Response, Refusal> {
     let (query, radius_arcsec) = (query(&asked)?, asked.require("radius_arcsec")?);
-    let version = caller.gateway().prepare(query.clone().into(), Vec::new()).await?.version;
+    let prepared = caller.gateway().prepare(query.clone().into(), Vec::new(), caller.user.clone());
+    let version = prepared.await?.version;
     let run = caller.run(Query { at: Some(version), ..query }, Want::Rows);
     let replies = caller.gateway().run(run, Vec::new()).await?;
     let (progress, pairs, is_whole) = Default::default();
@@ -105,7 +106,7 @@ fn query(asked: &Parameters) -> Result<Query> {
         (None, None) => None,
         _ => {
             let centre = Position::new(asked.require("ra")?, asked.require("dec")?)?;
-            Some(Region::cone(centre, Angle::from_degrees(asked.require("cone_deg")?))?)
+            Some(Region::cone(centre, Angle::up_to_degrees(asked.require("cone_deg")?))?)
         }
     };
     let right = Source::Catalog(asked.require("right")?);

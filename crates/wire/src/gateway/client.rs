@@ -158,6 +158,7 @@ impl Service for RemoteGateway {
         self: Arc<Self>,
         question: Question,
         uploads: Vec<Heading>,
+        _: User,
     ) -> Result<Prepared> {
         self.ask(Request::Prepare(question, uploads), Vec::new()).await?.note().await
     }

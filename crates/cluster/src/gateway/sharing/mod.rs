@@ -146,14 +146,19 @@ impl Desk {
 
     /// A ticket for `run`, by which it can be listed and cancelled from now on.
     pub(super) fn issue(&self, run: &Run) -> Arc<Ticket> {
-        let Share { accounts: of_user, debtor, rota, .. } = &*self.share(&run.user);
-        // Each of the run's windows opens an account of its own.
-        let accounts = Accounts { answer_memory: of_user.answer_memory.clone(), ..of_user.open() };
-        let ticket = Ticket::new(run, accounts, debtor.clone(), rota.clone(), self.limits);
+        let ticket = self.unlisted_ticket(run);
         let mut tickets = self.tickets.lock();
         tickets.retain(|ticket| ticket.strong_count() > 0);
         tickets.push(Arc::downgrade(&ticket));
         ticket
+    }
+
+    /// A ticket for only planning `run`. Planning cannot be cancelled, so it is not listed.
+    pub(super) fn unlisted_ticket(&self, run: &Run) -> Arc<Ticket> {
+        let Share { accounts: of_user, debtor, rota, .. } = &*self.share(&run.user);
+        // Each of the run's windows opens an account of its own.
+        let accounts = Accounts { answer_memory: of_user.answer_memory.clone(), ..of_user.open() };
+        Ticket::new(run, accounts, debtor.clone(), rota.clone(), self.limits)
     }
 
     /// A place to plan and run in. If it `may_be_small`, one that is kept for small runs will do.
