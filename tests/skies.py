@@ -67,3 +67,11 @@ def rows_of(sky, catalog, **options):
 
 def exists(sky, catalog):
     return catalog in [each.name for each in sky.catalogs()]
+
+
+def around_a_point(rows=60):
+    """Rows near (10, 0), at distances where turning arcseconds into degrees often loses a digit."""
+    random = np.random.default_rng(5)
+    distance_deg, bearing = random.uniform(0.5, 0.57, rows), random.uniform(0, 2 * np.pi, rows)
+    ra, dec = 10 + distance_deg * np.sin(bearing), distance_deg * np.cos(bearing)
+    return pa.table({"id": np.arange(rows), "ra": ra, "dec": dec})

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from typing import Any
 
+from skyweave import _native
 from skyweave.errors import InvalidInput
 
 
@@ -102,13 +103,26 @@ def measure(
     """A bare number of `unit`, or an astropy quantity converted to it, in an inclusive range."""
     number = value
     if is_instance(value, "astropy.units", "Quantity") and value.isscalar:
-        number = value.to_value(unit) if value.unit.is_equivalent(unit) else None
+        number = _converted(value, unit) if value.unit.is_equivalent(unit) else None
     if isinstance(number, numbers.Real) and not isinstance(number, bool):
         with suppress(OverflowError):
             if math.isfinite(number) and lowest <= float(number) <= highest:
                 return float(number)
     bounds = f" from {lowest:g} to {highest:g}" if highest < math.inf else ""
     raise wrong(name, value, f"give a finite number of {unit}{bounds}, or such a quantity")
+
+
+def _converted(quantity: Any, unit: str) -> Any:
+    """Degrees and arcseconds are converted as the engine converts the distances that it reports.
+
+    astropy rounds them otherwise, and a row on the boundary could then be left out.
+    """
+    if isinstance(quantity.value, numbers.Real):
+        if unit == "deg" and quantity.unit == "arcsec":
+            return float(quantity.value) / 3600
+        if unit == "arcsec" and quantity.unit == "deg":
+            return _native.arcsec_up_to_degrees(float(quantity.value))
+    return quantity.to_value(unit)
 
 
 def radius_arcsec(name: str, value: object) -> float:

@@ -73,7 +73,7 @@ impl SkyFunction {
         };
         let region = match (self, &numbers[..]) {
             (Self::InCone, &[ra, dec, radius]) => {
-                Region::cone(Position::new(ra, dec)?, Angle::from_degrees(radius))
+                Region::cone(Position::new(ra, dec)?, Angle::up_to_degrees(radius))
             }
             (Self::InBox, &[west, east, south, north]) => {
                 Region::rectangle([west, east], [south, north])

@@ -21,9 +21,20 @@ impl Angle {
         Self(arcsec)
     }
 
-    /// An angle of `degrees` degrees.
+    /// An angle of `degrees` degrees. Rounding never makes it read back as more than that.
     pub const fn from_degrees(degrees: f64) -> Self {
-        Self(degrees * 3600.0)
+        let nearest = Self(degrees * 3600.0);
+        if nearest.degrees() > degrees { Self(nearest.0.next_down()) } else { nearest }
+    }
+
+    /// The widest angle that reads back as at most `degrees` degrees. Use this for a radius, which
+    /// then takes in exactly the rows whose reported distance in degrees is no greater.
+    ///
+    /// Two neighbouring numbers of arcseconds can round to one number of degrees, but three cannot.
+    pub const fn up_to_degrees(degrees: f64) -> Self {
+        let angle = Self::from_degrees(degrees);
+        let wider = Self(angle.0.next_up());
+        if degrees > 0.0 && wider.degrees() <= degrees { wider } else { angle }
     }
 
     /// An angle of `radians` radians.

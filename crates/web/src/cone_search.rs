@@ -32,7 +32,7 @@ async fn search(caller: Caller, catalog: String, request: Request) -> Result<Res
     let given = Parameters::read(request).await?;
     let centre = Position::new(given.require("RA")?, given.require("DEC")?)?;
     let radius_deg = given.require("SR")?;
-    let region = Region::cone(centre, Angle::from_degrees(radius_deg))?;
+    let region = Region::cone(centre, Angle::up_to_degrees(radius_deg))?;
     let most_rows = given.get("MAXREC")?;
     let layout = caller.layout(&catalog).await?;
     let columns = match given.get("VERB")?.unwrap_or(2) {

@@ -19,7 +19,7 @@ mod _native {
     use crate::{
         answer::{Answer, Rows},
         grid::cells_of_grid,
-        region::Region,
+        region::{Region, arcsec_up_to_degrees},
         sky::Sky,
         table::{Feed, Table, is_part_of, position_columns},
     };

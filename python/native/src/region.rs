@@ -19,7 +19,9 @@ impl Region {
 impl Region {
     #[staticmethod]
     fn cone(ra: f64, dec: f64, radius: f64) -> PyResult<Self> {
-        Self::checked(|| client::Region::cone(Position::new(ra, dec)?, Angle::from_degrees(radius)))
+        Self::checked(|| {
+            client::Region::cone(Position::new(ra, dec)?, Angle::up_to_degrees(radius))
+        })
     }
 
     #[staticmethod]
@@ -48,4 +50,10 @@ impl Region {
         let ranges = cells.into_iter().map(|index| Ok(Cell::new(order, index)?.keys()));
         Self::checked(|| client::Region::moc(ranges.collect::<Result<Vec<_>>>()?))
     }
+}
+
+/// The radius in arcseconds that takes in just the distances of at most `degrees`.
+#[pyfunction]
+pub(crate) fn arcsec_up_to_degrees(degrees: f64) -> f64 {
+    Angle::up_to_degrees(degrees).arcsec()
 }

@@ -30,7 +30,7 @@ pub(crate) struct RegionOptions {
 impl RegionOptions {
     pub(crate) fn for_engine(&self) -> Result<Option<Region>> {
         let cone = self.cone.map(|[ra, dec, radius]| {
-            Region::cone(Position::new(ra, dec)?, Angle::from_degrees(radius))
+            Region::cone(Position::new(ra, dec)?, Angle::up_to_degrees(radius))
         });
         let rectangle = (self.rectangle)
             .map(|[west, east, south, north]| Region::rectangle([west, east], [south, north]));

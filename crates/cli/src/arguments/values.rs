@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use skyweave_client::{Part, Radius};
+use skyweave_client::{Angle, Part, Radius};
 use skyweave_error::{Result, invalid};
 use skyweave_synth::Cone;
 
@@ -13,7 +13,7 @@ pub(crate) fn radius(text: &str) -> Result<Radius> {
         (Ok(mas), "mas") => mas / 1000.0,
         (Ok(arcsec), "" | "arcsec") => arcsec,
         (Ok(arcmin), "arcmin") => arcmin * 60.0,
-        (Ok(degrees), "deg") => degrees * 3600.0,
+        (Ok(degrees), "deg") => Angle::up_to_degrees(degrees).arcsec(),
         _ => return Err(invalid!("give a number, alone or with mas, arcsec, arcmin or deg")),
     })
 }

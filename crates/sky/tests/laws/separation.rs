@@ -2,6 +2,7 @@
 
 use proptest::prelude::*;
 use skyweave_reference::separation_arcsec;
+use skyweave_sky::Angle;
 
 use crate::cases;
 use crate::places::{at, degrees, position, radius_arcsec, step, walk};
@@ -26,6 +27,16 @@ proptest! {
         let found = a.separation(b).arcsec();
         prop_assert_eq!(found.to_bits(), b.separation(a).arcsec().to_bits());
         prop_assert!((found - separation_arcsec(degrees(a), degrees(b))).abs() < 0.02);
+    }
+
+    #[test]
+    fn a_radius_in_degrees_takes_in_just_the_angles_that_read_back_as_no_more(
+        degrees in prop_oneof![0.0..180.0_f64, 0.0..1e-3_f64],
+    ) {
+        let radius = Angle::up_to_degrees(degrees);
+        prop_assert!(radius.degrees() <= degrees);
+        prop_assert!(Angle::from_arcsec(radius.arcsec().next_up()).degrees() > degrees);
+        prop_assert!(Angle::from_degrees(degrees) <= radius);
     }
 }
 

@@ -23,7 +23,7 @@ impl<'a> Nearness<'a> {
             let degrees =
                 number(&arguments[4]).filter(|degrees| (0.0..=180.0).contains(degrees))?;
             let positions = [&arguments[..2], &arguments[2..4]];
-            return Some(Self { positions, radius: Angle::from_degrees(degrees), is_exact: true });
+            return Some(Self { positions, radius: Angle::up_to_degrees(degrees), is_exact: true });
         }
         let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition else { return None };
         let (measured, op, limit) = match number(right) {

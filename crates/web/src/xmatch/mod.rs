@@ -79,7 +79,7 @@ fn area(given: &Parameters) -> Result<Option<Region>> {
         None | Some("allsky") => Ok(None),
         Some("cone") => {
             let centre = Position::new(given.require("coneRA")?, given.require("coneDec")?)?;
-            Region::cone(centre, Angle::from_degrees(given.require("coneRadiusDeg")?)).map(Some)
+            Region::cone(centre, Angle::up_to_degrees(given.require("coneRadiusDeg")?)).map(Some)
         }
         Some(_) => Err(invalid!("area is not allsky or cone; choose one of those")),
     }
