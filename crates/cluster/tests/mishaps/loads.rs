@@ -21,7 +21,7 @@ async fn send_part(site: &Site, index: u32) -> Result<Receipt> {
     let (matches, waited) = Default::default();
     let ingest =
         Ingest { catalog: "stars".into(), key: "load".into(), matches, part, as_of, waited };
-    site.gateway().ingest(ingest, stars()).await
+    site.gateway().ingest(ingest, stars()).await?.gather().await
 }
 
 #[tokio::test]

@@ -149,7 +149,8 @@ impl Site {
         let (matches, part, as_of, waited) = Default::default();
         let ingest =
             Ingest { catalog: "stars".into(), key: key.into(), matches, part, as_of, waited };
-        self.gateway().ingest(ingest, rows)
+        let acknowledged = self.gateway().ingest(ingest, rows);
+        async { acknowledged.await?.gather().await }
     }
 
     pub(crate) async fn search(&self, catalog: &str) -> BoxStream<'static, Result<Reply>> {

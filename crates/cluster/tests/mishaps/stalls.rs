@@ -7,7 +7,7 @@ use futures::poll;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_cluster::telemetry;
 use skyweave_error::{Error, Result};
-use skyweave_protocol::{Rows, Run, Service, Shipment, Want};
+use skyweave_protocol::{Ingest, Rows, Run, Service, Shipment, Want};
 use skyweave_query::{Query, Question, Source, Statement};
 use skyweave_sky::Radius;
 use tokio::task::JoinHandle;
@@ -94,6 +94,17 @@ async fn a_reader_that_stalls_just_after_asking_for_more_is_ended() {
     assert!(poll!(replies.next()).is_pending());
     assert!(fence_passes(&site, 3 * IDLE).await);
     assert!(matches!(replies.try_next().await, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sender_that_never_reads_its_pairs_is_ended_and_is_not_told_that_nothing_was_stored() {
+    let site = with_a_steward(Site::with_stars().await);
+    let (matches, (part, as_of, waited)) =
+        (vec![("stars".into(), Radius::ZERO)], Default::default());
+    let ingest = Ingest { catalog: "night".into(), key: "a".into(), matches, part, as_of, waited };
+    let unread = site.gateway().ingest(ingest, stars()).await.unwrap();
+    assert!(fence_passes(&site, 3 * IDLE).await);
+    assert!(matches!(unread.gather().await, Err(Error::OutcomeUnknown(_))));
 }
 
 #[tokio::test(start_paused = true)]
