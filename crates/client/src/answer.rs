@@ -13,7 +13,7 @@ use futures::stream::{
 };
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
-use skyweave_protocol::{Reply, Run, User, Want};
+use skyweave_protocol::{Reply, Run, Want};
 use skyweave_query::Question;
 use skyweave_sky::Key;
 use tokio_util::task::AbortOnDropHandle;
@@ -53,9 +53,11 @@ impl Answer {
         mut call: Call,
     ) -> Result<Self> {
         let headings = || uploads.iter().map(Input::heading).collect();
-        let prepared = sky.ask(&mut call, |gateway| {
-            gateway.far.clone().prepare(question.clone(), headings(), User::default())
-        })?;
+        let deadline = call.deadline;
+        let run =
+            || Run { time_left: time_left(deadline), ..Run::new(question.clone(), Want::Rows) };
+        let prepared =
+            sky.ask(&mut call, |gateway| gateway.far.clone().prepare(run(), headings()))?;
         let narrow = |(input, columns): (Input, &Vec<String>)| {
             let table =
                 input.table.select(&columns.iter().map(String::as_str).collect::<Vec<_>>())?;

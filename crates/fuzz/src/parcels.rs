@@ -12,7 +12,7 @@ use arrow_flight::flight_service_client::FlightServiceClient;
 use futures::stream::{self, TryStreamExt};
 use prost::Message;
 use skyweave_ledger::Part;
-use skyweave_protocol::{Ingest, Run, Service, User, Want};
+use skyweave_protocol::{Ingest, Run, Service, Want};
 use skyweave_query::{Condition, Query, Source};
 use skyweave_sky::{Angle, Position, Radius, Region};
 use skyweave_wire::RemoteGateway;
@@ -122,11 +122,7 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         record(|gateway| gateway.metrics(true)),
         record(|gateway| gateway.receipt("stars".into(), "first".into())),
         record(|gateway| {
-            gateway.prepare(
-                pairs(Source::Upload(0)).into(),
-                vec![rows(stars(0)).heading],
-                User::default(),
-            )
+            gateway.prepare(run(pairs(Source::Upload(0))), vec![rows(stars(0)).heading])
         }),
         record(|gateway| gateway.run(run(pairs(Source::Upload(0))), vec![rows(stars(3))])),
         record(|gateway| gateway.ingest(matched, rows(stars(3)))),

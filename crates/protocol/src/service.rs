@@ -74,14 +74,9 @@ pub trait Service: Ping {
     /// The gateway's own metrics and, if asked, those of every node that answers.
     async fn metrics(self: Arc<Self>, with_nodes: bool) -> Result<Vec<Metrics>>;
 
-    /// Checks a query and pins its version, without reading a row. That takes one of the places of
-    /// `user` for a while. A gateway's port takes the user from the token.
-    async fn prepare(
-        self: Arc<Self>,
-        question: Question,
-        uploads: Vec<Heading>,
-        user: User,
-    ) -> Result<Prepared>;
+    /// Checks the question of `run` and pins its version, without reading a row. Planning is work
+    /// too, so this needs a place in the user's share, just as the run itself will.
+    async fn prepare(self: Arc<Self>, run: Run, uploads: Vec<Heading>) -> Result<Prepared>;
 
     /// Answers a query. The answer is complete if, and only if, the stream ends without an error.
     async fn run(

@@ -56,7 +56,7 @@ impl Caller {
         let question = question.into();
         let headings = uploads.iter().map(|rows| rows.heading.clone()).collect();
         let Prepared { schema, version, .. } =
-            self.gateway().prepare(question.clone(), headings, self.user.clone()).await?;
+            self.gateway().prepare(self.run(question.clone(), Want::Rows), headings).await?;
         let replies = self.gateway().run(self.run(question.pinned(version), Want::Rows), uploads);
         let batches = replies.await?.map_ok(|reply| stream::iter(reply.batches).map(Ok));
         Ok(Answer { schema, batches: batches.try_flatten().boxed() })

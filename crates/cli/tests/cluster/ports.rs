@@ -13,7 +13,7 @@ use arrow_flight::{Action, Criteria, Empty, FlightDescriptor, Ticket};
 use skyweave_client::{Error, Query, Source};
 use skyweave_ledger::{Change, Contents, Origin, Version};
 use skyweave_protocol::Shipment;
-use skyweave_protocol::{Heading, Ingest, Outline, Rows, Run, Service, User, Want};
+use skyweave_protocol::{Heading, Ingest, Outline, Rows, Run, Service, Want};
 use skyweave_security::{LEDGER_NAME, client_tls};
 use skyweave_store::ClusterId;
 use skyweave_wire::RemoteGateway;
@@ -227,7 +227,7 @@ fn served_calls(site: &Site, address: &str, is_encrypted: bool, token: Option<&s
             gateway.clone().restore(shipment).await.err(),
             gateway.clone().health().await.err(),
             gateway.clone().metrics(true).await.err(),
-            gateway.clone().prepare(query.into(), Vec::new(), User::default()).await.err(),
+            gateway.clone().prepare(Run::new(query, Want::Rows), Vec::new()).await.err(),
             gateway.clone().running(None).await.err(),
             gateway.clone().cancel("none".into(), None).await.err(),
             gateway.run(run, Vec::new()).await.err(),

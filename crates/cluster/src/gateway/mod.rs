@@ -36,7 +36,7 @@ use skyweave_ledger::{Change, Entry, Ledger, State, Version};
 use skyweave_protocol::{
     CatalogSummary, Chart, Connect, Handover, Heading, Health, Ingest, Metrics, Outline, Ping,
     Prepared, Priority, Receipt, Remainder, Reply, Route, Rows, Run, Running, Service, Shipment,
-    User, Want,
+    User,
 };
 use skyweave_query::Question;
 use skyweave_sky::TilingPolicy;
@@ -255,13 +255,7 @@ impl Service for Gateway {
         Ok(metrics)
     }
 
-    async fn prepare(
-        self: Arc<Self>,
-        question: Question,
-        uploads: Vec<Heading>,
-        user: User,
-    ) -> Result<Prepared> {
-        let run = Run { user, ..Run::new(question, Want::Rows) };
+    async fn prepare(self: Arc<Self>, run: Run, uploads: Vec<Heading>) -> Result<Prepared> {
         let ticket = self.desk.unlisted_ticket(&run);
         let _place = self.desk.admit(&ticket, true).await?;
         match run.question {

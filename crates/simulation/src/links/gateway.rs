@@ -13,7 +13,6 @@ use skyweave_protocol::{
     Brief, CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics, Outline, Peer, Ping,
     Prepared, Receipt, Remainder, Reply, Route, Rows, Run, Running, Service, Shipment, User, Want,
 };
-use skyweave_query::Question;
 use skyweave_store::SegmentId;
 use tokio::time::Instant;
 
@@ -208,13 +207,8 @@ impl Service for Link {
         self.call(move |gateway| gateway.metrics(with_nodes)).await
     }
 
-    async fn prepare(
-        self: Arc<Self>,
-        question: Question,
-        uploads: Vec<Heading>,
-        user: User,
-    ) -> Result<Prepared> {
-        self.call(|gateway| gateway.prepare(question, uploads, user)).await
+    async fn prepare(self: Arc<Self>, run: Run, uploads: Vec<Heading>) -> Result<Prepared> {
+        self.call(|gateway| gateway.prepare(run, uploads)).await
     }
 
     async fn run(self: Arc<Self>, run: Run, uploads: Vec<Rows>) -> Result<Replies> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
-use skyweave_protocol::{Reply, Run, User, Want};
+use skyweave_protocol::{Reply, Run, Want};
 use skyweave_query::{Find, Join, Keep, Query, Source};
 use skyweave_sky::{Angle, Region};
 use tokio::time::sleep;
@@ -126,10 +126,8 @@ impl Client {
     pub(super) async fn prepare(&self, asked: &Asked) -> Result<Option<Asked>> {
         let (world, outset) = (&self.world, Outset::now(&self.world));
         let headings = || asked.uploads().into_iter().map(|rows| rows.heading).collect();
-        let prepared = self
-            .session
-            .ask(|to| to.far.clone().prepare(asked.question(), headings(), self.user()));
-        match prepared.await {
+        let run = self.run(asked, Want::Rows, None);
+        match self.session.ask(|to| to.far.clone().prepare(run.clone(), headings())).await {
             Ok(prepared) => {
                 if asked.query.at.is_none() {
                     outset.on_version(world, prepared.version);
@@ -203,11 +201,8 @@ impl Client {
     }
 
     pub(super) fn run(&self, asked: &Asked, want: Want, time_left: Option<Duration>) -> Run {
-        Run { time_left, user: self.user(), ..Run::new(asked.question(), want) }
-    }
-
-    fn user(&self) -> User {
-        self.host.to_string().as_str().into()
+        let user = self.host.to_string().as_str().into();
+        Run { time_left, user, ..Run::new(asked.question(), want) }
     }
 
     /// Mostly none, and otherwise about as long as a run or a reader's pause takes.

@@ -40,7 +40,7 @@ struct Tally {
 /// A [`Tally`] on each line. The last is whole, or else is an error.
 pub(super) async fn tallies(caller: Caller, asked: Parameters) -> Result<Response, Refusal> {
     let (query, radius_arcsec) = (query(&asked)?, asked.require("radius_arcsec")?);
-    let prepared = caller.gateway().prepare(query.clone().into(), Vec::new(), caller.user.clone());
+    let prepared = caller.gateway().prepare(caller.run(query.clone(), Want::Rows), Vec::new());
     let version = prepared.await?.version;
     let run = caller.run(Query { at: Some(version), ..query }, Want::Rows);
     let replies = caller.gateway().run(run, Vec::new()).await?;

@@ -5,7 +5,8 @@ use std::time::Duration;
 use axum::middleware::Next;
 use axum::response::Response;
 use skyweave_error::Error;
-use skyweave_protocol::User;
+use skyweave_protocol::{Run, User, Want};
+use skyweave_query::Question;
 use skyweave_security::{Right, Tokens, token_in};
 use tokio::time::{Instant, timeout_at};
 use tonic::{Code, Request, Status};
@@ -29,6 +30,15 @@ impl Caller {
     pub(super) fn of<T>(request: &Request<T>) -> Result<Self, Status> {
         let caller = request.extensions().get().cloned();
         caller.ok_or_else(|| status(Error::internal("a call was not admitted")))
+    }
+
+    /// A run in this caller's name, which ends when their time is up.
+    pub(super) fn run(&self, question: impl Into<Question>) -> Run {
+        Run {
+            user: self.user.clone(),
+            time_left: self.time_left(),
+            ..Run::new(question, Want::Rows)
+        }
     }
 
     pub(super) fn time_left(&self) -> Option<Duration> {

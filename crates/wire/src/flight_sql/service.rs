@@ -52,11 +52,11 @@ impl FlightService for FlightSql {
     }
 
     async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
-        let (user, descriptor) = (Caller::of(&request)?.user, request.into_inner());
+        let (caller, descriptor) = (Caller::of(&request)?, request.into_inner());
         let command = command_in(&descriptor.cmd)?;
         let (schema, ticket) = match statements::text_of(&command)? {
             Some(text) => {
-                let pinned = statements::pin(&self.0, text, user).await;
+                let pinned = statements::pin(&self.0, text, &caller).await;
                 let (schema, statement_handle) = pinned.map_err(status)?;
                 (schema, TicketStatementQuery { statement_handle }.as_any().encode_to_vec().into())
             }
@@ -104,7 +104,7 @@ impl FlightService for FlightSql {
     }
 
     async fn do_action(&self, request: Request<Action>) -> Reply<Self::DoActionStream> {
-        let (user, action) = (Caller::of(&request)?.user, request.into_inner());
+        let (caller, action) = (Caller::of(&request)?, request.into_inner());
         if action.r#type == CLOSE {
             return Ok(all_of([]));
         }
@@ -118,7 +118,7 @@ impl FlightService for FlightSql {
         else {
             return Err(unsupported());
         };
-        let prepared = statements::prepare(&self.0, query, user).await.map_err(status)?;
+        let prepared = statements::prepare(&self.0, query, &caller).await.map_err(status)?;
         Ok(all_of([arrow_flight::Result::new(prepared.as_any().encode_to_vec())]))
     }
 

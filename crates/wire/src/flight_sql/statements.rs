@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
-use skyweave_protocol::{Prepared, Run, Service, User, Want};
+use skyweave_protocol::{Prepared, Service};
 use skyweave_query::{Question, Statement};
 use tonic::Status;
 
@@ -37,11 +37,11 @@ struct Pinned {
 pub(super) async fn prepare(
     gateway: &Arc<dyn Service>,
     text: String,
-    user: User,
+    caller: &Caller,
 ) -> Result<ActionCreatePreparedStatementResult> {
     let template = Template::new(&text)?;
     let count = template.parameters();
-    let columns = match check(gateway, template.fill(&vec!["NULL".into(); count])?, user).await {
+    let columns = match check(gateway, template.fill(&vec!["NULL".into(); count])?, caller).await {
         Ok(prepared) => describe(&prepared.schema)?,
         // Nulls only stand in for the parameters, and may be what is wrong.
         Err(Error::InvalidInput(_)) if count > 0 => Bytes::new(),
@@ -84,9 +84,9 @@ pub(super) fn text_of(command: &Command) -> Result<Option<String>, Status> {
 pub(super) async fn pin(
     gateway: &Arc<dyn Service>,
     text: String,
-    user: User,
+    caller: &Caller,
 ) -> Result<(SchemaRef, Bytes)> {
-    let Prepared { schema, version, .. } = check(gateway, text.clone(), user).await?;
+    let Prepared { schema, version, .. } = check(gateway, text.clone(), caller).await?;
     Ok((schema, encode(&Pinned { text, version })?))
 }
 
@@ -97,16 +97,14 @@ pub(super) async fn run(
 ) -> Result<Table> {
     let Pinned { text, version } = decode(ticket)?;
     let question = Question::from(Statement::new(text)).pinned(version);
-    let user = caller.user.clone();
-    let schema = gateway.clone().prepare(question.clone(), Vec::new(), user.clone()).await?.schema;
-    let run = Run { user, time_left: caller.time_left(), ..Run::new(question, Want::Rows) };
-    let replies = gateway.clone().run(run, Vec::new()).await?;
+    let schema = gateway.clone().prepare(caller.run(question.clone()), Vec::new()).await?.schema;
+    let replies = gateway.clone().run(caller.run(question), Vec::new()).await?;
     let batches = replies.map_ok(|reply| stream::iter(reply.batches).map(Ok)).try_flatten();
     Ok((schema, batches.boxed()))
 }
 
-async fn check(gateway: &Arc<dyn Service>, text: String, user: User) -> Result<Prepared> {
-    gateway.clone().prepare(Statement::new(text).into(), Vec::new(), user).await
+async fn check(gateway: &Arc<dyn Service>, text: String, caller: &Caller) -> Result<Prepared> {
+    gateway.clone().prepare(caller.run(Statement::new(text)), Vec::new()).await
 }
 
 fn encode(value: &impl Serialize) -> Result<Bytes> {

@@ -10,7 +10,6 @@ use skyweave_protocol::{
     CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics, Outline, Ping, Prepared,
     Receipt, Remainder, Reply, Route, Rows, Run, Running, Service, Shipment, User,
 };
-use skyweave_query::Question;
 use skyweave_store::SegmentId;
 use tokio::sync::Mutex;
 use tonic::transport::ClientTlsConfig;
@@ -154,13 +153,8 @@ impl Service for RemoteGateway {
         self.ask(Request::Metrics { with_nodes }, Vec::new()).await?.note().await
     }
 
-    async fn prepare(
-        self: Arc<Self>,
-        question: Question,
-        uploads: Vec<Heading>,
-        _: User,
-    ) -> Result<Prepared> {
-        self.ask(Request::Prepare(question, uploads), Vec::new()).await?.note().await
+    async fn prepare(self: Arc<Self>, run: Run, uploads: Vec<Heading>) -> Result<Prepared> {
+        self.ask(Request::Prepare(run, uploads), Vec::new()).await?.note().await
     }
 
     async fn run(

@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{Handover, Heading, Ingest, Outline, Priority, Run, Shipment};
-use skyweave_query::Question;
 use tokio::sync::Mutex;
 
 pub use client::RemoteGateway;
@@ -33,7 +32,7 @@ enum Request {
     Catalogs,
     Health,
     Metrics { with_nodes: bool },
-    Prepare(Question, Vec<Heading>),
+    Prepare(Run, Vec<Heading>),
     Run(Run, Vec<Heading>),
     Version,
     Change(Change, Version),

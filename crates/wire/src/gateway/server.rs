@@ -154,8 +154,8 @@ impl Port {
             }
             Request::Health => single(&gateway.health().await?, &[]),
             Request::Metrics { with_nodes } => single(&gateway.metrics(with_nodes).await?, &[]),
-            Request::Prepare(question, headings) => {
-                single(&gateway.prepare(question, headings, user).await?, &[])
+            Request::Prepare(run, headings) => {
+                single(&gateway.prepare(Run { user, ..run }, headings).await?, &[])
             }
             Request::Running => single(&gateway.running(whose()).await?, &[]),
             Request::Cancel(id) => single(&gateway.cancel(id, whose()).await?, &[]),
