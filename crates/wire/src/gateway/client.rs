@@ -11,7 +11,6 @@ use skyweave_protocol::{
     Ping, Prepared, Receipt, Remainder, Reply, Route, Rows, Run, Running, Sequel, Service,
     Shipment, User,
 };
-use skyweave_query::Question;
 use skyweave_store::SegmentId;
 use tokio::sync::Mutex;
 use tonic::transport::ClientTlsConfig;
@@ -146,13 +145,8 @@ impl Service for RemoteGateway {
         self.ask(Request::Metrics { with_nodes }, Vec::new()).await?.note().await
     }
 
-    async fn prepare(
-        self: Arc<Self>,
-        question: Question,
-        uploads: Vec<Heading>,
-        _: User,
-    ) -> Result<Prepared> {
-        self.ask(Request::Prepare(question, uploads), Vec::new()).await?.note().await
+    async fn prepare(self: Arc<Self>, run: Run, uploads: Vec<Heading>) -> Result<Prepared> {
+        self.ask(Request::Prepare(run, uploads), Vec::new()).await?.note().await
     }
 
     async fn run(
