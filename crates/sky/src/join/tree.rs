@@ -97,7 +97,8 @@ impl<'a> Tree<'a> {
     }
 
     /// Visits the spots within `limit` of `centre`, nearer ones mostly first, with their separation
-    /// and rows. Each visit returns the limit for the rest of the search. It gives how many it measured.
+    /// and rows. Each visit returns the limit for the rest of the search. It gives how many
+    /// distances it measured, to spots and to their bounds.
     pub(super) fn search(
         &self,
         centre: Position,
@@ -110,6 +111,7 @@ impl<'a> Tree<'a> {
         let mut farthest = squared_chord(limit);
         let (mut pending, mut measured) = (vec![(1, 0..self.spots.len())], 0);
         while let Some((node, spots)) = pending.pop() {
+            measured += 1;
             if distance(node) > farthest {
                 continue;
             }

@@ -90,12 +90,14 @@ fn a_crowd_inside_a_ring_of_near_misses_is_not_measured_in_one_call() {
         let steps = Vec::from_iter((0..20_000).map(|step| (1.0, f64::from(step))));
         Rows::around(centre, arcsec, &steps)
     };
-    let (crowd, ring) = (circle(1e-7), circle(1.000_001));
-
-    let pairs = pairs_within(crowd.points(), ring.points(), radius, usize::MAX, |_, _| true);
-    assert!(pairs.probing.is_empty() && (1..crowd.keys.len()).contains(&pairs.rows_done));
-    let mut nearest = Nearest::new(crowd.points(), radius, 1, |_, _| Ordering::Equal);
-    nearest.search(0, ring.points(), |_, _| false);
-    assert!(nearest.has_given_up());
-    assert!(pairs.measured.max(nearest.measured()) < 2 * MOST_MEASURED);
+    let crowd = circle(1e-7);
+    // The rows of the nearer ring are measured one by one. Of the other, only the tree's bounds are.
+    for ring in [1.000_001, 1.002].map(circle) {
+        let pairs = pairs_within(crowd.points(), ring.points(), radius, usize::MAX, |_, _| true);
+        assert!(pairs.probing.is_empty() && (1..crowd.keys.len()).contains(&pairs.rows_done));
+        let mut nearest = Nearest::new(crowd.points(), radius, 1, |_, _| Ordering::Equal);
+        nearest.search(0, ring.points(), |_, _| false);
+        assert!(nearest.has_given_up());
+        assert!(pairs.measured.max(nearest.measured()) < 2 * MOST_MEASURED);
+    }
 }
