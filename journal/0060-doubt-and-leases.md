@@ -38,3 +38,13 @@ the load could never finish. Now whatever may create the catalog takes the colum
 The ledger could enforce that, and leave no race. But a log is replayed by newer code, and a stricter rule would void batches
 that were acknowledged under the old one. So the gateway checks, once before it reads the rows and again just before it commits.
 If two commits still cross, the load's later parts are told to retract it and send it again, which works.
+
+## What the simulation found on the way
+
+These changes gave each seed another run, and two of them met older faults of a disk that gives errors.
+
+- `health` said healthy while a damaged file could not be looked at, because the node answered from its old notes.
+  Such a file now counts as unchecked.
+- A repair failed after writing its file, and could not delete it either. The node later listed that file, which had never been
+  synced, and vouched for it, so the steward let a good copy go. Such a file is now synced before it counts.
+  A file left by a process that was killed before it synced still counts after a restart. Syncing every file then would be slow.
