@@ -58,7 +58,10 @@ impl Answer {
         let narrow = |(input, columns): (Input, &Vec<String>)| {
             let table =
                 input.table.select(&columns.iter().map(String::as_str).collect::<Vec<_>>())?;
-            Ok(Input { table: sky.repeatable(table, &mut call)?, names: input.names })
+            Ok(Input {
+                table: sky.wait_for_copy(|| table.lasting(), &mut call)?,
+                names: input.names,
+            })
         };
         let uploads =
             uploads.into_iter().zip(&prepared.upload_columns).map(narrow).collect::<Result<_>>()?;

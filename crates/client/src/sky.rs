@@ -101,7 +101,7 @@ impl Sky {
         mut call: Call,
     ) -> Result<Receipt> {
         if let Gateways::Remote(..) = self.0.session.gateways {
-            input.table = self.repeatable(input.table, &mut call)?;
+            input.table = self.wait_for_copy(|| input.table.repeatable(), &mut call)?;
         }
         let progress = call.progress.clone();
         let rows = || {
@@ -168,9 +168,13 @@ impl Sky {
         Ok(all)
     }
 
-    /// A table that can be sent again. A stream may stall, so another thread copies it.
-    pub(crate) fn repeatable(&self, table: Table, call: &mut Call) -> Result<Table> {
-        let copy = async { spawn_blocking(|| table.repeatable()).await.map_err(Error::internal)? };
+    /// Copies a table on another thread, so that a stream that stalls cannot outlast the call.
+    pub(crate) fn wait_for_copy(
+        &self,
+        copy: impl FnOnce() -> Result<Table> + Send + 'static,
+        call: &mut Call,
+    ) -> Result<Table> {
+        let copy = async { spawn_blocking(copy).await.map_err(Error::internal)? };
         self.0.runtime.wait(call, copy)
     }
 

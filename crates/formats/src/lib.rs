@@ -17,6 +17,7 @@ mod fits;
 mod format;
 mod hats;
 mod input;
+mod lent;
 mod output;
 mod packed;
 mod parallel;

@@ -14,7 +14,7 @@ use crate::degrees::InDegrees;
 use crate::hats::HatsCatalog;
 use crate::input::InputFile;
 use crate::source::{Generated, Memory, Selection, Source, Stream};
-use crate::{files, spool};
+use crate::{files, lent, spool};
 
 /// Rows that a caller hands over: files, batches in memory, or a stream. Cheap to clone.
 #[derive(Clone)]
@@ -23,6 +23,7 @@ pub struct Table {
     selection: Selection,
     hats: Option<Arc<HatsCatalog>>,
     origin: Arc<Origin>,
+    is_lent: bool,
 }
 
 /// Where a table's rows are read from. It is empty for a table that is not in files.
@@ -83,6 +84,7 @@ impl Table {
             selection: Selection { columns, schema },
             hats: None,
             origin: Arc::default(),
+            is_lent: false,
         }
     }
 
@@ -93,6 +95,24 @@ impl Table {
             return Ok(self);
         }
         Ok(Self::whole(spool::keep(self.schema(), self.read()?)?))
+    }
+
+    /// Marks the rows as lying in memory that the caller may edit once its call has returned.
+    pub fn lent(self) -> Self {
+        Self { is_lent: true, ..self }
+    }
+
+    /// A [repeatable](Self::repeatable) table that can be kept after the call has returned. If the
+    /// rows are [lent](Self::lent), the selected columns are copied.
+    pub fn lasting(self) -> Result<Self> {
+        if !self.is_lent {
+            return self.repeatable();
+        }
+        let copies = self.read()?.map(|batch| lent::copy(&batch?));
+        if self.source.is_repeatable() {
+            return Ok(Self::from_batches(self.schema(), copies.collect::<Result<_>>()?));
+        }
+        Ok(Self::whole(spool::keep(self.schema(), copies)?))
     }
 
     /// Only these columns, in this order. The others are never decoded.

@@ -1,4 +1,5 @@
-//! Tables on their way in and out. Their buffers cross without being copied.
+//! Tables on their way in and out. Their buffers cross without being copied, so those that come
+//! in are only lent: they may belong to a NumPy array, which the caller can edit afterwards.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -43,7 +44,8 @@ impl Table {
     fn of_memory(schema: PyArrowType<Schema>, batches: Vec<Batch>, names: Names) -> Self {
         let (schema, batches) =
             (Arc::new(schema.0), batches.into_iter().map(|batch| batch.0).collect());
-        Self(Input { table: client::Table::from_batches(schema, batches), names: names.into() })
+        let table = client::Table::from_batches(schema, batches).lent();
+        Self(Input { table, names: names.into() })
     }
 
     /// A stream of whatever is then sent to the feed.
@@ -56,7 +58,7 @@ impl Table {
             receiver.recv().map_or_else(|_| broken(), |batch: Option<_>| batch.map(Ok))
         });
         let reader = Box::new(RecordBatchIterator::new(batches, Arc::new(schema.0)));
-        let table = client::Table::from_stream(reader);
+        let table = client::Table::from_stream(reader).lent();
         (Self(Input { table, names: names.into() }), Feed(Some(sender)))
     }
 
@@ -83,10 +85,12 @@ impl Feed {
     }
 }
 
-/// The columns that a table with this schema would have its RA and declination read from.
+/// The columns that a table with this schema would have its RA and declination read from, as far
+/// as it has any. A table that is given to a statement need not.
 #[pyfunction]
-pub(crate) fn position_columns(schema: PyArrowType<Schema>, names: Names) -> PyResult<[String; 2]> {
-    positions(&schema.0, &names.into())
+pub(crate) fn position_columns(schema: PyArrowType<Schema>, names: Names) -> Vec<String> {
+    let columns = ColumnNames::from(names).positions(&schema.0);
+    columns.into_iter().map(|column| schema.0.field(column).name().clone()).collect()
 }
 
 fn positions(schema: &Schema, names: &ColumnNames) -> PyResult<[String; 2]> {

@@ -1,0 +1,33 @@
+//! Copies a batch out of memory that its owner may edit later, as Python may a NumPy array.
+
+use arrow::array::{Array, ArrayRef, AsArray, MutableArrayData, RecordBatch, make_array};
+use arrow::error::ArrowError;
+use skyweave_error::{Result, invalid};
+
+use crate::batch::assemble;
+
+/// The same rows in new memory. If the batch is a slice, only that slice is copied.
+pub(crate) fn copy(batch: &RecordBatch) -> Result<RecordBatch> {
+    let columns =
+        batch.columns().iter().map(|column| copy_column(column)).collect::<Result<_, _>>();
+    let columns = columns.map_err(|cause| {
+        invalid!("a column cannot be copied ({cause}); convert it or leave it out")
+    })?;
+    assemble(batch.schema_ref(), columns, batch.num_rows())
+}
+
+/// The text of a dictionary or of views stays shared, because NumPy never holds text in that form.
+fn copy_column(column: &dyn Array) -> Result<ArrayRef, ArrowError> {
+    if let Some(coded) = column.as_any_dictionary_opt() {
+        let values = coded.values();
+        let is_primitive = values.data_type().is_primitive();
+        let values = if is_primitive { copy_column(values)? } else { values.clone() };
+        let keys = copy_column(coded.keys())?.to_data().into_builder();
+        let copy = keys.data_type(column.data_type().clone()).child_data(vec![values.to_data()]);
+        return copy.build().map(make_array);
+    }
+    let data = column.to_data();
+    let mut copy = MutableArrayData::new(vec![&data], false, data.len());
+    copy.try_extend(0, 0, data.len())?;
+    Ok(make_array(copy.freeze()))
+}
