@@ -25,12 +25,17 @@ fn range<T: ArrowPrimitiveType<Native: TryInto<i64>>>(ids: &ArrayRef) -> Option<
 fn hash_rows(columns: &[ArrayRef], first_place: u64) -> u64 {
     let rows = columns.first().map_or(0, |column| column.len());
     let mut hashes: Vec<u64> = (first_place..).take(rows).collect();
-    columns.iter().for_each(|column| mix(column, &mut hashes));
+    let mut structures = 0;
+    columns.iter().for_each(|column| mix(column, &mut hashes, &mut structures));
     hashes.into_iter().fold(0, u64::wrapping_add)
 }
 
 /// Mixes each row's value into its hash. Whatever bytes lie under a null count for nothing.
-fn mix(column: &dyn Array, hashes: &mut [u64]) {
+///
+/// `structures` counts the columns of structures so far, nested ones too. A null structure is hashed
+/// as its column's number, which tells it from a null among its members or in any other column.
+fn mix(column: &dyn Array, hashes: &mut [u64], structures: &mut u64) {
+    let mut null_bytes = Vec::new();
     let before = column.nulls().map(|nulls| (nulls, hashes.to_vec()));
     match column.data_type() {
         DataType::Boolean => mix_bytes(hashes, |row| [u8::from(column.as_boolean().value(row))]),
@@ -45,7 +50,9 @@ fn mix(column: &dyn Array, hashes: &mut [u64]) {
         }
         DataType::Map(..) => mix_lists(hashes, |row| Arc::new(column.as_map().value(row))),
         DataType::Struct(_) => {
-            column.as_struct().columns().iter().for_each(|field| mix(field, hashes))
+            *structures += 1;
+            null_bytes.extend(structures.to_le_bytes());
+            column.as_struct().columns().iter().for_each(|field| mix(field, hashes, structures))
         }
         other => {
             // What is left is of fixed width, or has only nulls.
@@ -60,7 +67,7 @@ fn mix(column: &dyn Array, hashes: &mut [u64]) {
     }
     if let Some((nulls, before)) = before {
         for row in (0..hashes.len()).filter(|&row| nulls.is_null(row)) {
-            hashes[row] = hash(&[], !before[row]);
+            hashes[row] = hash(&null_bytes, !before[row]);
         }
     }
 }
@@ -80,10 +87,10 @@ fn mix_lists(hashes: &mut [u64], items: impl Fn(usize) -> ArrayRef) {
 #[cfg(test)]
 mod tests {
     use arrow::array::{
-        BooleanArray, Float32Array, Int64Array, ListArray, StringArray, UInt32Array,
+        BooleanArray, Float32Array, Int64Array, ListArray, StringArray, StructArray, UInt32Array,
     };
     use arrow::compute::take;
-    use arrow::datatypes::Int32Type;
+    use arrow::datatypes::{Field, Int32Type};
 
     use super::*;
 
@@ -102,6 +109,13 @@ mod tests {
     fn a_fingerprint_never_changes() {
         let Fingerprint { rows, hash, .. } = of(&columns(), 0, 0);
         assert_eq!((rows, hash), (4, 1_246_305_866_951_932_527));
+    }
+
+    #[test]
+    fn a_structure_that_is_never_null_has_the_fingerprint_of_its_members() {
+        let field = |member: &ArrayRef| Field::new("member", member.data_type().clone(), true);
+        let structure = StructArray::new(columns().iter().map(field).collect(), columns(), None);
+        assert_eq!(of(&[Arc::new(structure)], 0, 0).hash, of(&columns(), 0, 0).hash);
     }
 
     #[test]
