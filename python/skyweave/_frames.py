@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
@@ -18,7 +19,7 @@ def to_pandas(table: pa.Table) -> pandas.DataFrame:
 
     def series(column: pa.ChunkedArray) -> pd.Series:
         if not (column.null_count and pa.types.is_integer(column.type)):
-            return column.to_pandas()
+            return column.to_pandas(integer_object_nulls=True)
         values = column.fill_null(0).to_numpy()
         return pd.Series(pd.arrays.IntegerArray(values, column.is_null().to_numpy(), copy=True))
 
@@ -26,13 +27,15 @@ def to_pandas(table: pa.Table) -> pandas.DataFrame:
 
 
 def to_astropy(table: pa.Table) -> astropy.table.Table:
-    """Columns with nulls are masked, and those that came with a unit get it back."""
+    """Columns with nulls are masked, and each gets back its unit and its description."""
     from astropy.table import Column, MaskedColumn, Table
 
     def column(field: pa.Field, values: pa.ChunkedArray) -> Column:
         filled, is_null = _filled(values)
         # Arrow's own buffers are read-only, and astropy's users assign to columns.
         described = {"name": field.name, "unit": unit_of(field), "copy": not filled.flags.writeable}
+        description = (field.metadata or {}).get(b"description", b"").decode(errors="replace")
+        described["description"] = description or None
         if is_null.any():
             return MaskedColumn(filled, mask=is_null, **described)
         return Column(filled, **described)
@@ -57,8 +60,29 @@ def _filled(values: pa.ChunkedArray) -> tuple[numpy.ndarray, numpy.ndarray]:
         shape = (len(values), size, *filled.shape[1:])
         is_item_null[is_null.repeat(size)] = True
         return filled.reshape(shape), is_item_null.reshape(shape)
+    if pa.types.is_nested(values.type):
+        import numpy as np
+
+        return np.fromiter(_objects(values), object, len(values)), is_null
     if pa.types.is_string(values.type):
         return values.fill_null("").to_numpy().astype(str), is_null
     if pa.types.is_integer(values.type) or pa.types.is_boolean(values.type):
         values = values.fill_null(pa.scalar(0).cast(values.type))
     return values.to_numpy(), is_null
+
+
+def _objects(values: pa.ChunkedArray) -> Iterator[Any]:
+    """Each list as an array, which is masked if it has nulls, and each structure as a dict."""
+    import numpy as np
+    import pyarrow.compute as pc
+
+    if not (pa.types.is_list(values.type) or pa.types.is_large_list(values.type)):
+        yield from values.to_pylist()
+        return
+    items, is_null = _filled(pc.list_flatten(values))
+    if is_null.any():
+        items = np.ma.array(items, mask=is_null)
+    start = 0
+    for length in pc.list_value_length(values).to_pylist():
+        yield None if length is None else items[start : start + length]
+        start += length or 0
