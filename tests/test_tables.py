@@ -93,6 +93,11 @@ def test_only_positions_are_converted_to_degrees(sky, name):
     assert sky.search(name).to_astropy()["error"].unit == u.mas
 
 
+def test_a_table_for_a_statement_may_have_units_and_no_positions(sky):
+    table = QTable({"error": [7] * u.mas})
+    assert sky.sql("SELECT * FROM t", tables={"t": table}).to_astropy()["error"].unit == u.mas
+
+
 def test_a_later_batch_has_the_catalogs_own_position_columns_converted(sky, name):
     sky.ingest(name, {"id": [1], "x": [1.0], "y": [1.0]}, ra="x", dec="y")
     sky.ingest(name, Table({"id": [2], "x": [60] * u.arcmin, "y": [3600] * u.arcsec}))

@@ -31,15 +31,21 @@ def is_coordinate(value: Any) -> bool:
 
 def in_icrs(coordinate: Any) -> tuple[Any, Any]:
     """The RA and declination of a coordinate in any frame, as quantities."""
+    position = icrs_frame(coordinate).spherical
+    return position.lon, position.lat
+
+
+def icrs_frame(coordinate: Any) -> Any:
+    """A coordinate in any frame as an ICRS one, whose parts have their usual names."""
     from astropy.coordinates import ConvertError, SkyCoord
 
     try:
-        icrs = SkyCoord(coordinate).icrs.spherical
+        icrs = SkyCoord(coordinate).icrs.frame
     except (AttributeError, ConvertError, TypeError, ValueError) as cause:
         raise InvalidInput(
             f"a coordinate cannot be taken to ICRS ({cause}); give its frame all its attributes"
         ) from cause
-    return icrs.lon, icrs.lat
+    return icrs.replicate(representation_type="spherical", differential_type="sphericalcoslat")
 
 
 def text(name: str, value: object) -> str:

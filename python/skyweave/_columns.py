@@ -1,11 +1,11 @@
 """Columns from numpy and astropy as Arrow: byte order, masks, text and units."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import pyarrow as pa
 
-from skyweave import _arguments, _native
+from skyweave import _arguments, _astropy, _native, _nested
 from skyweave._arguments import is_instance
 from skyweave._tables import Names
 from skyweave.errors import InvalidInput
@@ -13,9 +13,11 @@ from skyweave.errors import InvalidInput
 
 def table_of(given: Mapping[Any, Any], names: Names, known_names: Callable[[], Names]) -> pa.Table:
     """A table of these columns, with positions in degrees. Units are kept as field metadata."""
-    columns = _split_coordinates({_arguments.text("a column's name", n): given[n] for n in given})
-    arrays = {name: _array(name, column) for name, column in columns.items()}
-    units = {name: getattr(column, "unit", None) for name, column in columns.items()}
+    columns = {_arguments.text("a column's name", name): given[name] for name in given}
+    columns = _astropy.split_coordinates(columns)
+    arrays, units = {}, {}
+    for name, column in columns.items():
+        arrays[name], units[name] = _array_and_unit(name, column)
     units = {name: unit for name, unit in units.items() if hasattr(unit, "is_equivalent")}
     if units:
         schema = pa.schema((name, array.type) for name, array in arrays.items())
@@ -37,19 +39,9 @@ def _labels(column: Any, unit: Any) -> dict[str, str] | None:
     if is_instance(column, "numpy", "ndarray") and hasattr(column, "info"):
         labels |= {"description": column.info.description}
         labels |= {key: (column.info.meta or {}).get(key) for key in ("ucd", "utype", "xtype")}
+    if is_instance(column, "astropy.time", "Time") and column.scale != "utc":
+        labels |= {"description": f"In UTC, converted from {column.scale.upper()}"}
     return {key: text for key, text in labels.items() if isinstance(text, str)} or None
-
-
-def _split_coordinates(columns: dict[str, Any]) -> dict[str, Any]:
-    """Each `SkyCoord` as ICRS `ra` and `dec` or, if those are taken, `NAME_ra` and `NAME_dec`."""
-    split = {}
-    for name, column in columns.items():
-        if _arguments.is_coordinate(column):
-            prefix = f"{name}_" if {"ra", "dec"} & {*columns, *split} else ""
-            split[f"{prefix}ra"], split[f"{prefix}dec"] = _arguments.in_icrs(column)
-        else:
-            split[name] = column
-    return split
 
 
 def _degrees_in(name: str, unit: Any) -> float:
@@ -72,21 +64,27 @@ def _scaled(name: str, array: pa.Array, factor: float) -> pa.Array:
         ) from cause
 
 
-def _array(name: str, column: Any) -> pa.Array | pa.ChunkedArray:
+def _array_and_unit(name: str, column: Any) -> tuple[pa.Array | pa.ChunkedArray, Any]:
     try:
-        if isinstance(column, pa.Array | pa.ChunkedArray):
-            return column
-        if is_instance(column, "numpy", "ndarray"):
-            return _from_numpy(column)
-        if is_instance(column, "astropy.time", "Time"):
-            return _from_numpy(column.utc.datetime64)
-        if isinstance(column, str | bytes):
-            raise TypeError("it is one value")
-        return pa.array(column)
+        if isinstance(column, Iterator):
+            column = list(column)
+        return _nested.restore(name, column, _array(name, column))
     except (pa.ArrowException, TypeError, ValueError, OverflowError) as cause:
         raise InvalidInput(
             f"column '{name}' cannot be stored ({cause}); convert it or leave it out"
         ) from cause
+
+
+def _array(name: str, column: Any) -> pa.Array | pa.ChunkedArray:
+    if isinstance(column, pa.Array | pa.ChunkedArray):
+        return column
+    if is_instance(column, "numpy", "ndarray"):
+        return _from_numpy(column)
+    if is_instance(column, "astropy.time", "Time"):
+        return _from_numpy(_astropy.timestamps(name, column))
+    if isinstance(column, str | bytes):
+        raise TypeError("it is one value")
+    return pa.array(column)
 
 
 def _from_numpy(column: Any) -> pa.Array:

@@ -8,7 +8,7 @@ from weakref import WeakSet
 
 import pyarrow as pa
 
-from skyweave import _arguments, _native
+from skyweave import _arguments, _native, _nested
 from skyweave._arguments import is_instance
 from skyweave._feeder import Feeder
 from skyweave.errors import Error, InvalidInput
@@ -81,8 +81,7 @@ def _to_arrow(
     if isinstance(table, pa.RecordBatch):
         return pa.Table.from_batches([table])
     if is_instance(table, "pandas", "DataFrame"):
-        named = [name for name in table.index.names if name is not None and name not in table]
-        return pa.Table.from_pandas(table.reset_index(named), preserve_index=False)
+        return _from_pandas(table)
     if is_instance(table, "polars", "DataFrame", "LazyFrame"):
         return table.lazy().collect().to_arrow()
     if is_instance(table, "pyarrow.dataset", "Dataset"):
@@ -107,3 +106,17 @@ def _to_arrow(
         "give a pyarrow, pandas, Polars or astropy table, an Arrow stream, a dict of columns, "
         "a SkyCoord, or the path or s3:// address of some files",
     )
+
+
+def _from_pandas(frame: Any) -> pa.Table:
+    """A named index becomes a column, and any other is left out."""
+    named = [name for name in frame.index.names if name is not None and name not in frame]
+    frame = frame.reset_index(named)
+    table = pa.Table.from_pandas(frame, preserve_index=False)
+    for position, field in enumerate(table.schema):
+        if pa.types.is_nested(field.type):
+            rows = frame.iloc[:, position].array
+            values, unit = _nested.restore(field.name, rows, table[position])
+            labelled = field if unit is None else field.with_metadata({"unit": str(unit)})
+            table = table.set_column(position, labelled, values)
+    return table

@@ -20,6 +20,9 @@ MIDDLE = [False, True, False]
 # The last of these days ended with a leap second, and so had 86,401 seconds.
 TIMES = ["2026-01-02T03:04:05.678", "1969-07-20T20:17:40.000", "2016-12-31T18:00:00.000"]
 PLACES = SkyCoord([10.0, 20.0, 30.0], [-1.0, 0.0, 1.0], unit="deg")
+DISTANCES = {"distance": [1.0, 2.0, 4.0] * u.kpc}
+MOTIONS = {"pm_ra_cosdec": [4.0, 5, 6] * u.mas / u.yr, "pm_dec": [7.0, 8, 9] * u.mas / u.yr}
+VELOCITIES = {"radial_velocity": [10.0, 11.0, 12.0] * u.km / u.s}
 
 PLAIN = {
     "masked floats": MaskedColumn([1.5, 0.0, 2.5], mask=MIDDLE, unit="mag"),
@@ -41,6 +44,7 @@ SERIALIZED = {
     "modified julian date": Time([61000.123456789, 45000.5, 57753.75], format="mjd"),
     "julian date": Time([2461000.123456, 2445000.5, 2457754.25], format="jd"),
     "masked time": Time(np.ma.array(TIMES, mask=MIDDLE)),
+    "leap second": Time(["2016-12-31T23:59:60.500", *TIMES[:2]]),
 }
 ONLY_WITH_MASKS = {
     "masked flags": MaskedColumn([True, True, False], mask=MIDDLE),
@@ -111,6 +115,81 @@ def test_a_coordinate_gives_the_positions(load, tmp_path, name):
     QTable({"id": [1, 2, 3], "where": PLACES}).write(tmp_path / name)
     expected = {"id": [1, 2, 3], "ra": [10.0, 20.0, 30.0], "dec": [-1.0, 0.0, 1.0]}
     assert load(tmp_path / name).to_arrow().to_pydict() == expected
+
+
+@pytest.mark.parametrize("name", [*SERIALIZING, "no file"])
+@pytest.mark.parametrize(
+    "parts",
+    [DISTANCES, MOTIONS, VELOCITIES, DISTANCES | MOTIONS | VELOCITIES],
+    ids=["distances", "motions", "velocities", "all"],
+)
+def test_a_coordinate_keeps_the_parts_that_it_has_and_gains_none(load, tmp_path, name, parts):
+    place = SkyCoord(PLACES.ra, PLACES.dec, **parts, obstime="J2016")
+    given = QTable({"id": [1, 2, 3], "where": place})
+    if name in SERIALIZING:
+        given.write(tmp_path / name)
+        given = tmp_path / name
+    stored = QTable(load(given).to_astropy())
+    assert stored.colnames == ["id", "ra", "dec", *parts]
+    assert all(u.allclose(stored[part], values) for part, values in parts.items())
+
+
+@pytest.mark.parametrize("name", SERIALIZING)
+def test_a_part_of_a_coordinate_never_takes_the_name_of_another_column(load, tmp_path, name):
+    place = SkyCoord(PLACES.ra, PLACES.dec, **DISTANCES, obstime=Time(TIMES))
+    table = QTable({"id": [1, 2, 3], "a": place, "b": place, "distance": [7, 8, 9]})
+    table.write(tmp_path / name)
+    assert meaning(load(tmp_path / name)) == meaning(load(table))
+    assert load(table).schema.names == [
+        *["id", "ra", "dec", "a_distance", "obstime"],
+        *["b_ra", "b_dec", "b_distance", "b_obstime", "distance"],
+    ]
+    table["b_ra"] = [1, 2, 3]
+    table.write(tmp_path / name, overwrite=True)
+    for given in (table, tmp_path / name):
+        with pytest.raises(InvalidInput, match="b_ra"):
+            load(given)
+
+
+def test_motions_in_another_form_are_converted_in_a_table_and_refused_in_a_file(load, tmp_path):
+    place = SkyCoord(PLACES.ra, PLACES.dec, **DISTANCES, **MOTIONS, **VELOCITIES)
+    without_cosine = place.copy()
+    without_cosine.differential_type = "spherical"
+    for other in (place.galactic, without_cosine):
+        table = QTable({"id": [1, 2, 3], "where": other})
+        stored = QTable(load(table).to_astropy())
+        for part, values in (DISTANCES | MOTIONS | VELOCITIES).items():
+            assert u.allclose(stored[part], values)
+        table.write(tmp_path / "a.ecsv", overwrite=True)
+        with pytest.raises(InvalidInput, match=r"only astropy can convert.*Table\.read"):
+            load(tmp_path / "a.ecsv")
+
+
+@pytest.mark.filterwarnings("ignore:.*dubious year")
+@pytest.mark.parametrize("year", [1600, 2300])
+def test_a_time_that_no_timestamp_can_hold_is_refused_unless_it_is_masked(load, tmp_path, year):
+    table = QTable(POSITIONS | {"x": Time([TIMES[0], f"{year}-01-01T00:00:00", TIMES[1]])})
+    for name in SERIALIZING:
+        table.write(tmp_path / name)
+        with pytest.raises(InvalidInput):
+            load(tmp_path / name)
+    with pytest.raises(InvalidInput, match="outside the years 1678 to 2261"):
+        load(table)
+    table["x"][1] = np.ma.masked
+    assert load(table).to_arrow()["x"].is_null().to_pylist() == MIDDLE
+
+
+def test_a_time_on_another_scale_says_that_it_is_now_in_utc(load, tmp_path):
+    result = load(QTable(POSITIONS | {"x": Time(["2020-05-31T00:00:37"] * 3, scale="tai")}))
+    result.write(tmp_path / "a.ecsv")
+    assert result.to_astropy()["x"][0] == np.datetime64("2020-05-31T00:00:00")
+    for table in (result.to_astropy(), Table.read(tmp_path / "a.ecsv")):
+        assert table["x"].description == "In UTC, converted from TAI"
+
+
+def test_a_time_that_cannot_reach_utc_is_refused(load):
+    with pytest.raises(InvalidInput, match="scale 'local'"):
+        load(QTable(POSITIONS | {"x": Time(TIMES, scale="local")}))
 
 
 @pytest.mark.parametrize(

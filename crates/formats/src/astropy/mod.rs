@@ -26,6 +26,10 @@ pub(crate) const UNSOUND_HEADER: &str =
 
 const LET_ASTROPY_READ: &str = "in Python, pass Table.read(path) in place of the path";
 
+/// What a coordinate may have in each row besides its RA and declination, in the order of its columns.
+const FURTHER_PARTS: [&str; 5] =
+    ["distance", "pm_ra_cosdec", "pm_dec", "radial_velocity", "obstime"];
+
 /// The columns of a file that stores those of `schema`, and has this `header`.
 pub(crate) fn columns(schema: &Schema, header: &Header) -> Vec<Column> {
     let stored = Stored::new(schema, header);
@@ -36,17 +40,13 @@ pub(crate) fn columns(schema: &Schema, header: &Header) -> Vec<Column> {
         entries.extend(positions.iter().min().map(|&first| (first, (name, entry))));
         used.extend(positions);
     }
-    let is_position = |name: &str| matches!(name, "ra" | "dec");
-    let mut has_positions = stored.positions.keys().any(|name| is_position(name))
-        || entries.values().any(|(name, _)| is_position(name));
+    let mut taken: HashSet<&str> = stored.positions.keys().copied().collect();
+    taken.extend(entries.values().map(|(name, _)| name.as_str()));
     let mut columns = Vec::new();
     for (position, column) in stored.columns.iter().enumerate() {
         match entries.get(&position) {
             Some((name, entry)) if is_coordinate(entry) => {
-                let prefix = if has_positions { format!("{name}_") } else { String::new() };
-                let part = |part| named(stored.coordinate(entry, part), format!("{prefix}{part}"));
-                columns.extend(["ra", "dec"].map(part));
-                has_positions = true;
+                columns.extend(stored.split_coordinate(name, entry, &mut taken));
             }
             Some((name, entry)) => columns.push(named(stored.restore(entry), name.clone())),
             None if used.contains(&position) => {}
@@ -136,10 +136,37 @@ impl<'a> Stored<'a> {
         time_column(scale, format, parts, LET_ASTROPY_READ)
     }
 
-    /// The RA or the declination of a coordinate, if it was saved as those of ICRS.
+    /// A column for each part of a coordinate. Its name starts with the coordinate's own if the
+    /// plain one is `taken`, or if the table has other positions.
+    fn split_coordinate(&self, name: &str, entry: &Yaml, taken: &mut HashSet<&str>) -> Vec<Column> {
+        let is_stored = |part: &str| !self.positions_in(&entry[part]).is_empty();
+        let mut parts = vec!["ra", "dec"];
+        parts.extend(FURTHER_PARTS.into_iter().filter(|part| is_stored(part)));
+        let has_positions = taken.contains("ra") || taken.contains("dec");
+        let mut columns = Vec::new();
+        for &part in &parts {
+            let is_plain = !has_positions && taken.insert(part);
+            let full_name = if is_plain { part.to_owned() } else { format!("{name}_{part}") };
+            columns.push(named(self.coordinate(entry, part), full_name));
+        }
+        for (part, _) in members(entry) {
+            if is_stored(&part) && !parts.contains(&part.as_str()) {
+                let reason = format!(
+                    "is part of a coordinate that only astropy can convert; {LET_ASTROPY_READ}"
+                );
+                columns.push(named(refused(reason), format!("{name}.{part}")));
+            }
+        }
+        columns
+    }
+
+    /// One part of a coordinate, if that was saved with the RA and the declination of ICRS.
     fn coordinate(&self, entry: &Yaml, part: &str) -> Column {
         let frame = entry["frame"].as_str().or(class_of(entry)).unwrap_or_default();
-        if frame.eq_ignore_ascii_case("icrs") && !entry[part].is_badvalue() {
+        if frame.eq_ignore_ascii_case("icrs")
+            && !entry["ra"].is_badvalue()
+            && !entry[part].is_badvalue()
+        {
             return self.restore(&entry[part]);
         }
         let representation = entry["representation_type"].as_str().unwrap_or_default();

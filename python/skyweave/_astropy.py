@@ -1,0 +1,86 @@
+"""astropy's coordinates and times as plain columns.
+
+The files that astropy writes must give the same columns, which `crates/formats/src/astropy` makes.
+"""
+
+from typing import Any
+
+from skyweave import _arguments
+from skyweave.errors import InvalidInput
+
+_MOST_SECONDS = 2**63 // 10**9
+"""How far from 1970 a timestamp in nanoseconds can reach."""
+
+
+def split_coordinates(columns: dict[str, Any]) -> dict[str, Any]:
+    """The same columns, with one for each part of a `SkyCoord`.
+
+    A part is called `ra`, `dec`, `distance` and so on. Its name starts with the coordinate's own,
+    as in `NAME_ra`, if the plain one is taken or if the table has other positions.
+    """
+    split = {}
+    for name, column in columns.items():
+        if not _arguments.is_coordinate(column):
+            split[name] = column
+            continue
+        taken = {*columns, *split}
+        for part, values in _parts(column).items():
+            full_name = f"{name}_{part}" if taken & {"ra", "dec", part} else part
+            if full_name in taken:
+                raise InvalidInput(
+                    f"the coordinate '{name}' needs the name '{full_name}', which another column "
+                    "has; rename one of them"
+                )
+            split[full_name] = values
+    return split
+
+
+def _parts(coordinate: Any) -> dict[str, Any]:
+    """What a coordinate has in each row, in ICRS."""
+    import numpy as np
+    from astropy import coordinates
+
+    position, motion = coordinate.data, coordinate.data.differentials.get("s")
+    across_only = (
+        coordinates.UnitSphericalDifferential,
+        coordinates.UnitSphericalCosLatDifferential,
+    )
+    # Asked for a part that it was never given, astropy makes up a 0 or a 1.
+    names = ["ra", "dec"]
+    if not isinstance(position, coordinates.UnitSphericalRepresentation):
+        names += ["distance"]
+    if motion is not None and not isinstance(motion, coordinates.RadialDifferential):
+        names += ["pm_ra_cosdec", "pm_dec"]
+    if motion is not None and not isinstance(motion, across_only):
+        names += ["radial_velocity"]
+    icrs = _arguments.icrs_frame(coordinate)
+    parts = {name: getattr(icrs, name) for name in names}
+    if (epoch := getattr(coordinate, "obstime", None)) is not None and not epoch.isscalar:
+        parts["obstime"] = np.broadcast_to(epoch, coordinate.shape)
+    return parts
+
+
+def timestamps(name: str, times: Any) -> Any:
+    """A `Time` as a masked NumPy array in UTC. A leap second is read as the second after it."""
+    import numpy as np
+    from astropy.time import ScaleValueError
+
+    try:
+        clock = times.utc.ymdhms
+    except ScaleValueError as cause:
+        raise InvalidInput(
+            f"column '{name}' is a Time on the scale '{times.scale}', which cannot be converted "
+            "to UTC; make a column of numbers of it, such as its .mjd"
+        ) from cause
+    # astropy's own `datetime64` wraps round, without a word, where nanoseconds run out.
+    clock = np.asarray(getattr(clock, "unmasked", clock))
+    months = (clock["year"].astype("int64") - 1970) * 12 + clock["month"] - 1
+    days = months.astype("datetime64[M]").astype("datetime64[D]").astype("int64") + clock["day"] - 1
+    seconds = ((days * 24 + clock["hour"]) * 60 + clock["minute"]) * 60
+    if np.any((abs(seconds + clock["second"]) > _MOST_SECONDS) & ~times.mask):
+        raise InvalidInput(
+            f"column '{name}' has a time outside the years 1678 to 2261, which is all that a "
+            "timestamp holds; make a column of numbers of it, such as its .mjd or .jyear"
+        )
+    nanoseconds = seconds * 10**9 + np.round(clock["second"] * 1e9).astype("int64")
+    return np.ma.array(nanoseconds.astype("datetime64[ns]"), mask=times.mask)

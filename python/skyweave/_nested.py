@@ -1,0 +1,72 @@
+"""The masks and units of the arrays inside a column of Python objects, which pyarrow overlooks.
+
+A column of light curves is the usual case. Each row is a NumPy array of its own length, and may be
+a masked array or an astropy quantity.
+"""
+
+from collections.abc import Iterable
+from itertools import chain, compress, islice
+from typing import Any
+
+import pyarrow as pa
+
+from skyweave.errors import InvalidInput
+
+
+def restore(name: str, column: Any, converted: Any) -> tuple[Any, Any]:
+    """What pyarrow has `converted` of `column`, with nulls where it was masked, and its unit."""
+    unit = getattr(column, "unit", None)
+    has_objects = str(getattr(column, "dtype", "object")) == "object"
+    if converted is column or not (has_objects and pa.types.is_nested(converted.type)):
+        return converted, unit
+    rows, units = iter(column), set()
+    chunks = converted.chunks if isinstance(converted, pa.ChunkedArray) else [converted]
+    chunks = [_with_nulls(name, chunk, islice(rows, len(chunk)), units) for chunk in chunks]
+    if unit is not None:
+        # An array with no unit of its own is in its column's.
+        units = units - {None} | {unit}
+    if len(units) > 1:
+        found = ", ".join(sorted("none" if each is None else f"'{each}'" for each in units))
+        raise InvalidInput(
+            f"column '{name}' has arrays in different units ({found}); convert them all to one"
+        )
+    return pa.chunked_array(chunks, converted.type), next(iter(units), None)
+
+
+def _with_nulls(name: str, array: pa.Array, rows: Iterable[Any], units: set[Any]) -> pa.Array:
+    """`array`, with nulls for what is masked at any depth of its `rows`. Adds to their `units`."""
+    if pa.types.is_list(array.type):
+        return _lists_with_nulls(name, array, rows, units)
+    if pa.types.is_fixed_size_list(array.type) and not array.null_count:
+        items = _with_nulls(name, array.flatten(), chain.from_iterable(rows), units)
+        return pa.FixedSizeListArray.from_arrays(items, type=array.type)
+    if pa.types.is_struct(array.type) and array.type.num_fields:
+        return _structures_with_nulls(name, array, list(rows))
+    return array
+
+
+def _lists_with_nulls(name: str, array: pa.Array, rows: Iterable[Any], units: set[Any]) -> pa.Array:
+    lengths = array.value_lengths().fill_null(0).to_pylist()
+    filled = list(compress(rows, lengths))
+    items = _with_nulls(name, array.flatten(), chain.from_iterable(filled), units)
+    found = {getattr(row, "unit", None) for row in filled}
+    units |= found - {None} if pa.types.is_nested(items.type) else found
+    if any(hasattr(row, "mask") for row in filled):
+        import numpy as np
+
+        masks = [np.broadcast_to(getattr(row, "mask", False), len(row)) for row in filled]
+        items = items.take(pa.array(np.arange(len(items)), mask=np.concatenate(masks)))
+    return pa.ListArray.from_arrays(array.offsets, items, array.type, mask=array.is_null())
+
+
+def _structures_with_nulls(name: str, array: pa.Array, rows: list[Any]) -> pa.Array:
+    members, units = [], set()
+    for field, member in zip(array.type, array.flatten(), strict=True):
+        values = (row.get(field.name) if isinstance(row, dict) else None for row in rows)
+        members.append(_with_nulls(name, member, values, units))
+    if units - {None}:
+        raise InvalidInput(
+            f"column '{name}' has a quantity inside a structure, where its unit would be lost; "
+            "make a column of that quantity"
+        )
+    return pa.StructArray.from_arrays(members, fields=list(array.type), mask=array.is_null())

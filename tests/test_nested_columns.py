@@ -1,0 +1,136 @@
+"""Arrays and structures inside a column keep their nulls, their units and every digit."""
+
+import astropy.units as u
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+from astropy.table import Column, MaskedColumn, Table
+from astropy.utils.masked import Masked
+
+from skyweave import Conflict, InvalidInput
+
+# A double cannot hold this number.
+LONG = 6_917_529_027_641_081_857
+
+
+def read(sky, table):
+    return sky.sql("SELECT * FROM t", tables={"t": table})
+
+
+def objects(rows):
+    return np.fromiter(rows, object)
+
+
+HOLDERS = {
+    "dict of lists": lambda rows: {"x": rows},
+    "dict of series": lambda rows: {"x": pd.Series(objects(rows))},
+    "astropy": lambda rows: Table({"x": objects(rows)}),
+    "pandas": lambda rows: pd.DataFrame({"x": objects(rows)}),
+}
+
+
+@pytest.mark.parametrize("holder", HOLDERS)
+@pytest.mark.parametrize("masked", [np.ma.array, MaskedColumn, Masked])
+def test_the_masks_of_arrays_of_any_length_become_nulls(sky, holder, masked):
+    rows = [[7], None, masked(np.array([LONG, -999, 3]), mask=[0, 1, 0]), np.array([4, 5])]
+    found = read(sky, HOLDERS[holder](rows)).to_arrow()["x"].to_pylist()
+    assert found == [[7], None, [LONG, None, 3], [4, 5]]
+
+
+def test_masks_are_found_at_any_depth(sky):
+    curve = np.ma.array([1, -999], mask=[0, 1])
+    rows = [None, {"band": "g", "curves": [None, curve]}, {"band": "r"}]
+    assert read(sky, {"x": rows}).to_arrow()["x"].to_pylist() == [
+        None,
+        {"band": "g", "curves": [None, [1, None]]},
+        {"band": "r", "curves": None},
+    ]
+
+
+def test_masks_are_found_in_a_column_with_several_arrays_in_each_row(sky):
+    curves = objects([np.ma.array([1, -999], mask=[0, 1]), np.array([2])]).reshape(1, 2)
+    assert read(sky, {"x": curves}).to_arrow()["x"].to_pylist() == [[[1, None], [2]]]
+
+
+def test_a_masked_row_hides_its_whole_array(sky):
+    rows = objects([np.ma.array([1, 2], mask=[1, 0]), np.ma.array([3], mask=[1]), np.array([4])])
+    table = Table({"x": MaskedColumn(rows, mask=[1, 0, 0])})
+    assert read(sky, table).to_arrow()["x"].to_pylist() == [None, [None], [4]]
+
+
+@pytest.mark.parametrize("holder", HOLDERS)
+def test_the_unit_that_all_rows_share_is_the_columns(sky, holder):
+    found = read(sky, HOLDERS[holder]([[1.0, 2.0] * u.mJy, None, [3.0] * u.mJy])).to_astropy()
+    assert found["x"].unit == u.mJy
+    assert list(found["x"][0]) == [1, 2]
+
+
+@pytest.mark.parametrize(
+    "column",
+    [
+        [[1.0, 2.0] * u.m, [1.0] * u.km],
+        [[1.0, 2.0] * u.m, [1.0]],
+        Column(objects([[1.0, 2.0] * u.m, [1.0] * u.m]), unit=u.km),
+        [{"height": [1.0] * u.m}],
+    ],
+    ids=["two units", "a row with none", "not the column's", "in a structure"],
+)
+def test_units_that_one_label_cannot_hold_are_refused(sky, column):
+    with pytest.raises(InvalidInput, match=r"column 'x'.* unit"):
+        read(sky, {"x": column})
+
+
+NESTED = {
+    "list": (pa.array([[LONG, None], None, []]), [0]),
+    "fixed list": (pa.array([[LONG, 1], None], pa.list_(pa.int64(), 2)), [0]),
+    "structure": (pa.array([{"a": LONG}, {"a": None}, None]), ["a"]),
+    "list of lists": (pa.array([[None, [None, LONG]], None]), [1, 1]),
+    "list of structures": (pa.array([[{"a": [LONG, None]}, None]]), [0, "a", 0]),
+    "map": (pa.array([[("a", LONG), ("b", None)]], pa.map_(pa.string(), pa.int64())), [0, 1]),
+}
+
+
+@pytest.mark.parametrize("method", ["to_pandas", "to_astropy"])
+@pytest.mark.parametrize("kind", NESTED)
+def test_nested_integers_beside_nulls_keep_every_digit(sky, kind, method):
+    column, steps = NESTED[kind]
+    found = getattr(read(sky, {"x": column}), method)()["x"][0]
+    for step in steps:
+        found = found[step]
+    assert int(found) == LONG
+
+
+def test_lists_with_nulls_survive_a_trip_through_astropy(sky):
+    table = pa.table({"x": [[1, None, LONG], None, [], [4]], "y": [[0.5, None], [], None, [1.5]]})
+    assert read(sky, read(sky, table).to_astropy()).to_arrow() == table
+
+
+MEMBERS = pa.struct({"a": pa.int64(), "b": pa.int64()})
+BOTH_NULL = {"a": None, "b": None}
+
+
+@pytest.mark.parametrize(
+    ("kind", "first", "second"),
+    [
+        (pa.struct({"a": pa.int64()}), [None, None], [{"a": None}, None]),
+        (pa.struct({"inner": MEMBERS}), [None, None], [{"inner": None}, None]),
+        (pa.list_(pa.struct({"a": pa.int64()})), [[None], None], [[{"a": None}], None]),
+        (MEMBERS, [None, BOTH_NULL], [BOTH_NULL, None]),
+        (pa.struct({"a": pa.null()}), [None, {"a": None}], [{"a": None}, None]),
+    ],
+)
+def test_a_key_tells_a_null_structure_from_one_of_nulls(sky, name, kind, first, second):
+    def row(x, y):
+        return {
+            "id": [1],
+            "ra": [1],
+            "dec": [1],
+            "x": pa.array([x], kind),
+            "y": pa.array([y], kind),
+        }
+
+    receipt = sky.ingest(name, row(*first), key="visit")
+    assert sky.ingest(name, row(*first), key="visit") == receipt
+    with pytest.raises(Conflict):
+        sky.ingest(name, row(*second), key="visit")
