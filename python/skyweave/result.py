@@ -25,6 +25,9 @@ class Result:
     Nothing is computed until it is read, and each reading computes it again. A method's `timeout`
     is by default the one given to `match`, `search` or `sql`, counted afresh.
 
+    If it was made from a table in memory, it has its own copy, so you may go on to edit the table.
+    A match copies only the columns that it needs, and `sql` copies them all.
+
     >>> pairs = sky.match("optical", "infrared", radius=2.0)
     >>> pairs.count()
     2
@@ -112,7 +115,10 @@ class Result:
             return self._answer.table(call)
 
     def to_pandas(self, *, timeout: float | None = None) -> pandas.DataFrame:
-        """All the rows. Integers with nulls take pandas' nullable types, and keep every digit."""
+        """All the rows. Integers with nulls take pandas' nullable types, and keep every digit.
+
+        Inside lists and structures, such integers become Python's own, with None for a null.
+        """
         from skyweave._frames import to_pandas
 
         return to_pandas(self.to_arrow(timeout=timeout))

@@ -34,6 +34,7 @@ class Sky:
     the path, pattern or s3:// address of some files. Its ids are integers or strings, and
     its positions ICRS degrees. `id`, `ra` and `dec` name those columns, if the usual names don't.
     A `SkyCoord` in any frame may be one of its columns, or be the table, with ids counted from 0.
+    Its distances and motions become columns too. A `Time` becomes a timestamp in UTC.
 
     A *radius* is inclusive: a number of arcseconds up to 3,600, or an astropy angle.
 
