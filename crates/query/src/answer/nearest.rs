@@ -1,5 +1,6 @@
 //! A unit's nearest neighbours, mutual neighbours, or rows with none.
 
+use std::cell::OnceCell;
 use std::cmp::Ordering;
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::Points;
 use skyweave_sky::join::{Nearest, Neighbour, RunRow};
 
-use super::rank::{Identity, Ranks};
+use super::rank::{Id, Identities, Identity};
 use super::run::Run;
 use super::searched::Searched;
 use super::{BYTES_PER_PAIR, Job, MOST_BUILT_BYTES, PIECE_BYTES, halves};
@@ -19,10 +20,15 @@ use crate::{Keep, Piece, Side, Unit};
 /// A left row, and its partner if it has one.
 type Row = (usize, Option<Neighbour>);
 
-/// The runs of one side that are searched for neighbours, with their ranks.
+/// The runs of one side that are searched for neighbours.
+///
+/// Ids may be text, which is copied out of its file, and a wide search has many runs. So a run's ids
+/// are read only when one of its rows is in a tie.
 struct Ranked<'a> {
     runs: Vec<&'a Run<'a>>,
-    ranks: Vec<&'a Ranks>,
+    identities: Vec<Identities>,
+    /// Why some ids could not be read, which makes the search void.
+    failure: OnceCell<Error>,
 }
 
 impl Job<'_> {
@@ -51,14 +57,14 @@ impl Job<'_> {
         };
         self.left = self.left.only(0..fitting);
 
-        let (left, ranks) = (self.left.points(), self.left.ranks()?);
+        let (left, identities) = (self.left.points(), self.left.identities()?);
         let mut rows: Vec<Row> = Vec::new();
         if self.task.pair_test.is_some() {
             // A statement asks only whether a row has a partner, and not which is the nearest.
             let partners = self.any_partners(&right.runs)?;
             rows.extend(left.selected_rows().map(|row| (row, partners[row])));
         } else {
-            let nearest = self.search(left, |row| ranks.identity(row), &right, k);
+            let nearest = self.search(left, |row| identities.of(row), &right, k)?;
             for row in left.selected_rows() {
                 match nearest.of(row) {
                     [] => rows.push((row, None)),
@@ -69,7 +75,7 @@ impl Job<'_> {
             }
         }
         if !self.unit.rivals.is_empty() {
-            self.part_the_unrequited(&mut rows, ranks, &right)?;
+            self.part_the_unrequited(&mut rows, &identities, &right)?;
         }
         rows.retain(|(_, partner)| {
             keep == Keep::Left || partner.is_some() == (keep == Keep::Matched)
@@ -87,7 +93,7 @@ impl Job<'_> {
     fn part_the_unrequited(
         &self,
         rows: &mut [Row],
-        left: &Ranks,
+        left: &Identities,
         right: &Ranked<'_>,
     ) -> Result<()> {
         let partners: Vec<RunRow> =
@@ -101,12 +107,13 @@ impl Job<'_> {
         }
         let points = Points { keys: &keys, ra_deg: &ra_deg, dec_deg: &dec_deg, selected: None };
         let rivals = Ranked::of(self.rivals)?;
-        let nearest = self.search(points, |partner| right.identity(partners[partner]), &rivals, 1);
+        let nearest =
+            self.search(points, |partner| right.identity(partners[partner]), &rivals, 1)?;
         for (index, (row, partner)) in
             rows.iter_mut().filter(|(_, partner)| partner.is_some()).enumerate()
         {
             if nearest.of(index).first().map(|rival| rivals.identity(rival.at))
-                != Some(left.identity(*row))
+                != Some(left.of(*row))
             {
                 *partner = None;
             }
@@ -120,16 +127,17 @@ impl Job<'_> {
         identity: impl Fn(usize) -> Identity,
         searched: &'p Ranked<'_>,
         k: usize,
-    ) -> Nearest<'p, impl Fn(RunRow, RunRow) -> Ordering> {
-        let rank = |at: RunRow| searched.ranks[at.run as usize].of(at.row as usize);
-        let mut nearest = Nearest::new(probing, self.radius, k, move |a, b| rank(a).cmp(&rank(b)));
+    ) -> Result<Nearest<'p, impl Fn(RunRow, RunRow) -> Ordering>> {
+        let break_tie = move |a, b| searched.rank(a).cmp(&searched.rank(b));
+        let mut nearest = Nearest::new(probing, self.radius, k, break_tie);
         let is_self_match = self.task.is_self_match();
-        for (number, (run, ranks)) in (0..).zip(searched.runs.iter().zip(&searched.ranks)) {
+        for (number, (run, identities)) in (0..).zip(searched.runs.iter().zip(&searched.identities))
+        {
             nearest.search(number, run.points(), |row, other| {
-                is_self_match && identity(row) == ranks.identity(other)
+                is_self_match && identity(row) == identities.of(other)
             });
         }
-        nearest
+        searched.failure.get().cloned().map_or(Ok(nearest), Err)
     }
 
     fn gather(&self, rows: &[Row], right: &Ranked<'_>) -> Result<RecordBatch> {
@@ -141,16 +149,20 @@ impl Job<'_> {
         let place = |partner: &Neighbour| (partner.at.run as usize, partner.at.row as usize);
         let right_rows: Vec<_> =
             partners().map(|partner| partner.map_or((right.runs.len(), 0), place)).collect();
+        let mut has_partner = vec![false; right.runs.len()];
+        partners().flatten().for_each(|partner| has_partner[partner.at.run as usize] = true);
         let column = |side, column| {
             if side == Side::Left {
                 return take(&self.left.column(column)?, &left_rows, None).map_err(Error::internal);
             }
-            let mut arrays = right
-                .runs
-                .iter()
-                .map(|run| run.column(column))
-                .collect::<Result<Vec<ArrayRef>>>()?;
-            arrays.push(new_null_array(self.task.layout(side).schema.field(column).data_type(), 1));
+            let null = new_null_array(self.task.layout(side).schema.field(column).data_type(), 1);
+            // Text is copied out of its file, so it is read only from the runs that it is taken from.
+            let read = |(run, is_needed): (&&Run<'_>, &bool)| {
+                if *is_needed { run.column(column) } else { Ok(null.clone()) }
+            };
+            let mut arrays: Vec<ArrayRef> =
+                right.runs.iter().zip(&has_partner).map(read).collect::<Result<_>>()?;
+            arrays.push(null);
             let arrays: Vec<&dyn Array> = arrays.iter().map(AsRef::as_ref).collect();
             interleave(&arrays, &right_rows).map_err(Error::internal)
         };
@@ -161,10 +173,20 @@ impl Job<'_> {
 impl<'a> Ranked<'a> {
     fn of(searched: &'a Searched<'a>) -> Result<Self> {
         let runs = searched.runs()?;
-        Ok(Self { ranks: runs.iter().map(|run| run.ranks()).collect::<Result<_>>()?, runs })
+        let identities = runs.iter().map(|run| run.identities()).collect::<Result<_>>()?;
+        Ok(Self { runs, identities, failure: OnceCell::new() })
     }
 
     fn identity(&self, at: RunRow) -> Identity {
-        self.ranks[at.run as usize].identity(at.row as usize)
+        self.identities[at.run as usize].of(at.row as usize)
+    }
+
+    /// None after a failure.
+    fn rank(&self, at: RunRow) -> Option<(Id<'a>, Identity)> {
+        if self.failure.get().is_some() {
+            return None;
+        }
+        let ranks = self.runs[at.run as usize].ranks().map_err(|error| self.failure.set(error));
+        Some(ranks.ok()?.of(at.row as usize))
     }
 }

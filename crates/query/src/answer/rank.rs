@@ -24,34 +24,41 @@ enum Ids {
     Text(StringArray),
 }
 
+/// The identities of a run's rows.
+pub(super) struct Identities {
+    /// Every row's version, unless there are `versions`.
+    pub(super) version: Version,
+    pub(super) versions: Option<ScalarBuffer<u64>>,
+    pub(super) places: ScalarBuffer<u64>,
+}
+
+impl Identities {
+    #[inline]
+    pub(super) fn of(&self, row: usize) -> Identity {
+        let version = self.versions.as_ref().map_or(self.version, |of| Version(of[row]));
+        (version, self.places[row])
+    }
+}
+
 /// The ranks of a run's rows.
 pub(super) struct Ranks {
     ids: Ids,
-    /// Every row's version, unless there are `versions`.
-    version: Version,
-    versions: Option<ScalarBuffer<u64>>,
-    places: ScalarBuffer<u64>,
+    identities: Identities,
 }
 
 impl Ranks {
-    pub(super) fn new(
-        ids: &ArrayRef,
-        version: Version,
-        versions: Option<ScalarBuffer<u64>>,
-        places: ScalarBuffer<u64>,
-    ) -> Result<Self> {
+    pub(super) fn new(ids: &ArrayRef, identities: Identities) -> Result<Self> {
         let ids = match ids.data_type() {
             DataType::Utf8 => Ids::Text(ids.as_string().clone()),
             DataType::UInt64 => Ids::Unsigned(values::<UInt64Type>(ids)?),
             _ => Ids::Signed(values::<Int64Type>(ids)?),
         };
-        Ok(Self { ids, version, versions, places })
+        Ok(Self { ids, identities })
     }
 
     #[inline]
     pub(super) fn identity(&self, row: usize) -> Identity {
-        let version = self.versions.as_ref().map_or(self.version, |of| Version(of[row]));
-        (version, self.places[row])
+        self.identities.of(row)
     }
 
     #[inline]

@@ -11,7 +11,7 @@ use skyweave_ledger::Version;
 use skyweave_sky::{Key, Points, Region, rows_in};
 use skyweave_store::array_bytes;
 
-use super::rank::Ranks;
+use super::rank::{Identities, Ranks};
 use crate::filter::Filter;
 use crate::pace::widest_bytes;
 use crate::{Segments, Side, Slice, Task};
@@ -173,15 +173,13 @@ impl<'a> Run<'a> {
 
     pub(super) fn ranks(&self) -> Result<&Ranks> {
         once(&self.known.ranks, || {
-            let layout = self.task.layout(self.side);
-            let places = values::<UInt64Type>(&self.column(layout.place())?)?;
-            Ranks::new(
-                &self.column(layout.id)?,
-                self.slice.versions.oldest,
-                self.versions()?,
-                places,
-            )
+            Ranks::new(&self.column(self.task.layout(self.side).id)?, self.identities()?)
         })
+    }
+
+    pub(super) fn identities(&self) -> Result<Identities> {
+        let places = values::<UInt64Type>(&self.column(self.task.layout(self.side).place())?)?;
+        Ok(Identities { version: self.slice.versions.oldest, versions: self.versions()?, places })
     }
 
     /// Each row's version, if the segment has several.
