@@ -1,6 +1,7 @@
 """A disk that fills up or loses data gives an error or an exact account, never a wrong answer."""
 
 import mmap
+import signal
 
 import astropy.units as u
 import mocpy
@@ -153,3 +154,60 @@ def test_a_query_that_only_comes_near_the_damage_is_whole(damaged):
     ra, dec = pc.field("ra"), pc.field("dec")
     at_origin = LEFT.filter(((ra < 1) | (ra > 359)) & (dec > -1) & (dec < 1))
     brute_force.assert_same(pairs.to_arrow(), brute_force.match(at_origin, RIGHT, 3))
+
+
+CUT_SHORT_WHILE_MATCHING = """
+    import contextlib, faulthandler, os, pathlib, threading, time
+    import numpy as np
+
+    folder, rows = pathlib.Path(arguments[0]), 200_000
+    ra, dec = np.random.default_rng(1).random((2, rows)) * 5
+    sky = skyweave.open(folder)
+    sky.ingest("stars", {"id": np.arange(rows), "ra": ra, "dec": dec})
+    expected = sky.match("stars", "stars", 60).count()
+    if arguments[1] == "faulthandler":
+        faulthandler.enable()
+    packs = {pack: pack.read_bytes() for pack in folder.glob("segments/*.pack")}
+
+    def harm():
+        for _ in range(100):
+            for pack in packs:
+                os.truncate(pack, 0)
+            time.sleep(0.005)
+            for pack, contents in packs.items():
+                pack.write_bytes(contents)
+            time.sleep(0.01)
+
+    harming = threading.Thread(target=harm)
+    harming.start()
+    while harming.is_alive():
+        with contextlib.suppress(skyweave.Unavailable):
+            assert sky.match("stars", "stars", 60).count() == expected
+    assert sky.match("stars", "stars", 60).count() == expected
+"""
+
+
+@pytest.mark.parametrize("other_handler", ["none", "faulthandler"])
+def test_a_program_survives_its_packs_being_cut_short_during_a_match(tmp_path, other_handler):
+    child.run(CUT_SHORT_WHILE_MATCHING, tmp_path, other_handler)
+
+
+BUS_ERROR_OF_ITS_OWN = """
+    import faulthandler, mmap, tempfile
+
+    faulthandler.enable()
+    with skyweave.open(arguments[0]) as sky, tempfile.TemporaryFile() as file:
+        sky.ingest("stars", {"id": [1], "ra": [10.0], "dec": [20.5]})
+        sky.search("stars").to_arrow()
+        file.truncate(4096)
+        mapping = mmap.mmap(file.fileno(), 0)
+        file.truncate(0)
+        mapping[0]
+"""
+
+
+def test_a_bus_error_in_a_programs_own_mapping_is_not_hidden_from_it(tmp_path):
+    program = child.start(BUS_ERROR_OF_ITS_OWN, tmp_path)
+    _, errors = program.communicate(timeout=120)
+    assert program.returncode == -signal.SIGBUS
+    assert "Bus error" in errors

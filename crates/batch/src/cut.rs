@@ -9,7 +9,7 @@ use arrow::datatypes::UInt64Type;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Holders, Segment, Versions};
 use skyweave_sky::{Cell, Radius, Tiling, margin_copies, rows_in};
-use skyweave_store::{Scratch, SegmentId, batch_bytes};
+use skyweave_store::{Scratch, ScratchRows, SegmentId};
 
 use crate::{Run, sort};
 
@@ -18,29 +18,31 @@ const LARGEST_SEGMENT_BYTES: usize = 96 << 20;
 
 /// Which of a run's rows go to which cells.
 pub struct Sharing {
-    run: RecordBatch,
+    run: ScratchRows,
     homes: Vec<(Cell, Range<usize>)>,
     /// The margin copies, by cell and then by key.
-    copies: RecordBatch,
+    copies: ScratchRows,
     margins: Vec<(Cell, Range<usize>)>,
 }
 
 impl Sharing {
     /// Shares out `run` among the cells of `tiling`.
     pub fn new(run: &Run, tiling: &Tiling, margin: Radius, scratch: &Scratch) -> Result<Self> {
+        let keys = run.checked_keys()?;
         let mut homes: Vec<(Cell, Range<usize>)> = Vec::new();
-        while let Some(&key) = run.keys.get(homes.last().map_or(0, |(_, rows)| rows.end)) {
+        while let Some(&key) = keys.get(homes.last().map_or(0, |(_, rows)| rows.end)) {
             let home = tiling.home(key);
-            homes.push((home, rows_in(&run.keys, home.keys())));
+            homes.push((home, rows_in(&keys, home.keys())));
         }
-        let copied = margin_copies(&run.keys, tiling, margin);
+        let copied = margin_copies(&keys, tiling, margin);
         let mut margins: Vec<(Cell, Range<usize>)> = Vec::new();
         for of_cell in copied.chunk_by(|a, b| a.0 == b.0) {
             let start = margins.last().map_or(0, |(_, rows)| rows.end);
             margins.push((of_cell[0].0, start..start + of_cell.len()));
         }
         let rows = UInt32Array::from_iter_values(copied.iter().map(|&(_, row)| row as u32));
-        let copies = scratch.keep(take_record_batch(&run.rows, &rows).map_err(Error::internal)?)?;
+        let all = run.rows.view(0..keys.len())?;
+        let copies = scratch.keep(take_record_batch(&all, &rows).map_err(Error::internal)?)?;
         Ok(Self { run: run.rows.clone(), homes, copies, margins })
     }
 }
@@ -63,7 +65,7 @@ pub struct Cut {
 pub struct Cuts {
     /// The recipes in order of cell. A segment's number is its place here.
     pub cuts: Vec<Cut>,
-    sources: Vec<RecordBatch>,
+    sources: Vec<ScratchRows>,
 }
 
 impl Cuts {
@@ -72,7 +74,7 @@ impl Cuts {
         let mut cells: BTreeMap<Cell, Vec<Cut>> = BTreeMap::new();
         let mut sources = Vec::new();
         for Sharing { run, homes, copies, margins } in sharings {
-            let row_bytes = batch_bytes(&run).div_ceil(run.num_rows().max(1)).max(1);
+            let row_bytes = run.bytes().div_ceil(run.num_rows().max(1)).max(1);
             for (source, shares, is_home) in [(run, homes, true), (copies, margins, false)] {
                 for (cell, mut rows) in shares {
                     let cuts = cells.entry(cell).or_default();
@@ -119,13 +121,16 @@ impl Cuts {
 
     /// The rows of the segment with this `number`, in order of key.
     pub fn segment(&self, number: usize) -> Result<RecordBatch> {
-        let slice = |(source, rows): &(u32, Range<u32>)| {
-            self.sources[*source as usize].slice(rows.start as usize, rows.len())
-        };
-        let pieces: Vec<_> = self.cuts[number].pieces.iter().map(slice).collect();
-        if let [only] = &pieces[..] {
-            return Ok(only.clone());
+        let pieces = self.cuts[number].pieces.iter().map(|(source, rows)| {
+            (&self.sources[*source as usize], rows.start as usize..rows.end as usize)
+        });
+        let pieces: Vec<_> = pieces.collect();
+        if let [(source, rows)] = &pieces[..] {
+            // A segment may be used long after the scratch space has been confirmed.
+            return source.detached(rows.clone());
         }
+        let pieces: Vec<_> =
+            pieces.into_iter().map(|(source, rows)| source.view(rows)).collect::<Result<_>>()?;
         // One column at a time is gathered and arranged, which keeps it in the processor's cache.
         let gather = |column: usize| {
             concat(&pieces.iter().map(|piece| piece.column(column).as_ref()).collect::<Vec<_>>())

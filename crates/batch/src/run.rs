@@ -1,27 +1,34 @@
 //! A run: one chunk of a batch, in order of key.
 
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::UInt64Type;
 use skyweave_error::Result;
 use skyweave_sky::{Cell, Key, rows_in};
-use skyweave_store::Scratch;
+use skyweave_store::{Scratch, ScratchRows};
 
 /// Checked rows with the columns of a segment, in order of key.
 #[derive(Clone)]
 pub struct Run {
-    pub(crate) rows: RecordBatch,
-    pub(crate) keys: ScalarBuffer<Key>,
+    pub(crate) rows: ScratchRows,
+    /// These may be a view of a file, and so are only good for counting rows.
+    keys: ScalarBuffer<Key>,
 }
 
 impl Run {
     pub(crate) fn new(rows: RecordBatch) -> Self {
-        Self { keys: keys_of(&rows).clone(), rows }
+        Self { keys: as_keys(rows.column(key_column(rows.num_columns()))), rows: rows.into() }
     }
 
     /// The same run, moved to disk if `scratch` has no room for it in memory.
     pub fn kept_in(self, scratch: &Scratch) -> Result<Self> {
-        scratch.keep(self.rows).map(Self::new)
+        let rows = scratch.keep(self.rows.load()?)?;
+        Ok(Self { keys: as_keys(&rows.view_column(key_column(rows.num_columns()))?), rows })
+    }
+
+    /// Its keys, which are sure to be in order whatever has happened to the disk.
+    pub(crate) fn checked_keys(&self) -> Result<ScalarBuffer<Key>> {
+        Ok(as_keys(&self.rows.load_column(key_column(self.rows.num_columns()))?))
     }
 
     /// How many of its rows are at home in `cell`.
@@ -31,6 +38,10 @@ impl Run {
 }
 
 /// A segment's last column but one.
-fn keys_of(rows: &RecordBatch) -> &ScalarBuffer<Key> {
-    rows.column(rows.num_columns() - 2).as_primitive::<UInt64Type>().values()
+fn key_column(columns: usize) -> usize {
+    columns - 2
+}
+
+fn as_keys(column: &ArrayRef) -> ScalarBuffer<Key> {
+    column.as_primitive::<UInt64Type>().values().clone()
 }

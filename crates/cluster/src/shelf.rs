@@ -1,23 +1,28 @@
 //! Reading a unit's segments from the disk, from its request, or from other nodes' replies.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use skyweave_error::{Error, Result};
 use skyweave_query::{Piece, Segments, Task, Unit};
-use skyweave_store::{Reading, Scratch, SegmentId, Store};
+use skyweave_store::{Reading, Scratch, ScratchRows, SegmentId, Store, array_bytes};
 use tokio_util::sync::CancellationToken;
 
 use crate::lane::Lane;
 
+/// Columns that are not plain numbers are copied out of their files. So much of them is kept for
+/// the next unit or slice that wants them, and beyond that they are read again.
+const MOST_COPIED_BYTES: usize = 128 << 20;
+
 /// Segments from other nodes, each with the numbers of the columns that were fetched, in order.
 pub(crate) type Fetched = HashMap<SegmentId, (Vec<usize>, Arc<Kept>)>;
 
-/// Rows in scratch space. Whatever is made of them is sound only if `scratch` then confirms them.
+/// Rows in scratch space. Whatever is made of a view of them is sound only if `scratch` then confirms them.
 pub(crate) struct Kept {
-    pub(crate) rows: RecordBatch,
+    pub(crate) rows: ScratchRows,
     pub(crate) scratch: Scratch,
 }
 
@@ -32,8 +37,9 @@ pub(crate) struct Shelf {
     store: Option<Arc<Store>>,
     carried: HashMap<SegmentId, RecordBatch>,
     fetched: Fetched,
-    /// The columns that have been read from the store so far.
+    /// The columns that have been read from the store, or from what was fetched.
     in_use: RefCell<HashMap<(SegmentId, usize), ArrayRef>>,
+    copied_bytes: Cell<usize>,
     readings: RefCell<Vec<Reading>>,
     abandoned: CancellationToken,
 }
@@ -44,8 +50,8 @@ impl Shelf {
         carried: HashMap<SegmentId, RecordBatch>,
         fetched: Fetched,
     ) -> Self {
-        let (in_use, readings, abandoned) = Default::default();
-        Self { store, carried, fetched, in_use, readings, abandoned }
+        let (in_use, copied_bytes, readings, abandoned) = Default::default();
+        Self { store, carried, fetched, in_use, copied_bytes, readings, abandoned }
     }
 
     /// The piece for `units`, made in a turn of `lane`. Dropping this stops it at its next slice.
@@ -61,26 +67,34 @@ impl Shelf {
 
     /// The piece for `units`, if all that it was made from is still sound when it is done.
     fn confirmed(self, task: &Task, units: &[Unit]) -> Result<Piece> {
-        let piece = task.answer(units, &self);
+        // Damaged numbers may cause a panic. The damage must then be noticed, and be the error.
+        let piece = catch_unwind(AssertUnwindSafe(|| task.answer(units, &self)));
         self.readings.take().iter().try_for_each(Reading::confirm)?;
         self.fetched.values().try_for_each(|(_, kept)| kept.scratch.confirm())?;
-        piece
+        piece.unwrap_or_else(|panic| resume_unwind(panic))
     }
 
-    fn stored(
+    /// The `columns` of a segment. Those that are not in use already come from `read`.
+    fn remembered(
         &self,
-        store: &Store,
         segment: SegmentId,
         columns: &[usize],
+        read: impl FnOnce(&[usize]) -> Result<Vec<ArrayRef>>,
     ) -> Result<Vec<ArrayRef>> {
+        let is_copy = |array: &ArrayRef| !array.data_type().is_primitive();
         let mut in_use = self.in_use.borrow_mut();
+        if self.copied_bytes.get() > MOST_COPIED_BYTES {
+            in_use.retain(|_, array| !is_copy(array));
+            self.copied_bytes.set(0);
+        }
         let mut unread = columns.to_vec();
         unread.retain(|&column| !in_use.contains_key(&(segment, column)));
         if !unread.is_empty() {
-            let reading = store.read(segment, &unread)?;
-            let names = unread.into_iter().map(|column| (segment, column));
-            in_use.extend(names.zip(reading.arrays.iter().cloned()));
-            self.readings.borrow_mut().push(reading);
+            let arrays = read(&unread)?;
+            let copies = arrays.iter().filter(|array| is_copy(array));
+            let copied_bytes: usize = copies.map(|array| array_bytes(array)).sum();
+            self.copied_bytes.set(self.copied_bytes.get() + copied_bytes);
+            in_use.extend(unread.into_iter().map(|column| (segment, column)).zip(arrays));
         }
         Ok(columns.iter().map(|&column| in_use[&(segment, column)].clone()).collect())
     }
@@ -88,18 +102,26 @@ impl Shelf {
 
 impl Segments for Shelf {
     fn read(&self, segment: SegmentId, columns: &[usize]) -> Result<Vec<ArrayRef>> {
-        let found = if let Some(rows) = self.carried.get(&segment) {
-            columns.iter().map(|&column| rows.columns().get(column).cloned()).collect()
-        } else if let Some((present, kept)) = self.fetched.get(&segment) {
-            let find =
-                |column| kept.rows.columns().get(present.binary_search(column).ok()?).cloned();
+        let lacking = || Error::internal(format!("segment {segment} came without a column"));
+        if let Some(rows) = self.carried.get(&segment) {
+            let find = |&column: &usize| rows.columns().get(column).cloned().ok_or_else(lacking);
             columns.iter().map(find).collect()
-        } else if let Some(store) = &self.store {
-            return self.stored(store, segment, columns);
+        } else if let Some((present, kept)) = self.fetched.get(&segment) {
+            let find = |column: &usize| {
+                let place = present.binary_search(column).ok();
+                let place = place.filter(|&place| place < kept.rows.num_columns());
+                kept.rows.view_column(place.ok_or_else(lacking)?)
+            };
+            self.remembered(segment, columns, |unread| unread.iter().map(find).collect())
         } else {
-            None
-        };
-        found.ok_or_else(|| Error::internal(format!("segment {segment} came without a column")))
+            let store = self.store.as_ref().ok_or_else(lacking)?;
+            self.remembered(segment, columns, |unread| {
+                let mut reading = store.read(segment, unread)?;
+                let arrays = std::mem::take(&mut reading.arrays);
+                self.readings.borrow_mut().push(reading);
+                Ok(arrays)
+            })
+        }
     }
 
     fn check_wanted(&self) -> Result<()> {

@@ -48,6 +48,14 @@ fn sent(batch: RecordBatch) -> Rows {
 
 /// A gateway and one node, whose one catalog is `stars`. Each piece is one reply.
 async fn site(stars: RecordBatch, least_request_cost: u64) -> (Arc<Gateway>, TempDir) {
+    site_with(stars, least_request_cost, Scratch::in_memory()).await
+}
+
+async fn site_with(
+    stars: RecordBatch,
+    least_request_cost: u64,
+    scratch: Scratch,
+) -> (Arc<Gateway>, TempDir) {
     let (folder, disk) = (TempDir::new().unwrap(), Memory::default());
     disk.state().total_bytes = 1 << 40;
     let (store, workers) = (Arc::new(Store::on(Arc::new(disk)).unwrap()), Workers::inline());
@@ -68,7 +76,7 @@ async fn site(stars: RecordBatch, least_request_cost: u64) -> (Arc<Gateway>, Tem
     };
     let ledger = Ledger::new(Arc::new(EmbeddedLog::open(&folder.path().join("ledger")).unwrap()));
     let connect: Connect = Arc::new(move |_| Ok(node.clone()));
-    let gateway = Gateway::new(ledger, connect, Scratch::in_memory(), workers, settings);
+    let gateway = Gateway::new(ledger, connect, scratch, workers, settings);
     let (matches, part, as_of, waited) = Default::default();
     let ingest =
         Ingest { catalog: "stars".into(), key: "all".into(), matches, part, as_of, waited };
@@ -141,6 +149,15 @@ async fn counts_stages_and_limits_take_in_every_turn_once() {
     ] {
         assert_eq!(first_column(&rows_of(&gateway, Statement::new(text)).await), expected);
     }
+}
+
+#[tokio::test]
+async fn a_batch_that_waited_on_disk_keeps_each_text_with_its_row() {
+    let (rows, folder) = (50_000, TempDir::new().unwrap());
+    let stars = noted(stars(rows), |id| id.to_string());
+    let (gateway, _folder) = site_with(stars, HUGE_COST, Scratch::new(folder.path(), 0)).await;
+    let text = "SELECT count(DISTINCT id) FROM stars WHERE note = CAST(id AS VARCHAR)";
+    assert_eq!(first_column(&rows_of(&gateway, Statement::new(text)).await), [rows]);
 }
 
 #[tokio::test]

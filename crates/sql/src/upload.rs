@@ -18,7 +18,7 @@ use futures::stream::{self, BoxStream, TryStreamExt};
 use skyweave_batch::{check_unpacked, convertible, stored_type, unpacked_bytes};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_query::carry;
-use skyweave_store::{Scratch, detach};
+use skyweave_store::{Scratch, ScratchRows, detach};
 
 /// DataFusion finds columns by name, which takes time in the square of their number.
 const MOST_COLUMNS: usize = 1000;
@@ -30,7 +30,8 @@ const BATCH_ROWS: usize = 8192;
 pub struct Upload {
     pub(crate) name: String,
     pub(crate) schema: SchemaRef,
-    kept: Vec<Arc<(RecordBatch, Scratch)>>,
+    /// Each batch, with the share of scratch space that it is charged to.
+    kept: Vec<Arc<(ScratchRows, Scratch)>>,
 }
 
 impl Upload {
@@ -140,10 +141,9 @@ impl PartitionStream for UploadTable {
     }
 
     fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
-        // Rows that waited on disk are copied first and confirmed after, so the copies are sound.
-        let read = |kept: Arc<(RecordBatch, Scratch)>| {
-            let copies: Vec<_> = copied_in_batches(kept.0.clone()).collect();
-            kept.1.confirm().map_or_else(|error| vec![Err(error)], |()| copies)
+        let read = |kept: Arc<(ScratchRows, Scratch)>| match kept.0.load() {
+            Ok(rows) => copied_in_batches(rows).collect(),
+            Err(error) => vec![Err(error)],
         };
         let batches = stream::iter(self.0.kept.clone().into_iter().flat_map(read));
         Box::pin(RecordBatchStreamAdapter::new(self.0.schema.clone(), batches.map_err(carry)))

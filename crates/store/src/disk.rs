@@ -4,8 +4,9 @@ use std::any::Any;
 use std::io;
 use std::path::Path;
 
-use arrow::buffer::Buffer;
 use uuid::Uuid;
+
+use crate::Mapping;
 
 /// A folder of files. One that is absent gives [`io::ErrorKind::NotFound`].
 pub trait Disk: Send + Sync {
@@ -60,8 +61,8 @@ pub trait DiskFile: Send {
         self.read_at(buffer, offset)
     }
 
-    /// The whole of a finished file, aligned for Arrow. Later damage may or may not show in it.
-    fn map(&self) -> io::Result<Buffer>;
+    /// The whole of a finished file, as memory.
+    fn map(&self) -> io::Result<Mapping>;
 
     /// Writes all of `bytes`, or fails after writing any part of them.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;

@@ -6,11 +6,10 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use arrow::buffer::Buffer;
 use skyweave_error::{Error, Result};
 use uuid::Uuid;
 
-use crate::{Disk, DiskFile, Space, Stamp, mapped};
+use crate::{Disk, DiskFile, Mapping, Space, Stamp};
 
 pub(crate) struct Folder {
     pub(crate) path: PathBuf,
@@ -137,8 +136,8 @@ impl DiskFile for File {
         }
     }
 
-    fn map(&self) -> io::Result<Buffer> {
-        mapped::map(self)
+    fn map(&self) -> io::Result<Mapping> {
+        Mapping::of(self)
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

@@ -3,11 +3,13 @@
 //! A store does not know which segments are visible, or what their columns mean. It keeps what it
 //! is given, and returns exactly that or an error.
 
+mod bus_error;
+mod column;
 mod disk;
 mod folder;
 mod id;
 mod label;
-mod mapped;
+mod mapping;
 pub mod memory;
 mod pack;
 mod packs;
@@ -16,15 +18,18 @@ mod reading;
 mod scratch;
 mod scrub;
 mod size;
+mod spill;
 mod store;
 mod sweep;
 
+pub use column::{detach, nameless};
 pub use disk::{Disk, DiskFile, Space, Stamp};
 pub use folder::create_folder;
 pub use id::{ClusterId, DiskId, Epoch, SegmentId, StagingId, draw_ids_from, fresh_id};
-pub use mapped::{detach, nameless};
+pub use mapping::Mapping;
 pub use reading::Reading;
 pub use scratch::{Charge, Quota, Scratch};
 pub use size::{array_bytes, batch_bytes};
+pub use spill::ScratchRows;
 pub use store::{Store, Usage};
 pub use sweep::Progress;

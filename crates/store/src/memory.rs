@@ -6,11 +6,10 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use arrow::buffer::Buffer;
 use parking_lot::{Mutex, MutexGuard};
 use uuid::Uuid;
 
-use crate::{Disk, DiskFile, Space, Stamp};
+use crate::{Disk, DiskFile, Mapping, Space, Stamp};
 
 /// A disk in memory. A clone is the same disk.
 #[derive(Clone, Default)]
@@ -181,8 +180,8 @@ impl DiskFile for File {
         })
     }
 
-    fn map(&self) -> io::Result<Buffer> {
-        self.0.run("map", |state| Ok(Buffer::from_slice_ref(&*state.files[self.1].bytes)))
+    fn map(&self) -> io::Result<Mapping> {
+        self.0.run("map", |state| Ok(Mapping::simulated(&state.files[self.1].bytes)))
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

@@ -11,15 +11,13 @@
 //! are to repeat their number in the last two of the checksum's eight bytes, which this one leaves 0.
 
 use std::io::{self, BufWriter, ErrorKind, Write};
-use std::ops::Range;
-use std::sync::OnceLock;
 
-use arrow::array::{ArrayRef, RecordBatch};
-use arrow::buffer::Buffer;
+use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 
+use crate::column::{Column, write_stream};
 use crate::reader::Reader;
-use crate::{DiskFile, Stamp, mapped};
+use crate::{DiskFile, Mapping, Stamp};
 
 const MAGIC: &[u8; 6] = b"SKYWPK";
 const FORMAT: u16 = 2;
@@ -43,14 +41,6 @@ pub(crate) struct Directory(pub(crate) Vec<Segment>);
 pub(crate) struct Segment {
     pub(crate) number: u32,
     pub(crate) columns: Vec<Column>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Column {
-    pub(crate) bytes: Range<u64>,
-    checksum: u32,
-    #[serde(skip)]
-    decoded: OnceLock<ArrayRef>,
 }
 
 impl Directory {
@@ -90,12 +80,6 @@ impl Segment {
     }
 }
 
-impl Column {
-    pub(crate) fn expect(&self, checksum: u32) -> io::Result<()> {
-        if checksum == self.checksum { Ok(()) } else { Err(damaged("a column fails its checksum")) }
-    }
-}
-
 /// Writes segments, in order of number, to a new file. The caller syncs it.
 pub(crate) struct Writer<'a> {
     out: BufWriter<Appender<'a>>,
@@ -127,12 +111,7 @@ impl<'a> Writer<'a> {
 
     pub(crate) fn encode(&mut self, number: u32, rows: &RecordBatch) -> io::Result<()> {
         self.add(number, 0..rows.num_columns(), |out, column| {
-            let mut checksum = crc32fast::Hasher::new();
-            for part in mapped::encode(&rows.project(&[column]).map_err(io::Error::other)?)? {
-                checksum.update(&part);
-                out.write_all(&part)?;
-            }
-            Ok(checksum.finalize())
+            write_stream(&rows.project(&[column]).map_err(io::Error::other)?, out)
         })
     }
 
@@ -153,7 +132,7 @@ impl<'a> Writer<'a> {
         let columns = columns.into_iter().map(|column| {
             let start = end(&self.out);
             let checksum = write(&mut self.out, column)?;
-            Ok(Column { bytes: start..end(&self.out), checksum, decoded: OnceLock::new() })
+            Ok(Column::written(start..end(&self.out), checksum))
         });
         self.directory.0.push(Segment { number, columns: columns.collect::<io::Result<_>>()? });
         Ok(())
@@ -174,35 +153,14 @@ impl<'a> Writer<'a> {
 pub(crate) struct Pack {
     pub(crate) stamp: Stamp,
     pub(crate) directory: Directory,
-    bytes: Buffer,
+    pub(crate) file: Mapping,
 }
 
 impl Pack {
     pub(crate) fn open(file: Box<dyn DiskFile>) -> io::Result<Self> {
         let mut reader = Reader::cached(file)?;
         let directory = Directory::read(&mut reader)?;
-        Ok(Self { stamp: reader.stamp, directory, bytes: reader.file.map()? })
-    }
-
-    /// Checks a column in the mapping, which is where its array points.
-    pub(crate) fn verify(&self, column: &Column) -> io::Result<()> {
-        let bytes = self.bytes.get(column.bytes.start as usize..column.bytes.end as usize);
-        column.expect(crc32fast::hash(bytes.ok_or_else(|| damaged("it is cut short"))?))
-    }
-
-    /// A column's values, which the caller must verify once it has finished with them.
-    pub(crate) fn array(&self, column: &Column) -> io::Result<ArrayRef> {
-        // Damaged numbers are only wrong. Damaged offsets, of text or lists, would lead anywhere.
-        if !column.decoded.get().is_some_and(|array| array.data_type().is_primitive()) {
-            self.verify(column)?;
-        }
-        if let Some(array) = column.decoded.get() {
-            return Ok(array.clone());
-        }
-        let Range { start, end } = column.bytes;
-        let stream = self.bytes.slice_with_length(start as usize, (end - start) as usize);
-        let rows = mapped::decode(stream)?;
-        Ok(column.decoded.get_or_init(|| rows.column(0).clone()).clone())
+        Ok(Self { stamp: reader.stamp, directory, file: reader.file.map()? })
     }
 }
 
@@ -211,7 +169,7 @@ mod tests {
     use std::io::{Read, Seek};
     use std::sync::Arc;
 
-    use arrow::array::{Int64Array, StringArray};
+    use arrow::array::{ArrayRef, Int64Array, StringArray};
 
     use super::*;
 
@@ -240,7 +198,7 @@ mod tests {
         let mut is_whole = true;
         for (number, rows) in segments() {
             for (index, column) in rows.columns().iter().enumerate() {
-                match pack.array(&pack.directory.segment(number).unwrap().columns[index]) {
+                match pack.directory.segment(number).unwrap().columns[index].view(&pack.file) {
                     Ok(found) => assert_eq!(&found, column),
                     Err(_) => is_whole = false,
                 }

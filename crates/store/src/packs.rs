@@ -215,7 +215,8 @@ impl Packs {
 
     pub(crate) fn map(&self, name: PackName) -> io::Result<Arc<Pack>> {
         let stamp = self.stamp(name)?;
-        if let Some(pack) = self.open.get(&name).filter(|pack| pack.stamp == stamp) {
+        let is_usable = |pack: &Arc<Pack>| pack.stamp == stamp && !pack.file.has_failed();
+        if let Some(pack) = self.open.get(&name).filter(is_usable) {
             return Ok(pack);
         }
         let pack = Pack::open(self.disk.open(&name.to_string())?);

@@ -1,10 +1,11 @@
-//! Ordinary reads of a pack, in bounded memory. A bad sector is an error here; in a mapping it
-//! would end the process.
+//! Ordinary reads of a pack, in bounded memory. A bad sector fails only the read that meets it,
+//! whereas in a mapping it would fail everybody who is using the pack.
 
 use std::io;
 use std::ops::Range;
 
-use crate::pack::{Column, damaged};
+use crate::column::Column;
+use crate::pack::damaged;
 use crate::{DiskFile, Stamp};
 
 const CHUNK_BYTES: u64 = 1 << 20;

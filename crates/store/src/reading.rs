@@ -7,17 +7,18 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use skyweave_error::{Error, Result};
 
-use crate::pack::{Column, Pack, damaged};
+use crate::column::Column;
+use crate::pack::{Pack, damaged};
 use crate::packs::{Contents, PackName, Packs};
 use crate::reader::Reader;
-use crate::{SegmentId, Store, Usage, detach};
+use crate::{Mapping, SegmentId, Store, Usage};
 
 /// One listing can miss both a pack that another process is rewriting and its successor.
 const LISTINGS_AT_A_MISS: usize = 2;
 
 /// Some columns of one copy of a segment.
 pub struct Reading {
-    /// Views of a file that may be damaged at any moment.
+    /// Plain numbers are views of a file that may be damaged at any moment. Other columns are copies.
     ///
     /// Whatever is made of them must be a copy, and is sound only if [`Reading::confirm`] then agrees.
     pub arrays: Vec<ArrayRef>,
@@ -38,7 +39,7 @@ impl Reading {
     /// another copy.
     pub fn confirm(&self) -> Result<()> {
         let Source { packs, name, number, .. } = &self.source;
-        let verified = packs.noting(*name, *number, self.source.verify());
+        let verified = packs.noting(*name, *number, self.source.confirm());
         verified.map_err(|cause| unreadable(packs, *name, &cause))
     }
 }
@@ -49,18 +50,19 @@ impl Source {
         segment.flat_map(|segment| self.columns.iter().map(|&column| &segment.columns[column]))
     }
 
-    fn arrays(&self) -> io::Result<Vec<ArrayRef>> {
-        self.columns().map(|column| self.pack.array(column)).collect()
+    fn each<T>(&self, read: impl Fn(&Column, &Mapping) -> io::Result<T>) -> io::Result<Vec<T>> {
+        self.columns().map(|column| read(column, &self.pack.file)).collect()
     }
 
-    fn verify(&self) -> io::Result<()> {
-        // Reading past the end of a mapped file is fatal. Reading one that has no name is not.
+    fn confirm(&self) -> io::Result<()> {
+        let confirmed = self.each(Column::confirm);
+        // A checksum cannot show that bytes were changed and then changed back, but the stamp can.
         match self.packs.stamp(self.name) {
             Ok(now) if now.inode == self.pack.stamp.inode && now != self.pack.stamp => {
-                Err(damaged("it is cut short"))
+                Err(damaged("it changed while it was being read"))
             }
             Err(cause) if cause.kind() != ErrorKind::NotFound => Err(cause),
-            _ => self.columns().try_for_each(|column| self.pack.verify(column)),
+            _ => confirmed.map(drop),
         }
     }
 }
@@ -68,20 +70,19 @@ impl Source {
 impl Store {
     /// The chosen columns of a segment, in place.
     pub fn read(&self, segment: SegmentId, columns: &[usize]) -> Result<Reading> {
-        self.find(segment, Some(columns), |source| Ok(Reading { arrays: source.arrays()?, source }))
+        self.find(segment, Some(columns), |source| {
+            Ok(Reading { arrays: source.each(Column::view)?, source })
+        })
     }
 
     /// Succeeds if the chosen columns of a segment, or all, are here and sound right now.
     pub fn check(&self, segment: SegmentId, columns: Option<&[usize]>) -> Result<()> {
-        self.find(segment, columns, |source| source.verify())
+        self.find(segment, columns, |source| source.each(Column::verify).map(drop))
     }
 
     /// The chosen columns of a segment, or all, checked and in memory of their own.
     pub fn copy(&self, segment: SegmentId, columns: Option<&[usize]>) -> Result<Vec<ArrayRef>> {
-        self.find(segment, columns, |source| {
-            let copies = source.arrays()?.iter().map(detach).collect();
-            source.verify().map(|()| copies)
-        })?
+        self.find(segment, columns, |source| source.each(Column::copy))
     }
 
     /// Those of `segments` that are absent, or known to be damaged in every copy, in order. Reads no column.

@@ -1,17 +1,17 @@
 //! Room for rows that are needed for a while: memory up to a budget, and then the disk.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::RecordBatch;
-use arrow::buffer::Buffer;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 
-use crate::{batch_bytes, mapped};
+use crate::spill::{Place, Spill};
+use crate::{ScratchRows, batch_bytes};
 
 /// Whatever holds some memory or disk in a caller's name, until it is dropped.
 pub type Charge = Box<dyn Send + Sync>;
@@ -30,8 +30,8 @@ pub struct Scratch {
     space: Arc<Space>,
     held_bytes: AtomicUsize,
     charges: Mutex<Vec<Charge>>,
-    /// Each file with its checksum. It outlives its rows, for what was made of them may too.
-    spilled: Mutex<Vec<(Buffer, u32)>>,
+    /// Each file outlives its rows, for what was made of them may too.
+    spilled: Mutex<Vec<Arc<Spill>>>,
 }
 
 struct Space {
@@ -71,9 +71,7 @@ impl Scratch {
     }
 
     /// The same rows, either where they were or in a file that has no name.
-    ///
-    /// Whatever is made of them is sound only if [`Scratch::confirm`] then agrees.
-    pub fn keep(&self, rows: RecordBatch) -> Result<RecordBatch> {
+    pub fn keep(&self, rows: RecordBatch) -> Result<ScratchRows> {
         let bytes = batch_bytes(&rows);
         if self
             .space
@@ -82,12 +80,12 @@ impl Scratch {
             .is_ok()
         {
             self.held_bytes.fetch_add(bytes, Relaxed);
-            return Ok(rows);
+            return Ok(rows.into());
         }
         if let Some(quota) = &self.space.quota {
             if let Some(charge) = quota.memory(bytes) {
                 self.charges.lock().push(charge);
-                return Ok(rows);
+                return Ok(rows.into());
             }
             self.charges.lock().push(quota.disk(bytes)?);
         }
@@ -101,27 +99,16 @@ impl Scratch {
         !self.spilled.lock().is_empty()
     }
 
-    /// Succeeds if every file that this share spilled still has the bytes that were written.
+    /// Succeeds if all the views of this share's files still show the bytes that were written.
     pub fn confirm(&self) -> Result<()> {
         let spilled = self.spilled.lock().clone();
-        if spilled.iter().all(|(bytes, checksum)| crc32fast::hash(bytes) == *checksum) {
-            return Ok(());
-        }
-        Err(Error::Unavailable(format!(
-            "a scratch file in {} fails its checksum; check the disk and try again",
-            self.space.folder.display()
-        )))
+        spilled.iter().try_for_each(|spill| spill.confirm())
     }
 
-    fn spill(&self, mut file: &File, rows: &RecordBatch) -> io::Result<RecordBatch> {
-        let mut checksum = crc32fast::Hasher::new();
-        for part in mapped::encode(rows)? {
-            checksum.update(&part);
-            file.write_all(&part)?;
-        }
-        let bytes = mapped::map(file)?;
-        self.spilled.lock().push((bytes.clone(), checksum.finalize()));
-        mapped::decode(bytes)
+    fn spill(&self, file: &File, rows: &RecordBatch) -> io::Result<ScratchRows> {
+        let spill = Arc::new(Spill::write(rows, file, &self.space.folder)?);
+        self.spilled.lock().push(spill.clone());
+        Ok(ScratchRows(Place::Disk(spill)))
     }
 }
 
@@ -135,17 +122,19 @@ impl Drop for Scratch {
 mod tests {
     use std::os::unix::fs::FileExt;
 
-    use arrow::array::{ArrayRef, Int64Array};
+    use arrow::array::{ArrayRef, Int64Array, ListArray, StringArray};
+    use arrow::datatypes::Int32Type;
 
     use super::*;
+    use crate::nameless;
 
     /// Keeps 800 bytes of rows, and says whether they were moved.
     fn spills(scratch: &Scratch) -> bool {
         let ids: ArrayRef = Arc::new(Int64Array::from_iter_values(0..200).slice(50, 100));
         let rows = RecordBatch::try_from_iter([("id", ids)]).unwrap();
         let kept = scratch.keep(rows.clone()).unwrap();
-        assert_eq!(kept, rows);
-        !Arc::ptr_eq(kept.column(0), rows.column(0))
+        assert_eq!(kept.load().unwrap(), rows);
+        kept.is_spilled()
     }
 
     #[test]
@@ -163,6 +152,56 @@ mod tests {
         file.write_all_at(&[0xff], 1000).unwrap();
         assert!(matches!(share.confirm(), Err(Error::Unavailable(_))));
         assert_eq!(scratch.confirm(), Ok(()));
+    }
+
+    /// Numbers with nulls, text and lists. The last two take several blocks.
+    fn varied_rows() -> RecordBatch {
+        let present = |row: i32| Some(row).filter(|row| row % 7 != 0);
+        let numbers: Int64Array = (0..9000).map(|row| present(row).map(i64::from)).collect();
+        let names: StringArray = (0..9000).map(|row| Some(format!("α{}", present(row)?))).collect();
+        let lists = (0..9000).map(|row| Some(vec![present(row); row as usize % 3]));
+        let lists = ListArray::from_iter_primitive::<Int32Type, _, _>(lists);
+        nameless(vec![Arc::new(numbers), Arc::new(names), Arc::new(lists)]).unwrap()
+    }
+
+    #[test]
+    fn any_range_of_a_spill_has_the_rows_that_were_kept() {
+        let folder = tempfile::tempdir().unwrap();
+        for rows in [varied_rows(), varied_rows().slice(3, 8000), varied_rows().slice(5, 0)] {
+            let kept = Scratch::new(folder.path(), 0).keep(rows.clone()).unwrap();
+            assert_eq!(kept.load().unwrap(), rows);
+            let edges = || (0..rows.num_rows()).step_by(500).chain([rows.num_rows()]);
+            for (start, end) in edges().flat_map(|end| edges().map(move |start| (start, end))) {
+                if start <= end {
+                    assert_eq!(kept.view(start..end).unwrap(), rows.slice(start, end - start));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_spill_that_is_cut_short_or_overwritten_while_in_use_is_an_error() {
+        let harms: [fn(&File); 2] = [
+            |file| file.set_len(0).unwrap(),
+            |file| {
+                let junk = vec![0x7f; file.metadata().unwrap().len() as usize];
+                file.write_all_at(&junk, 0).unwrap();
+            },
+        ];
+        for harm in harms {
+            let (scratch, file) = (Scratch::in_memory(), tempfile::tempfile().unwrap());
+            let rows = varied_rows();
+            let kept = scratch.spill(&file, &rows).unwrap();
+            let (view, detached) = (kept.view(0..9000).unwrap(), kept.detached(0..9000).unwrap());
+            harm(&file);
+            assert_ne!(view.column(0), rows.column(0));
+            assert_eq!(view.column(0).nulls(), rows.column(0).nulls());
+            assert_eq!(view.columns()[1..], rows.columns()[1..]);
+            assert_eq!(detached, rows);
+            for outcome in [scratch.confirm(), kept.load().map(drop), kept.view(0..1).map(drop)] {
+                assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+            }
+        }
     }
 
     #[test]

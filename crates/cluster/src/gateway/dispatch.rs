@@ -167,13 +167,11 @@ impl Gateway {
         let uploads: HashMap<_, _> = named
             .filter_map(|segment| Some((segment, job.uploads.get(&segment)?.clone())))
             .collect();
-        let room = window.room(uploads.values().map(|kept| batch_bytes(&kept.rows)).sum()).await;
-        let carried = uploads.iter().map(|(segment, kept)| (*segment, kept.rows.clone())).collect();
+        let room = window.room(uploads.values().map(|kept| kept.rows.bytes()).sum()).await;
+        let is_any_spilled = uploads.values().any(|kept| kept.rows.is_spilled());
+        let load = move || uploads.iter().map(|(id, kept)| Ok((*id, kept.rows.load()?))).collect();
+        let carried = if is_any_spilled { self.workers.blocking(load).await } else { load() }?;
         let mut piece = self.send(&job, units, assignment, carried).await?;
-        if uploads.values().any(|kept| kept.scratch.has_spilled()) {
-            let confirm = move || uploads.values().try_for_each(|kept| kept.scratch.confirm());
-            self.workers.blocking(confirm).await?;
-        }
         job.saving.iter().for_each(|saving| saving.accept(&mut piece));
         let room = window.fit(room, piece.batches.iter().map(batch_bytes).sum());
         if piece.rows == 0 && !piece.rest.is_empty() {

@@ -47,7 +47,7 @@ struct ByCost;
 impl Weighter<Columns, Arc<Kept>> for ByCost {
     /// Memory is dearer than disk, and even an empty segment takes some.
     fn weight(&self, _: &Columns, kept: &Arc<Kept>) -> u64 {
-        let bytes = batch_bytes(&kept.rows);
+        let bytes = kept.rows.bytes();
         (if bytes > SMALL_SEGMENT_BYTES { bytes } else { 8 * (bytes + 1024) }) as u64
     }
 }
@@ -170,7 +170,7 @@ impl Fetcher {
         metrics::counter!("skyweave_rows_fetched_total").increment(rows.num_rows() as u64);
         let scratch = self.spill.share();
         if batch_bytes(&rows) <= SMALL_SEGMENT_BYTES {
-            return Ok(Arc::new(Kept { rows, scratch }));
+            return Ok(Arc::new(Kept { rows: rows.into(), scratch }));
         }
         self.workers.blocking(move || Kept::new(rows, scratch)).await
     }

@@ -54,6 +54,46 @@ fn a_reading_of_a_pack_that_is_then_cut_short_fails() {
 }
 
 #[test]
+fn numbers_whose_pack_is_cut_short_can_still_be_read_and_are_then_lacking() {
+    let real = Real::new();
+    let pack = real.pack(1, 0..9);
+    let reading = real.store.read(id(8), &[0]).unwrap();
+    writable(&pack).set_len(10).unwrap();
+    assert_ne!(&reading.arrays[0], rows(8).column(0));
+    assert!(reading.confirm().is_err());
+    assert_eq!(real.store.lacks(&[id(8)]), [id(8)]);
+}
+
+/// The kernel treats a bad sector in a mapping just as it does the end of a file that has shrunk.
+#[test]
+fn a_read_error_that_passes_fails_its_reading_and_spares_the_next() {
+    let real = Real::new();
+    let pack = real.pack(1, 0..9);
+    let (bytes, written) = (fs::read(&pack).unwrap(), pack.metadata().unwrap().modified().unwrap());
+    let reading = real.store.read(id(8), &[0]).unwrap();
+    writable(&pack).set_len(0).unwrap();
+    assert_ne!(&reading.arrays[0], rows(8).column(0));
+    writable(&pack).write_all_at(&bytes, 0).unwrap();
+    writable(&pack).set_modified(written).unwrap();
+
+    assert!(reading.confirm().unwrap_err().to_string().contains("the disk could not read it"));
+    assert_eq!(real.store.lacks(&[id(7), id(8)]), [id(8)]);
+    assert_eq!(readable(&real.store, 0..9), Vec::from_iter(0..9));
+    scrub_all(&real.store);
+    assert_eq!(real.store.lacks(&[id(8)]), []);
+}
+
+#[test]
+fn text_that_has_been_read_is_not_touched_by_later_damage() {
+    let real = Real::new();
+    let pack = real.pack(1, [0]);
+    let reading = real.store.read(id(0), &[1]).unwrap();
+    writable(&pack).write_all_at(&vec![0x7f; pack.metadata().unwrap().len() as usize], 0).unwrap();
+    assert_eq!(&reading.arrays[0], rows(0).column(1));
+    assert!(real.store.read(id(0), &[1]).is_err());
+}
+
+#[test]
 fn a_damaged_segment_is_lacking_until_it_is_staged_again_and_spares_its_other_columns() {
     let real = Real::new();
     spoil(&real.pack(1, 0..2), 1);

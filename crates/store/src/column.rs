@@ -1,0 +1,149 @@
+//! A column in a file: an Arrow stream with a checksum, and how to read it while the file may change.
+//!
+//! Plain numbers are used in place. Damage can only make them wrong, and their checksum shows that
+//! afterwards. Arrow trusts everything else without looking again: the offsets of text and lists,
+//! that text is UTF-8, and how many values are null. Damage there could end the process, so those
+//! bytes are copied before they are used.
+
+use std::io::{self, ErrorKind, Write};
+use std::ops::Range;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use arrow::array::{ArrayRef, RecordBatch, make_array};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::compute::concat;
+use arrow::ipc::reader::StreamDecoder;
+use arrow::ipc::writer::StreamEncoder;
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result};
+
+use crate::Mapping;
+use crate::pack::damaged;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Column {
+    pub(crate) bytes: Range<u64>,
+    pub(crate) checksum: u32,
+    /// Once the column has been read: its values in the mapping, if they are plain numbers.
+    #[serde(skip)]
+    numbers: OnceLock<Option<ArrayRef>>,
+    /// Whether this process wrote it, or has already seen that it is valid Arrow.
+    #[serde(skip)]
+    is_valid: AtomicBool,
+}
+
+/// Writes `rows` as a self-describing stream, whose length is a multiple of 64. Returns its checksum.
+pub(crate) fn write_stream(rows: &RecordBatch, out: &mut dyn Write) -> io::Result<u32> {
+    let mut encoder = StreamEncoder::try_new(rows.schema_ref()).map_err(io::Error::other)?;
+    let mut checksum = crc32fast::Hasher::new();
+    for part in encoder.encode(rows).map_err(io::Error::other)? {
+        checksum.update(&part);
+        out.write_all(&part)?;
+    }
+    Ok(checksum.finalize())
+}
+
+impl Column {
+    /// A column that [`write_stream`] has just written.
+    pub(crate) fn written(bytes: Range<u64>, checksum: u32) -> Self {
+        Self { bytes, checksum, numbers: OnceLock::new(), is_valid: true.into() }
+    }
+
+    pub(crate) fn expect(&self, checksum: u32) -> io::Result<()> {
+        if checksum == self.checksum { Ok(()) } else { Err(damaged("a column fails its checksum")) }
+    }
+
+    /// Its values. Whatever is made of them is sound only if [`Column::confirm`] then agrees.
+    pub(crate) fn view(&self, file: &Mapping) -> io::Result<ArrayRef> {
+        self.numbers(file)?.map_or_else(|| self.copy(file), with_own_nulls)
+    }
+
+    /// Its values, checked and in memory of their own.
+    #[expect(unsafe_code, reason = "validating text at every read costs more than copying it")]
+    pub(crate) fn copy(&self, file: &Mapping) -> io::Result<ArrayRef> {
+        let stream = Buffer::from(file.part(&self.bytes)?.as_slice());
+        self.check(file, &[&stream])?;
+        // SAFETY: the checksum shows that this copy has the same bytes that are known to be valid.
+        let decoder =
+            unsafe { StreamDecoder::new().with_skip_validation(self.is_valid.load(Relaxed)) };
+        decode(decoder, stream).inspect(|_| self.is_valid.store(true, Relaxed))
+    }
+
+    /// Succeeds if the values that were used in place, if any, are sound right now.
+    pub(crate) fn confirm(&self, file: &Mapping) -> io::Result<()> {
+        if matches!(self.numbers.get(), Some(Some(_))) { self.verify(file) } else { Ok(()) }
+    }
+
+    /// Succeeds if the column is sound right now.
+    pub(crate) fn verify(&self, file: &Mapping) -> io::Result<()> {
+        self.check(file, &[&file.part(&self.bytes)?])
+    }
+
+    /// Its values in place, if they are plain numbers. Pass them through [`with_own_nulls`].
+    pub(crate) fn numbers(&self, file: &Mapping) -> io::Result<Option<&ArrayRef>> {
+        if let Some(known) = self.numbers.get() {
+            return Ok(known.as_ref());
+        }
+        let stream = file.part(&self.bytes)?;
+        let mut heading = Buffer::from_slice_ref(&stream[..heading_bytes(&stream)]);
+        let body = stream.slice(heading.len());
+        self.check(file, &[&heading, &body])?;
+        let mut decoder = StreamDecoder::new();
+        decoder.decode(&mut heading).map_err(io::Error::other)?;
+        let is_plain = decoder.schema().is_some_and(|it| it.field(0).data_type().is_primitive());
+        // If they cannot be decoded, the likely reason is that they have just been damaged.
+        let numbers = (is_plain.then(|| decode(decoder, body)).transpose())
+            .or_else(|cause| self.verify(file).and(Err(cause)))?;
+        Ok(self.numbers.get_or_init(|| numbers).as_ref())
+    }
+
+    /// Succeeds if `parts`, which came from `file`, together are what was written.
+    fn check(&self, file: &Mapping, parts: &[&[u8]]) -> io::Result<()> {
+        let mut checksum = crc32fast::Hasher::new();
+        parts.iter().for_each(|part| checksum.update(part));
+        if file.has_failed() {
+            return Err(damaged("it is cut short, or the disk could not read it"));
+        }
+        self.expect(checksum.finalize())
+    }
+}
+
+/// The size of a stream's first two messages, which describe the values that follow. Each message
+/// begins with four bytes of marker and four of length.
+fn heading_bytes(stream: &[u8]) -> usize {
+    let end_of_message = |start: usize| {
+        let length = u32::from_le_bytes(*stream.get(start + 4..)?.first_chunk()?);
+        Some(start + 8 + length as usize)
+    };
+    end_of_message(0).and_then(end_of_message).unwrap_or(0).min(stream.len())
+}
+
+/// The values in the `rest` of a stream, into which they point.
+fn decode(mut decoder: StreamDecoder, mut rest: Buffer) -> io::Result<ArrayRef> {
+    let rows = match decoder.decode(&mut rest) {
+        // Rows that take no bytes, such as a column of only nulls, wait for the stream's end mark.
+        Ok(None) => decoder.decode(&mut Buffer::from([0; 4])),
+        decoded => decoded,
+    };
+    Ok(rows.map_err(io::Error::other)?.ok_or(ErrorKind::UnexpectedEof)?.column(0).clone())
+}
+
+/// The same numbers, still in place, with a copy of the bits that say which of them are null.
+pub(crate) fn with_own_nulls(numbers: &ArrayRef) -> io::Result<ArrayRef> {
+    let Some(nulls) = numbers.nulls() else { return Ok(numbers.clone()) };
+    let bits = BooleanBuffer::new(Buffer::from(nulls.inner().sliced().as_slice()), 0, nulls.len());
+    let data = numbers.to_data().into_builder().nulls(Some(NullBuffer::new(bits))).build();
+    data.map(make_array).map_err(io::Error::other)
+}
+
+/// The same values in memory of their own, whatever happens to the file that they were in.
+pub fn detach(array: &ArrayRef) -> Result<ArrayRef> {
+    concat(&[array, &array.slice(0, 0)]).map_err(Error::internal)
+}
+
+/// Columns as a batch. A store keeps no names.
+pub fn nameless(arrays: Vec<ArrayRef>) -> Result<RecordBatch> {
+    RecordBatch::try_from_iter_with_nullable(arrays.into_iter().map(|array| ("", array, true)))
+        .map_err(Error::internal)
+}

@@ -1,0 +1,53 @@
+//! A file as memory, whose bytes may change or vanish at any moment.
+//!
+//! Mapped pages belong to the kernel's cache, which takes them back when memory is short. That is
+//! why no catalog has to fit in memory.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::ptr::NonNull;
+use std::sync::Arc;
+
+use arrow::buffer::Buffer;
+use memmap2::Mmap;
+
+use crate::bus_error::Guarded;
+use crate::pack::damaged;
+
+/// The whole of a finished file, aligned for Arrow. Later damage may or may not show in it.
+pub struct Mapping {
+    bytes: Buffer,
+    /// A simulated disk has no real file.
+    file: Option<Arc<Guarded>>,
+}
+
+impl Mapping {
+    #[expect(unsafe_code, reason = "there is no safe way to map a file")]
+    pub(crate) fn of(file: &File) -> io::Result<Self> {
+        // SAFETY: we never write to a file once it is mapped. If something else does, or the disk
+        // fails, the guard keeps the pages readable, and `column.rs` uses only plain numbers in place.
+        let file = Arc::new(Guarded::new(unsafe { Mmap::map(file) }?)?);
+        let (start, length) = (NonNull::from(&file.mapping[..]).cast(), file.mapping.len());
+        // SAFETY: the buffer shares the mapping, which stays at this address while it lives.
+        let bytes = unsafe { Buffer::from_custom_allocation(start, length, file.clone()) };
+        Ok(Self { bytes, file: Some(file) })
+    }
+
+    pub(crate) fn simulated(bytes: &[u8]) -> Self {
+        Self { bytes: Buffer::from_slice_ref(bytes), file: None }
+    }
+
+    /// Some of its bytes, in place.
+    pub(crate) fn part(&self, bytes: &Range<u64>) -> io::Result<Buffer> {
+        if bytes.end > self.bytes.len() as u64 {
+            return Err(damaged("it is cut short"));
+        }
+        Ok(self.bytes.slice_with_length(bytes.start as usize, (bytes.end - bytes.start) as usize))
+    }
+
+    /// Whether a read of it has failed, after which it shows nothing but zeros.
+    pub(crate) fn has_failed(&self) -> bool {
+        self.file.as_ref().is_some_and(|file| file.has_failed())
+    }
+}
