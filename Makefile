@@ -26,10 +26,11 @@ ifeq ($(MAKELEVEL),0)
 .NOTPARALLEL:
 endif
 
-build: tools .venv/installed .venv/bin/etcd
+build: tools .venv/installed
 	$(COMPILE)
 	install $(RELEASE)/lib_native.so python/skyweave/_native.abi3.so
 	install $(RELEASE)/skyweave .venv/bin/skyweave
+	@$(MAKE) --silent .venv/bin/etcd || echo "Skyweave is built. Everything but a cluster works without etcd."
 
 # Fault tests have time limits, so the machine must not be full by accident. Each worker has one
 # cluster at a time. The audit's nights come afterwards, and have the cores and the disk to themselves.

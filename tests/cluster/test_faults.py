@@ -3,12 +3,14 @@
 import signal
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
 import skyweave
 from tests import brute_force
 from tests.cluster.conftest import INFRARED, OPTICAL, racks
+from tests.local_cluster import eventually
 from tests.skies import crowds
 
 PAIRS = brute_force.match(OPTICAL, INFRARED, 3)
@@ -76,6 +78,14 @@ def test_the_ledger_is_whole_as_soon_as_all_its_members_have_been_started(cluste
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda member: cluster.command("start", member["name"]), members))
     assert cluster.status()["healthy"]
+
+
+def test_a_member_that_has_returned_deletes_its_old_data(cluster):
+    members = cluster.processes(role="ledger")[:1]
+    cluster.send(members)
+    cluster.start(members)
+    folder = Path(members[0]["dir"])
+    eventually(lambda: [path.name for path in folder.glob("etcd*")] == ["etcd"])
 
 
 def test_a_change_or_a_save_with_a_timeout_outlasts_a_long_fault(cluster, sky):

@@ -27,8 +27,6 @@ const BARRIER: &str = "skyweave-launcher/barrier";
 const PATIENCE: Duration = Duration::from_secs(1);
 /// For a request that has a member read or sync its whole database.
 const LONG_PATIENCE: Duration = Duration::from_secs(30);
-/// etcd ends the stream of its database with a SHA-256, which TLS makes needless.
-const TRAILER_BYTES: u64 = 32;
 
 /// A write that the others committed after this member had stopped.
 #[derive(Clone, Copy)]
@@ -93,12 +91,10 @@ impl Others {
         if ask(PATIENCE, source.status()).await?.raft_term() != barrier.term {
             return Err(Error::Unavailable("the leader has changed".into()));
         }
-        let (mut file, mut bytes) = (disk.receive().map_err(writing)?, 0);
+        let mut file = disk.receive().map_err(writing)?;
         while let Some(piece) = ask(3 * PATIENCE, stream.message()).await? {
             file.write_all(piece.blob()).map_err(writing)?;
-            bytes += piece.blob().len() as u64;
         }
-        file.set_len(bytes.saturating_sub(TRAILER_BYTES)).map_err(writing)?;
         let identity = Identity { member: me.id(), ledger };
         disk.complete(identity, list.members(), barrier.term).map_err(writing)
     }

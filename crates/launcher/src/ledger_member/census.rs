@@ -53,7 +53,7 @@ impl<'a> Census<'a> {
     ) -> Result<Self> {
         drop(listen(member.listen, member, me, credentials).await?);
         let listener = listen(member.peer_listen, member, me, credentials).await?;
-        let (ledger, contents) = disk.examine();
+        let (ledger, contents) = disk.examine()?;
         let seen = match contents {
             Contents::Nothing => Seen::Blank(Uuid::new_v4().to_string()),
             Contents::Intact(position, digests) => Seen::Waiting(position, digests),

@@ -1,13 +1,18 @@
 //! Finding etcd, and the arguments that it runs with.
 
 use std::env;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 
-use skyweave_error::{Result, invalid};
+use skyweave_error::{Error, Result, invalid};
 
 use super::disk::Disk;
 use super::{LedgerMember, Member, url};
+
+/// We read and write etcd's own files, whose formats it does not promise to keep. Before changing
+/// this, run the members' tests and the audit on the new version. `scripts/install-etcd.sh` reads it.
+const TESTED_VERSION: &str = "3.4.23";
 
 const SETTINGS: &[&str] = &[
     // A lost leader costs 400 to 800 ms. Pre-vote keeps a starved follower from unseating a good one.
@@ -36,8 +41,37 @@ const SETTINGS: &[&str] = &[
 ];
 
 /// The etcd `given`, else the one in `SKYWEAVE_ETCD`, else beside this program, else on `PATH`.
+///
+/// It is refused unless it is the version that Skyweave has been tested with.
 pub fn find_etcd(given: Option<&Path>) -> Result<PathBuf> {
-    let remedy = "run scripts/install-etcd.sh, and set SKYWEAVE_ETCD to what it installs";
+    let remedy = format!(
+        "install etcd {TESTED_VERSION}, with scripts/install-etcd.sh or from etcd's own releases, \
+         and set SKYWEAVE_ETCD to its path"
+    );
+    let path = locate(given, &remedy)?;
+    let output = plain_command(&path).arg("--version").stdin(Stdio::null()).output();
+    let output = output.map_err(|cause| {
+        let problem = format!("cannot run {} ({cause})", path.display());
+        match cause.kind() {
+            ErrorKind::NotFound | ErrorKind::PermissionDenied => invalid!("{problem}; {remedy}"),
+            _ => Error::Unavailable(format!("{problem}; try again, or else {remedy}")),
+        }
+    })?;
+    let said = String::from_utf8_lossy(&output.stdout);
+    match said.lines().find_map(|line| line.strip_prefix("etcd Version: ")) {
+        Some(TESTED_VERSION) => Ok(path),
+        Some(version) => Err(invalid!(
+            "{} is etcd {version}, but Skyweave writes etcd's own files and has been tested only \
+             with {TESTED_VERSION}; {remedy}",
+            path.display()
+        )),
+        None => {
+            Err(invalid!("{} does not say which version of etcd it is; {remedy}", path.display()))
+        }
+    }
+}
+
+fn locate(given: Option<&Path>, remedy: &str) -> Result<PathBuf> {
     if let Some(path) = given.map(PathBuf::from).or(env::var_os("SKYWEAVE_ETCD").map(PathBuf::from))
     {
         return path
@@ -51,9 +85,9 @@ pub fn find_etcd(given: Option<&Path>) -> Result<PathBuf> {
     found.ok_or_else(|| invalid!("cannot find etcd; {remedy}"))
 }
 
-/// The command for this member. Unless it is to [`found`] a ledger, its disk must hold one.
-pub(super) fn command(member: &LedgerMember, me: &Member, disk: &Disk) -> Result<Command> {
-    let mut etcd = Command::new(find_etcd(member.etcd.as_deref())?);
+/// A command that runs `program` in the environment that etcd needs.
+fn plain_command(program: &Path) -> Command {
+    let mut etcd = Command::new(program);
     // etcd takes settings from these, and one of them opens a port to everybody.
     for (name, _) in
         env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"ETCD_"))
@@ -65,6 +99,12 @@ pub(super) fn command(member: &LedgerMember, me: &Member, disk: &Disk) -> Result
     if cfg!(target_arch = "aarch64") {
         etcd.env("ETCD_UNSUPPORTED_ARCH", "arm64");
     }
+    etcd
+}
+
+/// The command for this member. Unless it is to [`found`] a ledger, its disk must hold one.
+pub(super) fn command(member: &LedgerMember, me: &Member, disk: &Disk) -> Result<Command> {
+    let mut etcd = plain_command(&find_etcd(member.etcd.as_deref())?);
     etcd.args(SETTINGS).args(["--name", &me.name]).arg("--data-dir").arg(disk.data());
     etcd.args(["--listen-client-urls", &url(member.listen)]);
     etcd.args(["--advertise-client-urls", &url(&me.client_address)]);

@@ -2,6 +2,7 @@
 //!
 //! To the others a paused member is only a silent one, and it goes on by itself when there is room
 //! again. The guard is the member's child, so that the member's own process can be etcd itself.
+//! For the same reason it is the guard that deletes the member's old data once the new has served.
 
 use std::path::Path;
 use std::thread;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use rustix::fs::statvfs;
 use rustix::process::{Pid, Signal, getppid, kill_process};
 
+use super::disk::Disk;
 use super::hang_up;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -22,6 +24,9 @@ const RESUME_ABOVE_BYTES: u64 = 80 << 20;
 pub fn guard(dir: &Path, parent: u32) {
     hang_up::ignore();
     let Some(member) = i32::try_from(parent).ok().and_then(Pid::from_raw) else { return };
+    // Deleting can be slow, and must not delay a pause. This thread ends with the process.
+    let folder = dir.to_owned();
+    thread::spawn(move || release_old_data(&folder));
     let mut is_paused = false;
     while getppid() == Some(member) {
         let free_bytes = statvfs(dir).ok().filter(|disk| disk.f_blocks > 0);
@@ -36,6 +41,15 @@ pub fn guard(dir: &Path, parent: u32) {
             tracing::info!(free_bytes, "there is room on the disk again");
         }
         set_aside(&dir.join("etcd/member/snap/db"));
+        thread::sleep(LOOK_EVERY);
+    }
+}
+
+fn release_old_data(dir: &Path) {
+    let disk = Disk::existing(dir);
+    loop {
+        // Whatever fails now is tried again, and reported by the member's next start if it lasts.
+        let _ = disk.release_previous();
         thread::sleep(LOOK_EVERY);
     }
 }

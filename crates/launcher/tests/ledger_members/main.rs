@@ -5,6 +5,7 @@
 mod damage;
 mod growth;
 mod members;
+mod replacing;
 mod soak;
 mod writers;
 
@@ -24,7 +25,7 @@ use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
-use crate::members::{ALL, Members, until};
+use crate::members::{ALL, Members, TESTED_VERSION, until};
 
 /// Longer than anyone would think of waiting for an absent member.
 const LONG_ABSENCE: Duration = Duration::from_secs(14);
@@ -70,14 +71,11 @@ async fn a_member_does_not_vote_on_its_own_old_disk() {
 
 async fn catches_up_before_it_votes(mut members: Members) {
     // In etcd's place, a script that holds the member back until it is let go.
-    let (gate, etcd) =
-        (members.settings[0].dir.with_extension("sh"), &mut members.settings[0].etcd);
     let script = format!(
-        "#!/bin/sh\necho held back >&2\nwhile [ -e $0 ]; do sleep 0.05; done\nexec {} \"$@\"\n",
-        etcd.replace(gate.clone()).unwrap().display()
+        "echo held back >&2\nwhile [ -e $0 ]; do sleep 0.05; done\nexec {} \"$@\"",
+        members.settings[0].etcd.as_ref().unwrap().display()
     );
-    fs::write(&gate, script).unwrap();
-    fs::set_permissions(&gate, fs::Permissions::from_mode(0o755)).unwrap();
+    let gate = members.replace_etcd(0, TESTED_VERSION, &script);
     members.start(&[0], false);
     members.until_said(0, "held back").await;
     let database = fs::read(members.file(0, "db").unwrap()).unwrap();
@@ -119,7 +117,7 @@ async fn two_wiped_members_return_at_once_even_if_told_to_found() {
 async fn a_member_that_dies_while_returning_does_not_block_the_next() {
     let mut members = Members::founded().await;
     members.kill(&[0, 1]);
-    members.settings[0].etcd = Some("/bin/false".into());
+    members.replace_etcd(0, TESTED_VERSION, "exit 1");
     members.command(0, false).output().unwrap();
     members.start(&[1], false);
     members.until_voting(&[1]).await;

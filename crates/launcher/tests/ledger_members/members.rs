@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -16,6 +17,7 @@ use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
 pub(crate) const ALL: [usize; 5] = [0, 1, 2, 3, 4];
+pub(crate) const TESTED_VERSION: &str = "3.4.23";
 
 pub(crate) struct Members {
     pub(crate) settings: Vec<LedgerMember>,
@@ -89,6 +91,16 @@ impl Members {
         let mut command = Command::new(env!("CARGO_BIN_EXE_ledger-member"));
         command.arg(serde_json::to_string(&settings).unwrap());
         command
+    }
+
+    /// Gives the member a shell `script` in etcd's place, which claims to be of this `version`.
+    pub(crate) fn replace_etcd(&mut self, member: usize, version: &str, script: &str) -> PathBuf {
+        let path = self.settings[member].dir.with_extension("sh");
+        let claim = format!("[ \"$1\" = --version ] && echo 'etcd Version: {version}' && exit");
+        fs::write(&path, format!("#!/bin/sh\n{claim}\n{script}\n")).unwrap();
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o755)).unwrap();
+        self.settings[member].etcd = Some(path.clone());
+        path
     }
 
     pub(crate) fn start(&mut self, members: &[usize], found: bool) {

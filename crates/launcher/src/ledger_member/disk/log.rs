@@ -62,6 +62,11 @@ impl Summary {
         self.last_entry.max(self.base())
     }
 
+    /// A copy of another member's database starts with no entries, and gets them only from a leader.
+    pub(super) fn has_entries(&self) -> bool {
+        self.last_entry.index > 0
+    }
+
     pub(super) fn read(&mut self, folder: &Path) -> io::Result<()> {
         let mut files =
             fs::read_dir(folder)?.map(|file| Ok(file?.path())).collect::<io::Result<Vec<_>>>()?;

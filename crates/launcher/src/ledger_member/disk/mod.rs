@@ -5,13 +5,15 @@
 mod bolt;
 mod database;
 mod log;
+mod replacing;
 mod snapshot;
 
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
+use ring::digest;
 use skyweave_error::{Error, Result};
 
 use self::database::Database;
@@ -35,7 +37,11 @@ pub(super) struct Disk {
 impl Disk {
     pub(super) fn at(folder: &Path) -> Result<Self> {
         fs::create_dir_all(folder).map_err(|cause| Error::writing(folder, &cause))?;
-        Ok(Self { folder: folder.to_owned() })
+        Ok(Self::existing(folder))
+    }
+
+    pub(super) fn existing(folder: &Path) -> Self {
+        Self { folder: folder.to_owned() }
     }
 
     pub(super) fn data(&self) -> PathBuf {
@@ -47,12 +53,30 @@ impl Disk {
         self.folder.join("etcd.incoming")
     }
 
-    /// Which ledger the disk belongs to, if that can be told, and what it holds.
-    pub(super) fn examine(&self) -> (Option<u64>, Contents) {
+    /// Which ledger the disk belongs to, if that can be told, and what it holds. First this finishes
+    /// or undoes a replacement that was interrupted, so the member must not be running.
+    ///
+    /// A file that cannot be read says nothing about what is in it, so that is an error.
+    pub(super) fn examine(&self) -> Result<(Option<u64>, Contents)> {
+        self.recover().and_then(|()| self.contents()).map(|(log, contents)| {
+            let ledger = log.identity.map(|identity| identity.ledger);
+            (ledger.filter(|_| !matches!(contents, Contents::Nothing)), contents)
+        }).map_err(|cause| {
+            Error::Unavailable(format!(
+                "cannot read the ledger in {} ({cause}), so it was left as it is; check the disk \
+                 and the folder's permissions, and start the member again. If the disk has failed \
+                 for good, give the member an empty folder",
+                self.folder.display()
+            ))
+        })
+    }
+
+    fn contents(&self) -> io::Result<(log::Summary, Contents)> {
         let mut log = log::Summary::default();
-        let contents = self.read(&mut log).unwrap_or_else(Contents::Damaged);
-        let ledger = log.identity.map(|identity| identity.ledger);
-        (ledger.filter(|_| !matches!(contents, Contents::Nothing)), contents)
+        match self.read(&mut log) {
+            Err(cause) if is_damage(&cause) => Ok((log, Contents::Damaged(cause))),
+            contents => Ok((log, contents?)),
+        }
     }
 
     fn read(&self, log: &mut log::Summary) -> io::Result<Contents> {
@@ -70,24 +94,12 @@ impl Disk {
         // etcd may have stopped between receiving a leader's database and moving it into place.
         let received = snapshots.join(format!("{:016x}.snap.db", base.index));
         let mut database = Database::read(&snapshots.join("db"))?;
-        if database.applied_index < base.index && received.exists() {
+        if database.applied_index < base.index && received.try_exists()? {
             database = Database::read(&received)?;
         }
         let agree = (base.index..=log.end().index).contains(&database.applied_index);
         require(agree, "the database and the log do not meet")?;
         Ok(Contents::Intact(log.end(), database.digests))
-    }
-
-    pub(super) fn wipe(&self) -> Result<()> {
-        self.discard().map_err(|cause| Error::writing(&self.folder, &cause))
-    }
-
-    /// The rename keeps a crash from leaving half of the files.
-    fn discard(&self) -> io::Result<()> {
-        let outgoing = self.folder.join("etcd.outgoing");
-        unless_absent(fs::remove_dir_all(&outgoing))?;
-        unless_absent(fs::rename(self.data(), &outgoing))?;
-        unless_absent(fs::remove_dir_all(&outgoing))
     }
 
     /// An empty file for another member's database. The disk is as it was until [`Self::adopt`].
@@ -109,7 +121,9 @@ impl Disk {
         term: u64,
     ) -> io::Result<()> {
         let incoming = self.incoming();
-        let database = Database::read(&incoming.join(SNAPSHOTS).join("db"))?;
+        let received = incoming.join(SNAPSHOTS).join("db");
+        check_and_remove_digest(&received)?;
+        let database = Database::read(&received)?;
         let position = Position { term, index: database.applied_index };
         snapshot::create(&incoming.join(SNAPSHOTS), position, members, &database.etcd_version)?;
         log::create(&incoming.join(LOG), identity, position)?;
@@ -118,16 +132,27 @@ impl Disk {
         }
         Ok(())
     }
+}
 
-    /// Puts the completed copy in place of what the disk held.
-    pub(super) fn adopt(&self) -> Result<()> {
-        let adopt = || {
-            self.discard()?;
-            fs::rename(self.incoming(), self.data())?;
-            File::open(&self.folder)?.sync_all()
-        };
-        adopt().map_err(|cause| Error::writing(&self.folder, &cause))
+/// etcd ends the stream of its database with a SHA-256 of it, which is not part of the database.
+fn check_and_remove_digest(path: &Path) -> io::Result<()> {
+    let mut file = File::options().read(true).write(true).open(path)?;
+    let bytes = file.metadata()?.len().saturating_sub(digest::SHA256_OUTPUT_LEN as u64);
+    let (mut found, mut part) = (digest::Context::new(&digest::SHA256), Vec::new());
+    let mut database = (&file).take(bytes);
+    while database.by_ref().take(1 << 20).read_to_end(&mut part)? > 0 {
+        found.update(&part);
+        part.clear();
     }
+    let mut sent = Vec::new();
+    file.read_to_end(&mut sent)?;
+    require(sent == found.finish().as_ref(), "the copy of the database fails its SHA-256")?;
+    file.set_len(bytes)
+}
+
+/// Whether an error shows that a file is missing, too short, or not what etcd wrote. Any other may pass.
+fn is_damage(cause: &io::Error) -> bool {
+    matches!(cause.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound)
 }
 
 fn require(holds: bool, otherwise: &str) -> io::Result<()> {
@@ -146,4 +171,26 @@ fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
 
 fn unless_absent(outcome: io::Result<()>) -> io::Result<()> {
     outcome.or_else(|cause| if cause.kind() == ErrorKind::NotFound { Ok(()) } else { Err(cause) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_is_refused_unless_it_ends_with_its_own_digest() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, database) = (Disk::at(folder.path()).unwrap(), vec![7; 3 << 19]);
+        let sent = [&database, digest::digest(&digest::SHA256, &database).as_ref()].concat();
+        let flipped = [&[6], &sent[1..]].concat();
+        for wrong in [&flipped, &sent[..sent.len() - 1], &sent[..5]] {
+            disk.receive().unwrap().write_all(wrong).unwrap();
+            let refusal = disk.complete(Identity { member: 1, ledger: 1 }, &[], 2).unwrap_err();
+            assert!(refusal.to_string().contains("SHA-256"), "{refusal}");
+        }
+        disk.receive().unwrap().write_all(&sent).unwrap();
+        let received = disk.incoming().join(SNAPSHOTS).join("db");
+        check_and_remove_digest(&received).unwrap();
+        assert!(fs::read(received).unwrap() == database);
+    }
 }
