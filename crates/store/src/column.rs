@@ -8,18 +8,22 @@
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::{ArrayRef, RecordBatch, make_array};
-use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::buffer::{BooleanBuffer, Buffer, MutableBuffer, NullBuffer};
 use arrow::compute::concat;
-use arrow::ipc::reader::StreamDecoder;
+use arrow::datatypes::{DataType, SchemaRef};
+use arrow::ipc::reader::{FileDecoder, StreamDecoder};
 use arrow::ipc::writer::StreamEncoder;
+use arrow::ipc::{Block, MetadataVersion};
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 
 use crate::Mapping;
 use crate::pack::damaged;
+
+/// A copy is hashed in steps of this size, each while it is still in the processor's cache.
+const COPY_STEP_BYTES: usize = 16 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Column {
@@ -28,9 +32,9 @@ pub(crate) struct Column {
     /// Once the column has been read: its values in the mapping, if they are plain numbers.
     #[serde(skip)]
     numbers: OnceLock<Option<ArrayRef>>,
-    /// Whether this process wrote it, or has already seen that it is valid Arrow.
+    /// Its schema, once it has been seen to hold valid text.
     #[serde(skip)]
-    is_valid: AtomicBool,
+    valid_text: OnceLock<SchemaRef>,
 }
 
 /// Writes `rows` as a self-describing stream, whose length is a multiple of 64. Returns its checksum.
@@ -45,9 +49,8 @@ pub(crate) fn write_stream(rows: &RecordBatch, out: &mut dyn Write) -> io::Resul
 }
 
 impl Column {
-    /// A column that [`write_stream`] has just written.
-    pub(crate) fn written(bytes: Range<u64>, checksum: u32) -> Self {
-        Self { bytes, checksum, numbers: OnceLock::new(), is_valid: true.into() }
+    pub(crate) fn new(bytes: Range<u64>, checksum: u32) -> Self {
+        Self { bytes, checksum, numbers: OnceLock::new(), valid_text: OnceLock::new() }
     }
 
     pub(crate) fn expect(&self, checksum: u32) -> io::Result<()> {
@@ -60,14 +63,23 @@ impl Column {
     }
 
     /// Its values, checked and in memory of their own.
-    #[expect(unsafe_code, reason = "validating text at every read costs more than copying it")]
     pub(crate) fn copy(&self, file: &Mapping) -> io::Result<ArrayRef> {
-        let stream = Buffer::from(file.part(&self.bytes)?.as_slice());
-        self.check(file, &[&stream])?;
-        // SAFETY: the checksum shows that this copy has the same bytes that are known to be valid.
-        let decoder =
-            unsafe { StreamDecoder::new().with_skip_validation(self.is_valid.load(Relaxed)) };
-        decode(decoder, stream).inspect(|_| self.is_valid.store(true, Relaxed))
+        let source = file.part(&self.bytes)?;
+        let mut stream = MutableBuffer::with_capacity(source.len());
+        let mut checksum = crc32fast::Hasher::new();
+        for part in source.chunks(COPY_STEP_BYTES) {
+            stream.extend_from_slice(part);
+            checksum.update(&stream[stream.len() - part.len()..]);
+        }
+        self.judge(file, checksum)?;
+        let rows = match self.valid_text.get() {
+            Some(schema) => decode_valid_text(schema.clone(), &stream.into())?,
+            None => decode(StreamDecoder::new(), stream.into())?,
+        };
+        if *rows.column(0).data_type() == DataType::Utf8 {
+            self.valid_text.get_or_init(|| rows.schema());
+        }
+        Ok(rows.column(0).clone())
     }
 
     /// Succeeds if the values that were used in place, if any, are sound right now.
@@ -86,7 +98,7 @@ impl Column {
             return Ok(known.as_ref());
         }
         let stream = file.part(&self.bytes)?;
-        let mut heading = Buffer::from_slice_ref(&stream[..heading_bytes(&stream)]);
+        let mut heading = Buffer::from_slice_ref(&stream[..messages_bytes(&stream, 2)]);
         let body = stream.slice(heading.len());
         self.check(file, &[&heading, &body])?;
         let mut decoder = StreamDecoder::new();
@@ -95,13 +107,17 @@ impl Column {
         // If they cannot be decoded, the likely reason is that they have just been damaged.
         let numbers = (is_plain.then(|| decode(decoder, body)).transpose())
             .or_else(|cause| self.verify(file).and(Err(cause)))?;
-        Ok(self.numbers.get_or_init(|| numbers).as_ref())
+        Ok(self.numbers.get_or_init(|| numbers.map(|rows| rows.column(0).clone())).as_ref())
     }
 
     /// Succeeds if `parts`, which came from `file`, together are what was written.
     fn check(&self, file: &Mapping, parts: &[&[u8]]) -> io::Result<()> {
         let mut checksum = crc32fast::Hasher::new();
         parts.iter().for_each(|part| checksum.update(part));
+        self.judge(file, checksum)
+    }
+
+    fn judge(&self, file: &Mapping, checksum: crc32fast::Hasher) -> io::Result<()> {
         if file.has_failed() {
             return Err(damaged("it is cut short, or the disk could not read it"));
         }
@@ -109,24 +125,37 @@ impl Column {
     }
 }
 
-/// The size of a stream's first two messages, which describe the values that follow. Each message
-/// begins with four bytes of marker and four of length.
-fn heading_bytes(stream: &[u8]) -> usize {
-    let end_of_message = |start: usize| {
+/// The size of a stream's first `count` messages, each of which begins with four bytes of marker and
+/// four of length. The first gives the schema, and the second describes the values that follow it.
+fn messages_bytes(stream: &[u8], count: usize) -> usize {
+    let end_of_message = |start: usize, _| {
         let length = u32::from_le_bytes(*stream.get(start + 4..)?.first_chunk()?);
         Some(start + 8 + length as usize)
     };
-    end_of_message(0).and_then(end_of_message).unwrap_or(0).min(stream.len())
+    (0..count).try_fold(0, end_of_message).unwrap_or(0).min(stream.len())
 }
 
-/// The values in the `rest` of a stream, into which they point.
-fn decode(mut decoder: StreamDecoder, mut rest: Buffer) -> io::Result<ArrayRef> {
+/// The rows of a stream whose checksum shows that it has been decoded and validated before.
+#[expect(unsafe_code, reason = "validating text at every read would cost more than copying it")]
+fn decode_valid_text(schema: SchemaRef, stream: &Buffer) -> io::Result<RecordBatch> {
+    let (start, values) = (messages_bytes(stream, 1), messages_bytes(stream, 2));
+    let block = Block::new(0, (values - start) as i32, (stream.len() - values) as i64);
+    // `StreamDecoder` has this setting too, but does not apply it to rows.
+    // SAFETY: the very same bytes have passed Arrow's validation.
+    let decoder =
+        unsafe { FileDecoder::new(schema, MetadataVersion::V5).with_skip_validation(true) };
+    let rows = decoder.read_record_batch(&block, &stream.slice(start));
+    Ok(rows.map_err(io::Error::other)?.ok_or(ErrorKind::UnexpectedEof)?)
+}
+
+/// The rows in the `rest` of a stream, into which they point.
+fn decode(mut decoder: StreamDecoder, mut rest: Buffer) -> io::Result<RecordBatch> {
     let rows = match decoder.decode(&mut rest) {
         // Rows that take no bytes, such as a column of only nulls, wait for the stream's end mark.
         Ok(None) => decoder.decode(&mut Buffer::from([0; 4])),
         decoded => decoded,
     };
-    Ok(rows.map_err(io::Error::other)?.ok_or(ErrorKind::UnexpectedEof)?.column(0).clone())
+    Ok(rows.map_err(io::Error::other)?.ok_or(ErrorKind::UnexpectedEof)?)
 }
 
 /// The same numbers, still in place, with a copy of the bits that say which of them are null.

@@ -132,7 +132,7 @@ impl<'a> Writer<'a> {
         let columns = columns.into_iter().map(|column| {
             let start = end(&self.out);
             let checksum = write(&mut self.out, column)?;
-            Ok(Column::written(start..end(&self.out), checksum))
+            Ok(Column::new(start..end(&self.out), checksum))
         });
         self.directory.0.push(Segment { number, columns: columns.collect::<io::Result<_>>()? });
         Ok(())

@@ -156,7 +156,7 @@ impl Spill {
                 let (block, start) =
                     (column.slice(first, rows_per_block.min(count - first)), out.1);
                 let checksum = write_stream(&block, &mut out)?;
-                blocks.push(Column::written(start..out.1, checksum));
+                blocks.push(Column::new(start..out.1, checksum));
             }
             columns.push(Blocks { rows_per_block, blocks, numbers: None });
         }
