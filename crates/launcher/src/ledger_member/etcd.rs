@@ -60,6 +60,12 @@ pub fn find_etcd(given: Option<&Path>) -> Result<PathBuf> {
     let said = String::from_utf8_lossy(&output.stdout);
     match said.lines().find_map(|line| line.strip_prefix("etcd Version: ")) {
         Some(TESTED_VERSION) => Ok(path),
+        // It may have been short of memory, and a mistake in the options would not be retried.
+        None if !output.status.success() => Err(Error::Unavailable(format!(
+            "{} --version failed ({}); try again, or else {remedy}",
+            path.display(),
+            output.status
+        ))),
         Some(version) => Err(invalid!(
             "{} is etcd {version}, but Skyweave writes etcd's own files and has been tested only \
              with {TESTED_VERSION}; {remedy}",
