@@ -2,8 +2,8 @@
 
 ## A pack that is damaged while it is being read
 
-[0006](0006-segments-and-the-embedded-store.md) maps packs and checks each column after it has been used. That keeps wrong
-answers in, but only if the process lives to do the check. A new test harmed the packs of two nodes during a match, and nodes died
+[0006](0006-segments-and-the-embedded-store.md) maps packs and checks each column after it has been used. That prevents wrong
+answers, but only if the process lives to do the check. A new test harmed the packs of two nodes during a match, and nodes died
 both ways: when a file was cut short, and when it was overwritten. A read beyond the end of a mapped file, or of a bad sector, raises SIGBUS.
 And Arrow trusts the offsets of text without looking at them again. Spilled rows are mapped too. Input files are not.
 
