@@ -156,7 +156,8 @@ class Sky:
                 `"*"` for all, or `{"left": [...], "right": [...]}`.
             where: Filters rows before matching, by comparisons, arithmetic and common functions.
                 It is SQL with columns named in the same way, or
-                `{"left": "...", "right": "..."}`.
+                `{"left": "...", "right": "..."}`. If it lets a pair of a self-match through only
+                with the larger id on the left, the pair comes that way round.
             id, ra, dec: The columns of a left table, and with `right_` those of a right one.
             batch: The key of one batch of the left catalog. Only its rows are matched, and at its
                 own version, so the pairs are those of its receipt.

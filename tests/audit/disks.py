@@ -1,12 +1,15 @@
 """Harm that is done to one process's folder."""
 
 import os
+import re
 import subprocess
 from contextlib import suppress
 
 FLIPS_PER_FILE = 5
 # etcd keeps 64 MiB of zeros ready for its next log file, and makes them again if they are gone.
 _SPARE_LOG = "wal/*.tmp"
+# A ledger member's guard is not frozen with it, and may be deleting data that has been replaced.
+_REPLACED_DATA = re.compile(r"/etcd\.(previous|outgoing)\b")
 
 
 def copy(disk, old_disk):
@@ -14,7 +17,11 @@ def copy(disk, old_disk):
     # In the clients' process or session, the copying would share their processor time with them,
     # and they would add files faster than it could copy them.
     old_disk.parent.mkdir(exist_ok=True)
-    subprocess.run(["cp", "-a", disk, old_disk], check=True, start_new_session=True)
+    line = ["cp", "-a", disk, old_disk]
+    copied = subprocess.run(line, stderr=subprocess.PIPE, text=True, start_new_session=True)
+    if copied.returncode != 0:
+        complaints = copied.stderr.splitlines()
+        assert complaints and all(map(_REPLACED_DATA.search, complaints)), copied.stderr
     _trim(old_disk)
 
 

@@ -199,7 +199,7 @@ impl Gateway {
         let uploads: Carried = named
             .filter_map(|segment| Some((segment, job.uploads.get(&segment)?.clone())))
             .collect();
-        let carried_bytes: usize = uploads.values().map(|kept| batch_bytes(&kept.rows)).sum();
+        let carried_bytes: usize = uploads.values().map(|kept| kept.rows.bytes()).sum();
         let piece_bytes = if task.is_receipt() { task.piece_bytes(units) } else { 0 };
         let room = window.room(naming_bytes(units) + carried_bytes + piece_bytes).await;
         start(self.answer(job, window, bundle, uploads, room))
@@ -213,12 +213,10 @@ impl Gateway {
         uploads: Carried,
         room: Room,
     ) -> Result<(Piece, Room)> {
-        let carried = uploads.iter().map(|(segment, kept)| (*segment, kept.rows.clone())).collect();
+        let is_any_spilled = uploads.values().any(|kept| kept.rows.is_spilled());
+        let load = move || uploads.iter().map(|(id, kept)| Ok((*id, kept.rows.load()?))).collect();
+        let carried = if is_any_spilled { self.workers.blocking(load).await } else { load() }?;
         let mut piece = self.send(&job, units, assignment, carried).await?;
-        if uploads.values().any(|kept| kept.scratch.has_spilled()) {
-            let confirm = move || uploads.values().try_for_each(|kept| kept.scratch.confirm());
-            self.workers.blocking(confirm).await?;
-        }
         job.saving.iter().for_each(|saving| saving.accept(&mut piece));
         let room = window.fit(room, piece.batches.iter().map(batch_bytes).sum());
         if piece.rows == 0 && !piece.rest.is_empty() {
