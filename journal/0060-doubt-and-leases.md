@@ -47,4 +47,5 @@ These changes gave each seed another run, and two of them met older faults of a 
   Such a file now counts as unchecked.
 - A repair failed after writing its file, and could not delete it either. The node later listed that file, which had never been
   synced, and vouched for it, so the steward let a good copy go. Such a file is now synced before it counts.
-  A file left by a process that was killed before it synced still counts after a restart. Syncing every file then would be slow.
+  A process that is killed can leave such a file too. To sync every file at each start would be slow, so a node makes one `syncfs`
+  before its first scrub, or before it first vouches for a whole segment.

@@ -65,6 +65,12 @@ impl Disk for Folder {
         File::open(&self.path)?.sync_all()
     }
 
+    /// One call does it, however many files there are.
+    #[cfg(target_os = "linux")]
+    fn sync_everything(&self) -> io::Result<()> {
+        Ok(rustix::fs::syncfs(File::open(&self.path)?)?)
+    }
+
     fn space(&self) -> io::Result<Space> {
         let device = rustix::fs::statvfs(&self.path)?;
         Ok(Space {

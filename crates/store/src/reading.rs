@@ -76,7 +76,12 @@ impl Store {
     }
 
     /// Succeeds if the chosen columns of a segment, or all, are here and sound right now.
+    ///
+    /// Other copies are let go once a whole segment has passed, so it is then durable too.
     pub fn check(&self, segment: SegmentId, columns: Option<&[usize]>) -> Result<()> {
+        if columns.is_none() {
+            self.sync_inherited()?;
+        }
         self.find(segment, columns, |source| source.each(Column::verify).map(drop))
     }
 

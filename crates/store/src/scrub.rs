@@ -33,6 +33,9 @@ impl Store {
     /// what was found.
     pub fn scrub(&self) -> u64 {
         let (mut scrub, mut bytes) = (self.scrub.lock(), 0);
+        if self.sync_inherited().is_err() {
+            return 0;
+        }
         while bytes < STEP_BYTES {
             if scrub.rest.is_none() {
                 let Some(next) = self.packs.name_after(scrub.last) else { break };

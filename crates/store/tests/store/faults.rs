@@ -163,3 +163,22 @@ fn what_a_failed_stage_could_not_delete_counts_as_held_only_if_it_is_durable() {
         }
     }
 }
+
+#[test]
+fn what_a_killed_process_left_unsynced_is_durable_once_it_has_been_checked() {
+    let disk = Memory::default();
+    let killed = open(&disk);
+    let synced_names = disk.state().synced_names.clone();
+    disk.state().ignores_syncs = true;
+    stage(&killed, 1, [0]).unwrap();
+    disk.state().ignores_syncs = false;
+    disk.state().synced_names = synced_names;
+
+    let checks: [fn(&Store); 2] =
+        [|store| _ = scrub_all(store), |store| store.check(id(0), None).unwrap()];
+    for check in checks {
+        let disk = disk.fork();
+        check(&open(&disk));
+        assert_eq!(readable(&open(&disk.after_power_loss(false)), [0]), [0]);
+    }
+}
