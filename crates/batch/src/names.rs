@@ -24,6 +24,17 @@ impl ColumnNames {
     }
 }
 
+/// The words for RA and declination in which the two names of one position may differ.
+const AXES: [(&str, &str); 7] = [
+    ("ra", "dec"),
+    ("ra", "decl"),
+    ("ra", "declination"),
+    ("ra", "de"),
+    ("alpha", "delta"),
+    ("rightascension", "declination"),
+    ("rightascension", "dec"),
+];
+
 /// What a column is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Role {
@@ -44,11 +55,30 @@ impl Role {
 
     /// The column that `names` gives or, if it gives none, a guess.
     pub(crate) fn find(self, names: &ColumnNames, schema: &Schema) -> Option<usize> {
-        self.given(names).map_or_else(|| self.guess(schema), |name| schema.index_of(name).ok())
+        if let Some(name) = self.given(names) {
+            return schema.index_of(name).ok();
+        }
+        let named = |role: Self| schema.index_of(role.given(names)?).ok();
+        let likeliest = || self.candidates(schema).first().copied();
+        // RA and declination are never guessed apart, for a table may have several pairs of them.
+        match self {
+            Self::Id => likeliest(),
+            Self::Ra => match named(Self::Dec) {
+                Some(dec) => self.companion(dec, schema),
+                None => (self.candidates(schema).into_iter())
+                    .find(|&ra| Self::Dec.partner(ra, schema).is_some())
+                    .or_else(likeliest),
+            },
+            Self::Dec => match Self::Ra.find(names, schema) {
+                Some(ra) => self.companion(ra, schema),
+                None => likeliest(),
+            },
+        }
     }
 
-    /// The column with the likeliest of the usual names, whatever its case and underscores.
-    fn guess(self, schema: &Schema) -> Option<usize> {
+    /// The columns that have one of the usual names, whatever its case and underscores, with the
+    /// likeliest first.
+    fn candidates(self, schema: &Schema) -> Vec<usize> {
         let usual = match self {
             Self::Id => {
                 "id diasourceid sourceid diaobjectid objectid objid oid designation source hip name"
@@ -58,10 +88,40 @@ impl Role {
                 "dec decdeg dedeg decicrs deicrs decj2000 dej2000 coorddec deltaj2000 decmean decl declination de"
             }
         };
-        let plain = |name: &str| name.replace('_', "").to_lowercase();
-        let find =
-            |usual: &str| schema.fields().iter().position(|field| plain(field.name()) == usual);
-        schema.index_of(self.argument()).ok().or_else(|| usual.split(' ').find_map(find))
+        let ranked = schema.fields().iter().enumerate().filter_map(|(column, field)| {
+            let name = plain(field.name());
+            let rank = usual.split(' ').position(|usual| usual == name)?;
+            Some((rank, field.name() != self.argument(), column))
+        });
+        let mut ranked: Vec<_> = ranked.collect();
+        ranked.sort_unstable();
+        ranked.into_iter().map(|(.., column)| column).collect()
+    }
+
+    /// The other half of a position.
+    fn opposite(self) -> Self {
+        if self == Self::Ra { Self::Dec } else { Self::Ra }
+    }
+
+    /// The column in this role that goes with `other`, which holds the other half of the position.
+    /// Failing a like name, it is the only usual one, unless `other` is one of several usual ones.
+    fn companion(self, other: usize, schema: &Schema) -> Option<usize> {
+        self.partner(other, schema).or_else(|| {
+            let [only] = self.candidates(schema)[..] else { return None };
+            let rivals = self.opposite().candidates(schema);
+            (rivals.len() == 1 || !rivals.contains(&other)).then_some(only)
+        })
+    }
+
+    /// The column in this role whose name is most like that of `other`, as `DEJ2000` is like `RAJ2000`.
+    fn partner(self, other: usize, schema: &Schema) -> Option<usize> {
+        let other = schema.field(other).name();
+        let ranked = schema.fields().iter().enumerate().filter_map(|(column, field)| {
+            let (ra, dec) =
+                if self == Self::Ra { (field.name(), other) } else { (other, field.name()) };
+            Some((unlikeness(ra, dec)?, column))
+        });
+        ranked.min().map(|(_, column)| column)
     }
 
     /// Why [`Role::find`] found nothing. Only free columns of a fitting type are offered.
@@ -88,7 +148,87 @@ impl Role {
             list if list.is_empty() => list,
             list => format!(". If one of these holds {content}, set {argument} to it: {list}"),
         };
+        if let (Self::Ra | Self::Dec, None) = (self, self.given(names))
+            && let Some(other) = self.opposite().find(names, schema)
+            && !self.candidates(schema).is_empty()
+        {
+            let other = schema.field(other).name();
+            return invalid!(
+                "it is not clear which column goes with '{other}' as {argument}; \
+                 name both ra and dec{offer}"
+            );
+        }
         let name = self.given(names).unwrap_or(argument);
         invalid!("the table has no column '{name}'; {remedy}{offer}")
+    }
+}
+
+fn plain(name: &str) -> String {
+    name.replace('_', "").to_lowercase()
+}
+
+/// How much two names differ in style, if they differ in nothing else but their words for the axes.
+fn unlikeness(ra: &str, dec: &str) -> Option<(bool, bool, usize)> {
+    // VizieR marks the positions that it has computed with a leading underscore.
+    if ra.starts_with('_') != dec.starts_with('_') {
+        return None;
+    }
+    let [plain_ra, plain_dec] = [ra, dec].map(|name| plain(name).into_bytes());
+    let shared =
+        plain_ra.iter().zip(&plain_dec).take_while(|(ours, theirs)| ours == theirs).count();
+    let spelling = AXES.iter().position(|(ra_word, dec_word)| {
+        let rest = plain_ra[shared..].strip_prefix(ra_word.as_bytes());
+        rest.is_some() && rest == plain_dec[shared..].strip_prefix(dec_word.as_bytes())
+    })?;
+    let underscores = |name: &str| name.matches('_').count();
+    let has_capitals = |name: &str| name.contains(char::is_uppercase);
+    Some((underscores(ra) != underscores(dec), has_capitals(ra) != has_capitals(dec), spelling))
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::datatypes::Field;
+
+    use super::*;
+
+    /// The two columns that are found, or the refusal, given the names for RA and declination.
+    fn found(columns: &str, [ra, dec]: [&str; 2]) -> String {
+        let fields = columns.split(' ').map(|name| Field::new(name, DataType::Float64, true));
+        let schema = Schema::new(fields.collect::<Vec<_>>());
+        let [ra, dec] = [ra, dec].map(|name| (!name.is_empty()).then(|| name.to_owned()));
+        let names = ColumnNames { id: None, ra, dec };
+        let find = |role: Role| match role.find(&names, &schema) {
+            Some(column) => schema.field(column).name().clone(),
+            None => role.missing(&names, &schema).to_string(),
+        };
+        [Role::Ra, Role::Dec].map(find).join(" ")
+    }
+
+    #[test]
+    fn ra_and_declination_come_from_one_pair() {
+        for (columns, named, expected) in [
+            ("ra decl RAJ2000 DEJ2000", ["", ""], "ra decl"),
+            ("_RA _DE RA_ICRS DE_ICRS", ["", ""], "_RA _DE"),
+            ("RAJ2000 _DEJ2000 _RAJ2000 DEJ2000", ["", ""], "RAJ2000 DEJ2000"),
+            ("ra ALPHA_J2000 DELTA_J2000", ["", ""], "ALPHA_J2000 DELTA_J2000"),
+            ("ra dec RAJ2000 DEJ2000", ["RAJ2000", ""], "RAJ2000 DEJ2000"),
+            ("ra dec gaia_ra gaia_dec", ["", "gaia_dec"], "gaia_ra gaia_dec"),
+            ("ra dec RA DEC", ["RA", ""], "RA DEC"),
+            ("ra dec_deg", ["", ""], "ra dec_deg"),
+            ("ra dec moved", ["moved", ""], "moved dec"),
+        ] {
+            assert_eq!(found(columns, named), expected, "{columns}");
+        }
+    }
+
+    #[test]
+    fn half_of_another_pair_is_not_taken() {
+        for (columns, named) in [
+            ("ra dec RAJ2000 DEJ2000 moved", ["moved", ""]),
+            ("ra dec DEJ2000", ["", "DEJ2000"]),
+            ("ra dec_deg DEJ2000", ["", ""]),
+        ] {
+            assert!(found(columns, named).contains("name both ra and dec"), "{columns}");
+        }
     }
 }
