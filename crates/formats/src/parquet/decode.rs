@@ -22,8 +22,11 @@ use crate::parallel::{BUDGET_BYTES, Job, SMALL_JOB_BYTES, cores, in_order, side_
 pub(super) fn read(parts: &[Arc<Part>], readings: Vec<Arc<Reading>>) -> Batches {
     let mut groups = Vec::new();
     for (part, reading) in parts.iter().zip(readings) {
+        let mut first_row = 0;
         for index in 0..part.footer.metadata().num_row_groups() {
-            groups.push(RowGroup::new(part.clone(), index, reading.clone()));
+            let group = RowGroup::new(part.clone(), index, first_row, reading.clone());
+            first_row += group.rows as u64;
+            groups.push(group);
         }
     }
     let total_bytes = groups.iter().map(|group| group.bytes).fold(0, usize::saturating_add);
@@ -35,22 +38,26 @@ struct RowGroup {
     part: Arc<Part>,
     index: usize,
     reading: Arc<Reading>,
+    /// How many rows of the file come before these.
+    first_row: u64,
     rows: usize,
     /// About how large those columns are once decoded.
     bytes: usize,
 }
 
 impl RowGroup {
-    fn new(part: Arc<Part>, index: usize, reading: Arc<Reading>) -> Self {
+    fn new(part: Arc<Part>, index: usize, first_row: u64, reading: Arc<Reading>) -> Self {
         let rows = part.footer.metadata().row_group(index).num_rows() as usize;
-        let group = Self { part, index, reading, rows, bytes: 0 };
+        let group = Self { part, index, reading, first_row, rows, bytes: 0 };
         let bytes = group.chunks(group.roots()).map(decoded_bytes).fold(1, usize::saturating_add);
         Self { bytes, ..group }
     }
 
     /// The file's top-level columns to decode, in the file's order.
     fn roots(&self) -> &[usize] {
-        &self.reading.stored.columns
+        let columns = &self.reading.stored.columns;
+        let range_index = self.part.footer.schema().fields().len();
+        columns.strip_suffix(&[range_index]).unwrap_or(columns)
     }
 
     fn chunks(&self, roots: &[usize]) -> impl Iterator<Item = &ColumnChunkMetaData> {
@@ -140,9 +147,16 @@ impl RowGroup {
         if rows == 0 {
             return Ok(None);
         }
+        let first_row = self.first_row + (self.rows - *rows_left) as u64;
         *rows_left -= rows;
 
-        let decoded = pieces.iter().flatten().flat_map(RecordBatch::columns).cloned().collect();
+        let mut decoded: Vec<_> =
+            pieces.iter().flatten().flat_map(RecordBatch::columns).cloned().collect();
+        if let Some(index) = &self.part.range_index
+            && self.roots().len() < self.reading.stored.columns.len()
+        {
+            decoded.push(index.values(first_row..first_row + rows as u64));
+        }
         let batch = assemble(&self.reading.stored.schema, decoded, rows);
         batch.map(Some).map_err(|cause| damaged(file, cause))
     }

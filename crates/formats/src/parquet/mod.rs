@@ -5,6 +5,7 @@ mod footer;
 mod guard;
 mod open;
 mod pages;
+mod pandas;
 mod times;
 mod write;
 

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use skyweave_error::{Result, invalid};
 
 use super::decode;
 use super::footer::{look_over, open_footer};
 use super::guard::{MISCOUNTED, damaged, guarded};
+use super::pandas::RangeIndex;
+use super::times::with_int96_in_microseconds;
 use crate::astropy::{self, UNSOUND_HEADER};
 use crate::batch::Batches;
 use crate::columns::{self, FileColumns};
@@ -28,6 +30,8 @@ pub(crate) struct Files {
 pub(super) struct Part {
     pub(super) file: InputFile,
     pub(super) footer: ArrowReaderMetadata,
+    /// The decoder gives this as one more column, after those that are really stored.
+    pub(super) range_index: Option<RangeIndex>,
     rows: u64,
 }
 
@@ -49,6 +53,7 @@ impl Part {
         guarded(&file, || look_over(&opened))?;
         let footer =
             guarded(&file, || ArrowReaderMetadata::load(&opened, ArrowReaderOptions::new()))?;
+        let footer = guarded(&file, || with_int96_in_microseconds(footer))?;
         let metadata = footer.metadata();
         let in_groups = metadata.row_groups().iter().try_fold(0_i64, |rows, group| {
             rows.checked_add(group.num_rows()).filter(|_| group.num_rows() >= 0)
@@ -62,18 +67,24 @@ impl Part {
         if empty_groups.flat_map(|group| group.columns()).any(|chunk| chunk.num_values() != 0) {
             return Err(damaged(&file, MISCOUNTED));
         }
-        Ok(Self { file, footer, rows: rows.unsigned_abs() })
+        let range_index = RangeIndex::find(footer.schema());
+        Ok(Self { file, footer, range_index, rows: rows.unsigned_abs() })
     }
 
     fn columns(&self) -> Result<FileColumns> {
         let stored = self.footer.schema();
         let header = stored.metadata().get("table_meta_yaml").map(|yaml| ecsv::Header::parse(yaml));
-        let columns = match header {
+        let mut columns = match header {
             None => Column::all_stored(stored),
             Some(Some(header)) => astropy::columns(stored, &header),
             Some(None) => return Err(invalid!("{} {UNSOUND_HEADER}", self.file)),
         };
-        Ok(FileColumns::new(&self.file, stored.clone(), columns))
+        let mut decoded = stored.fields().to_vec();
+        if let Some(index) = &self.range_index {
+            columns.insert(0, index.column(decoded.len(), self.rows));
+            decoded.push(Arc::new(index.field.clone()));
+        }
+        Ok(FileColumns::new(&self.file, Arc::new(Schema::new(decoded)), columns))
     }
 }
 

@@ -1,6 +1,7 @@
-//! Exchanges the types of time that Parquet lacks for ones that it has, without changing a value.
+//! Chooses the types in which times are written to Parquet and read from it.
 //!
-//! Left alone, they would be written as bare integers, which only Rust's reader takes for times.
+//! The types that Parquet lacks are exchanged for ones that it has, without changing a value. Left
+//! alone, they would be written as bare integers, which only Rust's reader takes for times.
 
 use std::sync::Arc;
 
@@ -8,14 +9,44 @@ use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef, TimeUnit};
 use arrow::error::ArrowError;
+use parquet::arrow::ARROW_SCHEMA_META_KEY;
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use parquet::basic::Type;
+use parquet::errors::ParquetError;
 use skyweave_error::{Result, invalid};
 
 use crate::batch::assemble;
 
 /// The schema that a file of these columns has.
 pub(super) fn written_schema(schema: &Schema) -> SchemaRef {
-    let fields: Vec<_> = schema.fields().iter().map(written_field).collect();
-    Arc::new(Schema::new_with_metadata(fields, schema.metadata().clone()))
+    use DataType as T;
+    with_leaves(schema, |leaf| match leaf {
+        T::Timestamp(TimeUnit::Second, zone) => T::Timestamp(TimeUnit::Millisecond, zone.clone()),
+        T::Time32(TimeUnit::Second) => T::Time32(TimeUnit::Millisecond),
+        T::Date64 => T::Date32,
+        other => other.clone(),
+    })
+}
+
+/// The decoder would read the INT96 times of Spark in nanoseconds, which wrap round outside the years
+/// 1677 to 2262. Spark itself counts microseconds. A file from Arrow names its own unit, which is kept.
+pub(super) fn with_int96_in_microseconds(
+    footer: ArrowReaderMetadata,
+) -> Result<ArrowReaderMetadata, ParquetError> {
+    let mut keys = footer.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+    let leaves = footer.parquet_schema().columns().iter();
+    let mut are_int96 = leaves.map(|leaf| leaf.physical_type() == Type::INT96);
+    if keys.any(|pair| pair.key == ARROW_SCHEMA_META_KEY) || !are_int96.clone().any(|is| is) {
+        return Ok(footer);
+    }
+    let schema = with_leaves(footer.schema(), |leaf| match (are_int96.next(), leaf) {
+        (Some(true), DataType::Timestamp(..)) => DataType::Timestamp(TimeUnit::Microsecond, None),
+        _ => leaf.clone(),
+    });
+    ArrowReaderMetadata::try_new(
+        footer.metadata().clone(),
+        ArrowReaderOptions::new().with_schema(schema),
+    )
 }
 
 /// The same rows in the types of the `written` schema.
@@ -28,18 +59,23 @@ pub(super) fn convert(batch: &RecordBatch, written: &SchemaRef) -> Result<Record
     assemble(written, columns.collect::<Result<_>>()?, batch.num_rows())
 }
 
-fn written_field(field: &FieldRef) -> FieldRef {
+/// The schema with each type that has no children exchanged, in the order of Parquet's columns.
+fn with_leaves(schema: &Schema, mut exchange: impl FnMut(&DataType) -> DataType) -> SchemaRef {
+    let fields: Vec<_> =
+        schema.fields().iter().map(|field| exchanged(field, &mut exchange)).collect();
+    Arc::new(Schema::new_with_metadata(fields, schema.metadata().clone()))
+}
+
+fn exchanged(field: &FieldRef, exchange: &mut impl FnMut(&DataType) -> DataType) -> FieldRef {
     use DataType as T;
+    let mut child = |child: &FieldRef| exchanged(child, exchange);
     let data_type = match field.data_type() {
-        T::Timestamp(TimeUnit::Second, zone) => T::Timestamp(TimeUnit::Millisecond, zone.clone()),
-        T::Time32(TimeUnit::Second) => T::Time32(TimeUnit::Millisecond),
-        T::Date64 => T::Date32,
-        T::List(item) => T::List(written_field(item)),
-        T::LargeList(item) => T::LargeList(written_field(item)),
-        T::FixedSizeList(item, length) => T::FixedSizeList(written_field(item), *length),
-        T::Struct(members) => T::Struct(members.iter().map(written_field).collect()),
-        T::Map(entries, is_sorted) => T::Map(written_field(entries), *is_sorted),
-        _ => return field.clone(),
+        T::List(item) => T::List(child(item)),
+        T::LargeList(item) => T::LargeList(child(item)),
+        T::FixedSizeList(item, length) => T::FixedSizeList(child(item), *length),
+        T::Struct(members) => T::Struct(members.iter().map(child).collect()),
+        T::Map(entries, is_sorted) => T::Map(child(entries), *is_sorted),
+        leaf => exchange(leaf),
     };
     Arc::new((**field).clone().with_data_type(data_type))
 }
