@@ -28,6 +28,15 @@ impl SequentialFile for Part {
         let mut sheet = Sheet::open(file)?;
         match sheet.declared.take() {
             Some(header) if header.fields.len() == sheet.names.len() => {
+                let declared = header.fields.iter().map(|field| field.name());
+                let mut names = zip(declared, &sheet.names);
+                if let Some((declared, found)) = names.find(|(a, b)| a.trim() != b.trim()) {
+                    return Err(invalid!(
+                        "{} has `{found}` in its line of names where its ECSV header has \
+                         `{declared}`; give both the same names in the same order",
+                        sheet.file
+                    ));
+                }
                 let schema = Arc::new(Schema::new(header.fields.clone()));
                 Ok(Self { sheet, columns: astropy::columns(&schema, &header), schema })
             }
