@@ -8,6 +8,7 @@ use skyweave_ledger::Layout;
 use skyweave_sky::Radius;
 
 use crate::ColumnNames;
+use crate::frames::check_frame;
 use crate::names::Role;
 use crate::types::{id_type, stored_type};
 use crate::units::{clashing_units, is_degrees, unit_of};
@@ -98,6 +99,9 @@ pub(crate) fn column_type(field: &Field, is_id: bool, is_position: bool) -> Resu
         return id_type(given).ok_or_else(|| {
             invalid!("column '{name}' is {given}; ids must be integers or strings")
         });
+    }
+    if is_position {
+        check_frame(field)?;
     }
     if let Some(unit) = unit_of(field).filter(|unit| is_position && !is_degrees(unit)) {
         let remedy = if stored_type(given) == Some(DataType::Utf8) {

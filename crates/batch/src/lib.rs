@@ -7,6 +7,7 @@
 mod beneath;
 mod cut;
 mod fingerprint;
+mod frames;
 mod intake;
 mod keyless;
 mod layout;
@@ -21,6 +22,7 @@ mod unpacked;
 
 pub use beneath::convertible;
 pub use cut::{Cut, Cuts, Sharing};
+pub use frames::{OTHER_FRAME, check_frame};
 pub use intake::{Chunk, Intake, Purpose};
 pub use keyless::{with_keys, without_keys};
 pub use names::ColumnNames;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
-use skyweave_batch::{clashing_units, unit_of};
+use skyweave_batch::{OTHER_FRAME, clashing_units, unit_of};
 use skyweave_error::{Result, contain, invalid};
 
 use crate::batch::assemble;
@@ -116,6 +116,9 @@ pub(crate) fn share(files: &mut [FileColumns]) -> Result<SchemaRef> {
             if let (None, Some(unit)) = (unit_of(field), unit_of(other)) {
                 field.metadata_mut().insert("unit".into(), unit.into());
                 *unit_giver = file;
+            }
+            if let Some(frame) = other.metadata().get(OTHER_FRAME) {
+                field.metadata_mut().insert(OTHER_FRAME.into(), frame.clone());
             }
             let (ours, theirs) = (field.data_type(), other.data_type());
             if ours != theirs {

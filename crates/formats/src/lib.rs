@@ -15,6 +15,7 @@ mod ecsv;
 mod files;
 mod fits;
 mod format;
+mod frames;
 mod hats;
 mod input;
 mod output;

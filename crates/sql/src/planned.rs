@@ -170,6 +170,7 @@ fn analyse(
     let plan = SqlToRel::new(&tables).sql_statement_to_plan(statement)?;
     guard::check_weight(&plan)?;
     guard::check_types(&plan)?;
+    guard::check_frames(&plan)?;
     let mixed_units = exact::MixedUnits::of(&plan)?;
     let plan = if *language == Language::Adql { adql::double_backslashes(plan)? } else { plan };
     let plan = session.analyzer().execute_and_check(plan, tables.options, |_, _| {})?;

@@ -11,6 +11,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
+use skyweave_batch::OTHER_FRAME;
 use yaml_rust2::Yaml;
 
 pub(crate) use time::{TimeFormat, time_column};
@@ -23,6 +24,8 @@ use crate::recipe::{Column, Recipe};
 /// What a refusal says of a header that is there but cannot be understood.
 pub(crate) const UNSOUND_HEADER: &str =
     "has an unsound astropy header, which may hold its masks and units; write it again";
+
+const J2000_JULIAN_DATE: f64 = 2_451_545.0;
 
 const LET_ASTROPY_READ: &str = "in Python, pass Table.read(path) in place of the path";
 
@@ -71,6 +74,9 @@ impl<'a> Stored<'a> {
             if let Some(&position) = positions.get(declared.name().as_str()) {
                 describe(&mut columns[position], position, declared);
             }
+        }
+        if let Some(frame) = &header.frame {
+            columns.iter_mut().for_each(|column| frame.mark_by_default(&mut column.field));
         }
         Self { columns, positions }
     }
@@ -136,11 +142,16 @@ impl<'a> Stored<'a> {
         time_column(scale, format, parts, LET_ASTROPY_READ)
     }
 
-    /// The RA or the declination of a coordinate, if it was saved as those of ICRS.
+    /// The RA or the declination of a coordinate, if it was saved as those of ICRS or FK5 J2000.
     fn coordinate(&self, entry: &Yaml, part: &str) -> Column {
         let frame = entry["frame"].as_str().or(class_of(entry)).unwrap_or_default();
-        if frame.eq_ignore_ascii_case("icrs") && !entry[part].is_badvalue() {
-            return self.restore(&entry[part]);
+        let equinox = ["jd1", "jd2"].iter().map(|&key| entry["equinox"][key].as_f64()).sum();
+        let is_j2000 = frame.eq_ignore_ascii_case("fk5") && Some(J2000_JULIAN_DATE) == equinox;
+        if (frame.eq_ignore_ascii_case("icrs") || is_j2000) && !entry[part].is_badvalue() {
+            // A coordinate's own frame overrules one that is declared for the whole table.
+            let mut column = self.restore(&entry[part]);
+            column.field.metadata_mut().remove(OTHER_FRAME);
+            return column;
         }
         let representation = entry["representation_type"].as_str().unwrap_or_default();
         refused(format!(

@@ -4,6 +4,7 @@ use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use yaml_rust2::scanner::{Scanner, TokenType};
 use yaml_rust2::{Yaml, YamlLoader};
 
+use crate::frames::OtherFrame;
 use crate::packed::{Element, Shape};
 
 const DATATYPES: [(&str, DataType); 13] = [
@@ -33,6 +34,9 @@ pub(crate) struct Header {
     pub(crate) delimiter: u8,
     /// How astropy has spread some of its columns over several of the fields.
     pub(crate) serialized: Yaml,
+    /// astropy keeps the keywords of a table that came from FITS, and so its frame.
+    pub(crate) frame: Option<OtherFrame>,
+    pub(crate) is_from_astropy: bool,
 }
 
 impl Header {
@@ -44,7 +48,16 @@ impl Header {
         let delimiter = if header["delimiter"].as_str() == Some(",") { b',' } else { b' ' };
         let mut found = maps(&header["meta"]).iter().map(|map| &map["__serialized_columns__"]);
         let serialized = found.find(|entry| !entry.is_badvalue()).cloned();
-        Some(Self { fields, delimiter, serialized: serialized.unwrap_or(Yaml::Null) })
+        let keyword = |key: &str| maps(&header["meta"]).iter().find_map(|map| text(&map[key]));
+        Some(Self {
+            fields,
+            delimiter,
+            serialized: serialized.unwrap_or(Yaml::Null),
+            frame: OtherFrame::of_keywords(keyword),
+            is_from_astropy: header["schema"]
+                .as_str()
+                .is_some_and(|name| name.starts_with("astropy")),
+        })
     }
 
     /// The comments that start a file of `schema` whose fields are separated by commas.

@@ -6,6 +6,7 @@ use std::io::{self, Read};
 use std::str::FromStr;
 
 use super::BLOCK_BYTES;
+use super::datasum::DataSum;
 use crate::text::decode;
 
 const CARD_BYTES: usize = 80;
@@ -16,6 +17,7 @@ pub(super) struct Header {
     values: HashMap<String, String>,
     pub(super) comments: Vec<String>,
     pub(super) bytes: u64,
+    sum: DataSum,
 }
 
 impl Header {
@@ -31,6 +33,7 @@ impl Header {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
             header.bytes += BLOCK_BYTES as u64;
+            header.sum.add(&block);
             for card in block.chunks(CARD_BYTES) {
                 let (key, rest) = (decode(card[..8].trim_ascii_end()), decode(&card[8..]));
                 match (&*key, rest.strip_prefix('=')) {
@@ -55,6 +58,14 @@ impl Header {
         Ok(None)
     }
 
+    /// Takes these `keys` from the file's `primary` header, unless this one has any of them itself.
+    pub(super) fn inherit(&mut self, primary: &Self, keys: &[&str]) {
+        if keys.iter().all(|key| self.text(key).is_none()) {
+            let given = |&key: &&str| Some((key.to_owned(), primary.text(key)?.to_owned()));
+            self.values.extend(keys.iter().filter_map(given));
+        }
+    }
+
     /// The value of `key`, unless it is blank.
     pub(super) fn text(&self, key: &str) -> Option<&str> {
         self.values.get(key).map(|text| text.trim()).filter(|text| !text.is_empty())
@@ -63,6 +74,12 @@ impl Header {
     /// The value of `key`, or `default` if there is none. `None` means that it is no such number.
     pub(super) fn number<T: FromStr>(&self, key: &str, default: Option<T>) -> Option<T> {
         self.text(key).map_or(default, |text| text.replace('D', "E").parse().ok())
+    }
+
+    /// The checksum of the data, unless it is a leftover. astropy copies DATASUM unchanged into a table
+    /// that it has edited, but then the header no longer cancels it, as CHECKSUM made it do.
+    pub(super) fn data_sum(&self) -> Option<u32> {
+        self.number("DATASUM", None).filter(|&sum: &u32| self.sum.agrees_with(!sum))
     }
 
     /// The size of the data that follow, without their padding.

@@ -1,6 +1,7 @@
 //! FITS binary tables. A file's first is read, and one is written after an empty primary header.
 
 mod column;
+mod datasum;
 mod header;
 mod read;
 mod write;

@@ -5,16 +5,18 @@ use std::iter;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use skyweave_error::{Error, Result, invalid};
 
 use super::column::{Column, Heap};
+use super::datasum::DataSum;
 use super::header::Header;
 use super::{BLOCK_BYTES, MOST_COLUMNS};
 use crate::astropy::{self, TimeFormat, UNSOUND_HEADER, time_column};
 use crate::batch::{BATCH_BYTES, BATCH_ROWS, assemble};
 use crate::ecsv;
 use crate::format::is_gzipped;
+use crate::frames::{FRAME_KEYWORDS, OtherFrame};
 use crate::input::{Contents, InputFile};
 use crate::packed::Shape;
 use crate::parallel::Job;
@@ -32,6 +34,8 @@ pub(crate) struct Part {
     row_bytes: usize,
     /// Where the rows start, where the heap does, and where it ends.
     offsets: [u64; 3],
+    /// The checksum of the rows and the heap, if the header gives one.
+    declared_sum: Option<u32>,
 }
 
 impl SequentialFile for Part {
@@ -47,8 +51,9 @@ impl SequentialFile for Part {
         let count = |key| header.number::<u64>(key, None).ok_or_else(|| unsound(&file, key));
         let (mut columns, mut row_bytes) = (Vec::new(), 0);
         for number in 1..=count("TFIELDS")? as usize {
-            let column = Column::new(&header, number, row_bytes)
+            let mut column = Column::new(&header, number, row_bytes)
                 .ok_or_else(|| unsound(&file, &format!("column {number}")))?;
+            mark_frame(&header, number, &mut column.field);
             row_bytes += column.bytes;
             columns.push(column);
         }
@@ -67,7 +72,8 @@ impl SequentialFile for Part {
         let schema = Arc::new(Schema::new(fields));
         let restored = restore(&file, &header, &schema)?;
         let offsets = [0, heap, bytes].map(|at| start + at);
-        Ok(Self { file, schema, columns, restored, rows, row_bytes, offsets })
+        let declared_sum = header.data_sum();
+        Ok(Self { file, schema, columns, restored, rows, row_bytes, offsets, declared_sum })
     }
 
     fn schema(&self) -> SchemaRef {
@@ -91,14 +97,18 @@ impl SequentialFile for Part {
         let mut contents = self.file.contents()?;
         skip(&mut contents, start, &self.file)?;
         let (selection, mut rows_left) = (Arc::new(selection), self.rows);
+        let mut sum = DataSum::default();
         let mut next = move || {
             if rows_left == 0 {
-                return self.check_rest(&mut contents).map(|()| None);
+                return self.check_rest(&mut contents, &mut sum).map(|()| None);
             }
             let rows = rows_left.min(rows_at_once as u64) as usize;
             rows_left -= rows as u64;
             let mut bytes = vec![0; rows * self.row_bytes];
             contents.read_exact(&mut bytes).map_err(|cause| self.file.unreadable(&cause))?;
+            if self.declared_sum.is_some() {
+                sum.add(&bytes);
+            }
             let (part, selection, heap) = (self.clone(), selection.clone(), heap.clone());
             let decode = move || part.decode(&bytes, &selection, heap.as_deref());
             Ok(Some(Job::once(2 * rows * bytes_per_row, decode)))
@@ -142,8 +152,22 @@ impl Part {
         Ok(Heap { file, start: 0, bytes })
     }
 
-    /// A compressed file has its checksum at its end.
-    fn check_rest(&self, contents: &mut Contents) -> Result<()> {
+    /// Reads on after the rows, whose `sum` is given, as far as the file's checksums need.
+    fn check_rest(&self, contents: &mut Contents, sum: &mut DataSum) -> Result<()> {
+        if let Some(declared) = self.declared_sum {
+            let [start, _, end] = self.offsets;
+            let padded_bytes = (end - start).next_multiple_of(BLOCK_BYTES as u64);
+            let mut rest = contents.take(padded_bytes - self.rows * self.row_bytes as u64);
+            io::copy(&mut rest, sum).map_err(|cause| self.file.unreadable(&cause))?;
+            if !sum.agrees_with(declared) {
+                return Err(invalid!(
+                    "the table in {} does not agree with its DATASUM; copy the file again or, \
+                     if it was edited on purpose, renew its checksums with writeto(checksum=True)",
+                    self.file
+                ));
+            }
+        }
+        // A compressed file has its own checksum at its end.
         if is_gzipped(&self.file.path) {
             io::copy(contents, &mut io::sink()).map_err(|cause| self.file.unreadable(&cause))?;
         }
@@ -151,12 +175,22 @@ impl Part {
     }
 }
 
+/// Marks the `number`th column if its own keywords, or else the table's, declare another frame.
+fn mark_frame(header: &Header, number: usize, field: &mut Field) {
+    let own = ["RADE", "EQUI"].map(|stem| header.text(&format!("{stem}{number}")));
+    if own != [None; 2] {
+        OtherFrame::new(own[0], own[1]).inspect(|frame| frame.mark(field));
+    } else if let Some(frame) = OtherFrame::of_keywords(|key| header.text(key).map(str::to_owned)) {
+        frame.mark_by_default(field);
+    }
+}
+
 /// The table's header, and where its data start.
 fn find_table(file: &InputFile) -> Result<(Header, u64)> {
-    let (mut contents, mut offset) = (file.contents()?, 0);
+    let (mut contents, mut offset, mut primary) = (file.contents()?, 0, None);
     loop {
         let first = if offset == 0 { "SIMPLE  =" } else { "XTENSION=" };
-        let header = match Header::read(&mut contents, first)
+        let mut header = match Header::read(&mut contents, first)
             .map_err(|cause| file.unreadable(&cause))?
         {
             Some(header) => header,
@@ -165,12 +199,14 @@ fn find_table(file: &InputFile) -> Result<(Header, u64)> {
         };
         offset += header.bytes;
         if header.text("XTENSION") == Some("BINTABLE") {
+            primary.inspect(|primary| header.inherit(primary, &FRAME_KEYWORDS));
             return Ok((header, offset));
         }
         let bytes = header.data_bytes().ok_or_else(|| unsound(file, "size"))?;
         let padded_bytes = bytes.next_multiple_of(BLOCK_BYTES as u64);
         skip(&mut contents, padded_bytes, file)?;
         offset += padded_bytes;
+        primary.get_or_insert(header);
     }
 }
 

@@ -2,19 +2,24 @@
 
 use std::collections::HashMap;
 use std::io::Read;
+use std::sync::Arc;
 
+use arrow::array::{ArrayRef, AsArray, StringArray};
 use arrow::datatypes::{DataType, Field};
 use skyweave_error::Result;
 
+use super::definitions::Definitions;
 use super::flawed;
 use super::tabledata::parse_integer;
 use super::unit::respell;
 use super::xml::{Tag, Xml, escape};
-use crate::packed::{Element, Shape};
+use crate::packed::{Element, Packed, Shape};
 use crate::text::decode;
 
 /// The attributes that are kept as metadata, under the same names.
 const KEPT: [&str; 4] = ["unit", "ucd", "utype", "xtype"];
+
+const LONGEST_NULL_BYTES: usize = 1000;
 
 const DATATYPES: [(&str, Element); 12] = [
     ("boolean", Element::Logical),
@@ -38,11 +43,17 @@ pub(super) struct Column {
     pub(super) is_bits: bool,
     /// A complex number is read as a list of two.
     pub(super) is_complex: bool,
+    /// The string that stands for null, in a column of text.
+    null_text: Option<String>,
+    /// The FIELD's own ID, and the IDs that it and its VALUES refer to.
+    pub(super) id: Option<String>,
+    pub(super) reference: Option<String>,
+    pub(super) values_reference: Option<String>,
 }
 
 impl Column {
     /// Reads the FIELD that has just been opened.
-    pub(super) fn read(xml: &mut Xml<impl Read>) -> Result<Self> {
+    pub(super) fn read(xml: &mut Xml<impl Read>, definitions: &mut Definitions) -> Result<Self> {
         let name = xml.attribute("name").or(xml.attribute("ID"));
         let name = name.ok_or_else(|| flawed("has a FIELD with no name; name it"))?.to_owned();
         let wrong =
@@ -50,15 +61,18 @@ impl Column {
         let datatype = DATATYPES.iter().find(|(known, _)| xml.attribute("datatype") == Some(known));
         let &(datatype, element) = datatype.ok_or_else(|| wrong("datatype"))?;
         let is_complex = datatype.ends_with("Complex");
-        let mut shape =
-            shape(element, xml.attribute("arraysize").unwrap_or("1").trim(), is_complex)
-                .ok_or_else(|| wrong("arraysize"))?;
+        let shape = shape(element, xml.attribute("arraysize").unwrap_or("1").trim(), is_complex)
+            .ok_or_else(|| wrong("arraysize"))?;
         let kept = |&key: &&str| Some((key.to_owned(), xml.attribute(key)?.to_owned()));
         let mut metadata: HashMap<_, _> = KEPT.iter().filter_map(kept).collect();
+        let [id, reference] = ["ID", "ref"].map(|key| xml.attribute(key).map(str::to_owned));
+        let [mut null_word, mut values_reference] = [None, None];
         loop {
-            match xml.next()? {
+            match definitions.next(xml)? {
                 Tag::Open(b"VALUES") => {
-                    shape.null = xml.attribute("null").and_then(|word| null(word, element))
+                    null_word = xml.attribute("null").map(str::to_owned);
+                    values_reference =
+                        xml.attribute("ref").filter(|_| null_word.is_none()).map(str::to_owned);
                 }
                 Tag::Close(b"DESCRIPTION") => {
                     // Writers wrap and indent it.
@@ -71,7 +85,37 @@ impl Column {
         }
         metadata.retain(|_, value| !value.is_empty());
         let field = Field::new(name, shape.data_type(), true).with_metadata(metadata);
-        Ok(Self { field, shape, is_bits: datatype == "bit", is_complex })
+        let is_bits = datatype == "bit";
+        let mut column = Self {
+            field,
+            shape,
+            is_bits,
+            is_complex,
+            null_text: None,
+            id,
+            reference,
+            values_reference,
+        };
+        null_word.inspect(|word| column.set_null(word));
+        Ok(column)
+    }
+
+    /// Makes `word` stand for null.
+    pub(super) fn set_null(&mut self, word: &str) {
+        if self.shape.is_string() {
+            // Many columns may refer to one word, and each keeps a copy.
+            self.null_text = (word.len() <= LONGEST_NULL_BYTES).then(|| word.trim_end().to_owned());
+        } else {
+            self.shape.null = null(word.trim(), self.shape.element);
+        }
+    }
+
+    /// The `values` that have been read for this column, as an array.
+    pub(super) fn unpack(&self, values: Packed) -> Result<ArrayRef> {
+        let array = values.unpack(&self.shape)?;
+        let Some(word) = &self.null_text else { return Ok(array) };
+        let texts = array.as_string::<i32>().iter().map(|text| text.filter(|text| text != word));
+        Ok(Arc::new(StringArray::from_iter(texts)))
     }
 }
 

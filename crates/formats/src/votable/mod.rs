@@ -4,6 +4,7 @@
 //! A column's `unit`, `ucd`, `utype`, `xtype` and `description` are its field's metadata.
 
 mod binary;
+mod definitions;
 mod field;
 mod file;
 mod read;

@@ -9,6 +9,7 @@ use arrow::datatypes::{Fields, Schema, SchemaRef};
 use skyweave_error::Result;
 
 use super::binary::Stream;
+use super::definitions::Definitions;
 use super::field::Column;
 use super::xml::{Tag, Xml, too_large};
 use super::{flawed, tabledata};
@@ -42,18 +43,18 @@ enum Data {
 impl<R: Read> Reader<R> {
     /// Reads as far as the first row. `input` need not be buffered.
     pub fn new(input: R) -> Result<Self> {
-        let mut xml = Xml::new(input);
+        let (mut xml, mut definitions) = (Xml::new(input), Definitions::default());
         if !xml.next().is_ok_and(|tag| tag == Tag::Open(b"VOTABLE")) {
             return Err(flawed("does not start with a VOTABLE element; check its format"));
-        } else if !find_table(&mut xml)? {
+        } else if !find_table(&mut xml, &mut definitions)? {
             return Err(flawed("has no TABLE; give one that has"));
         }
         let promised_rows = xml.attribute("nrows").and_then(|rows| rows.parse().ok());
         let (mut columns, mut has_flags) = (Vec::new(), false);
         let data = loop {
-            match xml.next()? {
+            match definitions.next(&mut xml)? {
                 Tag::Open(b"FIELD") if columns.len() == COLUMNS => return Err(too_large()),
-                Tag::Open(b"FIELD") => columns.push(Column::read(&mut xml)?),
+                Tag::Open(b"FIELD") => columns.push(Column::read(&mut xml, &mut definitions)?),
                 Tag::Open(b"TABLEDATA") => break Data::Elements,
                 Tag::Open(b"BINARY2") => has_flags = true,
                 Tag::Open(b"FITS" | b"PARQUET") => return Err(flawed(ELSEWHERE)),
@@ -70,6 +71,7 @@ impl<R: Read> Reader<R> {
             row_bytes if row_bytes > Shape::ROW_BYTES => return Err(too_large()),
             _ => {}
         }
+        definitions.apply(&mut columns)?;
         let fields: Fields = columns.iter().map(|column| column.field.clone()).collect();
         let schema = Arc::new(Schema::new(fields));
         Ok(Self { xml, schema, columns, data: Some(data), promised_rows, rows: 0 })
@@ -102,8 +104,7 @@ impl<R: Read> Reader<R> {
             self.rows += 1;
             bytes = values.iter().map(|values| values.bytes.len()).sum();
         };
-        let arrays =
-            zip(values, &self.columns).map(|(values, column)| values.unpack(&column.shape));
+        let arrays = zip(values, &self.columns).map(|(values, column)| column.unpack(values));
         let arrays = arrays.collect::<Result<_>>()?;
         let batch = assemble(&self.schema, arrays, (self.rows - first) as usize)?;
         self.data = (!is_last).then_some(data);
@@ -111,7 +112,7 @@ impl<R: Read> Reader<R> {
     }
 
     fn finish(&mut self) -> Result<()> {
-        if find_table(&mut self.xml)? {
+        if find_table(&mut self.xml, &mut Definitions::default())? {
             return Err(flawed("has more than one TABLE; save the one that you want by itself"));
         }
         self.xml.drain()?;
@@ -131,9 +132,9 @@ const OVERFLOWED: &str = "has only the first rows of its query's answer; \
     ask again with a larger MAXREC, or delete its OVERFLOW line to take these alone";
 
 /// Reads up to the next TABLE, or else to the end of the document.
-fn find_table(xml: &mut Xml<impl Read>) -> Result<bool> {
+fn find_table(xml: &mut Xml<impl Read>, definitions: &mut Definitions) -> Result<bool> {
     loop {
-        match xml.next()? {
+        match definitions.next(xml)? {
             Tag::Open(b"TABLE") => return Ok(true),
             Tag::Close(b"VOTABLE") => return Ok(false),
             Tag::Open(b"INFO") => {}

@@ -21,6 +21,7 @@ pub(super) struct Xml<R> {
     pub(super) text: Vec<u8>,
     /// The last tag's name, without its namespace.
     name: Vec<u8>,
+    is_open: bool,
     attributes: Vec<(String, String)>,
 }
 
@@ -35,7 +36,14 @@ impl<R: Read> Xml<R> {
         let input = BufReader::with_capacity(1 << 16, input).take(ALLOWANCE_BYTES);
         let mut parser = quick_xml::Reader::from_reader(input);
         parser.config_mut().expand_empty_elements = true;
-        Self { parser, event: vec![], text: vec![], name: vec![], attributes: vec![] }
+        Self {
+            parser,
+            event: vec![],
+            text: vec![],
+            name: vec![],
+            is_open: false,
+            attributes: vec![],
+        }
     }
 
     pub(super) fn allow_more(&mut self) {
@@ -51,11 +59,13 @@ impl<R: Read> Xml<R> {
                 Ok(Event::Start(tag)) => {
                     self.name.extend(tag.local_name().as_ref());
                     self.attributes = attributes(&tag)?;
-                    return Ok(Tag::Open(&self.name));
+                    self.is_open = true;
+                    return Ok(self.tag());
                 }
                 Ok(Event::End(tag)) => {
                     self.name.extend(tag.local_name().as_ref());
-                    return Ok(Tag::Close(&self.name));
+                    self.is_open = false;
+                    return Ok(self.tag());
                 }
                 Ok(Event::Text(text)) => self.text.extend(&*text),
                 Ok(Event::CData(text)) => self.text.extend(&*text),
@@ -73,6 +83,11 @@ impl<R: Read> Xml<R> {
                 }
             }
         }
+    }
+
+    /// The tag that was last read.
+    pub(super) fn tag(&self) -> Tag<'_> {
+        if self.is_open { Tag::Open(&self.name) } else { Tag::Close(&self.name) }
     }
 
     /// An attribute of the tag that was last opened, unless it is empty.

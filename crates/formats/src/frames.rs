@@ -1,0 +1,57 @@
+//! The frames that files declare for their positions, and which of them can be taken for ICRS.
+
+use arrow::datatypes::Field;
+use skyweave_batch::OTHER_FRAME;
+
+/// Parts of the names that FITS and VOTable have for frames that are far from ICRS at any equinox.
+const DISTANT: [&str; 6] = ["FK4", "ECL", "GALACTIC", "GAPPT", "GEO_APP", "AZ_EL"];
+
+/// The keywords with which a FITS header declares its frame.
+pub(crate) const FRAME_KEYWORDS: [&str; 4] = ["RADESYS", "RADECSYS", "EQUINOX", "EPOCH"];
+
+/// A frame whose positions would be wrong if they were taken for ICRS.
+#[derive(Clone)]
+pub(crate) struct OtherFrame(String);
+
+impl OtherFrame {
+    /// The declared frame, unless it is ICRS or FK5 J2000, which is within 0.1" of ICRS.
+    pub(crate) fn new(system: Option<&str>, equinox: Option<&str>) -> Option<Self> {
+        let name = system.unwrap_or_default().to_uppercase();
+        // Some writers give zero for an equinox that they do not know.
+        let is_precessed = equinox.and_then(year).is_some_and(|year| year != 2000.0 && year != 0.0);
+        // ICRS has no equinox, so whatever is given beside it means nothing.
+        let is_other = DISTANT.iter().any(|distant| name.contains(distant))
+            || (is_precessed && !name.contains("ICR"));
+        let equinox = equinox.map(|equinox| format!("of equinox {equinox:.20}"));
+        let words: Vec<_> =
+            system.map(|name| format!("{name:.20}")).into_iter().chain(equinox).collect();
+        is_other.then(|| Self(words.join(" ")))
+    }
+
+    /// The frame of a FITS header, given a way to look up its keywords.
+    pub(crate) fn of_keywords(keyword: impl Fn(&str) -> Option<String>) -> Option<Self> {
+        let [system, old_system, equinox, epoch] = FRAME_KEYWORDS.map(keyword);
+        // EPOCH is the old name of EQUINOX, but newer catalogs use it for when the stars were seen.
+        let old_equinox = epoch.filter(|epoch| year(epoch) == Some(1950.0));
+        Self::new(system.or(old_system).as_deref(), equinox.or(old_equinox).as_deref())
+    }
+
+    /// Marks a column for which this frame was declared.
+    pub(crate) fn mark(&self, field: &mut Field) {
+        field.metadata_mut().insert(OTHER_FRAME.into(), self.0.clone());
+    }
+
+    /// Marks a column of a table for all of which this frame was declared. Any column might be named
+    /// as a position, so only one whose name gives its own frame, such as `RAJ2000`, is spared.
+    pub(crate) fn mark_by_default(&self, field: &mut Field) {
+        let name = field.name().to_lowercase();
+        if !name.contains("2000") && !name.contains("icrs") {
+            self.mark(field);
+        }
+    }
+}
+
+/// The year of an equinox such as `B1950`, `J2000.` or `2.0D3`.
+fn year(equinox: &str) -> Option<f64> {
+    equinox.trim().trim_start_matches(['B', 'J', 'b', 'j']).replace('D', "E").parse().ok()
+}

@@ -1,0 +1,82 @@
+//! What a document defines in one place and its FIELDs refer to by ID: nulls and frames.
+
+use std::collections::HashMap;
+use std::io::Read;
+
+use skyweave_error::Result;
+
+use super::field::Column;
+use super::flawed;
+use super::xml::{Tag, Xml};
+use crate::frames::OtherFrame;
+
+const LONGEST_ID_BYTES: usize = 200;
+
+/// The definitions that have been passed so far.
+#[derive(Default)]
+pub(super) struct Definitions {
+    /// The null of each VALUES element that has an ID.
+    nulls: HashMap<String, Option<String>>,
+    /// The frame of each COOSYS, unless it can be taken for ICRS.
+    frames: HashMap<String, Option<OtherFrame>>,
+    /// Leads from the ID of a GROUP, or of a FIELD that a GROUP or a COOSYS lists, towards a COOSYS.
+    links: HashMap<String, String>,
+    /// Where the GROUP or the COOSYS that is now open leads.
+    enclosing: Option<String>,
+}
+
+impl Definitions {
+    /// Reads the next tag, and notes what it defines.
+    pub(super) fn next<'xml>(&mut self, xml: &'xml mut Xml<impl Read>) -> Result<Tag<'xml>> {
+        xml.next()?;
+        let owned = |name| xml.attribute(name).map(str::to_owned);
+        match xml.tag() {
+            Tag::Open(b"VALUES") => self.nulls.extend(owned("ID").map(|id| (id, owned("null")))),
+            Tag::Open(b"COOSYS") => {
+                let frame = OtherFrame::new(xml.attribute("system"), xml.attribute("equinox"));
+                self.frames.insert(owned("ID").unwrap_or_default(), frame);
+                self.enclosing = owned("ID");
+            }
+            Tag::Open(b"GROUP") => {
+                self.links.extend(owned("ID").zip(owned("ref")));
+                self.enclosing = owned("ref");
+            }
+            Tag::Open(b"FIELDref") => {
+                // Each FIELDref gets a copy, so a very long ID could fill the memory.
+                let enclosing = self.enclosing.as_ref().filter(|id| id.len() <= LONGEST_ID_BYTES);
+                self.links.extend(owned("ref").zip(enclosing.cloned()));
+            }
+            Tag::Close(b"COOSYS" | b"GROUP") => self.enclosing = None,
+            _ => {}
+        }
+        Ok(xml.tag())
+    }
+
+    /// Gives a table's columns the nulls and the frames that they refer to.
+    pub(super) fn apply(&self, columns: &mut [Column]) -> Result<()> {
+        let mut is_any_frame_used = false;
+        for column in columns.iter_mut() {
+            if let Some(id) = &column.values_reference {
+                let null = self.nulls.get(id).ok_or_else(|| {
+                    flawed(format_args!("has no VALUES with the ID `{id:.200}`; mend its ref"))
+                })?;
+                null.as_ref().inspect(|word| column.set_null(word));
+            }
+            let frame_of =
+                |id: &String| self.frames.get(id).or_else(|| self.frames.get(self.links.get(id)?));
+            if let Some(frame) =
+                [&column.reference, &column.id].into_iter().flatten().find_map(frame_of)
+            {
+                is_any_frame_used = true;
+                frame.as_ref().inspect(|frame| frame.mark(&mut column.field));
+            }
+        }
+        // Older documents have a single COOSYS, and leave it understood that it is the table's.
+        if let ([Some(frame)], false) =
+            (&Vec::from_iter(self.frames.values())[..], is_any_frame_used)
+        {
+            columns.iter_mut().for_each(|column| frame.mark_by_default(&mut column.field));
+        }
+        Ok(())
+    }
+}
