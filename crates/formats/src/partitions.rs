@@ -8,7 +8,7 @@ use arrow::array::{ArrayRef, StringArray};
 use arrow::datatypes::{DataType, Field};
 use percent_encoding::percent_decode_str;
 
-use crate::csv::Fit;
+use crate::csv::{Fit, is_placeholder};
 use crate::input::InputFile;
 use crate::recipe::{Column, Recipe};
 
@@ -44,7 +44,7 @@ impl<'a> PartitionTypes<'a> {
         for (name, value) in files.flat_map(|file| &file.partition) {
             let fit = fits.entry(name.as_str()).or_insert(Fit::ANY);
             match value.as_deref() {
-                Some("") => *fit = Fit::ONLY_TEXT,
+                Some(value) if value.is_empty() || is_placeholder(value) => *fit = Fit::ONLY_TEXT,
                 Some(value) => fit.admit(value),
                 None => {}
             }

@@ -31,6 +31,7 @@ pub(crate) struct Sheet {
     /// What the comments before the header declare, if they are those of ECSV.
     pub(crate) declared: Option<ecsv::Header>,
     delimiter: u8,
+    reads_null_words: bool,
     header_bytes: usize,
     first_line: u64,
 }
@@ -74,7 +75,9 @@ impl Sheet {
         };
         let names = names.iter().enumerate().map(name).collect();
         let first_line = 1 + newlines(&head[..header_bytes]);
-        Ok(Self { file, names, declared, delimiter, header_bytes, first_line })
+        // astropy leaves a missing value empty, and does not quote a text that happens to be `null`.
+        let reads_null_words = declared.as_ref().is_none_or(|ecsv| !ecsv.is_from_astropy);
+        Ok(Self { file, names, declared, delimiter, reads_null_words, header_bytes, first_line })
     }
 
     /// The blocks of rows, up to the first error.
@@ -106,6 +109,7 @@ impl Sheet {
         let text = str::from_utf8(bytes)
             .map_err(|cause| flawed(&self.file, line_at(cause.valid_up_to()), NOT_TEXT))?;
         let (mut records, mut fields) = (Records::new(text, self.delimiter), Vec::new());
+        records.reads_null_words = self.reads_null_words;
         loop {
             let found = records.next_into(&mut fields);
             let line = || line_at(records.record_start);

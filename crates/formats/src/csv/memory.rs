@@ -24,7 +24,7 @@ pub fn read_csv(text: impl AsRef<[u8]> + Send + 'static) -> Result<(SchemaRef, B
     while start < text.as_ref().len() {
         let block = block_at(text.as_ref(), start)?;
         let (skipped, mut rows) = (usize::from(columns.is_empty()), 0);
-        parse(text.as_ref(), block.clone(), |fields| {
+        parse(text.as_ref(), block.clone(), skipped > 0, |fields| {
             if columns.is_empty() && fields.len() <= MOST_COLUMNS {
                 columns.extend(fields.iter().map(|name| (name.to_string(), Fit::ANY)));
             } else if fields.len() == columns.len() {
@@ -44,7 +44,7 @@ pub fn read_csv(text: impl AsRef<[u8]> + Send + 'static) -> Result<(SchemaRef, B
     let decode = move |(block, mut skipped, rows): (_, usize, _)| {
         let mut columns: Vec<_> =
             shared.fields().iter().map(|field| Column::new(field.data_type(), rows)).collect();
-        parse(text.as_ref(), block, |fields| {
+        parse(text.as_ref(), block, skipped > 0, |fields| {
             if std::mem::take(&mut skipped) > 0 {
                 return Ok(());
             }
@@ -66,6 +66,7 @@ fn block_at(text: &[u8], start: usize) -> Result<Range<usize>> {
 fn parse(
     text: &[u8],
     block: Range<usize>,
+    has_header: bool,
     mut visit: impl FnMut(&[Cow<str>]) -> Result<(), &'static str>,
 ) -> Result<()> {
     let flawed = |position: usize, flaw| {
@@ -75,8 +76,10 @@ fn parse(
     let lines = str::from_utf8(&text[block.clone()])
         .map_err(|cause| flawed(cause.valid_up_to(), "is not UTF-8 text; send it as that"))?;
     let (mut records, mut fields) = (Records::new(lines, b','), Vec::new());
+    records.reads_null_words = !has_header;
     while records.next_into(&mut fields).map_err(|flaw| flawed(records.record_start, flaw))? {
         visit(&fields).map_err(|flaw| flawed(records.record_start, flaw))?;
+        records.reads_null_words = true;
     }
     Ok(())
 }

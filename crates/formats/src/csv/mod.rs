@@ -1,7 +1,7 @@
 //! CSV files, read twice so that no value is changed: once for the types, and once for the rows.
 //!
 //! Spaces around a field, blank lines, a byte-order mark and `#` lines before the header are
-//! ignored. An empty field is null.
+//! ignored. An empty field is null, and so is the word `null` without quotes.
 
 mod blocks;
 mod memory;
@@ -15,7 +15,7 @@ use std::path::Path;
 pub(crate) use blocks::{Block, Sheet};
 pub use memory::read_csv;
 pub(crate) use read::Files;
-pub(crate) use values::Fit;
+pub(crate) use values::{Fit, is_placeholder};
 pub(crate) use write::write;
 pub use write::{csv_header, csv_rows};
 

@@ -7,6 +7,9 @@ use std::borrow::Cow;
 
 use memchr::{memchr, memchr2, memrchr};
 
+/// What the archives write for a missing value, in a column of any type.
+pub(super) const NULL_WORDS: [&str; 2] = ["null", "NULL"];
+
 /// The records of some text that starts at the start of one.
 pub(super) struct Records<'text> {
     text: &'text str,
@@ -15,11 +18,13 @@ pub(super) struct Records<'text> {
     pub(super) position: usize,
     /// Where the record that was last asked for starts.
     pub(super) record_start: usize,
+    /// Whether one of the [`NULL_WORDS`] without quotes is given as an empty field.
+    pub(super) reads_null_words: bool,
 }
 
 impl<'text> Records<'text> {
     pub(super) fn new(text: &'text str, delimiter: u8) -> Self {
-        Self { text, delimiter, position: 0, record_start: 0 }
+        Self { text, delimiter, position: 0, record_start: 0, reads_null_words: false }
     }
 
     /// Puts the next record in `fields`, or returns false at the end of the text.
@@ -65,7 +70,8 @@ impl<'text> Records<'text> {
         let length = memchr2(self.delimiter, b'\n', rest.as_bytes()).unwrap_or(rest.len());
         self.position += length;
         let last = rest.as_bytes()[..length].iter().rposition(|&byte| !is_padding(byte));
-        &rest[..last.map_or(0, |last| last + 1)]
+        let field = &rest[..last.map_or(0, |last| last + 1)];
+        if self.reads_null_words && NULL_WORDS.contains(&field) { "" } else { field }
     }
 
     fn quoted(&mut self) -> Result<Cow<'text, str>, Flaw> {
@@ -73,6 +79,10 @@ impl<'text> Records<'text> {
         let end = closing_quote(self.text.as_bytes(), start).ok_or(UNCLOSED_QUOTE)?;
         self.position = end + 1;
         let field = &self.text[start..end];
+        // Many writers of TSV never quote, so this is far likelier to be several rows than one value.
+        if self.delimiter == b'\t' && field.contains('\n') && field.contains('\t') {
+            return Err(QUOTED_ROWS);
+        }
         Ok(if field.contains('"') { field.replace("\"\"", "\"").into() } else { field.into() })
     }
 }
@@ -82,6 +92,9 @@ pub(super) type Flaw = &'static str;
 
 const UNCLOSED_QUOTE: Flaw =
     "opens a quote that is never closed; close it, or copy the file again if it was cut short";
+
+const QUOTED_ROWS: Flaw = "opens a quote that takes in other rows; \
+    write a lone quote as \"\"\"\", or use CSV if one value really has both tabs and line breaks";
 
 fn is_padding(byte: u8) -> bool {
     matches!(byte, b' ' | b'\r')

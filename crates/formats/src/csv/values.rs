@@ -10,17 +10,28 @@ use arrow::datatypes::{ArrowPrimitiveType, DataType};
 
 /// What has been true of every field of a column so far, as a set of bits.
 #[derive(Clone, Copy)]
-pub(crate) struct Fit(u8);
+pub(crate) struct Fit(u16);
 
-const SIGNED: u8 = 1;
-const UNSIGNED: u8 = 2;
-const WHOLE: u8 = 4;
-const FLOAT: u8 = 8;
-const BOOLEAN: u8 = 16;
+const SIGNED: u16 = 1;
+const UNSIGNED: u16 = 2;
+const WHOLE: u16 = 4;
+const FLOAT: u16 = 8;
+const BOOLEAN: u16 = 16;
+/// As integers, `+12` and `12` would become the same, so a column of them must keep to one style.
+const NEVER_PLUS: u16 = 32;
+const ALWAYS_PLUS: u16 = 64;
+/// A placeholder fits every type. A column has just these bits if it has nothing but placeholders.
+const PLACEHOLDER: u16 = 255;
+
+/// Whether `field` is a usual word for a missing value. Among numbers or booleans it is null, but in
+/// a column of text it may be a real value, and is kept.
+pub(crate) fn is_placeholder(field: &str) -> bool {
+    matches!(field, "null" | "NULL" | "Null" | "None" | "NA" | "N/A" | "n/a" | "\\N" | "--")
+}
 
 impl Fit {
     /// The fit of a column with no values.
-    pub(crate) const ANY: Self = Self(u8::MAX);
+    pub(crate) const ANY: Self = Self(u16::MAX);
     pub(crate) const ONLY_TEXT: Self = Self(0);
 
     pub(crate) fn admit(&mut self, field: &str) {
@@ -35,9 +46,12 @@ impl Fit {
 
     pub(crate) fn data_type(self) -> DataType {
         let all = |bit| self.0 & bit != 0;
-        if all(SIGNED) {
+        let has_one_style = all(NEVER_PLUS) || all(ALWAYS_PLUS);
+        if self.0 == PLACEHOLDER {
+            DataType::Utf8
+        } else if all(SIGNED) && has_one_style {
             DataType::Int64
-        } else if all(UNSIGNED) {
+        } else if all(UNSIGNED) && has_one_style {
             DataType::UInt64
         } else if all(FLOAT) && !all(WHOLE) {
             DataType::Float64
@@ -49,19 +63,22 @@ impl Fit {
     }
 }
 
-fn fit_of(field: &str) -> u8 {
-    let bit_if = |holds: bool, bit: u8| if holds { bit } else { 0 };
+fn fit_of(field: &str) -> u16 {
+    let bit_if = |holds: bool, bit: u16| if holds { bit } else { 0 };
     let digits = field.strip_prefix(['-', '+']).unwrap_or(field).as_bytes();
     if !digits.iter().all(u8::is_ascii_digit) {
         return match field.parse::<f64>() {
             // `12e345` is a name. Only `inf` and `nan`, spelt out, may be other than finite.
             Ok(value) => bit_if(value.is_finite() || digits[0].is_ascii_alphabetic(), FLOAT),
+            Err(_) if is_placeholder(field) => PLACEHOLDER,
             Err(_) => bit_if(boolean(field).is_some(), BOOLEAN),
         };
     }
     match (digits, field.parse::<i128>()) {
         // As a number, `007` would lose its zeros and become the same as `7`.
         ([b'0', _, ..], _) | (_, Err(_)) => 0,
+        // Only a float keeps this sign, which matters in the degrees of a declination.
+        _ if field == "-0" => FLOAT,
         (_, Ok(value)) => {
             let size = value.unsigned_abs();
             let float_holds_it =
@@ -70,6 +87,8 @@ fn fit_of(field: &str) -> u8 {
                 | bit_if(i64::try_from(value).is_ok(), SIGNED)
                 | bit_if(u64::try_from(value).is_ok() && !field.starts_with('-'), UNSIGNED)
                 | bit_if(float_holds_it, FLOAT)
+                | bit_if(!field.starts_with('+'), NEVER_PLUS)
+                | bit_if(field.starts_with('+') || value <= 0, ALWAYS_PLUS)
         }
     }
 }
@@ -104,7 +123,8 @@ impl Column {
 
     /// Appends a field, or returns `None` if it is not of this column's type.
     pub(super) fn push(&mut self, field: &str) -> Option<()> {
-        let field = Some(field).filter(|field| !field.is_empty());
+        let is_null = field.is_empty() || (!matches!(self, Self::Text(_)) && is_placeholder(field));
+        let field = (!is_null).then_some(field);
         match self {
             Self::Signed(column) => push_number(column, field)?,
             Self::Unsigned(column) => push_number(column, field)?,

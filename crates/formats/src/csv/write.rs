@@ -4,12 +4,12 @@ use std::io::{self, Write};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
-use arrow::util::display::{ArrayFormatter, FormatOptions};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_store::batch_bytes;
 
+use super::records::NULL_WORDS;
 use crate::parallel::{Job, in_order};
-use crate::printed::{PRINTED_BYTES, print};
+use crate::printed::{PRINTED_BYTES, Printer};
 
 /// About how many bytes a batch and its text take together, for each byte of the batch.
 const GROWTH: usize = 4;
@@ -47,18 +47,16 @@ pub fn csv_rows(batch: &RecordBatch, delimiter: u8) -> Result<Vec<u8>> {
         let name = batch.schema_ref().field(column).name();
         invalid!("cannot write the column `{name}` as CSV ({cause}); write Parquet instead")
     };
-    let options = FormatOptions::new().with_display_error(false);
-    let formatters = (batch.columns().iter().enumerate())
-        .map(|(column, array)| {
-            ArrayFormatter::try_new(array, &options).map_err(|cause| unprintable(column, cause))
-        })
+    let printers = (batch.columns().iter().enumerate())
+        .map(|(column, array)| Printer::new(array).map_err(|cause| unprintable(column, cause)))
         .collect::<Result<Vec<_>>>()?;
-    let mut lines = Lines::new(delimiter, formatters.len(), batch_bytes(batch) * (GROWTH - 1));
+    let mut lines = Lines::new(delimiter, printers.len(), batch_bytes(batch) * (GROWTH - 1));
     let mut field = String::new();
     for row in 0..batch.num_rows() {
-        for (column, formatter) in formatters.iter().enumerate() {
+        for (column, printer) in printers.iter().enumerate() {
             let room_bytes = PRINTED_BYTES.saturating_sub(lines.text.len());
-            print(&formatter.value(row), &mut field, room_bytes)
+            printer
+                .print(row, &mut field, room_bytes)
                 .map_err(|cause| unprintable(column, cause))?;
             lines.push(column, &field);
         }
@@ -83,7 +81,7 @@ impl Lines {
             // Bare, this would be a blank line and not a row.
             [] => self.columns == 1,
             [b' ' | b'#', ..] | [.., b' '] => true,
-            bytes => bytes.iter().any(special),
+            bytes => bytes.iter().any(special) || NULL_WORDS.contains(&field),
         };
         if needs_quotes {
             self.text.push(b'"');

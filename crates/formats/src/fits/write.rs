@@ -16,6 +16,19 @@ use crate::printed::PRINTED_BYTES;
 use crate::source::Selection;
 use crate::spool;
 
+/// How FITS spells the signs that units often have. Unicode has two each for micro and for ångström.
+const ASCII_UNITS: [(&str, &str); 9] = [
+    ("\u{b5}", "u"),
+    ("\u{3bc}", "u"),
+    ("\u{c5}", "Angstrom"),
+    ("\u{212b}", "Angstrom"),
+    ("°", "deg"),
+    ("⁻", "-"),
+    ("¹", "1"),
+    ("²", "2"),
+    ("³", "3"),
+];
+
 pub(crate) fn write(
     out: impl Write,
     schema: &SchemaRef,
@@ -25,7 +38,8 @@ pub(crate) fn write(
     if schema.fields().len() > MOST_COLUMNS {
         return Err(invalid!("FITS holds {MOST_COLUMNS} columns at most; leave some out"));
     }
-    let mut columns: Vec<_> = schema.fields().iter().map(|field| Column::new(field)).collect();
+    let columns = schema.fields().iter().map(|field| Column::new(field));
+    let mut columns = columns.collect::<Result<Vec<_>>>()?;
     let surveyed = batches.map(|batch| {
         let batch = batch?;
         zip(&mut columns, batch.columns()).try_for_each(|(column, array)| column.survey(array))?;
@@ -91,6 +105,8 @@ fn headers(columns: &[Column], rows: u64, row_bytes: usize, heap_bytes: usize) -
 
 struct Column<'schema> {
     field: &'schema Field,
+    /// The field's unit, spelt in ASCII.
+    unit: Option<String>,
     shape: Shape,
     has_nulls: bool,
     /// The least and the greatest of its integers, and of zero.
@@ -101,9 +117,24 @@ struct Column<'schema> {
 }
 
 impl<'schema> Column<'schema> {
-    fn new(field: &'schema Field) -> Self {
-        let shape = Shape::of(field.data_type());
-        Self { field, shape, has_nulls: false, extremes: (0, 0), longest: 0, elements: 0 }
+    fn new(field: &'schema Field) -> Result<Self> {
+        let (name, shape) = (field.name(), Shape::of(field.data_type()));
+        let respell = |unit: &String| {
+            ASCII_UNITS.iter().fold(unit.clone(), |unit, (sign, word)| unit.replace(sign, word))
+        };
+        let unit = field.metadata().get("unit").map(respell);
+        let is_printable = |text: &str| text.bytes().all(|byte| matches!(byte, b' '..=b'~'));
+        if !is_printable(name) {
+            return Err(invalid!(
+                "FITS can name a column only in ASCII; rename `{name}`, or write another format"
+            ));
+        } else if let Some(unit) = unit.as_ref().filter(|unit| !is_printable(unit)) {
+            return Err(invalid!(
+                "FITS can give a unit only in ASCII, and `{name}` is in '{unit}'; \
+                 leave that column out, or write another format"
+            ));
+        }
+        Ok(Self { field, unit, shape, has_nulls: false, extremes: (0, 0), longest: 0, elements: 0 })
     }
 
     fn survey(&mut self, array: &ArrayRef) -> Result<()> {
@@ -196,7 +227,9 @@ impl<'schema> Column<'schema> {
             cards.bare(&key("TNULL"), null - zero);
         }
         for (stem, name) in KEPT {
-            if let Some(text) = self.field.metadata().get(name) {
+            let text =
+                if name == "unit" { self.unit.as_ref() } else { self.field.metadata().get(name) };
+            if let Some(text) = text {
                 cards.text(&key(stem), text);
             }
         }

@@ -6,10 +6,9 @@ use arrow::array::{Array, ArrayRef, AsArray, make_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::*;
 use arrow::error::ArrowError;
-use arrow::util::display::{ArrayFormatter, FormatOptions};
 
 use super::{Element, Packed, Shape, item};
-use crate::printed::print;
+use crate::printed::Printer;
 
 impl Shape {
     /// The shape that comes closest to holding `data_type`.
@@ -106,10 +105,9 @@ impl Packed {
             DataType::Timestamp(unit, Some(_)) => &cast(array, &DataType::Timestamp(*unit, None))?,
             _ => array,
         };
-        let options = FormatOptions::new().with_display_error(false);
-        let (formatter, mut text) = (ArrayFormatter::try_new(array, &options)?, String::new());
+        let (printer, mut text) = (Printer::new(array)?, String::new());
         for row in 0..array.len() {
-            print(&formatter.value(row), &mut text, room_bytes.saturating_sub(self.bytes.len()))?;
+            printer.print(row, &mut text, room_bytes.saturating_sub(self.bytes.len()))?;
             match element {
                 Element::WideChar => {
                     self.bytes.extend(text.encode_utf16().flat_map(u16::to_be_bytes))

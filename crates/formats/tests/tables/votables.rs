@@ -59,7 +59,7 @@ fn every_type() -> Vec<(ArrayRef, &'static str)> {
         (Arc::new(Float64Array::from(vec![Some(f64::NEG_INFINITY), None])), "-inf"),
         (Arc::new(BinaryArray::from(vec![Some(&[0, 255][..]), None])), "[0, 255]"),
         (cast(&lists, &LargeList(item(Float32))).unwrap(), "[-1.0, ]"),
-        (cast(&lists, &List(item(Utf8))).unwrap(), "[-1, ]"),
+        (cast(&lists, &List(item(Utf8))).unwrap(), r#"["-1", null]"#),
         (lists, "[-1, ]"),
         (Arc::new(record), "{item: 7}"),
         (Arc::new(NullArray::new(2)), ""),
