@@ -33,3 +33,24 @@ our own `synth night` all mark files that way.
   one date in 2181. It is now refused.
 - The panic on sliced tables was not in our code. Arrow for Rust applies the offset of a nested structure twice. Copying
   the table in Python would have avoided it, but moving the offsets down to the leaves copies nothing.
+
+## A second round
+
+An independent test found more files that were read without an error, but not as their writers meant them.
+
+- **Frames.** Refusing every file that mentions FK4 would refuse VizieR's tables, which often have B1950 positions beside J2000
+  ones. So a reader only marks the columns, and the refusal comes when one is used as a position. The mark travels with the
+  column, so it also covers uploads and SQL. FK5 J2000 is read as it is, now also from a `SkyCoord` in a file.
+- **Pairs of positions.** A list of usual pairs would not help a caller who names only `gaia_ra`. So two names are a pair if they
+  differ only in their words for the axes. Unlike names are still put together, if the table has just one usual name for
+  the other axis, because callers do match `ra="moved"` with a plain `dec`.
+- **The word `null`.** pandas takes `NA` and the like for null in every column, which loses real flags and names. Here only `null`
+  without quotes is null everywhere, and the other words only among numbers or booleans. astropy does not quote a text that
+  says `null`, so its ECSV is exempt.
+- **INT96.** No 64-bit type has both its range and its nanoseconds. Decoding each column twice would show which was needed, but a
+  column's type would then depend on its values. Microseconds are what Spark itself holds, so they were chosen.
+- **Quotes in TSV.** Ignoring them would break the files that pandas and we ourselves write. Only a quoted value that looks like
+  whole rows is refused.
+- **DATASUM.** At first I refused every table that disagreed with it. But `Table.read`, an edit and `write` leave the old sum in
+  the new file, and that is everyday work. Such a file has a new header too, so the sum now counts only where CHECKSUM still
+  fits the header. Values that were edited under an untouched header cannot be told from damage, and are refused.
