@@ -131,3 +131,22 @@ SELECT lag(n, 2) OVER (ORDER BY id), lead(n, -1, 0) OVER (ORDER BY id), n | 1 | 
 SELECT (NOT EXISTS (SELECT 1 FROM b)) IS NULL, -9223372036854775808 < 18446744073709551615,
   CAST(DATE '2020-01-01' + INTERVAL '48 hours' AS DATE),
   CAST(DATE '2020-01-01' AS TIMESTAMP) + INTERVAL '12 hours'
+
+-- An outer column that has no table is not the subquery's column of the same name.
+SELECT id FROM (SELECT id FROM a UNION ALL SELECT id FROM c) WHERE id IN (SELECT id FROM b)
+
+SELECT id FROM (SELECT id FROM a UNION ALL SELECT id FROM c) WHERE id NOT IN (SELECT id FROM b)
+
+SELECT v, v IN (SELECT n + 1 AS v FROM c) FROM (SELECT n + 1 AS v FROM a)
+
+SELECT v FROM (SELECT id + 1 AS v FROM a) WHERE v < ALL (SELECT id + 1 AS v FROM c WHERE id > 20)
+
+SELECT band FROM a GROUP BY band HAVING avg(id) >= ALL (SELECT avg(id) FROM a GROUP BY band)
+
+SELECT band FROM a GROUP BY band HAVING count(*) > ANY (SELECT count(*) FROM a GROUP BY band)
+
+SELECT band FROM a GROUP BY band HAVING max(id) IN (SELECT max(id) FROM a)
+
+-- Two matches that differ only in their radius are two tables.
+SELECT (SELECT count(*) FROM a JOIN b ON distance(a.ra, a.dec, b.ra, b.dec) <= 0.005) AS near,
+  (SELECT count(*) FROM a JOIN b ON distance(a.ra, a.dec, b.ra, b.dec) <= 0.105) AS far

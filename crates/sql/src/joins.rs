@@ -4,6 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
+use datafusion::common::alias::AliasGenerator;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Result, exec_err};
 use datafusion::logical_expr::{
@@ -28,9 +29,10 @@ const MOST_PAIRS_TRIED: f64 = 1e9;
 const FEW_ROWS: f64 = 16.0;
 
 pub(crate) fn place_joins(plan: LogicalPlan, context: &Arc<Context>) -> Result<LogicalPlan> {
+    let names = AliasGenerator::new();
     let place = |plan| {
         let LogicalPlan::Join(join) = plan else { return Ok(Transformed::no(plan)) };
-        Ok(Transformed::yes(match onto_cells(&join, context)? {
+        Ok(Transformed::yes(match onto_cells(&join, &names.next("match#"), context)? {
             Planning::OnCells(plan) => plan,
             Planning::Hindered(reason) => on_gateway(join, Some(reason), context)?,
             Planning::Ordinary => on_gateway(join, None, context)?,

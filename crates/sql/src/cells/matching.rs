@@ -34,7 +34,10 @@ pub(crate) enum Planning {
 }
 
 /// The match that has the same rows and columns as `join`, if there is one.
-pub(crate) fn onto_cells(join: &Join, context: &Arc<Context>) -> Result<Planning> {
+///
+/// Its `name` must be that of no other match. DataFusion compares tables by their names, and would
+/// compute only one of two subqueries that differed in nothing but the radius.
+pub(crate) fn onto_cells(join: &Join, name: &str, context: &Arc<Context>) -> Result<Planning> {
     let mut terms: Vec<&Expr> = join.filter.iter().flat_map(split_conjunction).collect();
     let inputs = [&*join.left, &*join.right];
     let nearest = (terms.iter().enumerate())
@@ -119,7 +122,7 @@ pub(crate) fn onto_cells(join: &Join, context: &Arc<Context>) -> Result<Planning
     let named = columns.into_iter().zip(join.schema.iter());
     let named =
         named.map(|(column, (table, field))| column.alias_qualified(table.cloned(), field.name()));
-    let table = LogicalPlanBuilder::scan("match", provider_as_source(Arc::new(scan)), None)?;
+    let table = LogicalPlanBuilder::scan(name, provider_as_source(Arc::new(scan)), None)?;
     Ok(Planning::OnCells(table.project(named)?.build()?))
 }
 

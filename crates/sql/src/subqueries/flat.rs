@@ -1,10 +1,12 @@
 //! A subquery taken apart into rows that are the same for every outer row, and what it does with them.
 
+use std::sync::Arc;
+
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, LogicalPlanBuilder};
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Projection};
 use skyweave_error::invalid;
 use skyweave_query::carry;
 
@@ -92,11 +94,15 @@ impl Flat {
 
     /// Ready to be joined to rows with the schema `outer`, whose columns it then uses like its own.
     ///
-    /// Its own are put in a table called `name`, for both sides may have read the same one.
+    /// Its own are put in a table called `name`, for both sides may have read the same one. They
+    /// are renamed too, because an outer column that has no table is found by its name in any table.
     pub(super) fn beside(self, outer: &DFSchema, name: &str) -> Result<Self> {
         let Self { rows, columns, terms } = self.filtered()?;
         let schema = rows.schema().clone();
-        let rows = LogicalPlanBuilder::from(rows).alias(name)?.build()?;
+        let own = schema.columns().into_iter().enumerate();
+        let own = own.map(|(place, column)| Expr::Column(column).alias(format!("{name}_{place}")));
+        let own = Projection::try_new(own.collect(), Arc::new(rows))?;
+        let rows = LogicalPlanBuilder::from(LogicalPlan::Projection(own)).alias(name)?.build()?;
         let rename = |part| match part {
             Expr::Column(own) => {
                 let renamed = rows.schema().qualified_field(schema.index_of_column(&own)?);
@@ -120,7 +126,7 @@ fn check_outer(column: &Column, assumed: &DataType, outer: &DFSchema) -> Result<
     match outer.maybe_index_of_column(column).map(|place| outer.field(place).data_type()) {
         Some(found) if found == assumed => Ok(()),
         Some(found) => Err(carry(invalid!(
-            "a subquery uses {column}, which a UNION or a CASE makes of several types; CAST them all to one, such as {found}"
+            "a subquery uses {column}, which a UNION or a CASE makes of several types, or whose operands needed a wider type; CAST them all to one, such as {found}"
         ))),
         None => Err(carry(invalid!(
             "a subquery can use only the rows of the query just around it, and {column} is not in them; write a join"
