@@ -7,8 +7,6 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, DataFusionError};
 use datafusion::execution::{SessionState, SessionStateBuilder};
-use datafusion::logical_expr::simplify::SimplifyContext;
-use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::prelude::{Expr, SessionConfig};
 use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr as Sql, ExprWithAlias};
@@ -16,7 +14,7 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Layout;
 
 use crate::pace::Cost;
-use crate::{Condition, Output, Segments, Side, Test, exactly, explain, grammar};
+use crate::{Condition, Output, Segments, Side, Test, coerce, exactly, explain, grammar};
 
 /// Column names such as `Gmag` keep their case.
 static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
@@ -197,8 +195,7 @@ impl Filter {
 }
 
 fn executable(test: Expr, schema: &DFSchema) -> Result<Arc<dyn PhysicalExpr>, DataFusionError> {
-    let context = SimplifyContext::builder().with_schema(Arc::new(schema.clone())).build();
-    let typed = ExprSimplifier::new(context).coerce(test, schema)?;
+    let typed = coerce(test, schema)?;
     let exact = typed.transform_up(|part| exactly(part, schema).map(Transformed::yes))?;
     SESSION.create_physical_expr(exact.data, schema)
 }

@@ -7,6 +7,7 @@
 
 mod answer;
 mod backlog;
+mod coercion;
 mod effort;
 mod failure;
 mod filter;
@@ -26,6 +27,7 @@ mod unit;
 
 pub use answer::PIECE_BYTES;
 pub use backlog::{Assignment, Backlog};
+pub use coercion::coerce;
 pub use effort::Efforts;
 pub use failure::{broke, carry, explain};
 pub use functions::{Positions, SkyFunction};

@@ -11,15 +11,15 @@ use arrow::compute::kernels::numeric::{add, mul, sub};
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Field, FieldRef, Float16Type, Float32Type, Float64Type,
-    Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, UInt64Type,
+    Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit, UInt64Type,
 };
 use arrow::error::ArrowError;
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use datafusion::common::{DFSchema, Result, ScalarValue, internal_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
-    BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ReturnFieldArgs, ScalarFunctionArgs,
-    ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
+    BinaryExpr, Cast, ColumnarValue, Expr, ExprSchemable, Operator, ReturnFieldArgs,
+    ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
 use datafusion::physical_expr_common::datum::apply;
 use skyweave_error::invalid;
@@ -47,13 +47,16 @@ pub enum NumberFunction {
     /// The first argument, if it fits the integer type of the second.
     Narrow,
     /// The key of a `RANGE` frame, in a form that the frame's offsets cannot make overflow. An
-    /// integer or a decimal becomes a [`WIDE_KEY`]. A time has no wider type, so it is an error if
-    /// the intervals that follow it as arguments would take it out of its own.
+    /// integer or a decimal becomes a [`WIDE_KEY`]. A time is given microseconds at least, so that
+    /// an offset keeps its fraction. It is an error if the intervals that follow a time as
+    /// arguments would take it out of its type.
     RangeKey,
 }
 
 /// It holds any integer or 128-bit decimal exactly, and its 256 bits have room for the sum of two.
 pub const WIDE_KEY: DataType = DataType::Decimal256(76, 38);
+
+const UTC: &str = "+00:00";
 
 static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 9]> = LazyLock::new(|| {
     use NumberFunction as F;
@@ -112,6 +115,7 @@ pub fn as_written(value: &Expr) -> &Expr {
 }
 
 /// `operation` with its floats comparable, if it compares any, or checked, if it might overflow.
+/// If it gives a time a zone, it takes that time to be in UTC.
 ///
 /// Its types must have been settled. Its operands' own operations are left as they are.
 pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -139,6 +143,17 @@ pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
             }
             _ => Vec::new(),
         },
+        Expr::Cast(Cast { expr, field }) => {
+            read_as_utc(expr, field.data_type(), schema)?;
+            Vec::new()
+        }
+        // The default is cast to the type of the column only when the window runs.
+        Expr::WindowFunction(window) if matches!(window.fun.name(), "lag" | "lead") => {
+            if let [column, _, default] = &mut window.params.args[..] {
+                read_as_utc(default, &column.get_type(schema)?, schema)?;
+            }
+            Vec::new()
+        }
         Expr::Between(range) => vec![&mut range.expr, &mut range.low, &mut range.high],
         Expr::InList(among) => among.list.iter_mut().chain([&mut *among.expr]).collect(),
         Expr::Case(case) => match &mut case.expr {
@@ -157,6 +172,18 @@ pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
         *value = comparable(std::mem::take(value), schema)?;
     }
     Ok(operation)
+}
+
+/// Arrow would take a time that names no zone for local time in the zone that it is `wanted` in.
+fn read_as_utc(time: &mut Expr, wanted: &DataType, schema: &DFSchema) -> Result<()> {
+    if let DataType::Timestamp(unit, Some(zone)) = wanted
+        && **zone != *UTC
+        && !matches!(time.get_type(schema)?, DataType::Timestamp(_, Some(_)))
+    {
+        let in_utc = DataType::Timestamp(*unit, Some(UTC.into()));
+        *time = std::mem::take(time).cast_to(&in_utc, schema)?;
+    }
+    Ok(())
 }
 
 fn is_comparison(op: Operator) -> bool {
@@ -227,23 +254,25 @@ fn flip(bits: i64) -> i64 {
     if bits < 0 { bits ^ i64::MAX } else { bits }
 }
 
-fn can_widen(key: &DataType) -> bool {
-    use DataType::{Decimal32, Decimal64, Decimal128, Decimal256};
+fn type_of_range_key(key: &DataType) -> DataType {
+    use DataType::{Decimal32, Decimal64, Decimal128, Decimal256, Timestamp};
     match key {
-        Decimal32(..) | Decimal64(..) | Decimal128(..) | Decimal256(..=38, _) => true,
-        _ => key.is_integer(),
+        Decimal32(..) | Decimal64(..) | Decimal128(..) | Decimal256(..=38, _) => WIDE_KEY,
+        Timestamp(unit, zone) => Timestamp(TimeUnit::Microsecond.max(*unit), zone.clone()),
+        _ if key.is_integer() => WIDE_KEY,
+        _ => key.clone(),
     }
 }
 
 /// The times that come first in `arguments`, if each of the other arguments can be added to them.
-fn with_room_to_move(arguments: &[ColumnarValue]) -> Result<ColumnarValue> {
-    let times = &arguments[0];
-    if arguments[1..].iter().any(|interval| apply(times, interval, add).is_err()) {
+fn with_room_to_move(arguments: &[ColumnarValue], wanted: &DataType) -> Result<ColumnarValue> {
+    let times = arguments[0].cast_to(wanted, None)?;
+    if arguments[1..].iter().any(|interval| apply(&times, interval, add).is_err()) {
         return Err(carry(invalid!(
             "a RANGE reaches beyond the times that its key's type can hold; write UNBOUNDED, or a shorter INTERVAL"
         )));
     }
-    Ok(times.clone())
+    Ok(times)
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -286,7 +315,7 @@ impl ScalarUDFImpl for Callable {
             NumberFunction::FromOrdinal => DataType::Float64,
             NumberFunction::Widen => DataType::Decimal128(38, 0),
             NumberFunction::Narrow => given[1].data_type().clone(),
-            NumberFunction::RangeKey if can_widen(given[0].data_type()) => WIDE_KEY,
+            NumberFunction::RangeKey => type_of_range_key(given[0].data_type()),
             _ => given[0].data_type().clone(),
         };
         let is_nullable = given.iter().any(|field| field.is_nullable());
@@ -320,7 +349,7 @@ impl ScalarUDFImpl for Callable {
                 Ok(Arc::new(wide.with_data_type(wanted.clone())))
             }),
             NumberFunction::RangeKey if wanted.is_temporal() => {
-                return with_room_to_move(arguments);
+                return with_room_to_move(arguments, wanted);
             }
             NumberFunction::Narrow | NumberFunction::RangeKey => each(&|numbers| {
                 cast_with_options(
