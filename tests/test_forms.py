@@ -121,6 +121,13 @@ REFUSED_VALUES = {
     "t + INTERVAL '1 hour 2' DAY": "INTERVAL '1 day 2 hours'",
     "extract(hour FROM t - TIMESTAMP '2020-01-01')": "divide its EPOCH",
     "'a' 'b'": "write them as one",
+    "distance(ra, dec, 10, 0) < 1/3600": "write 1.0 / 3600",
+    "2 * 1/(3600) >= distance(ra, dec, 10, 0)": "write 2.0 / 3600",
+    "separation_arcsec(ra, dec, 10, 0) / 2 BETWEEN 0 AND 3/2": "write 3.0 / 2",
+    "in_cone(ra, dec, 10, 0, 90/60)": "write 90.0 / 60",
+    "in_box(ra, dec, 10 - 1/2, 11, 0, 1)": "write 1.0 / 2",
+    "distance(ra, dec, 10, 0) < n / 3600": "CAST it to DOUBLE",
+    "5/60 AS radius": "write 5.0 / 60",
 }
 REFUSALS = {f"SELECT {value} FROM a": words for value, words in REFUSED_VALUES.items()} | {
     "SELECT id FROM a FOR UPDATE": "no FOR UPDATE",

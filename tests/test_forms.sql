@@ -490,3 +490,25 @@ SELECT id, ceil(id + 9007199254740993) - 9007199254740993 FROM a
 SELECT id, floor(id + 9007199254740993) % 2 FROM a
 SELECT id, round(id + 9007199254740993) % 2 FROM a
 SELECT id, split_part(s, 'a', -1), ends_with(s, 'b'), lower(s), ltrim(s), rtrim(s, 'b ') FROM a
+
+-- Ranks are ordinary integers.
+SELECT id, (row_number() OVER (ORDER BY id) - 1) / 7, NTILE(5) OVER (ORDER BY id) / 2 FROM a
+SELECT id, rank() OVER w / 4, -dense_rank() OVER w / 4 FROM a WINDOW w AS (ORDER BY n)
+SELECT id FROM a QUALIFY row_number() OVER (ORDER BY id) / 10 = 2
+
+-- Rounding a decimal
+SELECT id, round(d, 1), round(d), round(d, -1) FROM (SELECT id, CAST(mag AS DECIMAL(4, 2)) AS d FROM a)
+SELECT id, round(CAST(mag AS DECIMAL(4, 2)), 2 - 1) FROM a
+  -- SELECT id, round(mag, 1) FROM a
+SELECT round(sum(CAST(mag AS DECIMAL(4, 2))), 1) FROM a GROUP BY band
+SELECT ceil(d), floor(-d) FROM (SELECT CAST(id / 100.0 + 99.25 AS DECIMAL(4, 2)) AS d FROM a)
+
+-- A coarse time keeps the fraction of what is added to it.
+SELECT id, s + INTERVAL '7.5 seconds', INTERVAL '0.25 seconds' + s, s - INTERVAL '1 microsecond' FROM (SELECT id, CAST(date_trunc('second', t) AS TIMESTAMP(0)) AS s FROM a)
+SELECT id, s + (t - s), s + CASE WHEN f THEN INTERVAL '0.5 seconds' END FROM (SELECT id, f, t, CAST(date_trunc('second', t) AS TIMESTAMP(0)) AS s FROM a)
+SELECT id, count(*) OVER (ORDER BY CAST(CAST(id AS BIGINT) AS TIMESTAMP(0)) RANGE INTERVAL '2.5 seconds' PRECEDING) FROM a
+  -- SELECT id, count(*) OVER (ORDER BY id RANGE 2 PRECEDING) FROM a
+
+-- These quotients of integers are meant.
+SELECT 7 / 2, 1 / 2, id / 60, distance(ra, dec, 10, 0) < 60 / 30 FROM a
+  -- SELECT 3, 0, id / 60, true FROM a

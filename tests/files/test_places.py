@@ -44,9 +44,18 @@ def test_a_union_of_two_units_is_labelled_with_neither(sky, name):
         columns = {"id": [1], "ra": [1.0], "dec": [1.0], "flux": [1.0]}
         sky.ingest(f"{name}_{unit.lower()}", Table(columns, units={"ra": "deg", "flux": unit}))
     both = f"SELECT ra, flux FROM {name}_jy UNION ALL SELECT ra, flux FROM {name}_mjy"
-    for statement in [both, f"SELECT ra, -flux AS flux FROM ({both}) ORDER BY 1"]:
+    first = f"SELECT ra, flux FROM {name}_jy UNION ALL"
+    for statement, unit in {
+        both: None,
+        f"SELECT ra, -flux AS flux FROM ({both}) ORDER BY 1": None,
+        f"{first} BY NAME SELECT flux, ra FROM {name}_mjy": None,
+        f"{first} SELECT ra, flux * 1000 FROM {name}_jy": None,
+        f"{first} SELECT ra, dec FROM {name}_jy UNION SELECT ra, flux FROM {name}_jy": None,
+        f"{first} SELECT ra, NULL FROM {name}_mjy": u.Jy,
+        f"{first} BY NAME SELECT ra FROM {name}_mjy": u.Jy,
+    }.items():
         table = sky.sql(statement).to_astropy()
-        assert (table["ra"].unit, table["flux"].unit) == (u.deg, None)
+        assert (table["ra"].unit, table["flux"].unit) == (u.deg, unit), statement
 
 
 def test_a_pattern_names_some_files_of_a_folder(load, tmp_path):

@@ -321,9 +321,7 @@ class _Writer(Expressions):
         forms = [("count(*)", "int"), (total, kind)]
         forms += [("rank()", "int"), ("dense_rank()", "int")] * bool(keys)
         text, kind = draws.pick(*forms)
-        text = f"{text} OVER ({parts}{order})"
-        # Ranks are unsigned in one dialect.
-        return (f"CAST({text} AS BIGINT)" if "rank()" in text else text), kind
+        return f"{text} OVER ({parts}{order})", kind
 
     def direction(self, key):
         return f"{key} {self.draws.pick('ASC', 'DESC')} NULLS {self.draws.pick('LAST', 'FIRST')}"

@@ -12,6 +12,7 @@ use skyweave_query::{Find, Keep, Side};
 use skyweave_sky::{Cell, Overlap, Region};
 
 use crate::cells::{Origin, Scan};
+use crate::kept::KeptTable;
 use crate::upload::UploadTable;
 
 /// Guesses lean low. One too low costs a refusal at run time; one too high refuses what would work.
@@ -29,10 +30,10 @@ pub(crate) fn rows(plan: &LogicalPlan) -> f64 {
         LogicalPlan::TableScan(table) => match Scan::of(table) {
             Some(scan) => Survey::of(&scan.filtered(&table.filters)).rows,
             None => {
-                let table = source_as_provider(&table.source).ok();
-                table
-                    .and_then(|table| Some(table.downcast_ref::<UploadTable>()?.0.rows() as f64))
-                    .unwrap_or(1.0)
+                let Ok(table) = source_as_provider(&table.source) else { return 1.0 };
+                let uploaded = table.downcast_ref::<UploadTable>().map(|of| of.0.rows() as f64);
+                let kept = table.downcast_ref::<KeptTable>().map(|kept| rows(&kept.plan));
+                uploaded.or(kept).unwrap_or(1.0)
             }
         },
         LogicalPlan::Values(values) => values.values.len() as f64,

@@ -8,6 +8,7 @@
 //! 2. `subqueries` become joins, and DataFusion optimises. Then `cells::matching` makes each join on
 //!    a distance into a match, and `joins` refuses those of the rest that would not fit in memory.
 //!    `exact` stands in for those of DataFusion's rules that would change a value or an order.
+//!    A repeated part whose rows could differ from one run to the next is computed once, and `kept`.
 //! 3. `cells::absorb` moves what it can of the operators above each leaf to the nodes.
 //! 4. [`Planned`] runs what is left, in slices, and asks a [`Cluster`] for the leaves' rows.
 
@@ -18,6 +19,7 @@ mod estimate;
 mod exact;
 mod guard;
 mod joins;
+mod kept;
 mod null_keys;
 mod planned;
 mod session;

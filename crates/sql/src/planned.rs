@@ -24,6 +24,7 @@ use skyweave_sky::Key;
 
 use crate::cells::{CellsExec, physical_plan};
 use crate::joins::place_joins;
+use crate::kept::{KeptExec, optimise_in_parts};
 use crate::session::session;
 use crate::tables::Tables;
 use crate::{Context, adql, exact, guard, subqueries};
@@ -58,9 +59,11 @@ impl Planned {
             plan =
                 LogicalPlanBuilder::from(plan).aggregate(None::<Expr>, [count_all()])?.build()?;
         }
-        let plan = session.optimizer().optimize(plan, &session, |_, _| {})?;
-        let plan = exact::finish(plan, &session)?;
-        let mut plan = physical_plan(&place_joins(plan, &context)?, &session).await?;
+        let plan = optimise_in_parts(plan, &|part| {
+            let part = session.optimizer().optimize(part, &session, |_, _| {})?;
+            place_joins(exact::finish(part, &session)?, &context)
+        })?;
+        let mut plan = physical_plan(&plan, &session).await?;
         if is_explain {
             schema = Arc::new(Schema::new(vec![Field::new("plan", DataType::Utf8, true)]));
             let lines = Arc::new(StringArray::from(describe(&*plan)));
@@ -87,9 +90,8 @@ impl Planned {
     pub fn tasks(&self) -> Result<Vec<Task>> {
         let (mut pending, mut tasks) = (vec![&self.plan], Vec::new());
         while let Some(operator) = pending.pop() {
-            pending.extend(operator.children());
+            pending.extend(inputs(&**operator));
             if let Some(leaf) = operator.downcast_ref::<CellsExec>() {
-                pending.extend(&leaf.fed);
                 tasks.push(leaf.task()?);
             }
         }
@@ -167,14 +169,15 @@ fn analyse(
     exact::rephrase(&mut statement).map_err(carry)?;
     exact::name_subqueries_in_sorts(&mut statement).map_err(carry)?;
     exact::name_apart(&mut statement);
+    exact::sign_ranks(&mut statement);
     let plan = SqlToRel::new(&tables).sql_statement_to_plan(statement)?;
     guard::check_weight(&plan)?;
     guard::check_types(&plan)?;
-    let mixed_units = exact::MixedUnits::of(&plan)?;
     let plan = if *language == Language::Adql { adql::double_backslashes(plan)? } else { plan };
     let plan = session.analyzer().execute_and_check(plan, tables.options, |_, _| {})?;
+    guard::check_quotients(&plan, *language)?;
     let plan = plainly(subqueries::as_joins(plan)?)?;
-    let declare = |field: &Arc<Field>| mixed_units.strip(Field::clone(field)).with_nullable(true);
+    let declare = |field: &Arc<Field>| Field::clone(field).with_nullable(true);
     let schema = Schema::new(Vec::from_iter(plan.schema().fields().iter().map(declare)));
     Ok((plan, Arc::new(schema), is_explain))
 }
@@ -213,19 +216,27 @@ fn plainly(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
     LogicalPlanBuilder::from(plan).project(columns)?.build()
 }
 
+/// The children of `operator`, and the finished plans that it runs for itself.
+fn inputs(operator: &dyn ExecutionPlan) -> Vec<&Arc<dyn ExecutionPlan>> {
+    let fed = operator.downcast_ref::<CellsExec>().into_iter().flat_map(|leaf| &leaf.fed);
+    let kept = operator.downcast_ref::<KeptExec>().map(|reader| &reader.rows.plan);
+    operator.children().into_iter().chain(fed).chain(kept).collect()
+}
+
 /// A line for each operator, with its inputs indented below it.
 fn describe(plan: &dyn ExecutionPlan) -> Vec<String> {
     let mut lines = vec![displayable(plan).one_line().to_string().trim_end().to_owned()];
-    let mut inputs = plan.children();
     if let Some(leaf) = plan.downcast_ref::<CellsExec>() {
         lines.extend(leaf.on_nodes().into_iter().map(|step| format!("  on the nodes: {step}")));
-        inputs.extend(&leaf.fed);
     }
     for line in lines.iter_mut().filter(|line| line.len() > LONGEST_LINE_BYTES) {
         line.replace_range(line.floor_char_boundary(LONGEST_LINE_BYTES).., "...");
     }
     lines.extend(
-        inputs.into_iter().flat_map(|input| describe(&**input)).map(|line| format!("  {line}")),
+        inputs(plan)
+            .into_iter()
+            .flat_map(|input| describe(&**input))
+            .map(|line| format!("  {line}")),
     );
     lines
 }

@@ -72,6 +72,7 @@ pub(crate) fn session(memory: &Memory) -> Result<SessionState> {
     Ok(SessionStateBuilder::new()
         .with_config(config)
         .with_runtime_env(Arc::new(runtime.build()?))
+        .with_analyzer_rules(vec![Arc::new(exact::SettleTypes)])
         .with_optimizer_rules(logical)
         .with_physical_optimizer_rules(physical)
         .with_aggregate_functions(SessionStateDefaults::default_aggregate_functions())

@@ -132,6 +132,8 @@ fn what_cannot_be_done_is_refused_with_a_remedy() {
         ("LOG(DISTINCT ra)", "plain list"),
         ("LOG(ra ORDER BY id)", "plain list"),
         ("CONTAINS(POINT(ra, dec), CIRCLE(1, 2, 5/3600))", "write 5.0 / 3600"),
+        ("CONTAINS(POINT(ra, dec), CIRCLE(1, 2, 2*1/(3600)))", "write 2.0 / 3600"),
+        ("POWER(ra, -1/(3))", "write -1.0 / 3"),
         ("TOP 5 PERCENT id", "only a number"),
         ("(SELECT max(band || band) FROM b)", "in no subquery"),
         (&["band"; 18].join(" || "), "16 times"),

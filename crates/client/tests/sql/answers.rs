@@ -137,6 +137,9 @@ fn what_would_not_fit_in_memory_or_time_is_refused() {
     );
     let wide = format!("(SELECT id, '{}' AS text FROM {many})", "x".repeat(250));
     assert_refused(&store, &format!("SELECT text, count(*) OVER () FROM {wide}"), "more memory");
+    let kept = format!("WITH kept AS ({wide} LIMIT 400000000)");
+    let twice = "SELECT count(*) FROM (SELECT id FROM kept UNION ALL SELECT id FROM kept)";
+    assert_refused(&store, &format!("{kept} {twice}"), "more memory");
 }
 
 #[test]

@@ -47,7 +47,6 @@ impl Rewriting {
                 ));
             }
         }
-        check_quotient(value)?;
         geometry::rewrite(value)?;
         let Some(name) = called(value) else { return Ok(()) };
         if name == "mod" {
@@ -79,25 +78,6 @@ impl VisitorMut for Rewriting {
     fn pre_visit_expr(&mut self, value: &mut Expr) -> ControlFlow<Error> {
         self.rewrite(value).map_or_else(Break, Continue)
     }
-}
-
-/// Whoever writes a radius of `1/3600` means an arcsecond, and would get an empty table.
-fn check_quotient(value: &Expr) -> Result<()> {
-    let integer = |operand: &Expr| match operand {
-        Expr::Value(operand) if matches!(operand.value, Value::Number(..)) => {
-            operand.to_string().parse::<u64>().ok()
-        }
-        _ => None,
-    };
-    if let Expr::BinaryOp { left, op: BinaryOperator::Divide, right } = value
-        && let Some((dividend, divisor)) = integer(left).zip(integer(right))
-        && (1..divisor).contains(&dividend)
-    {
-        return Err(invalid!(
-            "{value} is 0, for both are integers; write {dividend}.0 / {divisor}"
-        ));
-    }
-    Ok(())
 }
 
 /// `TOP` counts after `ORDER BY` and `OFFSET`, as `LIMIT` does.

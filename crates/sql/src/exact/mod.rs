@@ -8,7 +8,7 @@ mod screen;
 mod simplify;
 mod sliding;
 mod sorts;
-mod units;
+mod types;
 mod using;
 
 use std::sync::Arc;
@@ -21,12 +21,12 @@ use datafusion::optimizer::{Optimizer, OptimizerRule};
 use filters::PushFilters;
 use keys::ExactKeys;
 pub(crate) use names::{NAMED, Named, call, name_apart};
-pub(crate) use rephrase::{RANGE_KEY, plain_query, rephrase};
+pub(crate) use rephrase::{RANGE_KEY, plain_query, rephrase, sign_ranks};
 pub(crate) use screen::PutScreens;
 use simplify::Simplify;
 pub(crate) use simplify::rewrite_keeping_names;
 pub(crate) use sorts::name_subqueries_in_sorts;
-pub(crate) use units::MixedUnits;
+pub(crate) use types::SettleTypes;
 pub(crate) use using::qualify_shared_columns;
 
 /// Puts ours in the places of those that they replace.

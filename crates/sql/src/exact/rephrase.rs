@@ -1,12 +1,14 @@
 //! Writing a few ordinary forms in another way, which DataFusion does not misread.
 
+use std::convert::Infallible;
 use std::mem::replace;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    CharacterLength, DataType, Distinct, Expr, Function, Ident, NamedWindowExpr, Query, Select,
-    SetExpr, Statement, TableAlias, TableFactor, TableWithJoins, TypedString, UnaryOperator, Value,
-    VisitMut, VisitorMut, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
+    CastKind, CharacterLength, DataType, Distinct, Expr, Function, Ident, NamedWindowExpr, Query,
+    Select, SetExpr, Statement, TableAlias, TableFactor, TableWithJoins, TypedString,
+    UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound, WindowFrameUnits, WindowSpec,
+    WindowType, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -17,8 +19,27 @@ use super::call;
 /// The name of [`NumberFunction::RangeKey`](skyweave_query::NumberFunction::RangeKey).
 pub(crate) const RANGE_KEY: &str = "range_key";
 
+const RANKS: [&str; 4] = ["row_number", "rank", "dense_rank", "ntile"];
+
 pub(crate) fn rephrase(statement: &mut Statement) -> Result<()> {
     statement.visit(&mut Rephrasing { names_given: 0 }).break_value().map_or(Ok(()), Err)
+}
+
+/// DataFusion's ranks are unsigned, and an unsigned integer divided by a constant is a decimal.
+///
+/// This must follow [`name_apart`](super::name_apart), or the casts would show in the columns' names.
+pub(crate) fn sign_ranks(statement: &mut Statement) {
+    let Continue(()) = visit_expressions_mut(statement, |value| {
+        if let Expr::Function(Function { name, over: Some(_), .. }) = value
+            && let Some(name) = name.0.last().and_then(|part| part.as_ident())
+            && RANKS.iter().any(|rank| rank.eq_ignore_ascii_case(&name.value))
+        {
+            let expr = Box::new(replace(value, Expr::value(Value::Null)));
+            let (kind, data_type) = (CastKind::Cast, DataType::BigInt(None));
+            *value = Expr::Cast { kind, expr, data_type, array: false, format: None };
+        }
+        Continue::<Infallible>(())
+    });
 }
 
 struct Rephrasing {

@@ -2,16 +2,18 @@
 //! only what it is known to get right.
 //!
 //! The tokens are checked before they are parsed (`text`), the syntax before it is planned (`size`,
-//! `allowed`, `order`), and the plan before it is optimised (`weight`, `types`).
+//! `allowed`, `order`), and the plan before it is optimised (`weight`, `types`, `quotients`).
 
 mod allowed;
 mod dialect;
 mod order;
+mod quotients;
 mod size;
 mod text;
 mod types;
 mod weight;
 
+pub(crate) use quotients::check_quotients;
 pub(crate) use text::parse;
 pub use text::{check_length, tokens};
 pub(crate) use types::check_types;

@@ -7,6 +7,8 @@ mod flat;
 mod grouped;
 mod outer;
 
+use std::collections::HashMap;
+
 use datafusion::common::Result;
 use datafusion::common::alias::AliasGenerator;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -22,12 +24,15 @@ use outer::Outer;
 /// The same rows, with no subquery left but those that have one value for the whole statement.
 pub(crate) fn as_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
     let names = AliasGenerator::new();
+    // The copies of a WITH table must stay equal, names and all, for `kept` to find them.
+    let mut joined = HashMap::new();
     let rewrite = |operator: LogicalPlan| {
         let has_one = |of: &Expr| of.exists(|part| Ok(needs_join(part))).unwrap_or(false);
         if !operator.expressions().iter().any(has_one) {
             return Ok(Transformed::no(operator));
         }
-        join_below(&operator, &names).map(Transformed::yes)
+        let with_joins = join_below(&operator, &names)?;
+        Ok(Transformed::yes(joined.entry(operator).or_insert(with_joins).clone()))
     };
     plan.transform_up_with_subqueries(rewrite).data()
 }
