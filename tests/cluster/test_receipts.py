@@ -1,4 +1,4 @@
-"""A stored batch gets its receipt, however many its pairs are and whether or not they can be found."""
+"""A stored batch gets its receipt, even if its pairs are too many or cannot be found."""
 
 import json
 import re
