@@ -24,7 +24,8 @@ Looking a receipt up uses the same query, so a reader no longer gets a visit's p
 Streaming alone does not bound memory, because 256 visits can each have 48 requests under way, and a piece may be 16 MiB.
 To set 16 MiB aside for each would let about twenty requests run at once, and the night would wait. So a receipt's piece is
 cut off at four times the pairs that its rows are expected to have, and that much is set aside. A node charges the same
-amount when it admits a delivery on the direct route.
+amount when it admits a delivery on the direct route. My first estimate allowed each row one counterpart. A review pointed out that a catalog
+of detections has many for each star, and that such visits would always have been matched twice. A piece now has room for 32 for each row.
 
 | one visit of 10,000 rows at 600", then a reader's look-up | before | after |
 |---|---|---|

@@ -4,7 +4,7 @@ from collections.abc import Callable, Collection, Iterator, Mapping
 
 import pyarrow as pa
 
-from skyweave.errors import OutcomeUnknown, Unavailable
+from skyweave.errors import Error, OutcomeUnknown
 
 
 class UnreadMatches(Mapping[str, pa.Table]):
@@ -12,17 +12,23 @@ class UnreadMatches(Mapping[str, pa.Table]):
 
     def __init__(self, catalogs: Collection[str], read: Callable[[str], pa.Table]):
         self._tables: dict[str, pa.Table | None] = dict.fromkeys(catalogs)
-        self._read = read
+        self._read: Callable[[str], pa.Table] | None = read
+
+    def __getstate__(self) -> dict[str, object]:
+        """A receipt may be sent to another process, but its connection can't go with it."""
+        return {"_tables": self._tables, "_read": None}
 
     def __getitem__(self, catalog: str) -> pa.Table:
         if self._tables[catalog] is None:
+            # Any other kind of error would tell a sender that the batch was not stored.
+            problem = f"the batch is stored, but its pairs with '{catalog}' can't be read"
+            if self._read is None:
+                remedy = "use Sky.match with batch=key"
+                raise OutcomeUnknown(f"{problem} from a copy of its receipt; {remedy}")
             try:
                 self._tables[catalog] = self._read(catalog)
-            except Unavailable as error:
-                # A sender takes Unavailable to mean that the batch was not stored.
-                raise OutcomeUnknown(
-                    f"the batch is stored, but its pairs with '{catalog}' can't be read ({error})"
-                ) from None
+            except Error as error:
+                raise OutcomeUnknown(f"{problem} ({error})") from None
         return self._tables[catalog]
 
     def __contains__(self, catalog: object) -> bool:

@@ -27,6 +27,9 @@ def _array(table, dtype):
 
 def _note_receipt(call, receipt):
     if receipt is not None:
+        if receipt.unread:
+            # No visit here has too many pairs, so they were late, and the call has failed.
+            raise skyweave.OutcomeUnknown("the batch is stored, but its pairs did not come")
         call.version, call.row_count = receipt.version, receipt.rows
         call.parts_awaited, call.is_expired = receipt.parts_awaited, receipt.expired
         call.is_direct = "route" in receipt.timings
@@ -75,9 +78,6 @@ class Recorder:
                 part=call.part,
                 timeout=call.timeout_seconds,
             )
-            if receipt.unread:
-                # No visit here has too many pairs, so they were late, and the visit has failed.
-                raise skyweave.OutcomeUnknown("the batch is stored, but its pairs did not come")
             _note_receipt(call, receipt)
         return call
 

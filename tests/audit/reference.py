@@ -67,7 +67,7 @@ def answer(question, left, right, missing):
     if question.find == "nearest":
         pairs = _nearest(pairs, question.k)
     elif isinstance(question.left, str) and question.left == question.right:
-        pairs = once_each(pairs)
+        pairs = once_each(pairs) if question.keep == "matched" else pairs
     if question.keep == "matched":
         return pairs
     lone_ids = np.setdiff1d(chosen["id"], pairs["left_id"])

@@ -1,6 +1,7 @@
 """A stored batch gets its receipt, even if its pairs are too many or cannot be found."""
 
 import json
+import pickle
 import re
 from pathlib import Path
 
@@ -63,6 +64,10 @@ def test_a_stored_batch_is_acknowledged_though_its_pairs_are_unreachable(cluster
     assert (again, list(again.matches), again.unread) == (first, ["optical"], {"optical": 3})
     with pytest.raises(skyweave.OutcomeUnknown, match="the batch is stored"):
         again.matches["optical"]
+    copy = pickle.loads(pickle.dumps(again))
+    assert (copy, copy.unread) == (first, again.unread)
+    with pytest.raises(skyweave.OutcomeUnknown, match="batch=key"):
+        copy.matches["optical"]
     cluster.start(nodes)
     assert cluster.status()["healthy"]
     brute_force.assert_same(again.matches["optical"], brute_force.match(visit, OPTICAL, 3))

@@ -91,6 +91,7 @@ def test_every_value_and_every_repeated_id_survives_a_direct_visit(sky, id_type)
     for number, span in enumerate(SPANS * 2):
         rows, table = visit(random, patches, number, span, id_type)
         receipt = sky.ingest(name, table, match=f"stars_{id_type}", radius=2)
+        assert not receipt.unread
         direct_count += "route" in receipt.timings
         pairs, got = reference.pairs_within(rows, stars, 2), receipt.matches[f"stars_{id_type}"]
         ids = table["id"].take(pairs["left_id"] - number * ROW_COUNT).to_pylist()
@@ -151,6 +152,7 @@ def test_a_key_means_the_same_values_by_either_route_and_however_chunked(cluster
     for connection in (lambda: sky, cluster.connect):
         again = connection().ingest(name, chunked, key="second", match=name, radius=5)
         assert again.version == receipt.version
+        assert not again.unread and not receipt.unread
         assert len(again.matches[name]) == len(receipt.matches[name])
         with pytest.raises(skyweave.Conflict):
             connection().ingest(name, other, key="second")

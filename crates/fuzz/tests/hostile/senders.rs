@@ -64,6 +64,14 @@ fn jam(racks: &Racks, address: &str) -> mpsc::Receiver<()> {
     is_jammed
 }
 
+/// Hands a visit over and reads all its pairs. Gives its version, and which vouchers' pairs stood.
+async fn commit(racks: &Racks, handover: Handover) -> (Version, Vec<bool>) {
+    let remainder = racks.gateway.clone().hand_over(handover).await.unwrap();
+    let receipt = remainder.acknowledgement.gather().await.unwrap();
+    assert!(receipt.matches.iter().all(|matches| matches.batches.is_some()));
+    (receipt.version, remainder.standing)
+}
+
 #[test]
 fn nothing_is_taken_that_another_key_has_sealed() {
     with_racks(async |racks| {
@@ -109,17 +117,7 @@ fn a_visit_commits_once_and_only_with_a_voucher_for_each_of_its_own_orders() {
             assert_refused(handed.await, "one for each order");
         }
         assert_eq!(batches_of_night(racks).await, 1);
-        let version = async || {
-            racks
-                .gateway
-                .clone()
-                .hand_over(genuine.clone())
-                .await
-                .unwrap()
-                .acknowledgement
-                .receipt
-                .version
-        };
+        let version = async || commit(racks, genuine.clone()).await.0;
         assert_eq!(version().await, version().await);
         assert_eq!(batches_of_night(racks).await, 2);
     });
@@ -144,10 +142,8 @@ fn a_handover_is_refused_as_of_a_version_before_its_catalog_was_dropped_or_its_m
             |as_of| racks.gateway.clone().hand_over(Handover { as_of, ..genuine.clone() });
         assert_refused(hand_over(Version(2)).await, "was dropped");
         assert_refused(hand_over(as_of).await, "is newer");
-        assert_eq!(
-            hand_over(latest).await.unwrap().acknowledgement.receipt.version,
-            Version(latest.0 + 1)
-        );
+        let (version, _) = commit(racks, Handover { as_of: latest, ..genuine.clone() }).await;
+        assert_eq!(version, Version(latest.0 + 1));
     });
 }
 
@@ -158,7 +154,7 @@ fn no_pairs_stand_with_a_catalog_that_was_made_anew_elsewhere_on_the_sky() {
         let [first, second] = [deliveries(racks, "a").await, deliveries(racks, "b").await];
         let standing = async |deliveries| {
             let handover = racks.deliver_all(deliveries).await.unwrap();
-            racks.gateway.clone().hand_over(handover).await.unwrap().standing
+            commit(racks, handover).await.1
         };
         assert!(!standing(&first).await.contains(&false));
 
@@ -175,7 +171,7 @@ fn no_pairs_stand_with_a_catalog_that_was_made_anew_elsewhere_on_the_sky() {
 fn an_order_may_be_delivered_again_but_never_with_other_rows() {
     with_racks(async |racks| {
         let all = deliveries(racks, "a").await;
-        racks.gateway.clone().hand_over(racks.deliver_all(&all).await.unwrap()).await.unwrap();
+        commit(racks, racks.deliver_all(&all).await.unwrap()).await;
         for stop in 0..3 {
             assert_refused(racks.deliver(&renamed(&all[0]), stop).await, "other rows");
             assert!(racks.deliver(&all[0], stop).await.unwrap().voucher.is_some());

@@ -20,7 +20,7 @@ use skyweave_store::{batch_bytes, detach};
 
 use crate::portion::share_of_cell;
 use crate::task::Output;
-use crate::{Find, Keep, Piece, Segments, Side, Slice, Task, Unit};
+use crate::{Find, Keep, Piece, Segments, Side, Slice, Task, Unit, slices_of};
 use gathered::{Gathered, groups};
 use run::{Run, once};
 use searched::Searched;
@@ -47,6 +47,9 @@ const BYTES_PER_PAIR: usize = 16;
 const SLACK_OF_A_RECEIPT: f64 = 4.0;
 const LEAST_PIECE_BYTES: usize = 256 << 10;
 
+/// A catalog may have many earlier detections of each star. The piece has room for this many of them.
+const MOST_COUNTERPARTS: f64 = 32.0;
+
 /// A pair of a receipt takes this much, if its ids are numbers: the join's, two ids and a separation.
 const BYTES_PER_PAIR_OF_A_RECEIPT: f64 = (BYTES_PER_PAIR + 24) as f64;
 
@@ -59,13 +62,18 @@ impl Task {
         let Some(join) = self.binding().query.join.as_ref().filter(|_| self.is_receipt()) else {
             return PIECE_BYTES;
         };
-        let expected_pairs = |alike: &[Unit]| {
-            let left: usize = alike.iter().map(|unit| unit.left.rows.len()).sum();
-            let right: usize = alike[0].right.iter().map(|slice| slice.rows.len()).sum();
-            left as f64 * (1.0 + right as f64 * share_of_cell(join.radius, alike[0].cell()))
+        // A unit that begins in mid-segment is the rest of one that had too many pairs.
+        if slices_of(units).any(|(_, slice)| slice.rows.start > 0) {
+            return PIECE_BYTES;
+        }
+        let room_in_pairs = |alike: &[Unit]| {
+            let left = alike.iter().map(|unit| unit.left.rows.len()).sum::<usize>() as f64;
+            let right = alike[0].right.iter().map(|slice| slice.rows.len()).sum::<usize>() as f64;
+            let expected = left * (1.0 + right * share_of_cell(join.radius, alike[0].cell()));
+            (SLACK_OF_A_RECEIPT * expected).max(right.min(MOST_COUNTERPARTS * left))
         };
-        let pairs: f64 = units.chunk_by(Unit::searches_like).map(expected_pairs).sum();
-        let bytes = SLACK_OF_A_RECEIPT * BYTES_PER_PAIR_OF_A_RECEIPT * pairs;
+        let pairs: f64 = units.chunk_by(Unit::searches_like).map(room_in_pairs).sum();
+        let bytes = BYTES_PER_PAIR_OF_A_RECEIPT * pairs;
         (bytes as usize).clamp(LEAST_PIECE_BYTES, PIECE_BYTES)
     }
 

@@ -28,8 +28,11 @@ use crate::account::{Account, Holding};
 const MOST_WAITING: usize = 32;
 
 /// The stock of memory for the pairs of receipts, which is apart from what queries share. Receipts
-/// count as one user of it: they can have half, and beyond that one piece for each of their matches.
+/// count as one user of it: they can have half, and beyond that the same credit as any user.
 const RECEIPT_MEMORY_BYTES: usize = 512 << 20;
+
+/// A sender who stops reading its pairs holds memory that other visits need, so it is ended soon.
+const LONGEST_STALL_OF_A_RECEIPT: Duration = Duration::from_secs(30);
 
 /// The stock of memory for plans. A plan of the whole sky on a large cluster takes a few megabytes.
 const PLAN_MEMORY_BYTES: usize = 512 << 20;
@@ -160,7 +163,8 @@ impl Desk {
     /// A ticket for the pairs of a receipt, which wait for nothing that queries hold.
     pub(super) fn issue_for_receipt(&self) -> Arc<Ticket> {
         let (accounts, debtor) = self.receipts.clone();
-        Arc::new(Ticket::blank(accounts, debtor, self.limits))
+        let idle = self.limits.idle.min(LONGEST_STALL_OF_A_RECEIPT);
+        Arc::new(Ticket::blank(accounts, debtor, Limits { idle, ..self.limits }))
     }
 
     /// A ticket for `run`, by which it can be listed and cancelled from now on.
