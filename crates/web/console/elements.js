@@ -27,8 +27,10 @@ export function showFigures(list, figures) {
 
 /** Offers `names` in a `select`, which keeps its choice if it can. An open one is left open. */
 export function offer(select, names, preferred) {
-  const offered = Array.from(select.options, (option) => option.value);
-  if (JSON.stringify(offered) === JSON.stringify(names)) return;
+  const offered = new Map(Array.from(select.options, (option) => [option.value, option]));
+  if (JSON.stringify([...offered.keys()]) === JSON.stringify(names)) return;
   const chosen = names.includes(select.value) ? select.value : preferred;
-  select.replaceChildren(...names.map((name) => new Option(name, name, false, name === chosen)));
+  // Options that stay are the same elements, for somebody may be about to click on one.
+  select.replaceChildren(...names.map((name) => offered.get(name) ?? new Option(name, name)));
+  select.selectedIndex = Math.max(names.indexOf(chosen), 0);
 }
