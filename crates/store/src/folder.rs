@@ -138,7 +138,7 @@ impl DiskFile for File {
     }
 
     fn map(&self) -> io::Result<Buffer> {
-        mapped::map(self)
+        Ok(mapped::Mapping::of(self)?.bytes())
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::RecordBatch;
-use arrow::buffer::Buffer;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 
+use crate::mapped::Mapping;
 use crate::{batch_bytes, mapped};
 
 /// Whatever holds some memory or disk in a caller's name, until it is dropped.
@@ -31,7 +31,7 @@ pub struct Scratch {
     held_bytes: AtomicUsize,
     charges: Mutex<Vec<Charge>>,
     /// Each file with its checksum. It outlives its rows, for what was made of them may too.
-    spilled: Mutex<Vec<(Buffer, u32)>>,
+    spilled: Mutex<Vec<(Mapping, u32)>>,
 }
 
 struct Space {
@@ -104,7 +104,12 @@ impl Scratch {
     /// Succeeds if every file that this share spilled still has the bytes that were written.
     pub fn confirm(&self) -> Result<()> {
         let spilled = self.spilled.lock().clone();
-        if spilled.iter().all(|(bytes, checksum)| crc32fast::hash(bytes) == *checksum) {
+        let is_sound = |(mapping, checksum): &(Mapping, u32)| {
+            let found = crc32fast::hash(&mapping.bytes());
+            mapping.release();
+            found == *checksum
+        };
+        if spilled.iter().all(is_sound) {
             return Ok(());
         }
         Err(Error::Unavailable(format!(
@@ -119,9 +124,12 @@ impl Scratch {
             checksum.update(&part);
             file.write_all(&part)?;
         }
-        let bytes = mapped::map(file)?;
-        self.spilled.lock().push((bytes.clone(), checksum.finalize()));
-        mapped::decode(bytes)
+        let mapping = Mapping::of(file)?;
+        self.spilled.lock().push((mapping.clone(), checksum.finalize()));
+        // Decoding reads all the text, to check it.
+        let decoded = mapped::decode(mapping.bytes())?;
+        mapping.release();
+        mapped::relabel(&decoded, rows.schema())
     }
 }
 
@@ -135,7 +143,7 @@ impl Drop for Scratch {
 mod tests {
     use std::os::unix::fs::FileExt;
 
-    use arrow::array::{ArrayRef, Int64Array};
+    use arrow::array::{ArrayRef, AsArray, Int64Array, StringArray};
 
     use super::*;
 
@@ -146,6 +154,35 @@ mod tests {
         let kept = scratch.keep(rows.clone()).unwrap();
         assert_eq!(kept, rows);
         !Arc::ptr_eq(kept.column(0), rows.column(0))
+    }
+
+    #[test]
+    fn a_spilled_file_has_no_copy_of_the_names() {
+        let (scratch, file) = (Scratch::in_memory(), tempfile::tempfile().unwrap());
+        let ids: ArrayRef = Arc::new(Int64Array::from(vec![7]));
+        let rows = RecordBatch::try_from_iter([("n".repeat(10_000), ids)]).unwrap();
+        assert_eq!(scratch.spill(&file, &rows).unwrap(), rows);
+        assert!(file.metadata().unwrap().len() < 1000);
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn spilled_rows_are_not_left_in_memory() {
+        let folder = tempfile::tempdir().unwrap();
+        let scratch = Scratch::new(folder.path(), 0);
+        let texts: ArrayRef = Arc::new(StringArray::from(vec!["x".repeat(4 << 20)]));
+        let kept = scratch.keep(RecordBatch::try_from_iter([("x", texts)]).unwrap()).unwrap();
+        let resident_kib = || {
+            let maps = std::fs::read_to_string("/proc/self/smaps").unwrap();
+            let (_, own) = maps.split_once(folder.path().to_str().unwrap()).unwrap();
+            let mut words = own.split_whitespace().skip_while(|word| *word != "Rss:");
+            words.nth(1).unwrap().parse::<usize>().unwrap()
+        };
+        assert_eq!(resident_kib(), 0);
+        scratch.confirm().unwrap();
+        assert_eq!(resident_kib(), 0);
+        assert_eq!(kept.column(0).as_string::<i32>().value(0), "x".repeat(4 << 20));
+        assert!(resident_kib() >= 4096);
     }
 
     #[test]
