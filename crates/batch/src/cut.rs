@@ -9,7 +9,7 @@ use arrow::datatypes::UInt64Type;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Holders, Segment, Versions};
 use skyweave_sky::{Cell, Radius, Tiling, margin_copies, rows_in};
-use skyweave_store::{Scratch, SegmentId, batch_bytes};
+use skyweave_store::{Scratch, SegmentId, array_bytes};
 
 use crate::{Run, sort};
 
@@ -72,9 +72,10 @@ impl Cuts {
         let mut cells: BTreeMap<Cell, Vec<Cut>> = BTreeMap::new();
         let mut sources = Vec::new();
         for Sharing { run, homes, copies, margins } in sharings {
-            let row_bytes = batch_bytes(&run).div_ceil(run.num_rows().max(1)).max(1);
             for (source, shares, is_home) in [(run, homes, true), (copies, margins, false)] {
+                let mean_row_bytes = row_sizes(source.clone());
                 for (cell, mut rows) in shares {
+                    let row_bytes = mean_row_bytes(&rows);
                     let cuts = cells.entry(cell).or_default();
                     while !rows.is_empty() {
                         let room = |cut: &Cut| {
@@ -140,6 +141,19 @@ impl Cuts {
     }
 }
 
+/// A function that gives the mean size of some rows of `source`. One cell's rows may have far
+/// longer texts or lists than the others', so those columns are measured each time.
+fn row_sizes(source: RecordBatch) -> impl Fn(&Range<usize>) -> usize {
+    let widths = source.columns().iter().filter_map(|column| column.data_type().primitive_width());
+    let fixed_bytes: usize = widths.sum();
+    let mut varying = source.columns().to_vec();
+    varying.retain(|column| column.data_type().primitive_width().is_none());
+    move |rows| {
+        let bytes = varying.iter().map(|column| array_bytes(&column.slice(rows.start, rows.len())));
+        (fixed_bytes + bytes.sum::<usize>().div_ceil(rows.len().max(1))).max(1)
+    }
+}
+
 impl Cut {
     /// The segment that this makes, which has no version until it is committed.
     pub fn as_segment(&self, id: SegmentId, holders: Holders) -> Segment {
@@ -150,5 +164,37 @@ impl Cut {
 
     fn empty(cell: Cell) -> Self {
         Self { cell, home_rows: 0, margin_rows: 0, bytes: 0, pieces: Vec::new() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, Float64Array, Int64Array, StringArray};
+
+    use super::*;
+    use crate::{Chunk, ColumnNames, Intake, Purpose};
+
+    #[test]
+    fn wide_rows_in_one_cell_do_not_pass_for_as_narrow_as_those_elsewhere() {
+        let each = || (0..1000).map(|row| if row == 0 { (45.0, 4 << 20) } else { (225.0, 0) });
+        let columns: [(_, ArrayRef); 4] = [
+            ("id", Arc::new(Int64Array::from_iter_values(0..1000))),
+            ("ra", Arc::new(Float64Array::from_iter_values(each().map(|(ra, _)| ra)))),
+            ("dec", Arc::new(Float64Array::from(vec![45.0; 1000]))),
+            ("x", Arc::new(StringArray::from_iter_values(each().map(|(_, of)| "x".repeat(of))))),
+        ];
+        let rows = RecordBatch::try_from_iter(columns).unwrap();
+        let purpose = Purpose::Create(Radius::ZERO);
+        let intake = Intake::new(&rows.schema(), &ColumnNames::default(), purpose).unwrap();
+        let chunk = Chunk { batches: vec![rows], table: 0, first_row: 0, first_place: 0 };
+        let (run, _) = intake.sort(chunk).unwrap();
+        let share = |_| Sharing::new(&run, &Tiling::default(), Radius::ZERO, &Scratch::in_memory());
+        let cuts = Cuts::new((0..40).map(share).collect::<Result<_>>().unwrap(), usize::MAX);
+        for number in 0..cuts.cuts.len() {
+            let bytes = array_bytes(cuts.segment(number).unwrap().column(3));
+            assert!(bytes <= LARGEST_SEGMENT_BYTES + (4 << 20), "{bytes}");
+        }
     }
 }

@@ -12,7 +12,9 @@ use skyweave_sky::{Position, Radius};
 
 use crate::layout::{FROM_SEXAGESIMAL, check_fits, new_layout, not_degrees};
 use crate::types::stored_type;
-use crate::{ColumnNames, Run, check_unpacked, convertible, fingerprint, sort, unpacked_bytes};
+use crate::{
+    ColumnNames, Run, check_rows, check_unpacked, convertible, fingerprint, sort, unpacked_bytes,
+};
 
 /// Columns are found by name, which takes time in the square of their number.
 const MOST_COLUMNS: usize = 10_000;
@@ -97,7 +99,10 @@ impl Intake {
     pub fn weigh(&self, batch: &RecordBatch) -> Result<usize> {
         let (found, declared) = (batch.schema_ref().fields(), self.given.fields());
         let is_same = |(found, declared): (&FieldRef, &FieldRef)| {
-            found.name() == declared.name() && found.data_type() == declared.data_type()
+            // A sender may have unpacked a column already, to keep its message small.
+            let (kind, given) = (found.data_type(), declared.data_type());
+            found.name() == declared.name()
+                && (kind == given || Some(kind) == stored_type(given).as_ref())
         };
         if found.len() != declared.len() || !found.iter().zip(declared).all(is_same) {
             return Err(invalid!(
@@ -111,7 +116,7 @@ impl Intake {
             Some(unpacked_bytes(batch.column((*source)?), field.data_type()))
         };
         let columns = self.layout.schema.fields().iter().zip(&self.sources).filter_map(bytes);
-        check_unpacked(columns.fold(0, usize::saturating_add))
+        check_rows(batch, check_unpacked(columns.fold(0, usize::saturating_add))?)
     }
 
     /// Checks every row of `chunk`, and sorts them by key.

@@ -8,7 +8,7 @@ use skyweave_error::{Result, invalid};
 use skyweave_ledger::{Layout, Segment};
 use skyweave_sky::{Position, rows_in};
 
-use crate::{check_unpacked, convertible, unpacked_bytes};
+use crate::{check_rows, check_unpacked, convertible, unpacked_bytes};
 
 /// A segment's rows, less the column that follows from their positions.
 pub fn without_keys(mut rows: RecordBatch, layout: &Layout) -> RecordBatch {
@@ -46,7 +46,7 @@ pub fn with_keys(rows: &RecordBatch, layout: &Layout, segment: &Segment) -> Resu
     for column in whole.columns() {
         bytes = bytes.saturating_add(unpacked_bytes(&convertible(column)?, column.data_type()));
     }
-    check_unpacked(bytes).map(|_| whole)
+    check_rows(rows, check_unpacked(bytes)?).map(|_| whole)
 }
 
 #[cfg(test)]

@@ -7,10 +7,10 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Layout;
 use skyweave_sky::Radius;
 
-use crate::ColumnNames;
 use crate::names::Role;
 use crate::types::{id_type, stored_type};
 use crate::units::{clashing_units, is_degrees, unit_of};
+use crate::{ColumnNames, check_heading};
 
 /// The column that stands in for the ids of an upload that has none.
 const ROW_NUMBER: &str = "row_number";
@@ -26,6 +26,7 @@ pub(crate) fn new_layout(
     margin: Radius,
     may_number: bool,
 ) -> Result<Layout> {
+    check_heading(given)?;
     let find = |role: Role| role.find(names, given).ok_or_else(|| role.missing(names, given));
     let (ra, dec) = (find(Role::Ra)?, find(Role::Dec)?);
     let mut fields: Vec<Field> =

@@ -7,10 +7,12 @@
 mod beneath;
 mod cut;
 mod fingerprint;
+mod heading;
 mod intake;
 mod keyless;
 mod layout;
 mod names;
+mod parts;
 mod recut;
 mod run;
 mod saved;
@@ -21,9 +23,11 @@ mod unpacked;
 
 pub use beneath::convertible;
 pub use cut::{Cut, Cuts, Sharing};
+pub use heading::{check_heading, heading_bytes};
 pub use intake::{Chunk, Intake, Purpose};
 pub use keyless::{with_keys, without_keys};
 pub use names::ColumnNames;
+pub use parts::{check_rows, for_sending, small_parts};
 pub use recut::{Recipe, Recut};
 pub use run::Run;
 pub use saved::{conform, saved_layout};

@@ -9,6 +9,7 @@ use arrow::datatypes::{Field, Schema};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Layout;
 
+use crate::check_heading;
 use crate::layout::column_type;
 
 /// The layout in which an answer with the `given` columns is saved.
@@ -16,6 +17,7 @@ pub fn saved_layout(given: &Schema) -> Result<Layout> {
     if given.fields().is_empty() {
         return Err(invalid!("the answer has no column; select one at least"));
     }
+    check_heading(given)?;
     let mut names = HashSet::new();
     let stored = |field: &Arc<Field>| {
         let name = field.name();

@@ -10,7 +10,7 @@ use arrow::array::{downcast_dictionary_array, downcast_run_array};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use skyweave_error::{Result, invalid};
 
-/// Clients cut tables into batches of a thirtieth of this, as they are before unpacking.
+/// Our own client cuts tables into batches of a thirtieth of this.
 const LARGEST_BYTES: usize = 256 << 20;
 
 /// However small an item of a list is, its fingerprint takes this much.

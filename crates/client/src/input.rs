@@ -1,7 +1,11 @@
 //! Tables as a caller hands them over.
 
+use std::iter::once;
+use std::sync::Arc;
+
+use arrow::datatypes::Schema;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use skyweave_batch::ColumnNames;
+use skyweave_batch::{ColumnNames, for_sending, small_parts};
 use skyweave_error::{Error, Result};
 use skyweave_formats::{Batches, Table};
 use skyweave_ledger::Part;
@@ -45,8 +49,10 @@ impl Input {
         Ok(Self { table: table.select(&kept)?, names })
     }
 
+    /// What pandas or astropy notes about the table as a whole is not stored, so it is not sent.
     pub(crate) fn heading(&self) -> Heading {
-        Heading { schema: self.table.schema(), names: self.names.clone() }
+        let schema = Arc::new(Schema::new(self.table.schema().fields().clone()));
+        Heading { schema, names: self.names.clone() }
     }
 
     /// The rows as a stream, which reads nothing until it is polled.
@@ -55,7 +61,7 @@ impl Input {
         let next = move |batches: Option<Batches>| {
             let table = table.clone();
             let read = tokio::task::spawn_blocking(move || {
-                let mut batches = batches.map_or_else(|| table.read(), Ok)?;
+                let mut batches = batches.map_or_else(|| read_for_sending(table), Ok)?;
                 Ok(batches.next().transpose()?.map(|batch| (batch, Some(batches))))
             });
             async { read.await.map_err(Error::internal)? }
@@ -64,6 +70,25 @@ impl Input {
             stream::try_unfold(None, next).inspect_ok(move |batch| progress.sent(batch.num_rows()));
         Rows { heading: self.heading(), batches: batches.boxed() }
     }
+}
+
+/// The table's rows in batches that each make a small message.
+fn read_for_sending(table: Table) -> Result<Batches> {
+    let (batches, mut next_row) = (table.read()?, 0);
+    let parts = batches.flat_map(move |batch| -> Batches {
+        let batch = match batch {
+            Ok(batch) => batch,
+            Err(error) => return Box::new(once(Err(error))),
+        };
+        let (mut row, table) = (next_row, table.clone());
+        next_row += batch.num_rows() as u64;
+        Box::new(small_parts(batch).map(move |part| {
+            let part = part.map_err(|error| error.within(table.locate(row)))?;
+            row += part.num_rows() as u64;
+            for_sending(&part)
+        }))
+    });
+    Ok(Box::new(parts))
 }
 
 /// Puts the file and row, or the line, into an error about a row of one of `inputs`.

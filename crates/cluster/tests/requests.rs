@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Float64Array, Int64Array, RecordBatch, StringArray};
+use arrow::compute::take_record_batch;
 use arrow::datatypes::Int64Type;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_cluster::{Gateway, Limits, Settings, StorageNode, Upkeep, Workers};
@@ -117,9 +118,15 @@ async fn a_piece_that_fills_between_turns_or_within_one_hands_back_just_the_rest
 
 #[tokio::test]
 async fn a_later_turn_that_hands_some_back_spoils_none_before_it_or_after() {
-    // One row is more than a piece, and a plan cannot know that.
-    let note = |id| "x".repeat(if id == 1000 { PIECE_BYTES } else { 0 });
-    let (gateway, _folder) = site(noted(stars(ROWS), note), HUGE_COST).await;
+    // Four rows at one position are more than a piece, and a plan cannot know that.
+    let is_wide = |id| [1000, 1010, 1020, 1030].contains(&id);
+    let note = |id| "x".repeat(if is_wide(id) { PIECE_BYTES / 4 } else { 0 });
+    let places = (0..ROWS as usize).map(|id| if is_wide(id) { 1000 } else { id as i64 });
+    let stars = stars(ROWS);
+    let moved = take_record_batch(&stars, &Int64Array::from_iter_values(places)).unwrap();
+    let columns = [&stars.columns()[..1], &moved.columns()[1..]].concat();
+    let stars = RecordBatch::try_new(stars.schema(), columns).unwrap();
+    let (gateway, _folder) = site(noted(stars, note), HUGE_COST).await;
     let text = "SELECT id, note FROM stars WHERE id % 10 = 0";
     let pieces = rows_of(&gateway, Statement::new(text)).await;
     assert!((2..=3).contains(&pieces[0].batches.len()), "{}", pieces[0].batches.len());

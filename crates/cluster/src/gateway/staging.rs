@@ -97,7 +97,7 @@ impl Gateway {
             let build = move |number: usize| {
                 let segment =
                     cuts.cuts[number].as_segment(id.segment(number as u32), Holders::new());
-                // A cut only guesses its size from the mean row, and the steward budgets by this.
+                // A cut only estimates its size, and the steward budgets by this.
                 let rows = cuts.segment(number)?;
                 Ok((Segment { bytes: batch_bytes(&rows) as u64, ..segment }, rows))
             };

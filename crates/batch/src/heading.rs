@@ -1,0 +1,75 @@
+//! How much a table may say about its columns.
+//!
+//! Names and descriptions go into the ledger, into every request to a node, and into each step of
+//! a statement's plan. They are checked where a table is first seen, so a catalog that is already
+//! stored is never refused.
+
+use arrow::datatypes::{DataType, Field, Schema};
+use skyweave_error::{Result, invalid};
+
+const LONGEST_NAME_BYTES: usize = 1 << 10;
+
+/// For one column's description, unit and whatever else its metadata holds. This is several pages.
+const MOST_METADATA_BYTES: usize = 16 << 10;
+
+/// For all columns together. It is enough for 3,000 that have a few sentences each.
+const LARGEST_HEADING_BYTES: usize = 2 << 20;
+
+/// About what a field, or one entry of its metadata, takes besides its text.
+const OVERHEAD_BYTES: usize = 32;
+
+/// Refuses columns whose names or descriptions are too long.
+pub fn check_heading(schema: &Schema) -> Result<()> {
+    for field in schema.fields() {
+        let name = field.name();
+        if name.len() > LONGEST_NAME_BYTES {
+            return Err(invalid!(
+                "the name of column '{name:.40}...' is over {LONGEST_NAME_BYTES} bytes long; rename it"
+            ));
+        }
+        if metadata_bytes(field) > MOST_METADATA_BYTES {
+            return Err(invalid!(
+                "the description and other metadata of column '{name}' take over {} KiB; shorten them",
+                MOST_METADATA_BYTES >> 10
+            ));
+        }
+    }
+    if heading_bytes(schema) > LARGEST_HEADING_BYTES {
+        return Err(invalid!(
+            "the names and descriptions of the columns take over {} MiB in all; shorten them, or leave some columns out",
+            LARGEST_HEADING_BYTES >> 20
+        ));
+    }
+    Ok(())
+}
+
+/// About how much memory the names, types and descriptions of the columns take.
+pub fn heading_bytes(schema: &Schema) -> usize {
+    schema.fields().iter().map(|field| field_bytes(field)).sum()
+}
+
+fn field_bytes(field: &Field) -> usize {
+    OVERHEAD_BYTES + field.name().len() + metadata_bytes(field) + type_bytes(field.data_type())
+}
+
+fn metadata_bytes(field: &Field) -> usize {
+    field.metadata().iter().map(|(key, value)| OVERHEAD_BYTES + key.len() + value.len()).sum()
+}
+
+/// A type has text in it too: the names of a record's fields, or a time zone.
+fn type_bytes(kind: &DataType) -> usize {
+    use DataType as T;
+    match kind {
+        T::Struct(fields) => fields.iter().map(|field| field_bytes(field)).sum(),
+        T::List(inner)
+        | T::LargeList(inner)
+        | T::ListView(inner)
+        | T::LargeListView(inner)
+        | T::FixedSizeList(inner, _)
+        | T::Map(inner, _)
+        | T::RunEndEncoded(_, inner) => field_bytes(inner),
+        T::Dictionary(_, values) => type_bytes(values),
+        T::Timestamp(_, Some(zone)) => zone.len(),
+        _ => 0,
+    }
+}
