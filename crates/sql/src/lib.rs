@@ -18,6 +18,7 @@ mod estimate;
 mod exact;
 mod guard;
 mod joins;
+mod listing;
 mod null_keys;
 mod planned;
 mod session;

@@ -2,9 +2,8 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, SchemaRef};
-use datafusion::catalog::{MemTable, TableProvider};
+use datafusion::catalog::TableProvider;
 use datafusion::common::utils::datafusion_strsim::levenshtein;
 use datafusion::common::{Result, TableReference};
 use datafusion::config::ConfigOptions;
@@ -18,6 +17,7 @@ use skyweave_query::{NumberFunction, SkyFunction, carry};
 use crate::Context;
 use crate::cells::Scan;
 use crate::exact::{NAMED, Named, RANGE_KEY};
+use crate::listing::listing;
 use crate::uniqueness::ForgetUniqueness;
 use crate::upload::UploadTable;
 
@@ -74,15 +74,15 @@ impl Tables<'_> {
     fn table(&self, reference: &TableReference) -> Result<Arc<dyn TableProvider>> {
         match &*reference.to_string().to_lowercase() {
             "information_schema.tables" => {
-                listing(["table_name"], self.all().into_iter().map(|(name, _)| [name.to_owned()]))
+                listing(["table_name"], &self.all(), |name, _| vec![[name.to_owned()]])
             }
             "information_schema.columns" => {
-                let columns = self.all().into_iter().flat_map(|(table, schema)| {
+                listing(["table_name", "column_name", "data_type"], &self.all(), |table, schema| {
                     let fields = schema.fields().iter();
                     fields
                         .map(|of| [table.to_owned(), of.name().clone(), of.data_type().to_string()])
-                });
-                listing(["table_name", "column_name", "data_type"], columns)
+                        .collect()
+                })
             }
             _ => {
                 let name = reference.to_string();
@@ -93,18 +93,6 @@ impl Tables<'_> {
             }
         }
     }
-}
-
-fn listing<const COLUMNS: usize>(
-    names: [&str; COLUMNS],
-    rows: impl Iterator<Item = [String; COLUMNS]>,
-) -> Result<Arc<dyn TableProvider>> {
-    let rows: Vec<_> = rows.collect();
-    let column = |column: usize| {
-        Arc::new(StringArray::from_iter_values(rows.iter().map(|row| &row[column]))) as ArrayRef
-    };
-    let batch = RecordBatch::try_from_iter(names.into_iter().zip((0..).map(column)))?;
-    Ok(Arc::new(MemTable::try_new(batch.schema(), vec![vec![batch]])?))
 }
 
 fn answers_to(name: &str, own: &str, aliases: &[String]) -> bool {

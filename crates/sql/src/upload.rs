@@ -15,10 +15,12 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use futures::stream::{self, BoxStream, TryStreamExt};
-use skyweave_batch::{check_unpacked, convertible, stored_type, unpacked_bytes};
+use skyweave_batch::{
+    check_heading, check_rows, check_unpacked, convertible, stored_type, unpacked_bytes,
+};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_query::carry;
-use skyweave_store::{Scratch, detach};
+use skyweave_store::{Scratch, batch_bytes, detach};
 
 /// DataFusion finds columns by name, which takes time in the square of their number.
 const MOST_COLUMNS: usize = 1000;
@@ -39,6 +41,7 @@ impl Upload {
         if !(1..=MOST_COLUMNS).contains(&given.fields().len()) {
             return Err(invalid!("give the table '{name}' from 1 to {MOST_COLUMNS} columns"));
         }
+        check_heading(given)?;
         Ok(Self { name: name.to_owned(), schema: stored_schema(given)?, kept: Vec::new() })
     }
 
@@ -52,6 +55,7 @@ impl Upload {
             let columns = stored_columns(batch.columns(), &self.schema)?;
             let rows =
                 RecordBatch::try_new(self.schema.clone(), columns).map_err(Error::internal)?;
+            check_rows(&rows, batch_bytes(&rows))?;
             let share = scratch.share();
             self.kept.push(Arc::new((share.keep(rows)?, share)));
         }

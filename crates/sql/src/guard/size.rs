@@ -1,12 +1,15 @@
 //! How large and how deep a statement's syntax may be, if it is to be planned in bounded time.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow::{self, Break, Continue};
 
+use arrow::datatypes::SchemaRef;
 use datafusion::sql::sqlparser::ast::{
     Expr, Query, Select, SetExpr, Statement, TableFactor, Value, Visit, Visitor,
 };
 use skyweave_error::{Error, Result, invalid};
+
+use super::weight::planning_bytes;
 
 /// Besides the constants in lists. Planning takes time in the square of their number.
 const MOST_EXPRESSIONS: usize = 2000;
@@ -21,8 +24,24 @@ const MOST_RELATIONS: usize = 64;
 /// A constant may be copied into every row of a batch.
 const LONGEST_STRING_BYTES: usize = 256;
 
-pub(super) fn check_size(statement: &Statement) -> Result<()> {
-    statement.visit(&mut Walk::default()).break_value().map_or(Ok(()), Err)
+/// For the columns of the widest table, as if each table and `SELECT` had them all.
+const MOST_COLUMN_BYTES: usize = 32 << 20;
+
+pub(super) fn check_size(statement: &Statement, tables: &[(&str, &SchemaRef)]) -> Result<()> {
+    let mut walk = Walk::default();
+    statement.visit(&mut walk).break_value().map_or(Ok(()), Err)?;
+    let is_named = |name: &str| {
+        let name = name.to_lowercase();
+        walk.table_names.contains(&name)
+            || name.rsplit_once('.').is_some_and(|(_, last)| walk.table_names.contains(last))
+    };
+    let named = tables.iter().filter(|(name, _)| is_named(name));
+    match named.map(|(name, columns)| (planning_bytes(columns), name)).max() {
+        Some((bytes, name)) if bytes * walk.relations > MOST_COLUMN_BYTES => Err(invalid!(
+            "'{name}' has too many columns for a statement with so many tables and SELECTs; save or upload only the columns that you need"
+        )),
+        _ => Ok(()),
+    }
 }
 
 /// What an expression is directly inside.
@@ -43,6 +62,8 @@ struct Walk {
     relations_before: Vec<usize>,
     names: HashMap<*const Query, String>,
     relations_by_name: HashMap<String, usize>,
+    /// The last part of each table's name, in lower case.
+    table_names: HashSet<String>,
 }
 
 impl Walk {
@@ -89,6 +110,7 @@ impl Visitor for Walk {
     fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<Error> {
         let TableFactor::Table { name, .. } = table else { return Continue(()) };
         let name = name.0.last().and_then(|part| part.as_ident());
+        self.table_names.extend(name.map(|name| name.value.to_lowercase()));
         let inside = name.and_then(|name| self.relations_by_name.get(&name.value));
         self.add_relations(inside.map_or(1, |&inside| inside.max(1)))
     }

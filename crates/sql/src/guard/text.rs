@@ -69,7 +69,7 @@ pub(crate) fn parse(
     if language == Language::Adql {
         adql::into_sql(&mut statement, tables)?;
     }
-    check_size(&statement)?;
+    check_size(&statement, tables)?;
     check_forms(&statement)?;
     check_limits_keep_their_order(&statement).map(|()| (statement, is_explain))
 }

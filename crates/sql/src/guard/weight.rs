@@ -5,11 +5,13 @@
 
 use std::collections::HashMap;
 
+use arrow::datatypes::Schema;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{
     TreeNode, TreeNodeRecursion, TreeNodeRecursion::Continue, TreeNodeVisitor,
 };
 use datafusion::logical_expr::{Expr, LogicalPlan};
+use skyweave_batch::heading_bytes;
 use skyweave_error::invalid;
 use skyweave_query::carry;
 
@@ -19,13 +21,39 @@ const MOST_TERMS: usize = 4000;
 /// Window functions and their keys. Planning takes time in the cube of their number.
 const MOST_WINDOW_PARTS: usize = 128;
 
+/// Each operator has its own list of columns, and planning copies all of them several times.
+const MOST_HEADING_BYTES: usize = 64 << 20;
+
+/// What a column takes in such a list, besides its name and its description.
+const BYTES_PER_COLUMN: usize = 256;
+
 /// The optimiser writes an `IN` of so few values as comparisons.
 const SHORT_LIST: usize = 3;
 
 /// Refuses a plan that could grow too large.
 pub(crate) fn check_weight(plan: &LogicalPlan) -> Result<()> {
+    check_headings(plan)?;
     check_windows(plan)?;
     plan.visit_with_subqueries(&mut Weights::default()).map(drop)
+}
+
+/// About how much memory these columns take in one step of a plan.
+pub(super) fn planning_bytes(columns: &Schema) -> usize {
+    heading_bytes(columns) + BYTES_PER_COLUMN * columns.fields().len()
+}
+
+fn check_headings(plan: &LogicalPlan) -> Result<()> {
+    let mut bytes = 0;
+    let add = |operator: &LogicalPlan| {
+        bytes += planning_bytes(operator.schema().as_arrow());
+        if bytes > MOST_HEADING_BYTES {
+            return Err(carry(invalid!(
+                "the statement passes too many columns through too many steps; choose the columns that you need from each table before you join it"
+            )));
+        }
+        Ok(Continue)
+    };
+    plan.apply_with_subqueries(add).map(drop)
 }
 
 fn check_windows(plan: &LogicalPlan) -> Result<()> {
