@@ -126,7 +126,8 @@ class MOC(Region):
     """A multi-order coverage map of NESTED HEALPix cells.
 
     It is made from the IVOA's text, from half-open ranges of order-29 indices (such as a result's
-    `missing`), from cells of one `order`, or from a `mocpy.MOC`.
+    `missing`), from cells of one `order`, or from a `mocpy.MOC`. It may have up to a million
+    separate ranges.
 
     >>> text = MOC("3/10-12 4/200")
     >>> ranges = MOC([(0, 4**29)])

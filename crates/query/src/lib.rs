@@ -38,4 +38,4 @@ pub use query::{Condition, Find, Join, Keep, Query, Side, Source};
 pub use question::{Language, Question, Statement};
 pub use schedule::schedule;
 pub use task::{Binding, Output, Task};
-pub use unit::{Piece, Segments, Shown, Slice, Unit, naming_bytes, slices_of, units_in_a_turn};
+pub use unit::{Piece, Segments, Shown, Slice, Unit, slices_of, units_in_a_turn};

@@ -4,13 +4,18 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
+use skyweave_batch::heading_bytes;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Layout, Version};
 use skyweave_sky::Radius;
 
 use crate::filter::Filter;
 use crate::grammar::check_size;
-use crate::{Pushdown, Query, Side, Slice, Source, Stage};
+use crate::unit::naming_bytes;
+use crate::{Pushdown, Query, Side, Slice, Source, Stage, Unit};
+
+/// A request is in memory as it was planned, as it is packed and as it is sent.
+const COPIES_OF_A_REQUEST: usize = 3;
 
 /// A query and the facts that fix its meaning. The same binding gives the same task everywhere.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -134,6 +139,23 @@ impl Task {
     /// What the task was made from.
     pub fn binding(&self) -> &Binding {
         &self.binding
+    }
+
+    /// The same, with only as much of its region as a node needs to answer `units`.
+    pub fn binding_for(&self, units: &[Unit]) -> Binding {
+        let mut binding = self.binding.clone();
+        let cells = units.iter().map(|unit| unit.left.keys.clone());
+        binding.query.region = binding.query.region.map(|region| region.for_use_in(cells));
+        binding
+    }
+
+    /// About how much memory a request for `units` takes, besides any uploaded rows in it.
+    pub fn request_bytes(&self, units: &[Unit]) -> usize {
+        let Binding { query, layouts, .. } = &self.binding;
+        let cells = units.iter().map(|unit| unit.left.keys.clone());
+        let region = query.region.as_ref().map_or(0, |region| region.bytes_in(cells));
+        let headings: usize = layouts.iter().map(|layout| heading_bytes(&layout.schema)).sum();
+        naming_bytes(units) + COPIES_OF_A_REQUEST * (region + headings)
     }
 
     /// Whether this is for the matches of a batch whose sender is waiting. Anybody else who wants

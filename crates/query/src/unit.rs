@@ -102,7 +102,7 @@ pub fn slices_of(units: &[Unit]) -> impl Iterator<Item = (Side, &Slice)> {
 }
 
 /// About how much memory a request takes to name what `units` read.
-pub fn naming_bytes(units: &[Unit]) -> usize {
+pub(crate) fn naming_bytes(units: &[Unit]) -> usize {
     let retracted =
         |slice: &Slice| slice.shown.as_ref().map_or(0, |of| size_of_val(&*of.retracted));
     slices_of(units).map(|(_, slice)| BYTES_PER_NAMED_SLICE + retracted(slice)).sum()

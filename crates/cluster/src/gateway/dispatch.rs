@@ -1,6 +1,7 @@
 //! Carrying out a plan: sharing its cells among the nodes, and asking for no more than is read.
 
 use std::collections::HashMap;
+use std::iter::once;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -11,9 +12,9 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{Members, NodeId, State};
 use skyweave_protocol::Reply;
 use skyweave_query::{
-    Assignment, Backlog, PIECE_BYTES, Piece, Plan, Portion, Unit, naming_bytes, schedule, slices_of,
+    Assignment, Backlog, PIECE_BYTES, Piece, Plan, Portion, Unit, schedule, slices_of,
 };
-use skyweave_sky::Cell;
+use skyweave_sky::{Cell, EVERY_KEY};
 use skyweave_store::{SegmentId, batch_bytes};
 use tokio::time::Instant;
 
@@ -119,7 +120,9 @@ impl Gateway {
         let window = Arc::new(job.ticket.window(if is_guessed { PIECE_BYTES } else { 0 }));
         let (gateway, job) = (self.clone(), Arc::new(job));
         let replies = async move {
-            let planned = job.ticket.hold_plan(cells.len() * BYTES_PER_CELL)?;
+            let region = job.plan.task.binding().query.region.as_ref();
+            let region_bytes = region.map_or(0, |region| region.bytes_in(once(EVERY_KEY)));
+            let planned = job.ticket.hold_plan(cells.len() * BYTES_PER_CELL + region_bytes)?;
             let backlog = gateway.backlog(&job, cells, width).await?;
             job.expected_time.get_or_init(|| backlog.expected_time());
             let backlog = Arc::new(Mutex::new(backlog));
@@ -201,7 +204,7 @@ impl Gateway {
             .collect();
         let carried_bytes: usize = uploads.values().map(|kept| batch_bytes(&kept.rows)).sum();
         let piece_bytes = if task.is_receipt() { task.piece_bytes(units) } else { 0 };
-        let room = window.room(naming_bytes(units) + carried_bytes + piece_bytes).await;
+        let room = window.room(task.request_bytes(units) + carried_bytes + piece_bytes).await;
         start(self.answer(job, window, bundle, uploads, room))
     }
 

@@ -24,7 +24,7 @@ use skyweave_protocol::{
     Connect, Delivered, Delivery, Destination, Errand, Greeting, Hedge, Hello, Made, Node, Ping,
     Priority, Seal, SegmentList, Stage, Stock, Sweep, Wanted, Work,
 };
-use skyweave_query::{Piece, naming_bytes, units_in_a_turn};
+use skyweave_query::{Piece, units_in_a_turn};
 use skyweave_sky::Cell;
 use skyweave_store::{DiskId, Epoch, Scratch, SegmentId, StagingId, Store, batch_bytes, fresh_id};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
@@ -195,7 +195,8 @@ impl StorageNode {
             return Ok(None);
         }
         let carried_bytes: usize = work.carried.values().map(batch_bytes).sum();
-        if let Some(room) = self.queue.join(&work.user, naming_bytes(&work.units) + carried_bytes) {
+        let bytes = work.task.request_bytes(&work.units) + carried_bytes;
+        if let Some(room) = self.queue.join(&work.user, bytes) {
             return Ok(Some(room));
         }
         metrics::counter!("skyweave_overloads_total").increment(1);

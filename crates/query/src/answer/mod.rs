@@ -16,8 +16,9 @@ use arrow::compute::{concat_batches, filter};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::Angle;
 use skyweave_sky::join::MOST_MEASURED;
-use skyweave_store::{batch_bytes, detach};
+use skyweave_store::{array_bytes, batch_bytes, detach};
 
+use crate::pace::widest_bytes;
 use crate::portion::share_of_cell;
 use crate::task::Output;
 use crate::{Find, Keep, Piece, Segments, Side, Slice, Task, Unit};
@@ -136,7 +137,7 @@ impl Task {
         if left.selected_rows() == 0 {
             return Ok(Piece::default());
         }
-        let Some(join) = &self.binding().query.join else { return self.search(&left) };
+        let Some(join) = &self.binding().query.join else { return self.search(unit, &left) };
         let job =
             Job { task: self, unit, segments, left, right, rivals, radius: join.radius.angle() };
         match join.find {
@@ -148,7 +149,10 @@ impl Task {
         }
     }
 
-    fn search(&self, run: &Run<'_>) -> Result<Piece> {
+    fn search(&self, unit: &Unit, run: &Run<'_>) -> Result<Piece> {
+        if run.rows.len() > 1 && self.is_too_much_for_a_piece(run)? {
+            return Ok(in_halves(unit, run.rows.clone()));
+        }
         let mut piece = Piece::default();
         self.add_rows(&mut piece, run.selected_rows(), || {
             let selected = run.selected.clone().map(BooleanArray::from);
@@ -162,6 +166,15 @@ impl Task {
             self.batch(run.selected_rows(), column, None)
         })?;
         Ok(piece)
+    }
+
+    /// Whether the selected rows of a search may come to over twice the usual piece.
+    fn is_too_much_for_a_piece(&self, run: &Run<'_>) -> Result<bool> {
+        let columns = self.columns_built(Side::Left).map(|column| run.column(column));
+        let columns = columns.collect::<Result<Vec<_>>>()?;
+        let all_bytes: usize = columns.iter().map(|column| array_bytes(column)).sum();
+        let row_bytes = || columns.iter().map(|column| widest_bytes(column)).sum::<usize>();
+        Ok(all_bytes > 2 * PIECE_BYTES && run.selected_rows() * row_bytes() > 2 * PIECE_BYTES)
     }
 
     /// Counts `rows` into `piece`, and builds them only if they are wanted.

@@ -23,8 +23,8 @@ const SLICE_BYTES: usize = 4 << 20;
 /// What it may compute between two chances to stop. A step takes about a nanosecond.
 pub(super) const SLICE_STEPS: usize = 1 << 24;
 
-/// A row cannot be sliced.
-const WIDEST_ROW_BYTES: usize = 128 << 20;
+/// A row cannot be sliced. This is four times the largest that can be stored.
+const WIDEST_ROW_BYTES: usize = 32 << 20;
 const MOST_ROW_STEPS: usize = 1 << 30;
 
 /// A function may allocate for each value, and decode each byte.

@@ -99,6 +99,24 @@ impl Region {
         Self::moc(moc::parse(text)?)
     }
 
+    /// A region that is the same as this inside `parts` of the sky, and may be less outside them.
+    /// A large coverage map then takes much less memory.
+    #[must_use]
+    pub fn for_use_in(&self, parts: impl Iterator<Item = Range<Key>>) -> Self {
+        match &self.0 {
+            Shape::Moc(moc) => Self(Shape::Moc(moc.touching(parts))),
+            _ => self.clone(),
+        }
+    }
+
+    /// The memory that [`Region::for_use_in`] takes for a coverage map. Other shapes are small.
+    pub fn bytes_in(&self, parts: impl Iterator<Item = Range<Key>>) -> usize {
+        match &self.0 {
+            Shape::Moc(moc) => moc.bytes_touching(parts),
+            _ => 0,
+        }
+    }
+
     /// Whether the region holds the row that has this key and position.
     pub fn contains(&self, key: Key, position: Position) -> bool {
         match &self.0 {

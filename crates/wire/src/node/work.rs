@@ -28,7 +28,7 @@ pub(super) struct WorkNote {
 impl WorkNote {
     pub(super) fn split(work: Work) -> (Self, Vec<RecordBatch>) {
         let Work { task, units, carried, addresses, user, job, expected_time, destination } = work;
-        let (binding, (carried, batches)) = (task.binding().clone(), carried.into_iter().unzip());
+        let (binding, (carried, batches)) = (task.binding_for(&units), carried.into_iter().unzip());
         let units = Units::of(&units);
         (
             Self { binding, units, carried, addresses, user, job, expected_time, destination },
