@@ -34,6 +34,9 @@ const RECEIPT_MEMORY_BYTES: usize = 512 << 20;
 /// The stock of memory for plans. A plan of the whole sky on a large cluster takes a few megabytes.
 const PLAN_MEMORY_BYTES: usize = 512 << 20;
 
+/// The stock of memory for encoding replies that are large because their rows are.
+const WIDE_ROW_MEMORY_BYTES: usize = 512 << 20;
+
 /// What a gateway has for queries. One user gets at most half of each, and one query a third.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -95,13 +98,15 @@ struct Accounts {
     working_memory: Arc<Account>,
     upload_disk: Arc<Account>,
     plan_memory: Arc<Account>,
+    wide_row_memory: Arc<Account>,
 }
 
 impl Accounts {
     fn of_stocks(sizes: [usize; 3]) -> Self {
         let [answer_memory, working_memory, upload_disk] = sizes.map(Account::of_stock);
         let plan_memory = Account::of_stock(PLAN_MEMORY_BYTES);
-        Self { answer_memory, working_memory, upload_disk, plan_memory }
+        let wide_row_memory = Account::of_stock(WIDE_ROW_MEMORY_BYTES);
+        Self { answer_memory, working_memory, upload_disk, plan_memory, wide_row_memory }
     }
 
     fn open(&self) -> Self {
@@ -110,6 +115,7 @@ impl Accounts {
             working_memory: self.working_memory.open(),
             upload_disk: self.upload_disk.open(),
             plan_memory: self.plan_memory.open(),
+            wide_row_memory: self.wide_row_memory.open(),
         }
     }
 }
@@ -175,8 +181,9 @@ impl Desk {
     /// A ticket for only planning `run`. Planning cannot be cancelled, so it is not listed.
     pub(super) fn unlisted_ticket(&self, run: &Run) -> Arc<Ticket> {
         let Share { accounts: of_user, debtor, rota, .. } = &*self.share(&run.user);
-        // Each of the run's windows opens an account of its own.
-        let accounts = Accounts { answer_memory: of_user.answer_memory.clone(), ..of_user.open() };
+        // Each of the run's windows opens an account of its own, and it sends one reply at a time.
+        let Accounts { answer_memory, wide_row_memory, .. } = of_user.clone();
+        let accounts = Accounts { answer_memory, wide_row_memory, ..of_user.open() };
         Ticket::new(run, accounts, debtor.clone(), rota.clone(), self.limits)
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use futures::future::ready;
-use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use skyweave_error::Result;
 use skyweave_protocol::{Reply, Rows};
@@ -13,6 +13,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Place, Ticket};
 use crate::gateway::stalls::rows_unless_stalled;
+
+/// XML is the worst: it can write six bytes for one.
+const COPIES_WHILE_ENCODING: usize = 8;
 
 type Replies = BoxStream<'static, Result<Reply>>;
 
@@ -27,8 +30,23 @@ impl Ticket {
     pub(crate) fn deliver(self: Arc<Self>, replies: Replies, place: Place) -> Replies {
         let (ticket, most_bytes) = (self.clone(), self.limits.reply_bytes);
         let parts = replies.map_ok(move |reply| stream::iter(divide(reply, most_bytes)).map(Ok));
+        let payer = self.clone();
+        let parts = parts.try_flatten().and_then(move |part| payer.clone().with_room(part));
         let replies = self.rota.pace(parts.try_flatten().boxed());
         self.watch(replies.inspect_ok(move |reply| ticket.note_reply(reply)).boxed(), place)
+    }
+
+    /// A stream of `reply` alone. If its rows are too wide for it to be small, it first waits for
+    /// the memory to encode it, and holds that until the next reply is asked for.
+    async fn with_room(self: Arc<Self>, reply: Reply) -> Result<impl Stream<Item = Result<Reply>>> {
+        let bytes: usize = reply.batches.iter().map(batch_bytes).sum();
+        let mut room = None;
+        if bytes > 2 * self.limits.reply_bytes {
+            room = Some(self.hold_wide_rows(COPIES_WHILE_ENCODING * bytes).await);
+        }
+        Ok(stream::iter([Ok(reply)]).inspect(move |_| {
+            let _held = &room;
+        }))
     }
 
     /// The same items, until the run must end. Then `items` and `place` are dropped, whether or

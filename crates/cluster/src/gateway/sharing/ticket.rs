@@ -113,6 +113,14 @@ impl Ticket {
         })
     }
 
+    /// Waits for memory to encode a reply of wide rows. A user who holds none has it at once, and
+    /// so never waits for another user's reader.
+    pub(super) async fn hold_wide_rows(&self, bytes: usize) -> Holding {
+        let account = &self.accounts.wide_row_memory;
+        let credit = || (account.held() == 0).then(|| account.borrow(bytes));
+        account.wait_for(|| account.try_take(bytes).or_else(credit)).await
+    }
+
     /// Memory for the operators of SQL, out of the user's share. They get an error past it.
     pub(crate) fn memory_pool(&self) -> Arc<dyn MemoryPool> {
         Arc::new(Pool(self.accounts.working_memory.clone()))
