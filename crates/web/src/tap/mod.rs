@@ -26,6 +26,8 @@ use crate::encoders::{BreakingOff, VOTABLE, XML, query_status};
 use crate::origin::header;
 use crate::{Caller, Parameters, Refusal};
 
+const DECLARATION: &str = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
+
 /// These take a table for whole though an error follows it, so theirs is broken off instead.
 const HEEDLESS_CLIENTS: [&str; 3] = ["STILTS", "TOPCAT", "astroquery"];
 
@@ -69,7 +71,7 @@ fn error_document(error: &Error) -> Response {
 }
 
 fn xml(root: &str) -> Response {
-    let document = format!("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n{root}\n");
+    let document = format!("{DECLARATION}{root}\n");
     ([(CONTENT_TYPE, XML)], document).into_response()
 }
 

@@ -1,7 +1,6 @@
 //! What a request's parameters ask for.
 
 use bytes::Bytes;
-use futures::stream::{self, StreamExt};
 use skyweave_error::{Result, invalid};
 use skyweave_formats::votable::Serialization;
 use skyweave_protocol::{Heading, Rows};
@@ -60,8 +59,8 @@ impl Query {
         }
         // The planner knows nothing of TAP_SCHEMA, which comes with the statement as uploads do.
         if self.adql.to_uppercase().contains(tap_schema::NAME) {
-            for (name, batch) in tap_schema::rows(&tables::all(caller).await?)? {
-                tables.push((name, rows(batch.schema(), stream::iter([Ok(batch)]).boxed())));
+            for (name, table) in tap_schema::rows(tables::all(caller).await?) {
+                tables.push((name, rows(table.schema, table.batches)));
             }
         }
         let (uploads, rows) = tables.into_iter().unzip();

@@ -1,8 +1,11 @@
 //! The tables that a query may read, described once for both TAP_SCHEMA and VOSI.
 
-use arrow::datatypes::{Field, Schema};
+use std::sync::Arc;
+
+use arrow::datatypes::Field;
 use skyweave_error::Result;
 use skyweave_formats::votable::Declaration;
+use skyweave_ledger::Layout;
 use skyweave_protocol::CatalogSummary;
 
 use super::identifiers::written;
@@ -16,12 +19,13 @@ pub(super) const SCHEMAS: [(&str, &str); 2] = [
 ];
 
 /// Names are as a query must write them.
+#[derive(Clone)]
 pub(super) struct Table {
     pub(super) schema: &'static str,
     pub(super) name: String,
     pub(super) description: String,
     pub(super) rows: Option<u64>,
-    pub(super) columns: Vec<Column>,
+    pub(super) layout: Arc<Layout>,
 }
 
 pub(super) struct Column {
@@ -41,18 +45,29 @@ pub(super) async fn all(caller: &Caller) -> Result<Vec<Table>> {
 
 impl Table {
     fn of_catalog(CatalogSummary { name, layout, rows, .. }: &CatalogSummary) -> Self {
-        let mut columns = Column::all(&layout.schema);
-        if !layout.is_saved() {
-            // These UCDs are how TOPCAT finds the positions for its own examples.
-            columns[layout.id].ucd.get_or_insert_with(|| "meta.id;meta.main".into());
-            for (role, ucd) in [(layout.ra, "pos.eq.ra"), (layout.dec, "pos.eq.dec")] {
-                columns[role].ucd = Some(format!("{ucd};meta.main"));
-                (columns[role].unit, columns[role].is_indexed) = (Some("deg".into()), true);
-            }
-        }
         let kind = if layout.is_saved() { "saved result" } else { "catalog" };
         let description = format!("A {kind} of {rows} rows.");
-        Self { schema: SCHEMAS[0].0, name: written(name), description, rows: Some(*rows), columns }
+        let (rows, layout) = (Some(*rows), layout.clone());
+        Self { schema: SCHEMAS[0].0, name: written(name), description, rows, layout }
+    }
+
+    /// Its columns, each described only when it is wanted, for a service may have millions.
+    pub(super) fn columns(&self) -> impl Iterator<Item = Column> + use<> {
+        let layout = self.layout.clone();
+        (0..layout.schema.fields().len()).map(move |place| {
+            let mut column = Column::new(layout.schema.field(place));
+            // These UCDs are how TOPCAT finds the positions for its own examples.
+            if place == layout.id {
+                column.ucd.get_or_insert_with(|| "meta.id;meta.main".into());
+            }
+            for (role, ucd) in [(layout.ra, "pos.eq.ra"), (layout.dec, "pos.eq.dec")] {
+                if place == role {
+                    column.ucd = Some(format!("{ucd};meta.main"));
+                    (column.unit, column.is_indexed) = (Some("deg".into()), true);
+                }
+            }
+            column
+        })
     }
 
     pub(super) fn is_standard(&self) -> bool {
@@ -61,10 +76,6 @@ impl Table {
 }
 
 impl Column {
-    pub(super) fn all(schema: &Schema) -> Vec<Self> {
-        schema.fields().iter().map(|field| Self::new(field)).collect()
-    }
-
     fn new(field: &Field) -> Self {
         let [description, unit, ucd, utype] =
             ["description", "unit", "ucd", "utype"].map(|key| field.metadata().get(key).cloned());

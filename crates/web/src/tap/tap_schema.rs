@@ -4,10 +4,13 @@ use std::sync::Arc;
 
 use arrow::array::{RecordBatch, StringArray};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use futures::stream::{self, StreamExt};
 use skyweave_error::{Error, Result};
+use skyweave_ledger::Layout;
 
 use super::tables::{Column, SCHEMAS, Table};
+use crate::Answer;
 
 pub(super) const NAME: &str = "TAP_SCHEMA";
 
@@ -37,6 +40,8 @@ pub(super) const KEYS: [[&str; 4]; 5] = [
     ["TAP_SCHEMA.key_columns", "key_id", "TAP_SCHEMA.keys", "key_id"],
 ];
 
+const BATCH_ROWS: usize = 1024;
+
 /// Its values as text. Those that it lacks at the end are null.
 type Row = Vec<Option<String>>;
 
@@ -46,33 +51,40 @@ pub(super) fn tables() -> [Table; 5] {
         name: format!("{NAME}.{name}"),
         description: description.into(),
         rows: None,
-        columns: Column::all(&schema(columns)),
+        // No column has a role, as in a saved result.
+        layout: Arc::new(Layout::saved(schema(columns))),
     })
 }
 
-/// The name and the rows of each of the five.
-pub(super) fn rows(described: &[Table]) -> Result<Vec<(String, RecordBatch)>> {
+/// The name and the rows of each of the five. The columns are listed only as fast as they are read.
+pub(super) fn rows(described: Vec<Table>) -> [(String, Answer); 5] {
     let row = |values: &[&str]| -> Row { values.iter().map(|&value| Some(value.into())).collect() };
     let schemas = (SCHEMAS.iter().enumerate())
-        .map(|(place, (name, description))| row(&[name, description, &place.to_string()]));
-    let tables = described.iter().enumerate().map(|(place, table)| {
+        .map(move |(place, (name, description))| row(&[name, description, &place.to_string()]));
+    let tables = described.clone().into_iter().enumerate().map(move |(place, table)| {
         row(&[table.schema, &table.name, "table", &table.description, &place.to_string()])
     });
-    let columns = described.iter().flat_map(|table| {
-        table.columns.iter().enumerate().map(|(place, column)| column_row(table, column, place))
+    let columns = described.into_iter().flat_map(|table| {
+        table.columns().enumerate().map(move |(place, column)| column_row(&table, &column, place))
     });
     let id = |[table, column, ..]: [&str; 4]| format!("{table}.{column}");
-    let contents: [Vec<Row>; 5] = [
-        schemas.collect(),
-        tables.collect(),
-        columns.collect(),
-        KEYS.map(|key| row(&[&id(key), key[0], key[2]])).into(),
-        KEYS.map(|key| row(&[&id(key), key[1], key[3]])).into(),
-    ];
-    let named = |((name, _, columns), rows): (_, Vec<Row>)| {
-        Ok((format!("{NAME}.{name}"), batch(schema(columns), &rows)?))
-    };
-    TABLES.into_iter().zip(contents).map(named).collect()
+    [
+        named(0, schemas),
+        named(1, tables),
+        named(2, columns),
+        named(3, KEYS.map(|key| row(&[&id(key), key[0], key[2]])).into_iter()),
+        named(4, KEYS.map(|key| row(&[&id(key), key[1], key[3]])).into_iter()),
+    ]
+}
+
+/// The table that has this `place` in [`TABLES`].
+fn named(place: usize, rows: impl Iterator<Item = Row> + Send + 'static) -> (String, Answer) {
+    let (name, _, columns) = TABLES[place];
+    let batches = stream::iter(rows).chunks(BATCH_ROWS).then(move |rows| async move {
+        tokio::task::yield_now().await;
+        batch(schema(columns), &rows)
+    });
+    (format!("{NAME}.{name}"), Answer { schema: schema(columns), batches: batches.boxed() })
 }
 
 fn column_row(table: &Table, column: &Column, place: usize) -> Row {
@@ -96,19 +108,19 @@ fn column_row(table: &Table, column: &Column, place: usize) -> Row {
     ]
 }
 
-fn schema(columns: &str) -> Schema {
+fn schema(columns: &str) -> SchemaRef {
     let field = |name| {
         let is_integer = INTEGERS.contains(&name);
         Field::new(name, if is_integer { DataType::Int32 } else { DataType::Utf8 }, true)
     };
-    Schema::new(columns.split(' ').map(field).collect::<Vec<_>>())
+    Arc::new(Schema::new(columns.split(' ').map(field).collect::<Vec<_>>()))
 }
 
-fn batch(schema: Schema, rows: &[Row]) -> Result<RecordBatch> {
+fn batch(schema: SchemaRef, rows: &[Row]) -> Result<RecordBatch> {
     let columns = schema.fields().iter().enumerate().map(|(place, field)| {
         let texts: StringArray = rows.iter().map(|row| row.get(place)?.as_deref()).collect();
         cast(&texts, field.data_type())
     });
     let columns = columns.collect::<Result<_, _>>().map_err(Error::internal)?;
-    RecordBatch::try_new(Arc::new(schema), columns).map_err(Error::internal)
+    RecordBatch::try_new(schema, columns).map_err(Error::internal)
 }

@@ -1,20 +1,30 @@
 //! What the service says of itself in VOSI's documents: what it can do, if it is up, and its tables.
 
+use std::convert::Infallible;
+use std::iter::once;
+
+use axum::body::Body;
 use axum::extract::Path;
-use axum::response::Response;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use futures::stream::{self, StreamExt};
 use skyweave_error::Error;
 use skyweave_formats::votable::escape;
 
 use super::job::{LONGEST_LIFE, LONGEST_RUN, USUAL_LIFE};
 use super::tables::{self, Column, SCHEMAS, Table};
 use super::tap_schema::KEYS;
-use super::{element, xml};
+use super::{DECLARATION, element, xml};
+use crate::encoders::XML;
 use crate::parameters::LARGEST_MULTIPART_BYTES;
 use crate::{BaseUrl, Caller, Refusal};
 
 const NAMESPACES: &str = r#"xmlns:vosi="http://www.ivoa.net/xml/VOSITables/v1.0"
   xmlns:vs="http://www.ivoa.net/xml/VODataService/v1.1"
   xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance""#;
+
+/// A part describes one column, usually in a few hundred bytes.
+const PARTS_AT_ONCE: usize = 32;
 
 pub(super) async fn capabilities(BaseUrl(base): BaseUrl) -> Response {
     xml(&format!(
@@ -37,38 +47,59 @@ pub(super) async fn availability(caller: Caller) -> Response {
 }
 
 pub(super) async fn tables(caller: Caller) -> Result<Response, Refusal> {
-    let (tables, mut schemas) = (tables::all(&caller).await?, String::new());
-    for (name, description) in SCHEMAS {
-        schemas += &format!("<schema><name>{name}</name><description>{description}</description>");
-        for table in tables.iter().filter(|table| table.schema == name) {
-            schemas += &format!("\n<table>{}</table>", describe(table));
-        }
-        schemas += "</schema>\n";
-    }
-    Ok(xml(&format!("<vosi:tableset {NAMESPACES}>\n{schemas}</vosi:tableset>")))
+    let tables = tables::all(&caller).await?;
+    let schemas = SCHEMAS.map(|(name, description)| {
+        let own = Vec::from_iter(tables.iter().filter(|table| table.schema == name).cloned());
+        let own = own
+            .into_iter()
+            .flat_map(|table| within("\n<table>".into(), describe(table), "</table>"));
+        let start = format!("<schema><name>{name}</name><description>{description}</description>");
+        within(start, own, "</schema>\n")
+    });
+    let start = format!("<vosi:tableset {NAMESPACES}>\n");
+    Ok(long_xml(within(start, schemas.into_iter().flatten(), "</vosi:tableset>")))
 }
 
 pub(super) async fn table(caller: Caller, Path(name): Path<String>) -> Result<Response, Refusal> {
     let tables = tables::all(&caller).await?;
     let missing = || Error::NotFound(format!("there is no table {name:.200}; see /tap/tables"));
-    let table = tables.iter().find(|table| table.name == name).ok_or_else(missing)?;
-    Ok(xml(&format!("<vosi:table {NAMESPACES}>{}</vosi:table>", describe(table))))
+    let table = tables.into_iter().find(|table| table.name == name).ok_or_else(missing)?;
+    Ok(long_xml(within(format!("<vosi:table {NAMESPACES}>"), describe(table), "</vosi:table>")))
 }
 
-fn describe(table: &Table) -> String {
-    let mut parts = vec![
+/// A document that is written only as fast as it is read.
+fn long_xml(parts: impl Iterator<Item = String> + Send + 'static) -> Response {
+    let parts = stream::iter(within(DECLARATION.into(), parts, "\n")).chunks(PARTS_AT_ONCE);
+    let text = parts.then(async |parts| {
+        tokio::task::yield_now().await;
+        Ok::<_, Infallible>(parts.concat())
+    });
+    ([(CONTENT_TYPE, XML)], Body::from_stream(text)).into_response()
+}
+
+fn within<Parts: Iterator<Item = String>>(
+    start: String,
+    parts: Parts,
+    end: &str,
+) -> impl Iterator<Item = String> + use<Parts> {
+    once(start).chain(parts).chain(once(end.to_owned()))
+}
+
+fn describe(table: Table) -> impl Iterator<Item = String> {
+    let head = [
         element("name", Some(&table.name)),
         element("description", Some(&table.description)),
         element("nrows", table.rows.map(|rows| rows.to_string())),
     ];
-    parts.extend(table.columns.iter().map(|column| describe_column(table, column)));
-    parts.extend(KEYS.iter().filter(|key| key[0] == table.name).map(|[_, from, table, to]| {
+    let keys = KEYS.iter().filter(|key| key[0] == table.name).map(|[_, from, table, to]| {
         format!(
             "\n<foreignKey><targetTable>{table}</targetTable><fkColumn><fromColumn>{from}</fromColumn>\
              <targetColumn>{to}</targetColumn></fkColumn></foreignKey>"
         )
-    }));
-    parts.concat()
+    });
+    let keys: String = keys.collect();
+    let columns = table.columns().map(move |column| describe_column(&table, &column));
+    within(head.concat(), columns, &keys)
 }
 
 fn describe_column(table: &Table, column: &Column) -> String {

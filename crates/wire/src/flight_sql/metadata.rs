@@ -4,9 +4,12 @@ use arrow::array::RecordBatch;
 use arrow_flight::error::Result as FlightResult;
 use arrow_flight::sql::metadata::{SqlInfoData, SqlInfoDataBuilder};
 use arrow_flight::sql::{Command, SqlInfo, SqlSupportedTransaction};
+use futures::stream::{self, StreamExt};
+use skyweave_error::Error;
 use skyweave_protocol::CatalogSummary;
 use tonic::Status;
 
+use super::rows::Table;
 use super::status::{malformed, status, unsupported};
 
 /// SQL has two levels of names above a table. We have neither, which Flight SQL writes so.
@@ -14,6 +17,17 @@ const DATABASE: &str = "";
 const SCHEMA: &str = "";
 
 const TABLE_TYPE: &str = "TABLE";
+
+/// The whole answer. Tables may come with all their columns, so they are listed one at a time.
+pub(super) fn listing(command: Command, tables: Vec<CatalogSummary>) -> Result<Table, Status> {
+    let without_tables = answer(command.clone(), &[])?;
+    let schema = without_tables.schema();
+    if !matches!(command, Command::CommandGetTables(_)) {
+        return Ok((schema, stream::iter([Ok(without_tables)]).boxed()));
+    }
+    let describe = move |table| answer(command.clone(), &[table]).map_err(Error::internal);
+    Ok((schema, stream::iter(tables).map(describe).boxed()))
+}
 
 pub(super) fn answer(command: Command, tables: &[CatalogSummary]) -> Result<RecordBatch, Status> {
     let rows = match command {

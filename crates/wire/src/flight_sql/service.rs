@@ -81,8 +81,7 @@ impl FlightService for FlightSql {
             }
             command => {
                 let catalogs = self.0.clone().catalogs().await.map_err(status)?;
-                let batch = metadata::answer(command, &catalogs)?;
-                (batch.schema(), stream::iter([Ok(batch)]).boxed())
+                metadata::listing(command, catalogs)?
             }
         };
         Ok(Response::new(rows::send(table, caller)))
