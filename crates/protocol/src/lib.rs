@@ -15,6 +15,7 @@ mod receipt;
 mod running;
 mod seal;
 mod service;
+pub mod stock;
 mod timings;
 mod user;
 

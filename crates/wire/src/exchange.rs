@@ -18,6 +18,8 @@ use skyweave_error::{Error, Result};
 use tonic::transport::Channel;
 use tonic::{Code, Request, Response, Status, Streaming};
 
+use crate::inflow::Meter;
+use crate::narrow::widened_bytes;
 use crate::parcel::{LARGEST_PARCEL_BYTES, open, or_error, pack};
 
 /// The one method of Flight's that exchanges use.
@@ -38,6 +40,8 @@ pub(crate) struct Inbox {
     parcels: Streaming<FlightData>,
     /// The error for a link that breaks.
     broken: fn(String) -> Error,
+    /// Set on a gateway, whose clients are charged for what they send.
+    meter: Option<Meter>,
 }
 
 impl Inbox {
@@ -45,12 +49,20 @@ impl Inbox {
         &mut self,
     ) -> Result<(Note, Vec<RecordBatch>)> {
         match self.parcels.message().await {
-            Ok(Some(parcel)) => open(parcel).map_err(self.broken)?,
+            Ok(Some(parcel)) => {
+                if let Some(meter) = &self.meter {
+                    meter.admit_widened(widened_bytes(&parcel.data_body))?;
+                }
+                open(parcel).map_err(self.broken)?
+            }
             Ok(None) => Err((self.broken)(format!(
                 "{} stopped in the middle of a call; try again",
                 self.from
             ))),
-            Err(status) => Err(failure(&self.from, &status, self.broken)),
+            Err(status) => {
+                let refusal = self.meter.as_ref().and_then(Meter::refusal);
+                Err(refusal.unwrap_or_else(|| failure(&self.from, &status, self.broken)))
+            }
         }
     }
 
@@ -79,7 +91,7 @@ pub(crate) async fn call(
         FlightServiceClient::new(channel.clone()).max_decoding_message_size(LARGEST_PARCEL_BYTES);
     let exchange: BoxFuture<'_, _> = Box::pin(client.do_exchange(request));
     let response = exchange.await.map_err(|status| failure(to, &status, broken))?;
-    Ok(Inbox { from: to.to_owned(), parcels: response.into_inner(), broken })
+    Ok(Inbox { from: to.to_owned(), parcels: response.into_inner(), broken, meter: None })
 }
 
 /// The token that a caller shows.
@@ -142,6 +154,7 @@ impl<H: Handler> FlightService for Exchanges<H> {
         })?;
         let inbox = Inbox {
             from: "the caller".into(),
+            meter: request.extensions().get().cloned(),
             parcels: request.into_inner(),
             broken: Error::Unavailable,
         };

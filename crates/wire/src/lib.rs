@@ -8,6 +8,7 @@ mod door;
 mod exchange;
 mod flight_sql;
 mod gateway;
+mod inflow;
 mod link;
 mod narrow;
 mod node;

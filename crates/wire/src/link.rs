@@ -22,7 +22,7 @@ use tower::service_fn;
 use crate::door;
 
 /// Large enough that a visit never waits a round trip for permission to go on.
-const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 
 /// A stream that nobody reads keeps its window, so many must fit before the others starve.
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;

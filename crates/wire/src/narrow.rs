@@ -118,6 +118,11 @@ fn span<const WORD: usize>(block: &[u8]) -> (i64, usize) {
     (least, (u64::BITS - greatest.abs_diff(least).leading_zeros()) as usize)
 }
 
+/// How large a stranger's `body` says that it will be once it is widened.
+pub(crate) fn widened_bytes(mut body: &[u8]) -> usize {
+    body.try_get_u64_le().map_or(0, |bytes| usize::try_from(bytes).unwrap_or(usize::MAX))
+}
+
 /// What was written to make a stranger's `body`, unless that is malformed or over `most_bytes`.
 pub(crate) fn widen(mut body: &[u8], most_bytes: usize) -> Option<Buffer> {
     let most_bytes = most_bytes.min(body.len().saturating_mul(MOST_GROWTH));

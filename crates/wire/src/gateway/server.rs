@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use arrow_flight::FlightData;
 use async_trait::async_trait;
+use axum::middleware::from_fn_with_state;
+use axum::routing::any_service;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Change;
@@ -20,6 +22,7 @@ use tracing::Instrument;
 
 use super::{Request, receive_series, receive_shipment, send_series, send_shipment};
 use crate::exchange::{self, Handler, Inbox, Outbox, bearer, single};
+use crate::inflow::{self, Inflow};
 use crate::{door, flight_sql, link};
 
 /// Serves `gateway` until the listener fails. Without `tls`, the listener must be on loopback.
@@ -36,8 +39,10 @@ pub async fn serve_gateway(
             Priority::Low => flight_sql::routes(gateway.clone(), tokens.clone()),
         };
         let port = Port { gateway: gateway.clone(), tokens: tokens.clone(), priority };
-        let routes =
-            flight_sql.into_axum_router().route_service(exchange::PATH, exchange::service(port));
+        // Each priority has memory of its own, so that no query can take what visits need.
+        let inflow = from_fn_with_state(Inflow::new(tokens.clone()), inflow::meter);
+        let exchanges = any_service(exchange::service(port)).layer(inflow);
+        let routes = flight_sql.into_axum_router().route(exchange::PATH, exchanges);
         Ok(link::server(tls.clone())?.add_routes(routes.into()).serve_with_incoming(incoming))
     };
     door::serve(listener, serve).await

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-pub(crate) struct Stock<Holder>(Mutex<Books<Holder>>);
+/// An amount of something, and who holds how much of it.
+pub struct Stock<Holder>(Mutex<Books<Holder>>);
 
 struct Books<Holder> {
     free: usize,
@@ -13,26 +14,32 @@ struct Books<Holder> {
 }
 
 /// A part of a stock, which goes back when this is dropped.
-pub(crate) struct Holding<Holder: Ord + Clone> {
+pub struct Holding<Holder: Ord + Clone> {
     stock: Arc<Stock<Holder>>,
     holder: Holder,
     amount: usize,
 }
 
 impl<Holder: Ord + Clone> Stock<Holder> {
-    pub(crate) fn new(size: usize) -> Arc<Self> {
+    /// A stock of which nobody holds any.
+    pub fn new(size: usize) -> Arc<Self> {
         Arc::new(Self(Mutex::new(Books { free: size, held: BTreeMap::new() })))
     }
 
     /// An empty holding.
-    pub(crate) fn open(self: &Arc<Self>, holder: Holder) -> Holding<Holder> {
+    pub fn open(self: &Arc<Self>, holder: Holder) -> Holding<Holder> {
         Holding { stock: self.clone(), holder, amount: 0 }
     }
 }
 
 impl<Holder: Ord + Clone> Holding<Holder> {
+    /// How much it is.
+    pub fn amount(&self) -> usize {
+        self.amount
+    }
+
     /// Takes `amount` more, if that is within its holder's share.
-    pub(crate) fn try_take(&mut self, amount: usize) -> bool {
+    pub fn try_take(&mut self, amount: usize) -> bool {
         let mut books = self.stock.0.lock();
         let held = books.held.get(&self.holder).copied().unwrap_or_default();
         let is_allowed = held + amount <= books.free;
