@@ -74,9 +74,11 @@ impl Cuts {
         let mut cells: BTreeMap<Cell, Vec<Cut>> = BTreeMap::new();
         let mut sources = Vec::new();
         for Sharing { run, homes, copies, margins } in sharings {
-            let row_bytes = run.bytes().div_ceil(run.num_rows().max(1)).max(1);
             for (source, shares, is_home) in [(run, homes, true), (copies, margins, false)] {
                 for (cell, mut rows) in shares {
+                    // One cell's rows may have far longer texts or lists than the others'.
+                    let row_bytes =
+                        source.bytes_of(rows.clone()).div_ceil(rows.len().max(1)).max(1);
                     let cuts = cells.entry(cell).or_default();
                     while !rows.is_empty() {
                         let room = |cut: &Cut| {
@@ -155,5 +157,39 @@ impl Cut {
 
     fn empty(cell: Cell) -> Self {
         Self { cell, home_rows: 0, margin_rows: 0, bytes: 0, pieces: Vec::new() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, Float64Array, Int64Array, StringArray};
+
+    use skyweave_store::array_bytes;
+
+    use super::*;
+    use crate::{Chunk, ColumnNames, Intake, Purpose};
+
+    #[test]
+    fn wide_rows_in_one_cell_do_not_pass_for_as_narrow_as_those_elsewhere() {
+        let each = || (0..1000).map(|row| if row == 0 { (45.0, 4 << 20) } else { (225.0, 0) });
+        let columns: [(_, ArrayRef); 4] = [
+            ("id", Arc::new(Int64Array::from_iter_values(0..1000))),
+            ("ra", Arc::new(Float64Array::from_iter_values(each().map(|(ra, _)| ra)))),
+            ("dec", Arc::new(Float64Array::from(vec![45.0; 1000]))),
+            ("x", Arc::new(StringArray::from_iter_values(each().map(|(_, of)| "x".repeat(of))))),
+        ];
+        let rows = RecordBatch::try_from_iter(columns).unwrap();
+        let purpose = Purpose::Create(Radius::ZERO);
+        let intake = Intake::new(&rows.schema(), &ColumnNames::default(), purpose).unwrap();
+        let chunk = Chunk { batches: vec![rows], table: 0, first_row: 0, first_place: 0 };
+        let (run, _) = intake.sort(chunk).unwrap();
+        let share = |_| Sharing::new(&run, &Tiling::default(), Radius::ZERO, &Scratch::in_memory());
+        let cuts = Cuts::new((0..40).map(share).collect::<Result<_>>().unwrap(), usize::MAX);
+        for number in 0..cuts.cuts.len() {
+            let bytes = array_bytes(cuts.segment(number).unwrap().column(3));
+            assert!(bytes <= LARGEST_SEGMENT_BYTES + (4 << 20), "{bytes}");
+        }
     }
 }

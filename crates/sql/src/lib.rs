@@ -20,6 +20,7 @@ mod exact;
 mod guard;
 mod joins;
 mod kept;
+mod listing;
 mod null_keys;
 mod planned;
 mod session;

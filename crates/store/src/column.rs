@@ -37,8 +37,11 @@ pub(crate) struct Column {
     valid_text: OnceLock<SchemaRef>,
 }
 
-/// Writes `rows` as a self-describing stream, whose length is a multiple of 64. Returns its checksum.
-pub(crate) fn write_stream(rows: &RecordBatch, out: &mut dyn Write) -> io::Result<u32> {
+/// Writes a column as a self-describing stream, whose length is a multiple of 64. Returns its checksum.
+///
+/// Its name and description are not written, for they may be larger than a segment's rows.
+pub(crate) fn write_stream(column: &ArrayRef, out: &mut dyn Write) -> io::Result<u32> {
+    let rows = &nameless(vec![column.clone()]).map_err(io::Error::other)?;
     let mut encoder = StreamEncoder::try_new(rows.schema_ref()).map_err(io::Error::other)?;
     let mut checksum = crc32fast::Hasher::new();
     for part in encoder.encode(rows).map_err(io::Error::other)? {

@@ -111,7 +111,7 @@ impl<'a> Writer<'a> {
 
     pub(crate) fn encode(&mut self, number: u32, rows: &RecordBatch) -> io::Result<()> {
         self.add(number, 0..rows.num_columns(), |out, column| {
-            write_stream(&rows.project(&[column]).map_err(io::Error::other)?, out)
+            write_stream(rows.column(column), out)
         })
     }
 

@@ -138,6 +138,27 @@ mod tests {
     }
 
     #[test]
+    fn a_spilled_file_has_no_copy_of_the_names() {
+        let (scratch, file) = (Scratch::in_memory(), tempfile::tempfile().unwrap());
+        let ids: ArrayRef = Arc::new(Int64Array::from(vec![7]));
+        let rows = RecordBatch::try_from_iter([("n".repeat(10_000), ids)]).unwrap();
+        assert_eq!(scratch.spill(&file, &rows).unwrap().load().unwrap(), rows);
+        assert!(file.metadata().unwrap().len() < 1000);
+    }
+
+    #[test]
+    fn long_values_count_in_the_size_of_their_own_rows_whether_or_not_they_are_spilled() {
+        let folder = tempfile::tempdir().unwrap();
+        let texts = (0..1000).map(|row| "x".repeat(if row < 100 { 10_000 } else { 0 }));
+        let rows = nameless(vec![Arc::new(StringArray::from_iter_values(texts))]).unwrap();
+        for memory_bytes in [0, usize::MAX] {
+            let kept = Scratch::new(folder.path(), memory_bytes).keep(rows.clone()).unwrap();
+            assert!((900_000..1_100_000).contains(&kept.bytes_of(0..100)));
+            assert!(kept.bytes_of(200..1000) < 50_000);
+        }
+    }
+
+    #[test]
     fn space_in_memory_never_spills() {
         assert!(!spills(&Scratch::in_memory()));
     }

@@ -59,6 +59,20 @@ impl ScratchRows {
         }
     }
 
+    /// About the size of some of them. This reads nothing from a file.
+    pub fn bytes_of(&self, rows: Range<usize>) -> usize {
+        match &self.0 {
+            Place::Memory(all) => {
+                let bytes = |column: &ArrayRef| match column.data_type().primitive_width() {
+                    Some(width) => width * rows.len(),
+                    None => array_bytes(&column.slice(rows.start, rows.len())),
+                };
+                all.columns().iter().map(bytes).sum()
+            }
+            Place::Disk(spill) => spill.columns.iter().map(|column| column.bytes_of(&rows)).sum(),
+        }
+    }
+
     /// Whether they are in a file, so that reading them may have to wait for the disk.
     pub fn is_spilled(&self) -> bool {
         matches!(self.0, Place::Disk(_))
@@ -128,6 +142,20 @@ struct Blocks {
     numbers: Option<ArrayRef>,
 }
 
+impl Blocks {
+    /// Takes the rows of each block to be of equal size.
+    fn bytes_of(&self, rows: &Range<usize>) -> usize {
+        let in_block = |number: usize| {
+            let (first, bytes) = (number * self.rows_per_block, &self.blocks[number].bytes);
+            let wanted = rows.end.min(first + self.rows_per_block) - rows.start.max(first);
+            (bytes.end - bytes.start) as usize * wanted / self.rows_per_block
+        };
+        (rows.start / self.rows_per_block..rows.end.div_ceil(self.rows_per_block))
+            .map(in_block)
+            .sum()
+    }
+}
+
 /// Counts what is written, for asking a file where it stands would flush it.
 struct Counted<'a>(BufWriter<&'a File>, u64);
 
@@ -146,15 +174,13 @@ impl Spill {
     pub(crate) fn write(rows: &RecordBatch, file: &File, folder: &Path) -> io::Result<Self> {
         let (count, mut columns) = (rows.num_rows(), Vec::new());
         let mut out = Counted(BufWriter::with_capacity(1 << 18, file), 0);
-        for (index, array) in rows.columns().iter().enumerate() {
+        for array in rows.columns() {
             let is_plain = array.data_type().is_primitive();
             let block_count = if is_plain { 1 } else { 1 + array_bytes(array) / BLOCK_BYTES };
             let rows_per_block = count.div_ceil(block_count).max(1);
-            let column = rows.project(&[index]).map_err(io::Error::other)?;
             let mut blocks = Vec::new();
             for first in (0..count.max(1)).step_by(rows_per_block) {
-                let (block, start) =
-                    (column.slice(first, rows_per_block.min(count - first)), out.1);
+                let (block, start) = (array.slice(first, rows_per_block.min(count - first)), out.1);
                 let checksum = write_stream(&block, &mut out)?;
                 blocks.push(Column::new(start..out.1, checksum));
             }
