@@ -61,6 +61,29 @@ difficulty, which is why a gathered run is answered whole or not at all.
 - The requests that wait on a node, by their size and not only by their number.
 - A survey for a partial answer asks about 30,000 copies at a time, where it used to list the whole catalog.
 
+## Work that outlived its call
+
+A search for more such calls found one that took no memory. A pile of rows inside a ring of rows just beyond the radius has no pairs, but
+every row of the pile must be measured against the ring. The join gave up its core after so many *candidates*, and its tree offered none, so
+one piece ran for minutes after its caller had gone. Now every measured distance counts, and a piece ends after about a second.
+My first fix counted only the distances to rows, and the script still failed: nearly all the time went to the bounds of the tree's boxes.
+
+A visit that is still being matched after a second takes its turns as another user would, so that it leaves other visits half of each core.
+
+## What it cost the night
+
+Old (`63309cb`) and new took turns, three times each, on an otherwise idle machine of 32 cores. Each played a night of 12 s with
+queries on ten local nodes, at scale 0.01 with a new seed, and with its data in memory. Every answer was checked. The new code had all of this
+entry, and of 0057 to 0062, but not the limits of 0063.
+
+| | old | new |
+|---|---|---|
+| 330 small visits, p50 / p99 in ms | 11.1 / 33.3, 9.7 / 27.8, 9.7 / 21.3 | 9.6 / 22.7, 10.1 / 23.7, 10.3 / 29.2 |
+| 200 visits of 40,000 rows, p50 / p99 in ms | 21.5 / 105.5, 16.9 / 87.1, 17.9 / 85.2 | 15.7 / 87.0, 16.5 / 94.9, 19.4 / 101.6 |
+| their processor seconds for a million detections | 2.18, 1.71, 1.77 | 1.63, 1.63, 1.81 |
+
+The median p99 of the large visits is 9% worse, which is inside the old code's range. Three runs cannot tell the two apart.
+
 ## What is left
 
 The segments themselves still pile up when small visits come faster than they are merged, and every gateway tracks each one.

@@ -4,7 +4,6 @@
 //! ledger, stages and commits batches, and plans queries. One gateway at a time is also the
 //! steward, which repairs, recuts, moves and collects. An embedded store is one of each.
 
-mod account;
 mod census;
 mod embedded;
 mod gateway;

@@ -20,9 +20,10 @@ use async_trait::async_trait;
 use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Segment};
+use skyweave_protocol::stock::Holding;
 use skyweave_protocol::{
     Connect, Delivered, Delivery, Destination, Errand, Greeting, Hedge, Hello, Made, Node, Ping,
-    Priority, Seal, SegmentList, Stage, Stock, Sweep, Wanted, Work,
+    Priority, Seal, SegmentList, Stage, Stock, Sweep, User, Wanted, Work,
 };
 use skyweave_query::{Piece, units_in_a_turn};
 use skyweave_sky::Cell;
@@ -36,7 +37,6 @@ use self::stocktaking::Stocktaking;
 use self::strangers::Guards;
 use self::traffic::Traffic;
 use self::yielding::{Sweeping, Visits, Yielding};
-use crate::account::Holding;
 use crate::lane::Lane;
 use crate::shelf::{Fetched, Shelf};
 use crate::turns::Asker;
@@ -190,7 +190,7 @@ impl StorageNode {
     }
 
     /// Gateways limit the receipts that they ask for. An embedded store's queries have nowhere else to go.
-    fn join_queue(&self, work: &Work) -> Result<Option<Holding>> {
+    fn join_queue(&self, work: &Work) -> Result<Option<Holding<User>>> {
         if Priority::current() == Priority::High {
             return Ok(None);
         }

@@ -1,12 +1,9 @@
 //! Bounding the memory of the requests that wait for a node's cores, and sharing it among users.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use skyweave_protocol::User;
-
-use crate::account::{Account, Holding};
+use skyweave_protocol::stock::{Holding, Stock};
 
 /// All of queries' requests together. One user can have half.
 const QUEUE_BYTES: usize = 1 << 30;
@@ -17,21 +14,17 @@ const LEAST_REQUEST_BYTES: usize = QUEUE_BYTES / 4096;
 /// Nor for more, so that any request fits on an idle node.
 const MOST_REQUEST_BYTES: usize = QUEUE_BYTES / 4;
 
-pub(super) struct Queue {
-    stock: Arc<Account>,
-    users: Mutex<BTreeMap<User, Arc<Account>>>,
-}
+pub(super) struct Queue(Arc<Stock<User>>);
 
 impl Queue {
     pub(super) fn new() -> Self {
-        Self { stock: Account::of_stock(QUEUE_BYTES), users: Mutex::default() }
+        Self(Stock::new(QUEUE_BYTES))
     }
 
     /// Room for a request of `bytes`, unless its user holds as much already as is left free.
-    pub(super) fn join(&self, user: &User, bytes: usize) -> Option<Holding> {
-        let mut users = self.users.lock();
-        let account = users.entry(user.clone()).or_insert_with(|| self.stock.open());
-        account.try_take(bytes.clamp(LEAST_REQUEST_BYTES, MOST_REQUEST_BYTES))
+    pub(super) fn join(&self, user: &User, bytes: usize) -> Option<Holding<User>> {
+        let mut room = self.0.open(user.clone());
+        room.try_take(bytes.clamp(LEAST_REQUEST_BYTES, MOST_REQUEST_BYTES)).then_some(room)
     }
 }
 

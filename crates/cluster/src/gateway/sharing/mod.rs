@@ -1,5 +1,6 @@
 //! Sharing a gateway among its users: admitting queries, bounding what they hold, and ending them.
 
+mod account;
 mod pool;
 mod reading;
 mod rota;
@@ -17,12 +18,12 @@ use skyweave_protocol::{Run, Running, User};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use self::account::{Account, Holding};
 use self::rota::Rota;
 use self::streams::Debtor;
 pub(super) use self::ticket::Ticket;
 pub(super) use self::window::{Room, Window};
 use super::WAIT_FOR_A_TURN;
-use crate::account::{Account, Holding};
 
 /// More of a user's queries than this would only wait to be refused, with their uploads in memory.
 const MOST_WAITING: usize = 32;

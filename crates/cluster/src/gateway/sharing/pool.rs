@@ -6,7 +6,7 @@ use std::sync::Arc;
 use datafusion::common::{Result, resources_err};
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
 
-use crate::account::Account;
+use super::account::Account;
 
 #[derive(Debug)]
 pub(super) struct Pool(pub(super) Arc<Account>);

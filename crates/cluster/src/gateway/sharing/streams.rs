@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-use crate::account::{Account, Holding};
+use super::account::{Account, Holding};
 
 /// The last of a user's runs to go beyond their credit. No other may until it holds nothing.
 pub(super) type Debtor = Mutex<Weak<Streams>>;

@@ -12,11 +12,11 @@ use skyweave_store::{Charge, Quota, fresh_id};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
+use super::account::Holding;
 use super::pool::Pool;
 use super::rota::Rota;
 use super::streams::{Debtor, Streams};
 use super::{Accounts, Limits, Window};
-use crate::account::Holding;
 use crate::gateway::stalls::ReaderWatch;
 use crate::turns::Asker;
 

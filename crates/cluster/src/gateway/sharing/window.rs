@@ -7,8 +7,8 @@ use futures::stream::{self, Stream, StreamExt};
 use skyweave_error::Result;
 use skyweave_protocol::Reply;
 
+use super::account::{Account, Holding};
 use super::streams::Streams;
-use crate::account::{Account, Holding};
 
 /// However small the pieces have been, the next may be whole. It then overdraws only this many times.
 const MOST_SURPRISE: usize = 4;

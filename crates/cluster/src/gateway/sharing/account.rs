@@ -42,12 +42,12 @@ pub(crate) struct Holding {
 
 impl Account {
     /// The account of a whole stock.
-    pub(crate) fn of_stock(size: usize) -> Arc<Self> {
+    pub(super) fn of_stock(size: usize) -> Arc<Self> {
         Self::new(Arc::new(Stock { size, taking: Mutex::default(), freed: Notify::new() }), None)
     }
 
     /// A new account within this one.
-    pub(crate) fn open(self: &Arc<Self>) -> Arc<Self> {
+    pub(super) fn open(self: &Arc<Self>) -> Arc<Self> {
         Self::new(self.stock.clone(), Some(self.clone()))
     }
 
@@ -55,12 +55,12 @@ impl Account {
         Arc::new(Self { stock, parent, held: 0.into(), queue: tokio::sync::Mutex::default() })
     }
 
-    pub(crate) fn held(&self) -> usize {
+    pub(super) fn held(&self) -> usize {
         self.held.load(Relaxed)
     }
 
     /// Adds `amount` if the rule allows it.
-    pub(crate) fn try_add(&self, amount: usize) -> bool {
+    pub(super) fn try_add(&self, amount: usize) -> bool {
         let _taking = self.stock.taking.lock();
         let fits = amount + self.line().map(Self::held).sum::<usize>() <= self.stock.size;
         if fits {
@@ -70,37 +70,37 @@ impl Account {
     }
 
     /// Adds what is in use already, whatever the rule says.
-    pub(crate) fn add(&self, amount: usize) {
+    pub(super) fn add(&self, amount: usize) {
         self.line().for_each(|account| _ = account.held.fetch_add(amount, Relaxed));
     }
 
-    pub(crate) fn subtract(&self, amount: usize) {
+    pub(super) fn subtract(&self, amount: usize) {
         self.line().for_each(|account| _ = account.held.fetch_sub(amount, Relaxed));
         self.stock.freed.notify_waiters();
     }
 
     /// Takes `amount` if the rule allows it.
-    pub(crate) fn try_take(self: &Arc<Self>, amount: usize) -> Option<Holding> {
+    pub(super) fn try_take(self: &Arc<Self>, amount: usize) -> Option<Holding> {
         self.try_add(amount).then(|| Holding { account: self.clone(), amount, is_credit: false })
     }
 
     /// Takes `amount` whatever the rule says. Such credit is not taken from the stock, or one
     /// user's could leave nothing for the others.
-    pub(crate) fn borrow(self: &Arc<Self>, amount: usize) -> Holding {
+    pub(super) fn borrow(self: &Arc<Self>, amount: usize) -> Holding {
         let mut credit = Holding { account: self.clone(), amount: 0, is_credit: true };
         credit.resize(amount);
         credit
     }
 
     /// The same, unless the account above has had all its credit.
-    pub(crate) fn try_borrow(self: &Arc<Self>, amount: usize) -> Option<Holding> {
+    pub(super) fn try_borrow(self: &Arc<Self>, amount: usize) -> Option<Holding> {
         let _taking = self.stock.taking.lock();
         let above = self.parent.as_deref().map_or(0, Self::held);
         (above < CREDIT_IN_STOCKS * self.stock.size).then(|| self.borrow(amount))
     }
 
     /// Waits its turn, and then tries `take` whenever some of the stock is freed.
-    pub(crate) async fn wait_for(&self, take: impl Fn() -> Option<Holding>) -> Holding {
+    pub(super) async fn wait_for(&self, take: impl Fn() -> Option<Holding>) -> Holding {
         let _first = self.queue.lock().await;
         loop {
             let freed = pin!(self.stock.freed.notified());
@@ -118,7 +118,7 @@ impl Account {
 
 impl Holding {
     /// Holds `amount` instead, whatever the rule says.
-    pub(crate) fn resize(&mut self, amount: usize) {
+    pub(super) fn resize(&mut self, amount: usize) {
         let before = std::mem::replace(&mut self.amount, amount);
         for account in self.account.line().filter(|of| !self.is_credit || of.parent.is_some()) {
             account.held.fetch_add(amount.wrapping_sub(before), Relaxed);
