@@ -47,7 +47,7 @@ unpacked size, and unpacks such a column itself when its buffer is large.
 ## What is left
 
 - The stocks add up to more than 4 GiB. One user can fill only half of each, but several users together could fill them all.
-- Rows that wait on disk are read through a mapping, and count as resident while they are being cut into segments. Five uploads of
-  550 MB showed 3.7 GiB, of which 1.7 GiB was not such pages. The kernel can take the rest back.
+- Rows that wait on disk are read through a mapping. Their long texts are let go once they have been copied, but their numbers count as
+  resident until the kernel takes the pages back.
 - A schema that is made by hand can name the same bytes many times, and so decode to as much as 2 GiB before it is checked.
 - A node still takes messages of 1 GiB from whoever has the pass.

@@ -10,7 +10,7 @@ use std::ptr::NonNull;
 use std::sync::Arc;
 
 use arrow::buffer::Buffer;
-use memmap2::Mmap;
+use memmap2::{Mmap, UncheckedAdvice};
 
 use crate::bus_error::Guarded;
 use crate::pack::damaged;
@@ -44,6 +44,21 @@ impl Mapping {
             return Err(damaged("it is cut short"));
         }
         Ok(self.bytes.slice_with_length(bytes.start as usize, (bytes.end - bytes.start) as usize))
+    }
+
+    /// Tells the kernel that some bytes are no longer in use, so that their pages stop counting as
+    /// this process's memory. They come back from its cache or the disk if they are read again.
+    #[expect(
+        unsafe_code,
+        reason = "the same advice would discard the changes to a private mapping"
+    )]
+    pub(crate) fn release(&self, bytes: Range<u64>) {
+        let Some(file) = &self.file else { return };
+        let (start, length) = (bytes.start as usize, (bytes.end - bytes.start) as usize);
+        // SAFETY: the mapping is read-only, so its bytes are the same afterwards.
+        let _ = unsafe {
+            file.mapping.unchecked_advise_range(UncheckedAdvice::DontNeed, start, length)
+        };
     }
 
     /// Whether a read of it has failed, after which it shows nothing but zeros.

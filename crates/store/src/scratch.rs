@@ -147,6 +147,21 @@ mod tests {
     }
 
     #[test]
+    #[cfg(target_os = "linux")]
+    fn spilled_text_is_not_left_in_memory_once_it_has_been_copied() {
+        let folder = tempfile::tempdir().unwrap();
+        let texts = StringArray::from(vec!["x".repeat(1 << 20); 16]);
+        let rows = nameless(vec![Arc::new(texts)]).unwrap();
+        let kept = Scratch::new(folder.path(), 0).keep(rows.clone()).unwrap();
+        assert_eq!(kept.load().unwrap(), rows);
+        let maps = std::fs::read_to_string("/proc/self/smaps").unwrap();
+        let (_, own) = maps.split_once(folder.path().to_str().unwrap()).unwrap();
+        let mut words = own.split_whitespace().skip_while(|word| *word != "Rss:");
+        let resident_kib: usize = words.nth(1).unwrap().parse().unwrap();
+        assert!(resident_kib < 4096, "{resident_kib}");
+    }
+
+    #[test]
     fn long_values_count_in_the_size_of_their_own_rows_whether_or_not_they_are_spilled() {
         let folder = tempfile::tempdir().unwrap();
         let texts = (0..1000).map(|row| "x".repeat(if row < 100 { 10_000 } else { 0 }));

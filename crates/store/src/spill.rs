@@ -18,6 +18,9 @@ use crate::{Mapping, array_bytes, batch_bytes, detach};
 /// few of its rows does not mean copying them all.
 const BLOCK_BYTES: usize = 16 << 10;
 
+/// To let go of fewer pages than this, once they have been copied, costs more than it is worth.
+const LEAST_RELEASED_BYTES: u64 = 256 << 10;
+
 /// Rows that [`Scratch::keep`](crate::Scratch::keep) has kept. A clone shares them.
 #[derive(Clone)]
 pub struct ScratchRows(pub(crate) Place);
@@ -214,6 +217,10 @@ impl Spill {
         let copies = blocks[first..end].iter().map(|block| block.copy(&self.file));
         let copies: Vec<_> =
             copies.collect::<io::Result<_>>().map_err(|cause| self.unreadable(&cause))?;
+        let copied = blocks[first].bytes.start..blocks[end - 1].bytes.end;
+        if copied.end - copied.start >= LEAST_RELEASED_BYTES {
+            self.file.release(copied);
+        }
         let joined = concat(&copies.iter().map(AsRef::as_ref).collect::<Vec<&dyn Array>>());
         Ok(joined.map_err(Error::internal)?.slice(rows.start - first * rows_per_block, rows.len()))
     }
