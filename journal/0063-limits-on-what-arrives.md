@@ -48,6 +48,7 @@ unpacked size, and unpacks such a column itself when its buffer is large.
 
 - The stocks add up to more than 4 GiB. One user can fill only half of each, but several users together could fill them all.
 - Rows that wait on disk are read through a mapping. Their long texts are let go once they have been copied, but their numbers count as
-  resident until the kernel takes the pages back.
+  resident until the kernel takes the pages back. Five uploads of 550 MB of text at once still take a gateway to 2.3 to 2.6 GiB.
+  It was 4.0 GiB while the building of a segment was charged for one copy of its text, and made four.
 - A schema that is made by hand can name the same bytes many times, and so decode to as much as 2 GiB before it is checked.
 - A node still takes messages of 1 GiB from whoever has the pass.

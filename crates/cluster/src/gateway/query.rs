@@ -21,6 +21,9 @@ use super::sorting::Incoming;
 use crate::shelf::Kept;
 use crate::workers::start;
 
+/// A segment's text is read from the disk, joined, gathered and put in order, and each makes a copy.
+const COPIES_WHILE_BUILDING: usize = 4;
+
 /// What a task is answered from, and how much of the answer is wanted.
 pub(super) struct Reading<'a> {
     pub(super) state: &'a State,
@@ -244,9 +247,8 @@ impl Gateway {
         let begin = |group: Range<usize>| {
             let (cuts, scratch, lane) = (cuts.clone(), scratch.share(), sorted.lane.clone());
             async move {
-                let memory = lane
-                    .reserve(cuts.cuts[group.clone()].iter().map(|cut| cut.bytes).sum())
-                    .await?;
+                let bytes: usize = cuts.cuts[group.clone()].iter().map(|cut| cut.bytes).sum();
+                let memory = lane.reserve(COPIES_WHILE_BUILDING * bytes).await?;
                 let build = move || {
                     group
                         .map(|number| Kept::new(cuts.segment(number)?, scratch.share()))
