@@ -88,3 +88,5 @@ The median p99 of the large visits is 9% worse, which is inside the old code's r
 
 The segments themselves still pile up when small visits come faster than they are merged, and every gateway tracks each one.
 That is a matter of the write path's design, and no budget on a request cures it.
+At 280 small visits a second for a minute, with one core for each process, none now passes 4 GiB, but the largest reaches 2.0 GiB. In two runs
+the p99 of the visits was 3.0 and 2.0 s, and that of the queries 15 and 24 s.
