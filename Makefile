@@ -34,14 +34,16 @@ build: tools .venv/installed
 
 # Fault tests have time limits, so the machine must not be full by accident. Each worker has one
 # cluster at a time. The audit's nights come afterwards, and have the cores and the disk to themselves.
+# The known issues come last. They are expected to fail, and run side by side under a time limit.
 WORKERS ?= $(shell echo $$(( $$(getconf _NPROCESSORS_ONLN) / 6 )))
 test: export SKYWEAVE_ETCD ?= $(CURDIR)/.venv/bin/etcd
 test: tools
 	CARGO_TERM_QUIET=true $(MAKE) --no-print-directory -j test-builds test-installs lint
 	$(MAKE) --no-print-directory build
 	cargo test $(CARGO_FLAGS) $(CHECKED)
-	$(PYTHON) -m pytest -n $(WORKERS) --no-loadscope-reorder -m 'not night'
+	$(PYTHON) -m pytest -n $(WORKERS) --no-loadscope-reorder -m 'not night and not known_issue'
 	$(PYTHON) -m pytest -m night tests
+	$(PYTHON) -m pytest -m known_issue tests/known_issues
 
 # These and the lints are all that run side by side. They are quiet, so that a failure is the last
 # thing on the screen. Tests are built first, to fill the cores that DataFusion leaves idle.

@@ -1,0 +1,74 @@
+"""What the scripts share: their exit codes, made-up rows, and a cluster whose disks can fail."""
+
+import os
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+from contextlib import contextmanager
+from pathlib import Path
+from unittest import mock
+
+import numpy as np
+
+import skyweave
+from tests.local_cluster import Cluster
+
+FIXED, STANDS, NO_SCENE = 0, 1, 2
+
+
+def play(stands):
+    """Calls `stands` with an empty folder, and exits with the code for what it returns."""
+    try:
+        with tempfile.TemporaryDirectory() as folder:
+            code = STANDS if stands(Path(folder)) else FIXED
+    except Exception as error:  # noqa: BLE001, because Python's own exit code would mean STANDS.
+        traceback.print_exc()
+        print(f"could not set the scene: {error!r}")
+        code = NO_SCENE
+    sys.exit(code)
+
+
+def rows(count, side_deg=30, more_columns=0):
+    """Rows that are spread evenly over a square of the sky, whose corner is at (10, 0)."""
+    random = np.random.default_rng(count)
+    ra, dec = side_deg * random.random((2, count))
+    more = {f"c{number}": random.random(count) for number in range(more_columns)}
+    return {"id": np.arange(count), "ra": 10 + ra, "dec": dec, **more}
+
+
+def fails(what, call):
+    """Makes a call, prints how it went, and says whether it raised one of Skyweave's errors."""
+    began, error = time.monotonic(), None
+    try:
+        call()
+    except skyweave.Error as raised:
+        error = raised
+    outcome = repr(error) if error else "done"
+    print(f"{what}, after {time.monotonic() - began:.1f} s: {outcome}\n", end="", flush=True)
+    return error is not None
+
+
+@contextmanager
+def cluster_with_faulty_disks(folder, *options):
+    """A cluster whose nodes and gateways heed `disk_fault`."""
+    source, library = Path(__file__).with_name("faulty_disk.c"), folder / "faulty_disk.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+    with (
+        mock.patch.dict(os.environ, LD_PRELOAD=str(library)),
+        Cluster(folder / "cluster", *options) as cluster,
+    ):
+        yield cluster
+
+
+@contextmanager
+def disk_fault(cluster, name, fault):
+    """Gives the disk of one process one of the faults that `faulty_disk.c` lists."""
+    [process] = cluster.processes(name=name)
+    marker = Path(f"{process['dir']}.{fault}")
+    marker.touch()
+    try:
+        yield
+    finally:
+        marker.unlink()

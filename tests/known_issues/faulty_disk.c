@@ -1,0 +1,80 @@
+/* Preloaded into a server, this makes its disk misbehave while a marker file exists.
+ * The marker is named as the server's --dir is, with one of these endings:
+ *
+ *   .read-only    opening a file for writing fails, as after `mount -o remount,ro`
+ *   .stuck-syncs  syncs wait
+ *   .stuck-reads  opening a pack for reading waits
+ *   .stuck        syncs wait, and so does opening, examining or deleting any file
+ */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdarg.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
+
+static char folder[4096];
+
+__attribute__((constructor)) static void find_folder(int count, char **words) {
+    for (int at = 2; at + 1 < count; at++)
+        if (!strcmp(words[at], "--dir")) snprintf(folder, sizeof folder, "%s", words[at + 1]);
+}
+
+static int has(const char *fault) {
+    char marker[sizeof folder + 32];
+    snprintf(marker, sizeof marker, "%s.%s", folder, fault);
+    return *folder && !access(marker, F_OK);
+}
+
+static void wait_out(const char *fault) {
+    while (has(fault)) usleep(50000);
+}
+
+/* Rust probes for statx with a null path, though the header says that none is ever null. */
+static int is_on_disk(const char *volatile path) {
+    return path && !strncmp(path, folder, strlen(folder));
+}
+
+int open64(const char *path, int flags, ...) {
+    va_list rest;
+    va_start(rest, flags);
+    int mode = va_arg(rest, int);
+    va_end(rest);
+    if (is_on_disk(path)) {
+        int is_writing = (flags & O_ACCMODE) != O_RDONLY;
+        wait_out("stuck");
+        if (!is_writing && strstr(path, ".pack")) wait_out("stuck-reads");
+        if (is_writing && has("read-only")) {
+            errno = EROFS;
+            return -1;
+        }
+    }
+    return REAL(open64)(path, flags, mode);
+}
+
+int fsync(int file) {
+    wait_out("stuck");
+    wait_out("stuck-syncs");
+    return REAL(fsync)(file);
+}
+
+int fdatasync(int file) {
+    wait_out("stuck");
+    wait_out("stuck-syncs");
+    return REAL(fdatasync)(file);
+}
+
+int statx(int at, const char *path, int flags, unsigned mask, struct statx *out) {
+    if (is_on_disk(path)) wait_out("stuck");
+    return REAL(statx)(at, path, flags, mask, out);
+}
+
+int unlink(const char *path) {
+    if (is_on_disk(path)) wait_out("stuck");
+    return REAL(unlink)(path);
+}

@@ -1,0 +1,72 @@
+"""Runs the script of each open bug. They are expected to fail, and no outcome fails the suite."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import warnings
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from tests.documents.reader import ROOT
+from tests.known_issues._scene import FIXED, STANDS
+from tests.local_cluster import BINARY
+
+LIMIT_SECONDS = 200
+BUGS = sorted(
+    {path.stem for path in Path(__file__).parent.glob("[!_]*.py")} - {Path(__file__).stem}
+)
+
+
+def run(bug):
+    """Gives a script's exit code and output, and leaves none of its processes or files behind."""
+    with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryFile("w+") as output:
+        script = subprocess.Popen(
+            [sys.executable, "-u", "-m", f"{__package__}.{bug}"],
+            cwd=ROOT,
+            env=os.environ | {"TMPDIR": folder},
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=output,
+            start_new_session=True,
+        )
+        with suppress(subprocess.TimeoutExpired):
+            script.wait(LIMIT_SECONDS)
+        with suppress(ProcessLookupError):
+            os.killpg(script.pid, signal.SIGKILL)
+        script.wait()
+        # A cluster's processes are in sessions of their own, and outlive a script that is killed.
+        for record in Path(folder).rglob("cluster.json"):
+            subprocess.run([BINARY, "cluster", "down", "--dir", record.parent], timeout=30)
+        output.seek(0)
+        return script.returncode, output.read()
+
+
+@pytest.fixture(scope="module")
+def runs(request):
+    """Starts the scripts of all the tests that were selected at once, for they mostly wait."""
+    selected = [item for item in request.session.items if item.get_closest_marker("known_issue")]
+    bugs = [item.callspec.params["bug"] for item in selected]
+    with ThreadPoolExecutor(len(bugs)) as pool:
+        yield {bug: pool.submit(run, bug) for bug in bugs}
+
+
+@pytest.mark.known_issue
+@pytest.mark.xfail(reason="the README lists it under Known issues", strict=False)
+@pytest.mark.parametrize("bug", BUGS)
+def test_a_known_issue_is_fixed(bug, runs):
+    code, output = runs[bug].result()
+    print(output)
+    if code not in (FIXED, STANDS):
+        warnings.warn(f"{bug} showed nothing, and ended with {code}:\n{output}", stacklevel=1)
+    assert code == FIXED
+
+
+def test_the_readme_lists_every_bug_that_has_a_script():
+    section = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    assert not set(BUGS) - set(re.findall(r"journal/bug-(\w+)\.md", section))
