@@ -58,10 +58,10 @@ class Site:
 
 @contextmanager
 def serve(store, *options):
-    """Runs `skyweave serve`, and gives what it printed."""
+    """Runs `skyweave serve`, and gives what it printed, and its `pid`."""
     line = [BINARY, "serve", "--store", store, "--http=127.0.0.1:0", "--json", *options]
     with subprocess.Popen(line, stdout=subprocess.PIPE) as process:
         try:
-            yield json.loads(process.stdout.readline())
+            yield json.loads(process.stdout.readline()) | {"pid": process.pid}
         finally:
             process.kill()

@@ -1,5 +1,7 @@
 """Answers that are larger than any buffer, and what becomes of them in mid-stream."""
 
+import os
+import signal
 import socket
 import subprocess
 import threading
@@ -8,7 +10,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import replace
 from http.client import IncompleteRead
 from pathlib import Path
-from urllib.parse import urlsplit
+from urllib.parse import quote, urlsplit
 
 import pytest
 import pyvo
@@ -26,7 +28,7 @@ from tests.web.clients import (
     stilts_match,
     stilts_tap,
 )
-from tests.web.sites import Site
+from tests.web.sites import Site, serve
 
 CENTRE = Table({"ra": [1.0], "dec": [1.0]})
 EVERYTHING = "/scs/streamed?RA=1&DEC=1&SR=1"
@@ -155,6 +157,32 @@ def test_in_http_1_0_a_failure_is_a_reset(anonymous):
         with pytest.raises(ConnectionResetError):
             while link.recv(1 << 16):
                 pass
+
+
+@pytest.mark.parametrize("blow", [signal.SIGTERM, signal.SIGKILL, None], ids=str)
+def test_in_http_1_0_a_server_that_stops_or_a_client_that_half_closes_gets_a_reset(store, blow):
+    with (
+        serve(store, "--anonymous-read") as served,
+        connect(Site(served["http"], None, None)) as link,
+    ):
+        link.sendall(f"GET {AS_CSV} HTTP/1.0\r\nHost: localhost\r\n\r\n".encode())
+        assert link.recv(12, socket.MSG_WAITALL) == b"HTTP/1.0 200"
+        if blow:
+            os.kill(served["pid"], blow)
+        else:
+            link.shutdown(socket.SHUT_WR)
+        with pytest.raises(ConnectionResetError):
+            while link.recv(1 << 16):
+                pass
+
+
+def test_in_http_1_0_a_whole_answer_has_an_orderly_end(anonymous):
+    with connect(anonymous) as link:
+        link.sendall(
+            f"GET {quote(AS_TAP_CSV, '/?&=*')} HTTP/1.0\r\nHost: localhost\r\n\r\n".encode()
+        )
+        body = link.makefile("rb").read().partition(b"\r\n\r\n")[2]
+    assert body.count(b"\n") == 1 + 300_000
 
 
 def test_a_query_is_its_users_waits_for_its_reader_and_ends_when_they_go(site):

@@ -98,16 +98,20 @@ async fn attend(mut socket: TcpStream, pages: Router, tls: Option<TlsAcceptor>) 
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_AFTER))?;
     #[cfg(target_os = "linux")]
     SockRef::from(&socket).set_tcp_user_timeout(Some(DEAF_TIMEOUT))?;
+    // In HTTP/1.0, which proxies still speak, only a reset tells a broken body from a whole one. This
+    // makes the kernel send one however the socket comes to be closed, even if the process is killed.
+    SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
     let ended = match tls {
         Some(tls) => converse(timeout(HEAD_TIMEOUT, tls.accept(&mut socket)).await??, pages).await,
         None => converse(&mut socket, pages).await,
     };
-    match ended {
-        // In HTTP/1.0, which proxies still speak, only a reset tells a broken body from a whole one.
-        Err(error) if error.is_user() => SockRef::from(&socket).set_linger(Some(Duration::ZERO))?,
-        Err(_) => {}
+    // These two errors come between responses, and the last of those may still be on its way.
+    if ended.as_ref().err().is_none_or(|error| error.is_timeout() || error.is_parse()) {
+        SockRef::from(&socket).set_linger(None)?;
+    }
+    if ended.is_ok() {
         // A client that was refused while it was still sending would not read why, after a reset.
-        Ok(()) => drop(timeout(PARTING_TIMEOUT, copy(&mut socket, &mut sink())).await),
+        drop(timeout(PARTING_TIMEOUT, copy(&mut socket, &mut sink())).await);
     }
     Ok(())
 }

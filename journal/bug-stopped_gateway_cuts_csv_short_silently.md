@@ -1,0 +1,17 @@
+# Over HTTP/1.0, a gateway that was stopped in mid-answer gave a short table that looked whole
+
+**How it showed.** `stopped_gateway_cuts_csv_short_silently.py` showed it. A CSV had status 200 and an orderly end after
+a part of its rows. nginx speaks HTTP/1.0 to its upstream by default.
+
+**Cause.** In HTTP/1.0 the end of the connection is the end of the body. The socket was told to reset only after an
+error had been seen, which a process that is stopped or killed never does. A client that closed its sending half got a
+short table in the same way.
+
+**Fix.** Each socket is set to reset as soon as it is accepted, so the kernel does it however the process ends. Only a
+conversation that ends between responses clears that (`web/src/port.rs`).
+
+**Test.** `test_in_http_1_0_a_server_that_stops_or_a_client_that_half_closes_gets_a_reset` in
+`tests/web/test_streaming.py`. Its neighbour shows that a whole answer still ends in order.
+
+**Cost.** When a gateway stops, its idle connections are reset too, and a client that had not yet read the end of a
+whole answer gets an error.
