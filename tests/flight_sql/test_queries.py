@@ -75,6 +75,12 @@ def test_a_moment_is_the_same_in_any_zone(sky, cursor, name):
     assert table(cursor, f"SELECT id FROM {name} WHERE seen = ?", [elsewhere]).num_rows == 1
 
 
+def test_a_moment_with_a_zone_keeps_its_time_of_day_beside_a_date(cursor):
+    noon = datetime.datetime(2031, 5, 6, 12, tzinfo=datetime.timezone.utc)
+    text = "SELECT DATE '2031-05-06' < $1 AS is_before, DATE '2031-05-06' = $1 AS is_same"
+    assert table(cursor, text, [noon]).to_pylist() == [{"is_before": True, "is_same": False}]
+
+
 def test_no_string_escapes_from_its_quotes(cursor):
     parts, draw = (
         ["'", "''", "\\", '"', "?", "$1", "--", "/*", ")", "\n", "\0", "é"],

@@ -63,8 +63,9 @@ fn literal(value: &dyn Array) -> Result<String, ArrowError> {
                 _ => typed("DOUBLE"),
             }
         }
-        // A cast would lose the zone. As a string, it takes the type of what it is compared with.
-        T::Utf8 | T::LargeUtf8 | T::Utf8View | T::Timestamp(_, Some(_)) => Ok(quoted(&text()?)),
+        T::Utf8 | T::LargeUtf8 | T::Utf8View => Ok(quoted(&text()?)),
+        // The same instant in UTC, which is the zone of a time that names none.
+        T::Timestamp(unit, Some(_)) => literal(&cast(value, &T::Timestamp(*unit, None))?),
         T::Timestamp(_, None) => typed("TIMESTAMP"),
         T::Date32 => typed("DATE"),
         T::Time32(_) | T::Time64(_) => typed("TIME"),

@@ -1,0 +1,11 @@
+# A Flight SQL parameter with a time zone lost its time of day beside a date
+
+**How it showed.** `flight_time_with_a_zone_becomes_text.py` showed it. `night = ?` held for noon.
+
+**Cause.** It was bound as a string, which takes the type of what it is compared with.
+
+**Fix.** It is bound as the same instant in UTC, with the type `TIMESTAMP` (`wire/src/flight_sql/parameters.rs`).
+
+**Test.** `test_a_moment_with_a_zone_keeps_its_time_of_day_beside_a_date` in `tests/flight_sql/test_queries.py`.
+
+**Cost.** Such a parameter that is only selected comes back as a time in UTC, and no longer as text.
