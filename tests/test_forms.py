@@ -119,7 +119,6 @@ REFUSED_VALUES = {
     "CAST(n AS TIMESTAMP)": "whole seconds",
     "TRY_CAST(id AS TIMESTAMP)": "whole seconds",
     "t + INTERVAL '1 hour 2' DAY": "INTERVAL '1 day 2 hours'",
-    "extract(hour FROM t - TIMESTAMP '2020-01-01')": "divide its EPOCH",
     "'a' 'b'": "write them as one",
     "distance(ra, dec, 10, 0) < 1/3600": "write 1.0 / 3600",
     "2 * 1/(3600) >= distance(ra, dec, 10, 0)": "write 2.0 / 3600",
@@ -151,6 +150,18 @@ REFUSALS = {f"SELECT {value} FROM a": words for value, words in REFUSED_VALUES.i
     "SELECT (SELECT max(n) OVER w FROM b LIMIT 1) FROM a WINDOW w AS ()": "write the window out",
     'SELECT sum(n) OVER w FROM a WINDOW w AS (), "w" AS (PARTITION BY n)': "rename it",
 }
+_NEAR = "(SELECT *, distance(ra, dec, 10, 0) AS dist, n / 3600 AS r FROM a)"
+REFUSALS |= dict.fromkeys(
+    [
+        f"SELECT id FROM {_NEAR} x WHERE dist < n / 3600",
+        f"WITH x AS {_NEAR} SELECT id FROM x WHERE in_cone(ra, dec, 10, 0, r)",
+        f"SELECT n FROM {_NEAR} GROUP BY n HAVING min(dist) < n / 3600",
+        f"SELECT id FROM b WHERE distance(ra, dec, 10, 0) < (SELECT max(r) FROM {_NEAR})",
+        f"SELECT id FROM {_NEAR} x WHERE EXISTS (SELECT 1 FROM b WHERE x.dist < b.n / 3600)",
+        f"SELECT in_cone(1, 2, 3, 4, k) FROM (SELECT 0.1 AS k UNION SELECT r FROM {_NEAR})",
+    ],
+    "CAST it to DOUBLE",
+)
 
 
 @pytest.mark.parametrize("text", REFUSALS)

@@ -512,3 +512,36 @@ SELECT id, count(*) OVER (ORDER BY CAST(CAST(id AS BIGINT) AS TIMESTAMP(0)) RANG
 -- These quotients of integers are meant.
 SELECT 7 / 2, 1 / 2, id / 60, distance(ra, dec, 10, 0) < 60 / 30 FROM a
   -- SELECT 3, 0, id / 60, true FROM a
+
+-- An OFFSET counts in its own order, even with no LIMIT.
+SELECT id FROM (SELECT id FROM a ORDER BY mag, id OFFSET 40) x
+SELECT id FROM a WHERE id IN (SELECT id FROM a ORDER BY mag, id OFFSET 40)
+SELECT sum(id) FROM (SELECT * FROM a ORDER BY mag DESC, id OFFSET 40) x
+SELECT id FROM a WHERE mag >= (SELECT min(mag) FROM a) ORDER BY mag, id OFFSET 30
+SELECT count(*), max(id) FROM (SELECT id FROM c ORDER BY -id OFFSET 5) x JOIN c USING (id)
+
+-- The sides of a union are matched by place, whatever their names.
+SELECT id, n FROM a UNION ALL SELECT DISTINCT n, id FROM a UNION ALL SELECT 0, 0.5
+SELECT id FROM (SELECT id, n FROM a UNION ALL SELECT DISTINCT n, id FROM a) UNION ALL SELECT 0
+SELECT id, n FROM a WHERE 1 = 0 UNION ALL SELECT DISTINCT n, id FROM a
+SELECT id, n FROM a WHERE 1 = 0 UNION ALL (SELECT n, id FROM a LIMIT 500)
+SELECT id, n FROM a WHERE 1 = 0 UNION ALL (SELECT n, id FROM a UNION ALL SELECT n, id FROM b)
+
+-- Each of two subqueries that read alike takes effect.
+SELECT k + 1 AS k FROM (SELECT k + 1 AS k FROM (SELECT DISTINCT id AS k FROM a))
+SELECT k * k AS k FROM (SELECT k * k AS k FROM (SELECT id + 1 AS k FROM a) WHERE k > 3)
+SELECT y AS x, x AS y FROM (SELECT y AS x, x AS y FROM (SELECT DISTINCT id AS x, -id AS y FROM a))
+
+-- The items of a list are computed for each row.
+SELECT id FROM a WHERE id % 12 IN (coalesce(n, id % 5, 3), 100)
+SELECT id FROM a WHERE id % 12 NOT IN (coalesce(n, id % 5, 3), 100)
+SELECT id FROM a WHERE band IN (CASE WHEN n > 6 THEN band WHEN f THEN 'g' ELSE 'r' END, 'u')
+SELECT id, id % 12 IN (best, 100) FROM (SELECT id, coalesce(n, id % 5, 3) AS best FROM a)
+
+-- A difference of times has whole days and a rest, also as an interval.
+SELECT id, extract(day FROM t - TIMESTAMP '2021-01-01' + INTERVAL '30 seconds') FROM a
+SELECT id, extract(hour FROM CAST(t - TIMESTAMP '2021-01-01' AS INTERVAL)) FROM a
+SELECT id, extract(day FROM coalesce(t - TIMESTAMP '2021-01-01', INTERVAL '1 day')) FROM a
+SELECT id, extract(hour FROM t - TIMESTAMP '2021-01-01'), extract(minute FROM t - TIMESTAMP '2021-01-01') FROM a
+SELECT id, extract(month FROM t - TIMESTAMP '2020-01-01'), extract(epoch FROM t - TIMESTAMP '2021-01-01') FROM a
+SELECT id, floor(abs(extract(second FROM t - TIMESTAMP '2021-01-01'))) FROM a

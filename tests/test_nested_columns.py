@@ -134,3 +134,16 @@ def test_a_key_tells_a_null_structure_from_one_of_nulls(sky, name, kind, first, 
     assert sky.ingest(name, row(*first), key="visit") == receipt
     with pytest.raises(Conflict):
         sky.ingest(name, row(*second), key="visit")
+
+
+def test_a_field_of_a_null_structure_is_null(sky, stored):
+    fits = [{"mag": 18.0, "best": {"n": 1}}, None, {"mag": 20.0, "best": None}]
+    rows = pa.table({"id": [1, 2, 3], "ra": [1.0, 2.0, 3.0], "dec": [0.0] * 3, "fit": fits})
+    catalog = stored(rows)
+    for table in (catalog, "upload"):
+        text = f"SELECT fit.mag AS mag, t.fit.best.n AS n FROM {table} t ORDER BY id"
+        found = sky.sql(text, tables={"upload": rows}).to_arrow().to_pydict()
+        assert found == {"mag": [18, None, 20], "n": [1, None, None]}
+    text = f"SELECT avg(fit.mag) AS mean FROM {catalog}"
+    assert sky.sql(text).to_arrow().to_pydict() == {"mean": [19]}
+    assert sky.search(catalog, where="fit.mag < 19").to_arrow()["id"].to_pylist() == [1]

@@ -113,3 +113,12 @@ def test_a_frame_of_times_may_reach_far_where_their_type_has_room(sky, stored):
     cases = [("ASC NULLS FIRST", (-40_000, 1)), ("DESC NULLS LAST", (-1, 40_000))]
     found = sizes(sky, catalog, [window(*case, spell="INTERVAL '{} days'") for case in cases])
     assert found == [expected_sizes(days, *case) for case in cases]
+
+
+@pytest.mark.parametrize("key", [None, np.nan, inf])
+@pytest.mark.parametrize("order", ["ASC", "DESC"])
+def test_peers_share_a_frame_though_they_come_in_several_batches(sky, key, order):
+    rows = {"k": pa.array([key] * 9000 + [1.0, 2.0], pa.float64())}
+    frame = f"ORDER BY k {order} RANGE BETWEEN 7 PRECEDING AND 1 PRECEDING"
+    text = f"SELECT DISTINCT count(*) OVER ({frame}) AS n FROM t ORDER BY n"
+    assert sky.sql(text, tables={"t": rows}).to_arrow()["n"].to_pylist() == [0, 1, 9000]

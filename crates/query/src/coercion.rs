@@ -2,24 +2,138 @@
 //!
 //! DataFusion gives a time plus an interval the type of the time, and the `ceil` of a decimal the
 //! type of the decimal. Either may be too narrow, so the operand is first cast to a wider type.
+//!
+//! Where a decimal meets a float, it would force the float into a decimal of a few places. Here both
+//! become doubles, as in PostgreSQL. A decimal of 32 or 64 bits, which it would cast to an integer,
+//! is first given 128.
 
 use std::mem::take;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRewriter};
 use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::expr::{InSubquery, SetComparison};
+use datafusion::logical_expr::expr_schema::cast_subquery;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast, lit};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 /// `expression` with a cast wherever an operand does not have the type that its operation needs.
 pub fn coerce(expression: Expr, schema: &DFSchema) -> Result<Expr> {
     let mut rewriter = TypeCoercionRewriter::new(schema);
-    let settle = |mut operation: Expr| {
+    let settle = |operation: Expr| {
+        let mut operation = widen_decimals(operation, schema)?;
+        meet_as_doubles(&mut operation, schema)?;
         make_room(&mut operation, schema)?;
         let operation = rewriter.f_up(operation)?.data;
         keep_type_of_rounding(operation, schema).map(Transformed::yes)
     };
     expression.transform_up(settle).data()
+}
+
+/// The types that values must first be given to be compared, or to share a column. Each keeps its
+/// own, unless DataFusion would then choose a type that loses digits.
+pub fn types_to_meet_in(types: &[DataType]) -> Vec<DataType> {
+    let has = |is_such: fn(&DataType) -> bool| types.iter().map(unpacked).any(is_such);
+    // A `uint64` and a signed integer make a decimal.
+    let has_decimal = has(DataType::is_decimal)
+        || has(|of| *of == DataType::UInt64) && has(DataType::is_signed_integer);
+    let as_doubles = has_decimal && has(DataType::is_floating);
+    let are_alike = types.iter().all(|of| *of == types[0]);
+    let wanted = |own: &DataType| match widened(own) {
+        _ if as_doubles && unpacked(own).is_numeric() => DataType::Float64,
+        Some(wider) if !are_alike => wider,
+        _ => own.clone(),
+    };
+    types.iter().map(wanted).collect()
+}
+
+fn unpacked(of: &DataType) -> &DataType {
+    if let DataType::Dictionary(_, values) = of { values } else { of }
+}
+
+/// Casts the columns among the operands of `operation` that are narrow decimals.
+fn widen_decimals(operation: Expr, schema: &DFSchema) -> Result<Expr> {
+    if matches!(operation, Expr::Alias(_) | Expr::Cast(_)) {
+        return Ok(operation);
+    }
+    let widen = |operand: Expr| {
+        let is_stored = match &operand {
+            Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_) => true,
+            Expr::ScalarFunction(call) => call.name() == "get_field",
+            _ => false,
+        };
+        match is_stored.then(|| operand.get_type(schema)).transpose()?.and_then(|of| widened(&of)) {
+            Some(wider) => Ok(Transformed::yes(cast(operand, wider))),
+            None => Ok(Transformed::no(operand)),
+        }
+    };
+    operation.map_children(widen).data()
+}
+
+fn widened(number: &DataType) -> Option<DataType> {
+    match *unpacked(number) {
+        DataType::Decimal32(digits, scale) | DataType::Decimal64(digits, scale) => {
+            Some(DataType::Decimal128(digits, scale))
+        }
+        _ => None,
+    }
+}
+
+/// Gives the operands of `operation` that must come to one type their [`types_to_meet_in`].
+fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
+    match operation {
+        Expr::BinaryExpr(BinaryExpr { op: Operator::And | Operator::Or, .. }) => Ok(()),
+        // Arithmetic with a double is right as it is, and asking a long sum for its type is slow.
+        Expr::BinaryExpr(BinaryExpr { op, right, .. })
+            if op.is_numerical_operators()
+                && (right.get_type(schema)?.is_integer()
+                    || right.get_type(schema)? == DataType::Float64) =>
+        {
+            Ok(())
+        }
+        Expr::BinaryExpr(BinaryExpr { left, right, .. }) => meet([&mut **left, right], schema),
+        Expr::Between(range) => meet([&mut *range.expr, &mut range.low, &mut range.high], schema),
+        Expr::InList(among) => meet(among.list.iter_mut().chain([&mut *among.expr]), schema),
+        Expr::Case(case) => {
+            let choices = case.when_then_expr.iter_mut().map(|(when, then)| (when, then));
+            let (whens, thens): (Vec<_>, Vec<_>) = choices.unzip();
+            if let Some(value) = &mut case.expr {
+                meet(whens.into_iter().chain([value]).map(Box::as_mut), schema)?;
+            }
+            meet(thens.into_iter().chain(&mut case.else_expr).map(Box::as_mut), schema)
+        }
+        Expr::ScalarFunction(call) => match call.func.name() {
+            "coalesce" | "greatest" | "least" | "nullif" | "nanvl" => meet(&mut call.args, schema),
+            // These would keep only as many places as their first argument has.
+            "power" | "log" => call.args.iter_mut().try_for_each(|number| {
+                if number.get_type(schema)?.is_decimal() {
+                    *number = cast(take(number), DataType::Float64);
+                }
+                Ok(())
+            }),
+            _ => Ok(()),
+        },
+        Expr::InSubquery(InSubquery { expr, subquery, .. })
+        | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
+            let theirs = subquery.subquery.schema().field(0).data_type().clone();
+            let wanted = types_to_meet_in(&[expr.get_type(schema)?, theirs]);
+            **expr = take(&mut **expr).cast_to(&wanted[0], schema)?;
+            *subquery = cast_subquery(subquery.clone(), &wanted[1])?;
+            Ok(())
+        }
+        _ => Ok(()),
+    }
+}
+
+fn meet<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
+    let values = Vec::from_iter(values);
+    let types = values.iter().map(|value| value.get_type(schema)).collect::<Result<Vec<_>>>()?;
+    for ((value, own), wanted) in values.into_iter().zip(&types).zip(types_to_meet_in(&types)) {
+        if *own != wanted {
+            *value = cast(take(value), wanted);
+        }
+    }
+    Ok(())
 }
 
 fn make_room(operation: &mut Expr, schema: &DFSchema) -> Result<()> {

@@ -4,14 +4,16 @@
 //! number, and -0.0 before 0.0. So a float that is to be compared is first made canonical. So is an
 //! interval, for Arrow puts one day above any number of hours.
 
+use std::fmt::Display;
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, ArrowNativeTypeOp, AsArray, Decimal128Array};
+use arrow::array::{Array, ArrayRef, ArrowNativeTypeOp, AsArray, Decimal128Array, Float64Array};
 use arrow::compute::kernels::numeric::{add, mul, sub};
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Field, FieldRef, Float16Type, Float32Type, Float64Type,
-    Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit, UInt64Type,
+    ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, Field, FieldRef, Float16Type,
+    Float32Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    IntervalUnit, TimeUnit, UInt64Type,
 };
 use arrow::error::ArrowError;
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
@@ -19,12 +21,13 @@ use datafusion::common::{DFSchema, Result, ScalarValue, internal_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
     BinaryExpr, Cast, ColumnarValue, Expr, ExprSchemable, Operator, ReturnFieldArgs,
-    ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
+    ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TryCast, Volatility, lit,
 };
 use datafusion::physical_expr_common::datum::apply;
 use skyweave_error::invalid;
 
 use crate::carry;
+use crate::fields::FIELD;
 
 /// A function that is put into plans, and that no statement can name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -44,13 +47,17 @@ pub enum NumberFunction {
     Multiply,
     /// A 64-bit integer as a decimal, of which any number can be added up. A cast is slower.
     Widen,
-    /// The first argument, if it fits the integer type of the second.
+    /// The first argument, if it fits the integer or decimal type of the second.
     Narrow,
     /// The key of a `RANGE` frame, in a form that the frame's offsets cannot make overflow. An
     /// integer or a decimal becomes a [`WIDE_KEY`]. A time is given microseconds at least, so that
     /// an offset keeps its fraction. It is an error if the intervals that follow a time as
     /// arguments would take it out of its type.
     RangeKey,
+    /// The double that is nearest to a decimal. A cast rounds twice, and so may miss it.
+    Nearest,
+    /// A difference of two times as an interval of whole days and a rest. A cast makes no days.
+    InDays,
 }
 
 /// It holds any integer or 128-bit decimal exactly, and its 256 bits have room for the sum of two.
@@ -58,7 +65,7 @@ pub const WIDE_KEY: DataType = DataType::Decimal256(76, 38);
 
 const UTC: &str = "+00:00";
 
-static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 9]> = LazyLock::new(|| {
+static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 11]> = LazyLock::new(|| {
     use NumberFunction as F;
     let named = [
         (F::Canonical, "canonical"),
@@ -70,6 +77,8 @@ static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 9]> = LazyLock::new(|| {
         (F::Widen, "widen"),
         (F::Narrow, "narrow"),
         (F::RangeKey, "range_key"),
+        (F::Nearest, "nearest"),
+        (F::InDays, "in_days"),
     ];
     named.map(|(function, name)| {
         let signature = Signature::variadic_any(Volatility::Immutable);
@@ -115,7 +124,8 @@ pub fn as_written(value: &Expr) -> &Expr {
 }
 
 /// `operation` with its floats comparable, if it compares any, or checked, if it might overflow.
-/// If it gives a time a zone, it takes that time to be in UTC.
+/// If it gives a time a zone, it takes that time to be in UTC. If DataFusion would get a cast or a
+/// struct's field wrong, a function of ours takes its place.
 ///
 /// Its types must have been settled. Its operands' own operations are left as they are.
 pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -143,6 +153,15 @@ pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
             }
             _ => Vec::new(),
         },
+        Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field })
+            if let Some(function) = in_place_of_cast(expr, field.data_type(), schema)? =>
+        {
+            return Ok(function.call([std::mem::take(&mut **expr)]));
+        }
+        Expr::ScalarFunction(call) if call.name() == "get_field" => {
+            call.func = FIELD.clone();
+            Vec::new()
+        }
         Expr::Cast(Cast { expr, field }) => {
             read_as_utc(expr, field.data_type(), schema)?;
             Vec::new()
@@ -155,7 +174,16 @@ pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
             Vec::new()
         }
         Expr::Between(range) => vec![&mut range.expr, &mut range.low, &mut range.high],
-        Expr::InList(among) => among.list.iter_mut().chain([&mut *among.expr]).collect(),
+        Expr::InList(among) => {
+            // DataFusion takes an item for a constant if it gives one value for no rows, as a CASE
+            // may, and a column may yet be replaced with one. This function always gives an array.
+            for item in among.list.iter_mut().filter(|item| item.any_column_refs()) {
+                if std::ptr::eq(as_written(item), item) {
+                    *item = NumberFunction::Canonical.call([std::mem::take(item)]);
+                }
+            }
+            among.list.iter_mut().chain([&mut *among.expr]).collect()
+        }
         Expr::Case(case) => match &mut case.expr {
             Some(value) => {
                 let choices = case.when_then_expr.iter_mut().map(|(when, _)| &mut **when);
@@ -172,6 +200,16 @@ pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
         *value = comparable(std::mem::take(value), schema)?;
     }
     Ok(operation)
+}
+
+fn in_place_of_cast(value: &Expr, to: &DataType, of: &DFSchema) -> Result<Option<NumberFunction>> {
+    Ok(match to {
+        DataType::Float64 => value.get_type(of)?.is_decimal().then_some(NumberFunction::Nearest),
+        DataType::Interval(IntervalUnit::MonthDayNano) => {
+            matches!(value.get_type(of)?, DataType::Duration(_)).then_some(NumberFunction::InDays)
+        }
+        _ => None,
+    })
 }
 
 /// Arrow would take a time that names no zone for local time in the zone that it is `wanted` in.
@@ -249,6 +287,55 @@ fn in_days(
     IntervalMonthDayNano::new(0, days, nanoseconds.rem_euclid(NANOSECONDS_IN_DAY))
 }
 
+fn nearest_doubles(decimals: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    /// Up to here a double holds every integer, and every power of ten.
+    const EXACT: (u128, i8) = (1 << f64::MANTISSA_DIGITS, 22);
+    let parse = |digits: &dyn Display, places: i8| {
+        format!("{digits}e{}", -i32::from(places)).parse().unwrap_or(f64::NAN)
+    };
+    let doubles: Float64Array = match *decimals.data_type() {
+        DataType::Decimal128(_, places) => {
+            let unit: f64 = parse(&1, places.saturating_neg());
+            decimals.as_primitive::<Decimal128Type>().unary(|digits| {
+                let is_exact = digits.unsigned_abs() <= EXACT.0 && (0..=EXACT.1).contains(&places);
+                if is_exact { digits as f64 / unit } else { parse(&digits, places) }
+            })
+        }
+        DataType::Decimal256(_, places) => {
+            decimals.as_primitive::<Decimal256Type>().unary(|digits| parse(&digits, places))
+        }
+        DataType::Decimal32(digits, places) | DataType::Decimal64(digits, places) => {
+            return nearest_doubles(&cast(decimals, &DataType::Decimal128(digits, places))?);
+        }
+        _ => return cast(decimals, &DataType::Float64),
+    };
+    Ok(Arc::new(doubles))
+}
+
+/// As in PostgreSQL, the days and the rest have the same sign.
+fn days_and_rest(durations: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    let tick_nanoseconds = match durations.data_type() {
+        DataType::Duration(TimeUnit::Second) => 1_000_000_000,
+        DataType::Duration(TimeUnit::Millisecond) => 1_000_000,
+        DataType::Duration(TimeUnit::Microsecond) => 1000,
+        _ => 1,
+    };
+    let day_ticks = NANOSECONDS_IN_DAY / tick_nanoseconds;
+    let split = |ticks: i64| {
+        let days = i32::try_from(ticks / day_ticks);
+        let days = days.map_err(|_| ArrowError::ArithmeticOverflow("too many days".into()))?;
+        Ok::<_, ArrowError>(IntervalMonthDayNano::new(
+            0,
+            days,
+            ticks % day_ticks * tick_nanoseconds,
+        ))
+    };
+    let ticks = cast(durations, &DataType::Int64)?;
+    Ok(Arc::new(
+        ticks.as_primitive::<Int64Type>().try_unary::<_, IntervalMonthDayNanoType, _>(split)?,
+    ))
+}
+
 /// Reverses the order of the negative numbers, and so is its own inverse.
 fn flip(bits: i64) -> i64 {
     if bits < 0 { bits ^ i64::MAX } else { bits }
@@ -312,7 +399,8 @@ impl ScalarUDFImpl for Callable {
         let given = call.arg_fields;
         let data_type = match self.function {
             NumberFunction::Ordinal => DataType::Int64,
-            NumberFunction::FromOrdinal => DataType::Float64,
+            NumberFunction::FromOrdinal | NumberFunction::Nearest => DataType::Float64,
+            NumberFunction::InDays => DataType::Interval(IntervalUnit::MonthDayNano),
             NumberFunction::Widen => DataType::Decimal128(38, 0),
             NumberFunction::Narrow => given[1].data_type().clone(),
             NumberFunction::RangeKey => type_of_range_key(given[0].data_type()),
@@ -338,6 +426,8 @@ impl ScalarUDFImpl for Callable {
                 let double = |ordinal| f64::from_bits(flip(ordinal).cast_unsigned());
                 Ok(Arc::new(ordinals.as_primitive::<Int64Type>().unary::<_, Float64Type>(double)))
             }),
+            NumberFunction::Nearest => each(&nearest_doubles),
+            NumberFunction::InDays => each(&days_and_rest),
             NumberFunction::Add => apply(&arguments[0], &arguments[1], add),
             NumberFunction::Subtract => apply(&arguments[0], &arguments[1], sub),
             NumberFunction::Multiply => apply(&arguments[0], &arguments[1], mul),
@@ -359,11 +449,13 @@ impl ScalarUDFImpl for Callable {
                 )
             }),
         };
+        let (number, wider) = match wanted.is_decimal() {
+            true => ("a decimal", "DOUBLE"),
+            false => ("an integer", "DOUBLE or DECIMAL(38, 0)"),
+        };
         result.map_err(|cause| {
-            carry(invalid!(
-                "an integer overflowed ({}); compute with DOUBLE or DECIMAL(38, 0) instead",
-                cause.strip_backtrace()
-            ))
+            let cause = cause.strip_backtrace();
+            carry(invalid!("{number} overflowed ({cause}); compute with {wider} instead"))
         })
     }
 }

@@ -32,9 +32,11 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, contain};
 use skyweave_store::batch_bytes;
 
+use crate::fields::FIELD;
 use crate::pace::copy;
 use crate::{
-    NumberFunction, Output, Segments, Side, SkyFunction, broke, carry, execute_paced, explain,
+    NumberFunction, Output, Segments, Side, SkyFunction, aggregates, broke, carry, execute_paced,
+    explain,
 };
 
 /// A stage works on this much at a time, so that what it computes on the way stays small.
@@ -50,11 +52,12 @@ const MOST_PAUSES: usize = 128;
 static CONTEXT: LazyLock<Arc<TaskContext>> = LazyLock::new(|| {
     let scalars = SessionStateDefaults::default_scalar_functions();
     let scalars = scalars.into_iter().chain(SkyFunction::all()).chain(NumberFunction::all());
-    let aggregates = SessionStateDefaults::default_aggregate_functions().into_iter();
+    let scalars = scalars.chain([FIELD.clone()]);
+    let aggregates = aggregates().into_iter();
     Arc::new(TaskContext::new(
         None,
         String::new(),
-        SessionConfig::new().with_target_partitions(1),
+        session_config(),
         scalars.map(|function| (function.name().to_owned(), function)).collect(),
         Default::default(),
         aggregates.map(|function| (function.name().to_owned(), function)).collect(),
@@ -62,6 +65,15 @@ static CONTEXT: LazyLock<Arc<TaskContext>> = LazyLock::new(|| {
         Arc::default(),
     ))
 });
+
+/// How DataFusion runs its operators, on a gateway and on a node alike.
+pub fn session_config() -> SessionConfig {
+    // The nodes are the parallelism, and each part of a statement takes one core.
+    let mut config = SessionConfig::new().with_target_partitions(1);
+    // Given many small groups, it would pass rows on as states, and `percentile_cont` then panics.
+    config.options_mut().execution.skip_partial_aggregation_probe_rows_threshold = usize::MAX;
+    config
+}
 
 /// What a statement asks of a query, in place of its columns and conditions.
 ///

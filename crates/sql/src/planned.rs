@@ -165,6 +165,7 @@ fn analyse(
     let tables = Tables { context, options: session.config_options() };
     let (mut statement, is_explain) =
         guard::parse(text, *language, &tables.all()).map_err(carry)?;
+    exact::spell_names(&mut statement, &tables.all()).map_err(carry)?;
     exact::qualify_shared_columns(&mut statement).map_err(carry)?;
     exact::rephrase(&mut statement).map_err(carry)?;
     exact::name_subqueries_in_sorts(&mut statement).map_err(carry)?;

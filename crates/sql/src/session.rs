@@ -5,10 +5,10 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
-use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
+use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::optimizer::Optimizer;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
-use datafusion::prelude::SessionConfig;
+use skyweave_query::{aggregates, session_config};
 
 use crate::null_keys::PlainKeys;
 use crate::uniqueness::ForgetUniqueness;
@@ -32,8 +32,7 @@ const UNTRUSTED_JOIN_RULES: [&str; 9] = [
 ];
 
 pub(crate) fn session(memory: &Memory) -> Result<SessionState> {
-    // The nodes are the parallelism. What is left for the gateway takes one core.
-    let mut config = SessionConfig::new().with_target_partitions(1);
+    let mut config = session_config();
     let options = config.options_mut();
     options.sql_parser.enable_ident_normalization = false;
     options.sql_parser.map_string_types_to_utf8view = false;
@@ -62,6 +61,8 @@ pub(crate) fn session(memory: &Memory) -> Result<SessionState> {
     }
     exact::replace_rules(&mut logical);
     physical.insert(0, Arc::new(exact::PutScreens));
+    // The last rule only checks the plan.
+    physical.insert(physical.len() - 1, Arc::new(exact::WaitForPeers));
     ForgetUniqueness::insert_into(&mut logical);
 
     // DataFusion's spill files have no checksums, so a bad disk could change an answer.
@@ -75,6 +76,6 @@ pub(crate) fn session(memory: &Memory) -> Result<SessionState> {
         .with_analyzer_rules(vec![Arc::new(exact::SettleTypes)])
         .with_optimizer_rules(logical)
         .with_physical_optimizer_rules(physical)
-        .with_aggregate_functions(SessionStateDefaults::default_aggregate_functions())
+        .with_aggregate_functions(aggregates())
         .build())
 }

@@ -12,7 +12,7 @@ use datafusion::execution::SessionStateDefaults as Defaults;
 use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner};
 use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
 use skyweave_error::invalid;
-use skyweave_query::{NumberFunction, SkyFunction, carry};
+use skyweave_query::{NumberFunction, SkyFunction, aggregates, carry};
 
 use crate::Context;
 use crate::cells::Scan;
@@ -43,8 +43,7 @@ struct Functions {
 }
 
 static FUNCTIONS: LazyLock<Functions> = LazyLock::new(|| {
-    let (mut scalars, mut aggregates) =
-        (Defaults::default_scalar_functions(), Defaults::default_aggregate_functions());
+    let (mut scalars, mut aggregates) = (Defaults::default_scalar_functions(), aggregates());
     scalars.retain(|function| SCALARS.split(' ').any(|name| name == function.name()));
     scalars
         .extend(SkyFunction::all().chain([Named::function(), NumberFunction::RangeKey.function()]));

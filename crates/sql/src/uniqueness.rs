@@ -18,6 +18,8 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::{Ident, TableAlias, TableFactor};
 
+use crate::exact::fence_off;
+
 /// The rules that would act on it. Any rule may work it out anew, so it is forgotten before each.
 const BELIEVERS: [&str; 3] =
     ["replace_distinct_aggregate", "eliminate_duplicated_expr", "optimize_projections"];
@@ -75,6 +77,7 @@ impl RelationPlanner for ForgetUniqueness {
         let written =
             alias.replace(TableAlias { explicit: false, name, columns: Vec::new(), at: None });
         let plan = context.plan(table)?.transform_up_with_subqueries(forget).data()?;
+        let plan = if written.is_none() { fence_off(plan)? } else { plan };
         Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, written))))
     }
 }

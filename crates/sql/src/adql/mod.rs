@@ -4,12 +4,10 @@
 //! expression, so it cannot make a statement larger than the guard allows.
 
 mod geometry;
-mod names;
 mod patterns;
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use arrow::datatypes::SchemaRef;
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, LimitClause,
     Query, SetExpr, Statement, Top, TopQuantity, Value, VisitMut, VisitorMut,
@@ -25,8 +23,7 @@ const RENAMED: [(&str, &str); 4] =
 
 const MOST_CONCATENATIONS: usize = 16;
 
-pub(crate) fn into_sql(statement: &mut Statement, tables: &[(&str, &SchemaRef)]) -> Result<()> {
-    names::respell_qualified(statement, tables);
+pub(crate) fn into_sql(statement: &mut Statement) -> Result<()> {
     statement.visit(&mut Rewriting::default()).break_value().map_or(Ok(()), Err)
 }
 

@@ -3,6 +3,7 @@
 use std::mem::take;
 use std::sync::Arc;
 
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, DFSchema, JoinConstraint, Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -131,11 +132,33 @@ fn prepare(name: &str, arguments: &mut [Expr], is_distinct: bool, of: &DFSchema)
             *value = NumberFunction::Ordinal.call([take(value)]);
         }
         "sum" if given.is_integer() => *value = NumberFunction::Widen.call([take(value)]),
+        "sum" | "avg" | "median" if let Some(wider) = with_room_to_add(value, &given) => {
+            *value = cast(take(value), wider);
+        }
         "min" | "max" | "median" | "percentile_cont" => compare([value], of)?,
         _ if is_distinct => compare(arguments, of)?,
         _ => {}
     }
     Ok(())
+}
+
+/// If `value` is a decimal whose sum could wrap round, a type in which that of ten thousand million
+/// rows cannot. Past 256 bits there is none, so a value that leaves no such room is an error.
+fn with_room_to_add(value: &Expr, given: &DataType) -> Option<DataType> {
+    const ROOM_DIGITS: u8 = 10;
+    const MOST_DIGITS: u8 = DECIMAL256_MAX_PRECISION - ROOM_DIGITS;
+    let is_integer = matches!(value, Expr::ScalarFunction(call) if call.name() == "widen");
+    match *given {
+        DataType::Decimal128(digits, places)
+            if digits + ROOM_DIGITS > DECIMAL128_MAX_PRECISION && !is_integer =>
+        {
+            Some(DataType::Decimal256(digits, places))
+        }
+        DataType::Decimal256(digits, places) if digits > MOST_DIGITS.max(places.unsigned_abs()) => {
+            Some(DataType::Decimal256(MOST_DIGITS.max(places.unsigned_abs()), places))
+        }
+        _ => None,
+    }
 }
 
 /// The columns of `schema`, from a plan whose aggregates were prepared.

@@ -1,13 +1,16 @@
 //! Rules that keep values and their order right where DataFusion's own would not.
 
+mod fence;
 mod filters;
 mod keys;
 mod names;
+mod peers;
 mod rephrase;
 mod screen;
 mod simplify;
 mod sliding;
 mod sorts;
+mod spelling;
 mod types;
 mod using;
 
@@ -18,14 +21,17 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::{Optimizer, OptimizerRule};
 
+pub(crate) use fence::fence_off;
 use filters::PushFilters;
 use keys::ExactKeys;
 pub(crate) use names::{NAMED, Named, call, name_apart};
+pub(crate) use peers::WaitForPeers;
 pub(crate) use rephrase::{RANGE_KEY, plain_query, rephrase, sign_ranks};
 pub(crate) use screen::PutScreens;
 use simplify::Simplify;
 pub(crate) use simplify::rewrite_keeping_names;
 pub(crate) use sorts::name_subqueries_in_sorts;
+pub(crate) use spelling::spell_names;
 pub(crate) use types::SettleTypes;
 pub(crate) use using::qualify_shared_columns;
 

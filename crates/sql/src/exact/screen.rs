@@ -1,7 +1,8 @@
 //! Hiding what DataFusion thinks it knows of some operators' rows from the operators above them.
 //!
 //! It takes a constant to be one still where an outer join has put nulls, and loses track of one in
-//! other joins and unions. It moves a sort under a limit, and forgets the offset.
+//! other joins and unions. It moves a sort under a limit, and forgets the offset. It drops a
+//! sort that only an offset relies on, unless it is told that the order is needed.
 
 use std::fmt;
 use std::sync::Arc;
@@ -10,8 +11,9 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::config::ConfigOptions;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::{EquivalenceProperties, Partitioning, PhysicalExpr};
+use datafusion::physical_expr::{Distribution, EquivalenceProperties, Partitioning, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::output_requirements::OutputRequirementExec;
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
@@ -45,8 +47,25 @@ fn screen(operator: Plan, is_read: bool) -> Result<Plan> {
         !(is_top || operator.is::<GlobalLimitExec>() && input.is::<SortExec>())
     };
     let below = |input: Plan| screen(input.clone(), reads(&input)).map(Transformed::yes);
-    let operator = operator.clone().map_children(below).data()?;
+    let mut operator = operator.clone().map_children(below).data()?;
+    if operator.is::<GlobalLimitExec>() {
+        operator = operator.map_children(require_order).data()?;
+    }
     Ok(if is_read && misleads(&operator) { Arc::new(ScreenExec::new(operator)) } else { operator })
+}
+
+/// The rows that are counted off, with a demand for their order above the sort that gives it.
+fn require_order(rows: Plan) -> Result<Transformed<Plan>> {
+    match rows.downcast_ref::<SortExec>() {
+        Some(sort) if sort.fetch().is_none() => {
+            let order = Some(sort.expr().clone().into());
+            let demand =
+                OutputRequirementExec::new(rows, order, Distribution::SinglePartition, None);
+            Ok(Transformed::yes(Arc::new(demand)))
+        }
+        None if rows.is::<ProjectionExec>() => rows.map_children(require_order),
+        _ => Ok(Transformed::no(rows)),
+    }
 }
 
 fn misleads(operator: &Plan) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! DataFusion's algebra is not used. Some of it forgets nulls, and some what a cast rounds away.
 
-use arrow::datatypes::{DataType, IntervalUnit};
+use arrow::datatypes::DataType;
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
@@ -11,12 +11,12 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Between, BinaryExpr, Expr, LogicalPlan, Operator, binary_expr, cast, lit,
+    Between, BinaryExpr, Expr, LogicalPlan, Operator, binary_expr, lit,
 };
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use skyweave_error::invalid;
-use skyweave_query::{carry, exactly};
+use skyweave_query::{NumberFunction, carry, exactly};
 
 use super::names::NAMED;
 
@@ -73,10 +73,10 @@ fn simplify(operation: Expr, context: &SimplifyContext) -> Result<Expr> {
         Expr::Not(condition) => negate(*condition),
         Expr::BinaryExpr(BinaryExpr { left, op, right }) => binary(*left, op, *right),
         Expr::ScalarFunction(mut call) if call.name() == NAMED => call.args.swap_remove(0),
-        // The seconds of a duration would lose their fraction, which those of an interval keep.
-        Expr::ScalarFunction(mut call) if is_epoch_of_duration(&call, context) => {
+        // The hours of a duration would include its days, and its seconds would lose their fraction.
+        Expr::ScalarFunction(mut call) if is_part_of_duration(&call, context) => {
             let duration = call.args.remove(1);
-            call.args.push(cast(duration, DataType::Interval(IntervalUnit::MonthDayNano)));
+            call.args.push(NumberFunction::InDays.call([duration]));
             Expr::ScalarFunction(call)
         }
         // These two exist only as a `CASE`.
@@ -93,10 +93,9 @@ fn simplify(operation: Expr, context: &SimplifyContext) -> Result<Expr> {
         .and_then(|operation| fold(operation.data, context))
 }
 
-fn is_epoch_of_duration(call: &ScalarFunction, context: &SimplifyContext) -> bool {
-    matches!(&call.args[..], [Expr::Literal(part, _), time]
+fn is_part_of_duration(call: &ScalarFunction, context: &SimplifyContext) -> bool {
+    matches!(&call.args[..], [_, time]
         if call.name() == "date_part"
-            && part.to_string().eq_ignore_ascii_case("epoch")
             && matches!(context.get_data_type(time), Ok(DataType::Duration(_))))
 }
 

@@ -1,5 +1,6 @@
 //! Settling the type and the unit of every column, from the tables upwards.
 
+use std::mem::take;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
@@ -8,10 +9,14 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{ExprSchemable, LogicalPlan, Union};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Projection, Union, Values,
+};
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
-use skyweave_query::coerce;
+use skyweave_query::{coerce, types_to_meet_in};
+
+use super::fence::fenced;
 
 /// Takes the place of DataFusion's own rule, so that expressions go through [`coerce`].
 #[derive(Debug)]
@@ -30,8 +35,16 @@ impl AnalyzerRule for SettleTypes {
 fn settle(mut operator: LogicalPlan) -> Result<LogicalPlan> {
     let (schema, names) = (merge_schema(&operator.inputs()), NamePreserver::new(&operator));
     if let LogicalPlan::Filter(filter) = &mut operator {
-        let condition = std::mem::take(&mut filter.predicate);
+        let condition = take(&mut filter.predicate);
         filter.predicate = condition.cast_to(&DataType::Boolean, &schema)?;
+    }
+    if let LogicalPlan::Values(values) = &operator
+        && values.schema.fields().iter().any(|field| field.data_type().is_decimal())
+    {
+        return settle_values(values);
+    }
+    if let LogicalPlan::Join(join) = &mut operator {
+        prepare_keys(join)?;
     }
     let operator = operator.map_expressions(|whole| {
         let name = names.save(&whole);
@@ -43,11 +56,73 @@ fn settle(mut operator: LogicalPlan) -> Result<LogicalPlan> {
     }
 }
 
+/// The keys of a `USING`, an `INTERSECT` or an `EXCEPT`, which are not yet in a comparison.
+fn prepare_keys(Join { left, right, on, .. }: &mut Join) -> Result<()> {
+    let (left, right) = (left.schema(), right.schema());
+    for (ours, theirs) in on {
+        let wanted = types_to_meet_in(&[ours.get_type(left)?, theirs.get_type(right)?]);
+        *ours = take(ours).cast_to(&wanted[0], left)?;
+        *theirs = take(theirs).cast_to(&wanted[1], right)?;
+    }
+    Ok(())
+}
+
+/// Takes off the casts that DataFusion has put in already, and chooses the columns' types again.
+fn settle_values(Values { values, .. }: &Values) -> Result<LogicalPlan> {
+    let (mut rows, nothing) = (values.clone(), DFSchema::empty());
+    for column in 0..rows[0].len() {
+        let mut types = Vec::new();
+        for value in rows.iter_mut().map(|row| &mut row[column]) {
+            // A cast that the statement has itself is inside a function, which names it.
+            *value = match take(value) {
+                Expr::Cast(cast) => coerce(*cast.expr, &nothing)?,
+                other => coerce(other, &nothing)?,
+            };
+            types.push(value.get_type(&nothing)?);
+        }
+        for (row, wanted) in rows.iter_mut().zip(types_to_meet_in(&types)) {
+            row[column] = take(&mut row[column]).cast_to(&wanted, &nothing)?;
+        }
+    }
+    LogicalPlanBuilder::values(rows)?.build()
+}
+
+/// The same union, in which every side has the first side's names, and types that can meet.
+///
+/// DataFusion's later rules find a side's columns by the union's names, and not by their places.
+fn align_sides(Union { inputs, schema }: Union) -> Result<Union> {
+    let types_at = |place| {
+        let types = inputs.iter().map(|side| side.schema().field(place).data_type().clone());
+        types_to_meet_in(&Vec::from_iter(types))
+    };
+    let wanted = Vec::from_iter((0..schema.fields().len()).map(types_at));
+    let align =
+        |(number, side): (usize, &Arc<LogicalPlan>)| {
+            let names = schema.fields().iter().map(|field| field.name());
+            let wanted = names.zip(wanted.iter().map(|types| &types[number]));
+            // A projection will be given the names in any case.
+            let is_renamed = matches!(**side, LogicalPlan::Projection(_));
+            if side.schema().fields().iter().zip(wanted.clone()).all(|(own, (name, of))| {
+                own.data_type() == of && (is_renamed || own.name() == name)
+            }) {
+                return Ok(side.clone());
+            }
+            let side = fenced(side.clone())?;
+            let columns =
+                side.schema().columns().into_iter().zip(wanted).map(|(own, (name, of))| {
+                    Ok(Expr::Column(own).cast_to(of, side.schema())?.alias(name))
+                });
+            let columns = columns.collect::<Result<_>>()?;
+            Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(columns, side)?)))
+        };
+    Union::try_new_with_loose_types(inputs.iter().enumerate().map(align).collect::<Result<_>>()?)
+}
+
 /// DataFusion would give a column the unit and the description of any one side. Here it has only
 /// the labels that all the sides agree on. A side that has a plain `NULL` there has no say.
 fn settle_union(union: Union) -> Result<LogicalPlan> {
     let sides = Vec::from_iter(union.inputs.iter().map(|side| side.schema().clone()));
-    let mut settled = TypeCoercionRewriter::coerce_union(union)?;
+    let mut settled = TypeCoercionRewriter::coerce_union(align_sides(union)?)?;
     if let LogicalPlan::Union(Union { schema, .. }) = &mut settled {
         let mut fields = Vec::from_iter(schema.fields().iter().map(|field| Field::clone(field)));
         for side in sides {

@@ -6,10 +6,13 @@ use std::cell::LazyCell;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion::Continue};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{Column, Result, ScalarValue};
+use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, cast};
+use datafusion::logical_expr::{
+    BinaryExpr, Distinct, DistinctOn, Expr, ExprSchemable, LogicalPlan, Operator, cast,
+};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use skyweave_error::{Error, invalid};
 use skyweave_query::{Language, SkyFunction, carry};
@@ -18,27 +21,118 @@ use crate::exact::NAMED;
 
 /// The types in `plan` must have been settled.
 pub(crate) fn check_quotients(plan: &LogicalPlan, language: Language) -> Result<()> {
-    let check = |operator: &LogicalPlan| {
-        let schema = LazyCell::new(|| merge_schema(&operator.inputs()));
-        let is_integer = |value: &Expr| value.get_type(&*schema).is_ok_and(|of| of.is_integer());
-        let check = |part: &Expr, is_in_angle: bool| match part {
-            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right })
-                if is_integer(right) =>
-            {
-                problem(left, right, is_in_angle, language).map(carry).map_or(Ok(Continue), Err)
-            }
-            _ => Ok(Continue),
-        };
-        operator.apply_expressions(|whole| {
-            whole.apply(|part| {
-                for angle in angles(part) {
-                    angle.apply(|inside| check(inside, true))?;
-                }
-                check(part, false)
-            })
-        })
+    check(plan, &[], language).map(drop)
+}
+
+/// What is known of how a value was computed. It stays with the value when that is given a name.
+#[derive(Clone, Default)]
+struct Origin {
+    /// It is a distance on the sky, perhaps with some arithmetic done to it.
+    is_distance: bool,
+    /// Why it cannot be an angle.
+    objection: Option<Error>,
+}
+
+/// The columns of which anything is known.
+type Known = Vec<(Column, Origin)>;
+
+/// Checks `plan`, which is a subquery if columns are known `around` it.
+fn check(plan: &LogicalPlan, around: &[(Column, Origin)], language: Language) -> Result<Known> {
+    let inputs = plan.inputs();
+    let each = inputs.iter().map(|input| check(input, around, language));
+    let each = each.collect::<Result<Vec<_>>>()?;
+    let mut known = each.concat();
+    let schema = LazyCell::new(|| merge_schema(&inputs));
+    let is_integer = |value: &Expr| value.get_type(&*schema).is_ok_and(|of| of.is_integer());
+    let scope = Scope { known: &known, around, is_integer: &is_integer, language };
+    let mut origins = Vec::new();
+    plan.apply_expressions(|whole| {
+        origins.push(scope.trace(whole)?);
+        Ok(Continue)
+    })?;
+
+    let (made, width) = (plan.schema(), plan.schema().fields().len());
+    let column = |place: usize| Column::from(made.qualified_field(place));
+    let computed = match plan {
+        LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_) | LogicalPlan::Values(_) => {
+            known.clear();
+            origins.into_iter().enumerate().map(|(place, it)| (column(place % width), it)).collect()
+        }
+        LogicalPlan::Window(_) => (width - origins.len()..).map(column).zip(origins).collect(),
+        LogicalPlan::Distinct(Distinct::On(DistinctOn { on_expr, .. })) => {
+            known.clear();
+            (0..width).map(column).zip(origins.into_iter().skip(on_expr.len())).collect()
+        }
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
+            known.clear();
+            let by_place = inputs.iter().zip(each).flat_map(|(input, known)| {
+                known.into_iter().filter_map(|(own, origin)| {
+                    Some((column(input.schema().maybe_index_of_column(&own)?), origin))
+                })
+            });
+            by_place.collect()
+        }
+        _ => Known::new(),
     };
-    plan.apply_with_subqueries(check).map(drop)
+    known.extend(computed.into_iter().filter(|(_, it)| it.is_distance || it.objection.is_some()));
+    Ok(known)
+}
+
+/// What the expressions of one operator can see.
+struct Scope<'a> {
+    known: &'a [(Column, Origin)],
+    around: &'a [(Column, Origin)],
+    is_integer: &'a dyn Fn(&Expr) -> bool,
+    language: Language,
+}
+
+impl Scope<'_> {
+    /// The origin of `value`, unless it has a quotient where there must be none.
+    fn trace(&self, value: &Expr) -> Result<Origin> {
+        let mut operands = Vec::new();
+        value.apply_children(|operand| {
+            operands.push(self.trace(operand)?);
+            Ok(Continue)
+        })?;
+        match value {
+            Expr::Column(column) => return Ok(look_up(column, self.known)),
+            Expr::OuterReferenceColumn(_, column) => return Ok(look_up(column, self.around)),
+            Expr::ScalarSubquery(subquery)
+            | Expr::Exists(Exists { subquery, .. })
+            | Expr::InSubquery(InSubquery { subquery, .. })
+            | Expr::SetComparison(SetComparison { subquery, .. }) => {
+                let known = check(&subquery.subquery, self.known, self.language)?;
+                operands.push(merge(known.iter().map(|(_, origin)| origin)));
+            }
+            _ => {}
+        }
+        let Origin { is_distance, mut objection } = merge(&operands);
+        if let Some(objection) = merge(angles(value, &operands, is_distance)).objection {
+            return Err(carry(objection));
+        }
+        if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }) = value
+            && (self.is_integer)(right)
+        {
+            problem(left, right, false, self.language).map_or(Ok(()), |it| Err(carry(it)))?;
+            objection = objection.or_else(|| problem(left, right, true, self.language));
+        }
+        Ok(Origin { is_distance: gives_distance(value, is_distance), objection })
+    }
+}
+
+fn look_up(column: &Column, known: &[(Column, Origin)]) -> Origin {
+    let is_it = |other: &Column| {
+        other.name == column.name
+            && (column.relation.is_none() || other.relation == column.relation)
+    };
+    merge(known.iter().filter(|(other, _)| is_it(other)).map(|(_, origin)| origin))
+}
+
+fn merge<'a>(origins: impl IntoIterator<Item = &'a Origin>) -> Origin {
+    origins.into_iter().fold(Origin::default(), |all, origin| Origin {
+        is_distance: all.is_distance || origin.is_distance,
+        objection: all.objection.or_else(|| origin.objection.clone()),
+    })
 }
 
 fn problem(left: &Expr, right: &Expr, is_in_angle: bool, language: Language) -> Option<Error> {
@@ -72,37 +166,39 @@ fn constant(value: &Expr) -> Option<i64> {
     }
 }
 
-/// The operands of `operation`, if it is one of the sky's functions or compares a distance.
-fn angles(operation: &Expr) -> Vec<&Expr> {
-    let compared: Vec<&Expr> = match operation {
-        Expr::ScalarFunction(call) => {
-            return match SkyFunction::of(&call.func) {
-                // Its first argument is an order.
-                Some(SkyFunction::Healpix) => call.args.iter().skip(1).collect(),
-                Some(_) => call.args.iter().collect(),
-                None => Vec::new(),
-            };
+/// The `operands` of `operation`, if it is one of the sky's functions or compares a distance.
+fn angles<'a>(operation: &Expr, operands: &'a [Origin], has_distance: bool) -> &'a [Origin] {
+    match operation {
+        Expr::ScalarFunction(call) => match SkyFunction::of(&call.func) {
+            // Its first argument is an order.
+            Some(SkyFunction::Healpix) => &operands[1..],
+            Some(_) => operands,
+            None => &[],
+        },
+        Expr::BinaryExpr(BinaryExpr { op, .. }) if op.negate().is_some() && has_distance => {
+            operands
         }
-        Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.negate().is_some() => {
-            vec![left, right]
-        }
-        Expr::Between(range) => vec![&range.expr, &range.low, &range.high],
-        _ => Vec::new(),
-    };
-    if compared.iter().any(|operand| is_distance(operand)) { compared } else { Vec::new() }
+        Expr::Between(_) | Expr::SetComparison(_) if has_distance => operands,
+        _ => &[],
+    }
 }
 
-/// Whether `value` is a distance on the sky, perhaps with some arithmetic done to it.
-fn is_distance(value: &Expr) -> bool {
+/// Whether `operation` gives a distance, knowing whether any of its operands is one.
+fn gives_distance(operation: &Expr, has_distance: bool) -> bool {
     use SkyFunction::{Distance, SeparationArcsec};
-    match value {
-        Expr::ScalarFunction(call) if call.name() == NAMED => is_distance(&call.args[0]),
-        Expr::ScalarFunction(call) => {
-            matches!(SkyFunction::of(&call.func), Some(Distance | SeparationArcsec))
-        }
-        Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.is_numerical_operators() => {
-            is_distance(left) || is_distance(right)
-        }
+    const KEEPING: [&str; 9] =
+        [NAMED, "abs", "coalesce", "greatest", "least", "min", "max", "avg", "median"];
+    let keeps_it = match operation {
+        Expr::ScalarFunction(call) => match SkyFunction::of(&call.func) {
+            Some(Distance | SeparationArcsec) => return true,
+            _ => KEEPING.contains(&call.name()),
+        },
+        Expr::AggregateFunction(call) => KEEPING.contains(&call.func.name()),
+        Expr::WindowFunction(call) => KEEPING.contains(&call.fun.name()),
+        Expr::BinaryExpr(BinaryExpr { op, .. }) => op.is_numerical_operators(),
+        Expr::Cast(cast) => cast.field.data_type().is_floating(),
+        Expr::Alias(_) | Expr::Case(_) | Expr::ScalarSubquery(_) => true,
         _ => false,
-    }
+    };
+    keeps_it && has_distance
 }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::sql::sqlparser::ast::Statement;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -67,7 +67,7 @@ pub(crate) fn parse(
         return Err(invalid!("there is more than one statement; send each by itself"));
     };
     if language == Language::Adql {
-        adql::into_sql(&mut statement, tables)?;
+        adql::into_sql(&mut statement)?;
     }
     check_size(&statement, tables)?;
     check_forms(&statement)?;
@@ -152,7 +152,7 @@ fn tokenize(text: &str, language: Language) -> Result<Vec<TokenWithSpan>> {
 }
 
 /// Gives each bare word the case of the one table or column that it could be, or else the case that
-/// it first had. After this, names are compared exactly.
+/// it first had. A word that the tables spell in several ways is left for `exact::spell_names`.
 fn respell(tokens: &mut [TokenWithSpan], tables: &[(&str, &SchemaRef)]) {
     let lowercase = |token: &TokenWithSpan| match &token.token {
         Token::Word(word) => Some(word.value.to_lowercase()),
@@ -164,9 +164,16 @@ fn respell(tokens: &mut [TokenWithSpan], tables: &[(&str, &SchemaRef)]) {
     // A name such as `TAP_SCHEMA.tables` is one word in quotes, and two without.
     let is_used = |table: &str| is_mentioned(table) || table.split('.').all(is_mentioned);
     for (table, schema) in tables.iter().filter(|(table, _)| is_used(table)) {
-        for name in
-            schema.fields().iter().map(|field| field.name().as_str()).chain(table.split('.'))
-        {
+        let (mut names, mut pending) = (Vec::from_iter(table.split('.')), vec![schema.fields()]);
+        while let Some(fields) = pending.pop() {
+            for field in fields {
+                names.push(field.name());
+                if let DataType::Struct(inside) = field.data_type() {
+                    pending.push(inside);
+                }
+            }
+        }
+        for name in names {
             known.entry(name.to_lowercase()).or_default().insert(name);
         }
     }

@@ -34,21 +34,8 @@ fn problem(part: &Expr, type_of: impl Fn(&Expr) -> Option<DataType>) -> Option<E
             let key = type_of(&window.params.order_by.first()?.expr)?;
             range_problem(&window.params.window_frame, &key)
         }
-        // Its hours would be all of them, and not those beyond its days.
-        Expr::ScalarFunction(call) if call.name() == "date_part" => {
-            let [part, time] = &call.args[..] else { return None };
-            let is_right = ["day", "days", "epoch"].iter().any(|name| is_text(part, name));
-            (!is_right && matches!(type_of(time)?, DataType::Duration(_))).then(|| {
-                invalid!("a difference of times has only a DAY and an EPOCH; divide its EPOCH")
-            })
-        }
         _ => None,
     }
-}
-
-fn is_text(value: &Expr, wanted: &str) -> bool {
-    let text = value.as_literal().and_then(|constant| constant.try_as_str()).flatten();
-    text.is_some_and(|text| text.eq_ignore_ascii_case(wanted))
 }
 
 fn cast_problem(from: &DataType, to: &DataType) -> Option<Error> {

@@ -1,0 +1,496 @@
+//! Finding the column that a bare name means, when the statement's tables spell it in several ways.
+//!
+//! DataFusion compares names exactly. If it does not find a name in a subquery's own tables, or finds
+//! it twice, it silently takes the column of the query around. So each name is looked up here first,
+//! in any case and from the innermost query outwards, and is given the spelling of what it finds.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use arrow::datatypes::SchemaRef;
+use datafusion::sql::sqlparser::ast::{
+    ExcludeSelectItem, Expr, Ident, JoinConstraint, JoinOperator, ObjectName, ObjectNamePart,
+    OrderBy, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, SetQuantifier,
+    Statement, TableAlias, TableAliasColumnDef, TableFactor, TableWithJoins, VisitMut, VisitorMut,
+};
+use skyweave_error::{Error, Result, invalid};
+
+/// The size and the forms of `statement` must have been checked.
+pub(crate) fn spell_names(statement: &mut Statement, tables: &[(&str, &SchemaRef)]) -> Result<()> {
+    let Statement::Query(query) = statement else { return Ok(()) };
+    let mut speller =
+        Speller { tables, with_tables: Vec::new(), scopes: Vec::new(), twins: Names::default() };
+    speller.query(query).map(drop)
+}
+
+/// Some names, as every spelling of each by its lower case.
+#[derive(Clone, Default)]
+struct Names(HashMap<String, Vec<String>>);
+
+impl Names {
+    fn of<'a>(names: impl IntoIterator<Item = &'a String>) -> Self {
+        let mut all = Self::default();
+        all.extend(names);
+        all
+    }
+
+    fn extend<'a>(&mut self, names: impl IntoIterator<Item = &'a String>) {
+        for name in names {
+            let spellings = self.0.entry(name.to_lowercase()).or_default();
+            if !spellings.contains(name) {
+                spellings.push(name.clone());
+            }
+        }
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &String> {
+        self.0.values().flatten()
+    }
+
+    fn in_any_case(&self, name: &str) -> &[String] {
+        self.0.get(&name.to_lowercase()).map_or(&[], Vec::as_slice)
+    }
+
+    /// The spellings that `name` could mean. One in quotes must be exact.
+    fn meant_by(&self, name: &Ident) -> Vec<&String> {
+        let spellings = self.in_any_case(&name.value).iter();
+        spellings.filter(|&known| name.quote_style.is_none() || *known == name.value).collect()
+    }
+
+    /// A name of `other` that these have only in another case, as these and as `other` spell it.
+    fn clash<'a>(&'a self, other: &'a Self) -> Option<(&'a String, &'a String)> {
+        let clashes = other.iter().filter_map(|theirs| {
+            let ours = self.in_any_case(theirs);
+            ours.first().filter(|_| !ours.contains(theirs)).map(|ours| (ours, theirs))
+        });
+        clashes.min()
+    }
+}
+
+/// A table in a `FROM`.
+#[derive(Clone, Default)]
+struct Relation {
+    name: Option<String>,
+    columns: Names,
+    /// It is no table, but the columns that a query selects.
+    is_selected: bool,
+}
+
+/// The tables that the names in one clause can see.
+#[derive(Clone, Default)]
+struct Scope {
+    relations: Vec<Relation>,
+    /// The columns that a `USING` or a `NATURAL` join makes one of.
+    shared: Names,
+}
+
+impl Scope {
+    fn of(columns: Names) -> Self {
+        Self {
+            relations: vec![Relation { name: None, columns, is_selected: true }],
+            shared: Names::default(),
+        }
+    }
+
+    fn append(&mut self, other: Self) {
+        self.relations.extend(other.relations);
+        self.shared.extend(other.shared.iter());
+    }
+
+    fn columns(&self) -> Names {
+        Names::of(self.relations.iter().flat_map(|relation| relation.columns.iter()))
+    }
+
+    fn meant_by(&self, name: &Ident) -> Vec<&String> {
+        self.relations.iter().flat_map(|relation| relation.columns.meant_by(name)).collect()
+    }
+
+    /// The table that `name` stands for. The very same spelling comes first.
+    fn relation(&self, name: &Ident) -> Option<&Relation> {
+        let find = |fits: &dyn Fn(&String) -> bool| {
+            self.relations.iter().find(|relation| relation.name.as_ref().is_some_and(fits))
+        };
+        find(&|own| *own == name.value).or_else(|| find(&|own| means(name, own)))
+    }
+}
+
+fn means(name: &Ident, known: &str) -> bool {
+    name.value == known
+        || name.quote_style.is_none() && name.value.to_lowercase() == known.to_lowercase()
+}
+
+struct Speller<'a> {
+    tables: &'a [(&'a str, &'a SchemaRef)],
+    /// The `WITH` tables that can be seen, with the innermost last.
+    with_tables: Vec<(String, Names)>,
+    /// With the innermost last.
+    scopes: Vec<Scope>,
+    /// Names that one table has in two cases, as it may have `b` and `B`. Their case matters.
+    twins: Names,
+}
+
+impl Speller<'_> {
+    /// Spells the names in `query`, and gives those of its columns.
+    fn query(&mut self, query: &mut Query) -> Result<Names> {
+        let with_tables_around = self.with_tables.len();
+        for table in query.with.iter_mut().flat_map(|with| &mut with.cte_tables) {
+            let columns = renamed(self.query(&mut table.query)?, Some(&table.alias));
+            self.with_tables.push((table.alias.name.value.clone(), columns));
+        }
+        let columns = self.body(&mut query.body, &mut query.order_by)?;
+        self.clause(&mut query.limit_clause)?;
+        self.with_tables.truncate(with_tables_around);
+        Ok(columns)
+    }
+
+    fn body(&mut self, body: &mut SetExpr, order: &mut Option<OrderBy>) -> Result<Names> {
+        let columns = match body {
+            SetExpr::Select(select) => return self.select(select, order),
+            SetExpr::Query(query) => self.query(query)?,
+            SetExpr::SetOperation { left, right, set_quantifier, .. } => {
+                use SetQuantifier::{AllByName, ByName, DistinctByName};
+                let mut columns = self.body(left, &mut None)?;
+                let others = self.body(right, &mut None)?;
+                if matches!(set_quantifier, ByName | AllByName | DistinctByName) {
+                    check_same_case(columns.clash(&others), "give them one name with AS")?;
+                    columns.extend(others.iter());
+                }
+                columns
+            }
+            other => self.clause(other).map(|()| Names::default())?,
+        };
+        self.within(Scope::of(columns.clone()), |speller| speller.clause(order))?;
+        Ok(columns)
+    }
+
+    fn select(&mut self, select: &mut Select, order: &mut Option<OrderBy>) -> Result<Names> {
+        let mut from = Scope::default();
+        for tables in &mut select.from {
+            from.append(self.joined(tables)?);
+        }
+        let columns = self.within(from.clone(), |speller| {
+            speller.clause(&mut select.selection)?;
+            speller.clause(&mut select.named_window)?;
+            speller.clause(&mut select.projection)?;
+            speller.selected(&mut select.projection, &from)
+        })?;
+        // In these clauses a name is that of a table's column, or else of something selected.
+        self.within(Scope::of(columns.clone()), |speller| {
+            speller.within(from.clone(), |speller| {
+                speller.clause(&mut select.group_by)?;
+                speller.clause(&mut select.having)?;
+                speller.clause(&mut select.qualify)
+            })
+        })?;
+        // In these it is the other way round, unless the tables have that very spelling and another.
+        let mut hiding = columns.clone();
+        hiding.extend(from.columns().0.values().filter(|spellings| spellings.len() > 1).flatten());
+        hiding.0.retain(|name, _| columns.0.contains_key(name));
+        self.within(from, |speller| {
+            speller.within(Scope::of(hiding), |speller| {
+                speller.clause(&mut select.distinct)?;
+                speller.clause(order)
+            })
+        })?;
+        Ok(columns)
+    }
+
+    /// The names of the selected columns, apart from those that are computed and have no `AS`.
+    fn selected(&self, items: &mut [SelectItem], from: &Scope) -> Result<Names> {
+        let mut columns = Names::default();
+        for item in items {
+            let (mut all, options) = match item {
+                SelectItem::Wildcard(options) => (from.columns(), options),
+                SelectItem::QualifiedWildcard(
+                    SelectItemQualifiedWildcardKind::ObjectName(table),
+                    options,
+                ) => {
+                    let Some(name) = last_part(table) else { continue };
+                    let Some(relation) = from.relation(name) else { continue };
+                    name.value = relation.name.clone().unwrap_or_default();
+                    (relation.columns.clone(), options)
+                }
+                SelectItem::ExprWithAlias { alias, .. } => {
+                    columns.extend([&alias.value]);
+                    continue;
+                }
+                SelectItem::UnnamedExpr(value) => {
+                    columns.extend(column_name(value, from));
+                    continue;
+                }
+                _ => continue,
+            };
+            let excluded = match &mut options.opt_exclude {
+                Some(ExcludeSelectItem::Single(name)) => std::slice::from_mut(name),
+                Some(ExcludeSelectItem::Multiple(names)) => names,
+                None => &mut [],
+            };
+            for name in excluded.iter_mut().filter_map(last_part) {
+                self.spell(name, &all.meant_by(name))?;
+                if let Some(spellings) = all.0.get_mut(&name.value.to_lowercase()) {
+                    spellings.retain(|spelling| *spelling != name.value);
+                }
+            }
+            columns.extend(all.iter());
+        }
+        Ok(columns)
+    }
+
+    fn joined(&mut self, tables: &mut TableWithJoins) -> Result<Scope> {
+        use JoinOperator as J;
+        let mut left = self.table(&mut tables.relation)?;
+        for join in &mut tables.joins {
+            let mut right = self.table(&mut join.relation)?;
+            let (constraint, keeps_left, keeps_right) = match &mut join.join_operator {
+                J::LeftSemi(it) | J::LeftAnti(it) => (it, true, false),
+                J::RightSemi(it) | J::RightAnti(it) => (it, false, true),
+                J::Join(it) | J::Inner(it) | J::FullOuter(it) | J::CrossJoin(it) => {
+                    (it, true, true)
+                }
+                J::Left(it) | J::LeftOuter(it) | J::Right(it) | J::RightOuter(it) => {
+                    (it, true, true)
+                }
+                _ => return Err(Error::internal("a join was allowed, but its names are unknown")),
+            };
+            if let JoinConstraint::On(condition) = constraint {
+                let mut both = left.clone();
+                both.append(right.clone());
+                self.within(both, |speller| speller.clause(condition))?;
+            } else {
+                let shared = self.shared(constraint, &left, &right)?;
+                self.rename_to_share(&shared, &mut join.relation, &mut right)?;
+                left.shared.extend(shared.iter());
+            }
+            if !keeps_left {
+                left = Scope::default();
+            }
+            if keeps_right {
+                left.append(right);
+            }
+        }
+        Ok(left)
+    }
+
+    /// The columns that a `USING` or a `NATURAL` join compares, as its left side spells them.
+    fn shared(&self, how: &mut JoinConstraint, left: &Scope, right: &Scope) -> Result<Names> {
+        let mut shared = Names::default();
+        match how {
+            JoinConstraint::Using(names) => {
+                for name in names.iter_mut().filter_map(last_part) {
+                    self.spell(name, &left.meant_by(name))?;
+                    shared.extend([&name.value]);
+                }
+            }
+            JoinConstraint::Natural => {
+                let (left, right) = (left.columns(), right.columns());
+                shared.extend(left.iter().filter(|name| !right.in_any_case(name).is_empty()));
+            }
+            _ => {}
+        }
+        Ok(shared)
+    }
+
+    /// Gives the `shared` columns of a join's right `table` the spelling of its left side.
+    fn rename_to_share(
+        &self,
+        shared: &Names,
+        table: &mut TableFactor,
+        scope: &mut Scope,
+    ) -> Result<()> {
+        let own = scope.columns();
+        let clash = own.clash(shared);
+        let has_twin = |name: &String| !self.twins.in_any_case(name).is_empty();
+        if let TableFactor::Table { name, alias, .. } = table
+            && let (Some(schema), [relation]) = (self.stored(name), &mut scope.relations[..])
+            && alias.as_ref().is_none_or(|alias| alias.columns.is_empty())
+            && clash.is_some()
+            && !shared.iter().any(has_twin)
+            && shared.0.values().all(|spellings| spellings.len() == 1)
+        {
+            let names = schema.fields().iter().map(|field| field.name());
+            let names = names.map(|name| shared.in_any_case(name).first().unwrap_or(name));
+            relation.columns = Names::of(names.clone());
+            let columns = names.map(TableAliasColumnDef::from_name).collect();
+            let name = Ident::new(relation.name.clone().unwrap_or_default());
+            *alias = Some(TableAlias { explicit: true, name, columns, at: None });
+            return Ok(());
+        }
+        check_same_case(clash, "write the join's condition in ON")
+    }
+
+    fn table(&mut self, table: &mut TableFactor) -> Result<Scope> {
+        let (name, columns, alias) = match table {
+            TableFactor::NestedJoin { table_with_joins, .. } => {
+                return self.joined(table_with_joins);
+            }
+            TableFactor::Derived { subquery, alias, .. } => (None, self.query(subquery)?, alias),
+            TableFactor::Table { name, alias, .. } => {
+                let columns = self.columns_of(name)?;
+                (last_part(name).map(|name| name.value.clone()), columns, alias)
+            }
+            _ => return Ok(Scope::default()),
+        };
+        let name = alias.as_ref().map(|alias| alias.name.value.clone()).or(name);
+        let relation =
+            Relation { name, columns: renamed(columns, alias.as_ref()), is_selected: false };
+        Ok(Scope { relations: vec![relation], shared: Names::default() })
+    }
+
+    fn columns_of(&mut self, table: &ObjectName) -> Result<Names> {
+        if let Some((name, (known, columns))) = self.with_table(table) {
+            let clash = Some((known, &name.value)).filter(|(known, name)| known != name);
+            return check_same_case(clash, "spell them alike").map(|()| columns.clone());
+        }
+        let fields = self.stored(table).into_iter().flat_map(|schema| schema.fields());
+        let columns = Names::of(fields.map(|field| field.name()));
+        self.twins.extend(columns.0.values().filter(|spellings| spellings.len() > 1).flatten());
+        Ok(columns)
+    }
+
+    fn with_table<'a>(&'a self, table: &'a ObjectName) -> Option<(&'a Ident, &'a (String, Names))> {
+        let [ObjectNamePart::Identifier(name)] = &table.0[..] else { return None };
+        let known = self.with_tables.iter().rev();
+        let exact = known.clone().find(|(known, _)| *known == name.value);
+        Some((name, exact.or_else(|| known.clone().find(|(known, _)| means(name, known)))?))
+    }
+
+    /// The columns of the catalog or the upload that `table` names.
+    fn stored(&self, table: &ObjectName) -> Option<&SchemaRef> {
+        let parts = table.0.iter().filter_map(|part| Some(&*part.as_ident()?.value));
+        let name = Vec::from_iter(parts).join(".");
+        let found = self.tables.iter().find(|(known, _)| *known == name);
+        found.filter(|_| self.with_table(table).is_none()).map(|(_, schema)| *schema)
+    }
+
+    fn within<T>(&mut self, scope: Scope, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.scopes.push(scope);
+        let outcome = work(self);
+        self.scopes.pop();
+        outcome
+    }
+
+    fn clause(&mut self, clause: &mut impl VisitMut) -> Result<()> {
+        let mut visitor = Clause { speller: self, open_queries: 0 };
+        clause.visit(&mut visitor).break_value().map_or(Ok(()), Err)
+    }
+
+    /// Spells `column`, `table.column` or `schema.table.column`. A struct's fields may follow.
+    fn path(&self, parts: &mut [Ident]) -> Result<()> {
+        for (depth, scope) in self.scopes.iter().enumerate().rev() {
+            for place in 0..(parts.len() - 1).min(2) {
+                if let Some(relation) = scope.relation(&parts[place]) {
+                    let found = relation.columns.meant_by(&parts[place + 1]);
+                    if !found.is_empty() {
+                        parts[place].value = relation.name.clone().unwrap_or_default();
+                        return self.spell(&mut parts[place + 1], &found);
+                    }
+                }
+            }
+            let found = scope.meant_by(&parts[0]);
+            if found.is_empty() {
+                continue;
+            }
+            let is_bare = parts.len() == 1;
+            let name = &mut parts[0];
+            let mut around = self.scopes[..depth].iter().flat_map(|scope| &scope.relations);
+            // In `t.id`, `t` is more likely a table of the query around than a struct of this one.
+            if !is_bare
+                && around.clone().any(|it| it.name.as_ref().is_some_and(|it| means(name, it)))
+            {
+                continue;
+            }
+            self.spell(name, &found)?;
+            let is_twice = found.iter().filter(|&&known| *known == name.value).count() > 1
+                && scope.shared.in_any_case(&name.value).is_empty();
+            let is_around =
+                around.any(|it| !it.is_selected && !it.columns.meant_by(name).is_empty());
+            return if is_twice && is_around { Err(in_doubt(name)) } else { Ok(()) };
+        }
+        Ok(())
+    }
+
+    /// Gives `name` the spelling of the columns that it has `found`, unless one is spelled as it is.
+    fn spell(&self, name: &mut Ident, found: &[&String]) -> Result<()> {
+        let Some(&first) = found.first().filter(|_| !found.contains(&&name.value)) else {
+            return Ok(());
+        };
+        if found.iter().any(|&other| other != first) || !self.twins.in_any_case(first).is_empty() {
+            return Err(in_doubt(name));
+        }
+        name.value.clone_from(first);
+        Ok(())
+    }
+}
+
+/// Visits the names of one clause, and hands each of its subqueries back.
+struct Clause<'a, 'b> {
+    speller: &'a mut Speller<'b>,
+    open_queries: usize,
+}
+
+impl VisitorMut for Clause<'_, '_> {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        self.open_queries += 1;
+        if self.open_queries > 1 {
+            return Continue(());
+        }
+        self.speller.query(query).map(drop).map_or_else(Break, Continue)
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
+        self.open_queries -= 1;
+        Continue(())
+    }
+
+    fn post_visit_expr(&mut self, value: &mut Expr) -> ControlFlow<Error> {
+        let parts = match value {
+            _ if self.open_queries > 0 => return Continue(()),
+            Expr::Identifier(name) => std::slice::from_mut(name),
+            Expr::CompoundIdentifier(parts) => parts,
+            _ => return Continue(()),
+        };
+        self.speller.path(parts).map_or_else(Break, Continue)
+    }
+}
+
+/// The name that `value` has when it is selected, if it is just a column.
+fn column_name<'a>(value: &'a Expr, from: &Scope) -> Option<&'a String> {
+    match value {
+        Expr::Nested(inner) => column_name(inner, from),
+        Expr::Identifier(name) => Some(&name.value),
+        Expr::CompoundIdentifier(parts) => {
+            let [.., table, name] = &parts[..] else { return None };
+            from.relation(table).map(|_| &name.value)
+        }
+        _ => None,
+    }
+}
+
+fn renamed(columns: Names, alias: Option<&TableAlias>) -> Names {
+    match alias.filter(|alias| !alias.columns.is_empty()) {
+        Some(alias) => Names::of(alias.columns.iter().map(|column| &column.name.value)),
+        None => columns,
+    }
+}
+
+fn last_part(name: &mut ObjectName) -> Option<&mut Ident> {
+    match name.0.last_mut()? {
+        ObjectNamePart::Identifier(part) => Some(part),
+        ObjectNamePart::Function(_) => None,
+    }
+}
+
+fn check_same_case(clash: Option<(&String, &String)>, remedy: &str) -> Result<()> {
+    clash.map_or(Ok(()), |(one, other)| {
+        Err(invalid!("the names '{one:.80}' and '{other:.80}' differ only in case; {remedy}"))
+    })
+}
+
+fn in_doubt(name: &Ident) -> Error {
+    invalid!(
+        "the name '{:.80}' is ambiguous; put its table's name in front, and spell it as that table does",
+        name.value
+    )
+}

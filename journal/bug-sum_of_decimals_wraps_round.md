@@ -1,0 +1,12 @@
+# A sum of decimals wrapped round silently
+
+**How it showed.** `sum_of_decimals_wraps_round.py` showed it. The sum of the squares of twelve ids was negative.
+
+**Cause.** DataFusion adds decimals without a check, and only integers were widened first.
+
+**Fix.** A decimal of over 28 digits is added up in 256 bits, for `sum`, `avg` and `median`. It is an error if the
+result does not fit its type (`sql/src/exact/keys.rs`).
+
+**Test.** `test_a_sum_of_decimals_that_does_not_fit_is_an_error` in `tests/test_decimals.py`.
+
+**Cost.** Such sums are slower. Adding up a value of over 66 digits is an error, since no wider type exists.

@@ -1,0 +1,14 @@
+# Of two nested subqueries that read alike and had no names, one was left out
+
+**How it showed.** It was found by reading DataFusion's rules. `SELECT k + 1 AS k FROM (SELECT k + 1 AS k FROM (...))`
+added 1 only once.
+
+**Cause.** DataFusion drops the second of two projections whose expressions are equal. That can be so only where the
+columns belong to no table.
+
+**Fix.** A subquery that has no name is given one for a step, and then its columns get their own names back
+(`sql/src/exact/fence.rs`).
+
+**Test.** The statements under "Each of two subqueries that read alike takes effect" in `tests/test_forms.sql`.
+
+**Cost.** Two more steps in the logical plan of such a subquery.

@@ -1,0 +1,116 @@
+"""A decimal of any width keeps its value beside integers and floats, and in a sum."""
+
+from decimal import Decimal
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import skyweave
+
+MAGS = [Decimal(hundredths) / 100 for hundredths in range(1700, 1800)]
+DATES = [Decimal(246_000_012_345 + 1237 * step) / 100_000 for step in range(100)]
+IDS = np.arange(100)
+TABLE = pa.table(
+    {
+        "id": IDS,
+        "ra": IDS * 3.5,
+        "dec": IDS * 0.5,
+        "mag": pa.array(MAGS, pa.decimal128(4, 2)),
+        "mag32": pa.array(MAGS, pa.decimal32(4, 2)),
+        "mag64": pa.array(MAGS, pa.decimal64(12, 2)),
+        "mag256": pa.array(MAGS, pa.decimal256(60, 30)),
+        "jd": pa.array(DATES, pa.decimal128(38, 18)),
+        "bias": pa.array([Decimal(0)] * 100, pa.decimal128(4, 2)),
+        "same": np.array(MAGS, float),
+        "flux": np.full(100, 1.5e-17),
+        "small": np.full(100, 2.0**-60, "float32"),
+        "unsigned": IDS.astype("uint64"),
+    }
+)
+
+
+@pytest.fixture(scope="module")
+def catalog(stored):
+    return stored(TABLE)
+
+
+def assert_as_in_duckdb(sky, catalog, text):
+    def rows_of(answer):
+        columns = (map(float, column.to_pylist()) for column in answer.columns)
+        return np.array(sorted(zip(*columns, strict=True)))
+
+    with duckdb.connect() as duck:
+        duck.register("t", TABLE.drop_columns("mag256"))
+        expected = rows_of(duck.sql(text).to_arrow_table())
+    found = rows_of(sky.sql(f"WITH t AS (SELECT * FROM {catalog}) {text}").to_arrow())
+    np.testing.assert_allclose(found, expected, rtol=1e-14)
+
+
+@pytest.mark.parametrize("column", ["mag", "mag32", "mag64", "mag256", "jd"])
+def test_each_stored_decimal_is_found_by_its_digits(sky, catalog, column):
+    values = DATES if column == "jd" else MAGS
+    condition = f"{column} IN ({', '.join(f'{value:f}' for value in values)})"
+    assert sky.sql(f"SELECT id FROM {catalog} WHERE {condition}").count() == 100
+    assert sky.search(catalog, where=condition).count() == 100
+    assert sky.search(catalog, where=f"{column} >= {values[35]}").count() == 65
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "SELECT id FROM t WHERE mag = same AND flux > bias AND bias < small",
+        "SELECT id FROM t WHERE mag BETWEEN 17.35 AND 17.72",
+        "SELECT id, CASE mag WHEN same THEN 1 ELSE 0 END FROM t",
+        "SELECT CASE WHEN id < 0 THEN bias ELSE flux END FROM t",
+        "SELECT CASE WHEN id = 1 THEN unsigned WHEN id = 2 THEN 1 ELSE flux END FROM t",
+        "SELECT coalesce(flux, bias), greatest(bias, flux), nullif(flux, bias) FROM t",
+        "SELECT power(mag, 0.5), power(mag, -3), log(mag), log(2, mag) FROM t",
+        "SELECT id FROM t WHERE mag IN (SELECT same FROM t) AND same IN (SELECT mag FROM t)",
+        "SELECT id FROM t WHERE flux > ALL (SELECT bias FROM t)",
+        "SELECT id FROM t WHERE flux > (SELECT max(bias) FROM t)",
+        "SELECT a.id, b.id FROM t a JOIN t b ON a.mag = b.same",
+        "SELECT 1 FROM (SELECT mag AS m FROM t) a JOIN (SELECT same AS m FROM t) b USING (m)",
+        "SELECT mag FROM t INTERSECT SELECT same FROM t",
+        "SELECT bias FROM t UNION SELECT flux FROM t UNION SELECT small FROM t",
+        "SELECT coalesce(flux, bias) FROM t UNION ALL BY NAME SELECT coalesce(flux, bias) FROM t",
+        "SELECT * FROM (VALUES (CAST(0 AS DECIMAL(4, 2))), (1.5e-17)) v",
+    ],
+)
+def test_a_decimal_and_a_float_meet_as_doubles(sky, catalog, text):
+    assert_as_in_duckdb(sky, catalog, text)
+
+
+@pytest.mark.parametrize("column", ["mag32", "mag64"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "SELECT id FROM t WHERE {} > 17",
+        "SELECT {0} * 2, id - {0}, coalesce({0}, 1), -{0} + 1 FROM t",
+        "SELECT sum({0}), max({0}) FROM t",
+        "SELECT {} FROM t UNION SELECT id FROM t",
+        "SELECT id FROM t WHERE id IN (SELECT {} FROM t WHERE id > 0)",
+        "SELECT id FROM t EXCEPT SELECT {} FROM t WHERE id > 0",
+    ],
+)
+def test_a_narrow_decimal_keeps_its_fraction_beside_an_integer(sky, catalog, column, text):
+    assert_as_in_duckdb(sky, catalog, text.format(column))
+
+
+def test_a_narrow_decimal_that_is_only_selected_keeps_its_type(sky, catalog):
+    found = sky.sql(f"SELECT mag32 FROM {catalog} WHERE mag32 > 17 ORDER BY mag32").to_arrow()
+    assert found["mag32"] == TABLE["mag32"][1:]
+    assert sky.search(catalog, where="mag32 > 17").count() == 99
+
+
+@pytest.mark.parametrize("rest", ["FROM {}", "FROM {} GROUP BY id % 2", "OVER () FROM {}"])
+@pytest.mark.parametrize("digits", [38, 76])
+def test_a_sum_of_decimals_that_does_not_fit_is_an_error(sky, catalog, digits, rest):
+    def total(value):
+        text = f"SELECT sum(CAST('{value}' AS DECIMAL({digits}, 0))) {rest.format(catalog)}"
+        return sky.sql(text).to_arrow().column(0)[0].as_py()
+
+    assert total(10**35) in (50 * 10**35, 100 * 10**35)
+    with pytest.raises(skyweave.InvalidInput, match=r"overflowed|too large"):
+        total(7 * 10 ** (digits - 1))

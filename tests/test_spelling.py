@@ -1,0 +1,65 @@
+"""A bare name finds the nearest column that has it in any case, or is refused as ambiguous."""
+
+import pyarrow as pa
+import pytest
+
+import skyweave
+
+TABLES = {
+    "targets": {"ID": [1], "RA": [10.0], "DEC": [0.0]},
+    "twins": {"id": [1, 2], "b": [1, 2], "B": [2, 1]},
+    "fits": pa.table({"fit": [{"Mag": 3}]}),
+}
+
+
+@pytest.fixture(scope="module")
+def ask(tmp_path_factory):
+    with skyweave.open(tmp_path_factory.mktemp("spelling")) as sky:
+        sky.ingest("stars", {"id": [1, 2, 3], "ra": [10.0, 20.0, 30.0], "dec": [0.0] * 3})
+        yield lambda text: sky.sql(text, tables=TABLES).to_arrow().column(0).to_pylist()
+
+
+CONDITIONS = {
+    "id IN (SELECT id FROM targets)": [1],
+    "ID NOT IN (SELECT Id FROM targets)": [2, 3],
+    "EXISTS (SELECT 1 FROM targets WHERE distance(ra, dec, s.ra, s.dec) < 0.001)": [1],
+    "EXISTS (SELECT 1 FROM targets t WHERE t.id = s.ID)": [1],
+    "id IN (SELECT s.id FROM targets s)": [1],
+    "id IN (SELECT id FROM (SELECT * FROM targets))": [1],
+    "id IN (SELECT id FROM (SELECT * EXCLUDE (ra) FROM targets) t)": [1],
+    "id IN (WITH w AS (SELECT t.* FROM targets t) SELECT id FROM w)": [1],
+    'id IN (SELECT id FROM (SELECT 2 AS "ID") t)': [2],
+    'id IN (SELECT id FROM (VALUES (2)) t("Id"))': [2],
+    "id = (SELECT max(id) FROM targets)": [1],
+    # A name in quotes is exact, so this one is the outer table's.
+    'id IN (SELECT "id" FROM targets)': [1, 2, 3],
+}
+STATEMENTS = {
+    f"SELECT id FROM stars s WHERE {condition} ORDER BY id": ids
+    for condition, ids in CONDITIONS.items()
+} | {
+    "SELECT s.id FROM stars s NATURAL JOIN targets": [1],
+    "SELECT id FROM targets JOIN stars USING (id) WHERE id > 0": [1],
+    "SELECT b FROM twins ORDER BY B": [2, 1],
+    "SELECT fit.mag FROM fits": [3],
+}
+
+
+@pytest.mark.parametrize("text", STATEMENTS)
+def test_a_name_means_the_nearest_column_in_any_case(ask, text):
+    assert ask(text) == STATEMENTS[text]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "SELECT Id FROM stars, targets",
+        "SELECT B FROM (SELECT b FROM twins) t",
+        "SELECT 1 FROM stars WHERE EXISTS (SELECT 1 FROM twins x, twins y WHERE id = 3)",
+        "SELECT 1 FROM stars NATURAL JOIN (SELECT * FROM targets) t",
+        "SELECT * FROM stars UNION ALL BY NAME SELECT * FROM targets",
+    ],
+)
+def test_a_name_whose_meaning_is_in_doubt_is_refused(ask, text):
+    with pytest.raises(skyweave.InvalidInput, match=r"is ambiguous|differ only in case"):
+        ask(text)
