@@ -19,6 +19,8 @@ PAIRS = """
     ON 1 = CONTAINS(POINT('ICRS', b.ra, b.dec), CIRCLE('ICRS', a.ra, a.dec, 2. / 3600))
 """
 
+ODD_FLOATS = ["Infinity", "-Infinity", "NaN"]
+
 # Its names differ from the catalogs' in case, and its ids need escaping.
 MINE = as_astropy(CATALOGS["named"].select(["id", "ra", "dec"]))
 MINE = Table([MINE["id"].astype(str), MINE["ra"], MINE["dec"]], names=["ID", "RA", "DEC"])
@@ -119,6 +121,11 @@ def test_a_mistake_reaches_the_astronomer_in_words(anonymous, mode, adql, words)
         getattr(pyvo_tap(anonymous), mode)(adql)
 
 
+def test_a_bare_name_in_a_subquery_is_the_uploads_though_its_case_differs(anonymous):
+    adql = "SELECT id FROM named WHERE id IN (SELECT id FROM TAP_UPLOAD.mine)"
+    assert len(pyvo_tap(anonymous).run_sync(adql, uploads={"mine": MINE[:3]})) == 3
+
+
 def test_no_address_is_fetched(anonymous):
     with socket.create_server(("127.0.0.1", 0)) as bait:
         elsewhere = f"http://127.0.0.1:{bait.getsockname()[1]}"
@@ -140,6 +147,43 @@ def test_a_pending_job_can_be_changed_and_its_result_is_an_upload_of_the_next(gu
     assert_same_pairs(found.to_table(), guarded, "named")
     late = guarded.session().post(f"{job.url}/parameters", data={"QUERY": "SELECT 2"})
     assert late.status_code == 409
+
+
+def test_json_tells_infinities_and_nans_from_nulls(anonymous):
+    values = [f"CAST('{text}' AS {kind})" for kind in ("DOUBLE", "REAL") for text in ODD_FLOATS]
+    reply = sync(anonymous, f"SELECT {', '.join(values)}, NULL + 0.5, 1.5", RESPONSEFORMAT="json")
+    assert reply.json()["data"] == [[*ODD_FLOATS, *ODD_FLOATS, None, 1.5]]
+
+
+BOTH = {
+    "LANG": "ADQL",
+    "FORMAT": "csv",
+    "QUERY": "SELECT a.x, b.x FROM TAP_UPLOAD.a AS a, TAP_UPLOAD.b AS b",
+}
+
+
+def part(name, number):
+    return name, ("t.csv", f"x\n{number}\n")
+
+
+def test_each_upload_is_read_from_its_own_part_or_refused(anonymous):
+    def ask(uploads, *names):
+        files = [part(name, number) for number, name in enumerate(names)]
+        given = BOTH | {"UPLOAD": uploads}
+        return anonymous.session().post(f"{anonymous.http}/tap/sync", given, files=files)
+
+    assert ask("a,param:t;b,param:T", "t", "T").text.split()[1:] == ["0,1"]
+    assert "several files" in ask("a,param:t;b,param:t", "t", "t").text
+    assert "several files" in ask("a,param:tt;b,param:tt", "tT", "Tt").text
+    assert ask("a,param:p;b,param:q;b,param:r", "p", "q", "r").status_code == 400
+
+
+def test_a_jobs_second_table_does_not_replace_the_file_of_its_first(anonymous):
+    session, given = anonymous.session(), BOTH | {"UPLOAD": "a,param:file"}
+    job = session.post(f"{anonymous.http}/tap/async", given, files=[part("file", 1)]).url
+    added = session.post(f"{job}/parameters", {"UPLOAD": "b,param:file"}, files=[part("file", 2)])
+    assert added.status_code == 400 and "several files" in added.text
+    session.delete(job)
 
 
 def test_a_job_is_not_there_for_any_other_user(guarded, cluster):

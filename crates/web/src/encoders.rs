@@ -5,6 +5,7 @@
 
 use std::mem::take;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, SchemaRef};
@@ -15,6 +16,7 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::votable::{self, Declaration, Info, Serialization};
 use skyweave_formats::{csv_header, csv_rows};
 
+use crate::floats::Floats;
 use crate::{Answer, Encoder, Ending};
 
 /// The type that Simple Cone Search prescribes.
@@ -166,6 +168,7 @@ impl Encoder for Json {
 
     fn rows(&mut self, batch: &RecordBatch) -> Result<Vec<u8>> {
         let lists = WriterBuilder::new().with_struct_mode(StructMode::ListOnly);
+        let lists = lists.with_encoder_factory(Arc::new(Floats));
         let mut lines = lists.build::<_, LineDelimited>(Vec::new());
         lines.write(batch).map_err(|cause| invalid!("cannot write JSON ({cause}); ask for csv"))?;
         let mut bytes = take(&mut self.head);

@@ -8,6 +8,7 @@ mod caller;
 mod cone_search;
 mod console;
 mod encoders;
+mod floats;
 mod metrics;
 mod origin;
 mod parameters;

@@ -68,10 +68,22 @@ impl Parameters {
         self.get(name)?.ok_or_else(|| invalid!("{name} is missing; give it"))
     }
 
-    /// The part of a multipart body that has this name, and came as a file.
-    pub(crate) fn file(&self, name: &str) -> Option<Bytes> {
-        let file = self.files.iter().find(|(given, _)| given.eq_ignore_ascii_case(name));
-        file.map(|(_, bytes)| bytes.clone())
+    /// The part of a multipart body that has this name, and came as a file. Its name may be in
+    /// another case, if none is spelled just so.
+    pub(crate) fn file(&self, name: &str) -> Result<Option<Bytes>> {
+        let is_exact = self.has_file(name);
+        let mut files = self.files.iter().filter(|(given, _)| {
+            if is_exact { given == name } else { given.eq_ignore_ascii_case(name) }
+        });
+        let Some((_, bytes)) = files.next() else { return Ok(None) };
+        if files.any(|(_, other)| other != bytes) {
+            return Err(several_files(name));
+        }
+        Ok(Some(bytes.clone()))
+    }
+
+    fn has_file(&self, name: &str) -> bool {
+        self.files.iter().any(|(given, _)| given == name)
     }
 
     /// Reads a request. As an extractor, this fails in plain text.
@@ -92,12 +104,24 @@ impl Parameters {
     }
 
     /// Takes in `newer` ones, which replace those of their names unless that is `repeatable`.
-    pub(crate) fn update(&mut self, newer: Self, repeatable: &str) -> Result<()> {
+    ///
+    /// A further value of that one cannot come with a file that replaces another, since an earlier
+    /// value may name the other.
+    pub(crate) fn update(&mut self, mut newer: Self, repeatable: &str) -> Result<()> {
+        newer.texts.retain(|(name, value)| {
+            !name.eq_ignore_ascii_case(repeatable) || !self.all(name).any(|old| old == value)
+        });
+        let is_further = newer.all(repeatable).count() > 0 && self.all(repeatable).count() > 0;
+        if let Some((name, _)) = newer.files.iter().find(|(name, _)| self.has_file(name))
+            && is_further
+        {
+            return Err(several_files(name));
+        }
         let mut both = self.clone();
         let stays =
             |name: &str| name.eq_ignore_ascii_case(repeatable) || newer.all(name).count() == 0;
         both.texts.retain(|(name, _)| stays(name));
-        both.files.retain(|(name, _)| newer.file(name).is_none());
+        both.files.retain(|(name, _)| !newer.has_file(name));
         both.texts.extend(newer.texts);
         both.files.extend(newer.files);
         both.check_count().map(|()| *self = both)
@@ -148,6 +172,10 @@ impl Parameters {
         }
         Ok(())
     }
+}
+
+fn several_files(name: &str) -> Error {
+    invalid!("several files are called '{name:.80}'; give each table's part a name of its own")
 }
 
 impl<State: Sync> FromRequest<State> for Parameters {

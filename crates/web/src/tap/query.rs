@@ -97,7 +97,7 @@ fn find_upload(pair: &str, parameters: &Parameters, caller: &Caller) -> Result<(
         address.strip_suffix("/results/result").and_then(|job| job.rsplit_once("/tap/async/"));
     let file = if let Some(part) = address.trim().strip_prefix("param:") {
         let missing = || invalid!("the request has no file called '{part:.80}'; attach the table");
-        parameters.file(part).ok_or_else(missing)?
+        parameters.file(part)?.ok_or_else(missing)?
     } else if let Some((_, id)) = job {
         caller.site.jobs.find(&caller.user, id)?.result()?.bytes
     } else {

@@ -39,7 +39,7 @@ impl Table {
             ["cat", "colRA", "colDec", "cols"].map(|name| format!("{name}{}", side as usize + 1));
         let wanted = given.get::<String>(&columns)?;
         let passed = Arc::new(Mutex::new(BooleanBufferBuilder::new(0)));
-        let Some(file) = given.file(&table) else {
+        let Some(file) = given.file(&table)? else {
             let name = catalog_name(&given.require::<String>(&table)?)?.to_owned();
             let layout = caller.layout(&name).await?;
             return Ok(Self {
