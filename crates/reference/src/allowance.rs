@@ -46,6 +46,10 @@ impl Allowance {
             let size = allowance.room;
             allowance.rows.push(Allowed { partner: None, required: must_be_alone, size });
         }
+        if question.borderline.is_some_and(|borderline| borderline[left]) {
+            allowance.fewest = 0;
+            allowance.rows.iter_mut().for_each(|row| row.required = false);
+        }
         allowance
     }
 

@@ -46,6 +46,9 @@ pub struct Question<'a> {
     pub right: Option<&'a [Source]>,
     /// For each left row, whether it is asked about. The others are still partners and rivals.
     pub selected: Option<&'a [bool]>,
+    /// For each left row, whether it lies on the boundary of what is asked about. An answer may
+    /// leave out such a row, although it is selected.
+    pub borderline: Option<&'a [bool]>,
     /// The greatest separation of a pair, inclusive.
     pub radius_arcsec: f64,
     /// Which neighbours are partners.
@@ -76,7 +79,16 @@ impl<'a> Question<'a> {
     /// All pairs within one catalog.
     pub fn within(rows: &'a [Source], radius_arcsec: f64) -> Self {
         let (find, keep, method) = (Find::All, Keep::Matched, Method::Tree);
-        Self { left: rows, right: None, selected: None, radius_arcsec, find, keep, method }
+        Self {
+            left: rows,
+            right: None,
+            selected: None,
+            borderline: None,
+            radius_arcsec,
+            find,
+            keep,
+            method,
+        }
     }
 
     /// The true answer, in the order of the left rows and then nearest first.

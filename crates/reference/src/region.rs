@@ -2,8 +2,8 @@
 
 use std::f64::consts::TAU;
 
-use crate::geometry::{cross, dot, minus, separation_arcsec, unit_vector};
-use crate::source::Source;
+use crate::allowance::TOLERANCE_ARCSEC;
+use crate::geometry::{Vector, angle_arcsec, cross, dot, minus, separation_arcsec, unit_vector};
 
 /// A part of the sky.
 #[derive(Clone, Debug, PartialEq)]
@@ -40,16 +40,43 @@ impl Region {
                 let [from, to, ra] = [*start, *end, ra_deg].map(|ra| ra.rem_euclid(360.0));
                 let between =
                     if from <= to { from <= ra && ra <= to } else { from <= ra || ra <= to };
-                (between || end - start >= 360.0) && (*lowest..=*highest).contains(&dec_deg)
+                // A pole lies on every meridian.
+                (between || end - start >= 360.0 || dec_deg.abs() == 90.0)
+                    && (*lowest..=*highest).contains(&dec_deg)
             }
             Self::Polygon { vertices_deg } => far_side_sr(vertices_deg, (ra_deg, dec_deg)) > TAU,
         }
     }
 
-    /// For each row, whether it lies in this region.
-    pub fn select(&self, rows: &[Source]) -> Vec<bool> {
-        rows.iter().map(|row| self.contains(row.ra_deg, row.dec_deg)).collect()
+    /// Whether the position is so near the boundary that rounding could put it on either side. A box
+    /// is judged by comparing degrees, which involves no rounding.
+    pub fn is_borderline(&self, ra_deg: f64, dec_deg: f64) -> bool {
+        match self {
+            Self::Cone { centre_deg, radius_deg } => {
+                let beyond =
+                    separation_arcsec(*centre_deg, (ra_deg, dec_deg)) - radius_deg * 3600.0;
+                beyond.abs() <= TOLERANCE_ARCSEC
+            }
+            Self::Box { .. } => false,
+            Self::Polygon { vertices_deg } => {
+                let point = unit_vector((ra_deg, dec_deg));
+                let corners = vertices_deg.iter().map(|&vertex| unit_vector(vertex));
+                let mut edges = corners.clone().zip(corners.cycle().skip(1));
+                edges.any(|(from, to)| is_on_arc(point, from, to))
+            }
+        }
     }
+}
+
+/// Whether `point` is within the tolerance of the shorter arc between two others.
+fn is_on_arc(point: Vector, from: Vector, to: Vector) -> bool {
+    // Differences keep the direction of a short arc accurate.
+    let (normal, offset) = (cross(from, minus(to, from)), minus(point, from));
+    let is_beside =
+        dot(cross(from, offset), normal) > 0.0 && dot(cross(point, minus(to, point)), normal) > 0.0;
+    let across_arcsec = (dot(offset, normal) / dot(normal, normal).sqrt()).to_degrees() * 3600.0;
+    angle_arcsec(point, from) <= TOLERANCE_ARCSEC
+        || (is_beside && across_arcsec.abs() <= TOLERANCE_ARCSEC)
 }
 
 /// The area of the side of the loop that `point_deg` is not on.

@@ -61,3 +61,28 @@ fn what_the_reference_cannot_express_is_refused() {
     folder.fail("verify left.csv right.csv -r 1 --left-where 'mag < 1'", 2, &["reference"]);
     folder.fail("verify left.csv right.csv left.csv -r 1", 2, &["left.csv", "left_id"]);
 }
+
+#[test]
+fn rows_on_the_boundary_of_a_region_do_not_make_a_right_answer_wrong() {
+    let folder = Folder::new();
+    let star = |id: i32| format!("{id},{},{}\n", id % 30, id / 30 - 10);
+    folder.write("grid.csv", &format!("id,ra,dec\n{}", (0..3030).map(star).collect::<String>()));
+    folder.write("none.csv", "left_id,right_id\n");
+    for region in ["--cone=10,20,1", "--polygon=0,0,10,0,10,10", "--box=5,10,80,90"] {
+        folder.succeed(&format!("verify grid.csv grid.csv -r 1 --keep left {region}"));
+        let line = format!("verify grid.csv grid.csv none.csv -r 1 --keep left {region}");
+        assert_eq!(folder.run_after("", &line).code, Some(1), "{region}");
+    }
+}
+
+#[test]
+fn separations_and_ids_that_cannot_be_read_do_not_pass() {
+    let folder = Folder::new();
+    folder.write("a.csv", "id,ra,dec\n1,5,5\n");
+    folder.write("b.csv", "id,ra,dec\n2,5,5\n");
+    for (pair, code) in [("1.0,2.0,0", 0), ("1,2,\"5,5\"", 2), ("1.5,2.5,0", 2), ("1,2,", 1)] {
+        folder.write("pairs.csv", &format!("left_id,right_id,sep_arcsec\n{pair}\n"));
+        let outcome = folder.run_after("", "verify a.csv b.csv pairs.csv -r 1");
+        assert_eq!(outcome.code, Some(code), "{pair}");
+    }
+}

@@ -93,6 +93,7 @@ impl Ask {
                 left: &left,
                 right: (!self.is_self).then_some(&right),
                 selected: Some(&selected),
+                borderline: None,
                 radius_arcsec: self.radius_arcsec,
                 find: match self.find {
                     Find::All => reference::Find::All,

@@ -59,10 +59,18 @@ impl Verify {
         let [left, right] = &asked.sides.sources;
         let right = (left != right).then(|| rows::sources(right, &asked, &watch)).transpose()?;
         let left = rows::sources(left, &asked, &watch)?;
-        let selected = region.map(|region| region.select(&left));
+        let place = |region: reference::Region| -> (Vec<_>, Vec<_>) {
+            let of_row = |row: &reference::Source| {
+                let is_borderline = region.is_borderline(row.ra_deg, row.dec_deg);
+                (is_borderline || region.contains(row.ra_deg, row.dec_deg), is_borderline)
+            };
+            left.iter().map(of_row).unzip()
+        };
+        let (selected, borderline) = region.map(place).unzip();
         let question = Question {
             right: right.as_deref(),
             selected: selected.as_deref(),
+            borderline: borderline.as_deref(),
             ..translate(&asked.join, &left)
         };
         let report = question.check(&claims);

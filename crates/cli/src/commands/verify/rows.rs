@@ -5,6 +5,7 @@ use std::path::Path;
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch};
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{DataType, Float64Type, Int64Type, Schema, UInt64Type};
+use arrow::error::ArrowError;
 use skyweave_client::{Query, Source, Table};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_reference::{self as reference, Claim, Id};
@@ -96,14 +97,21 @@ pub(super) fn claims(
         let ids_in = |name| {
             ids(&batch, name, answer.field_with_name(name).map_err(Error::internal)?.data_type())
         };
-        let separations = match batch.column_by_name("sep_arcsec") {
-            Some(_) => numbers(&batch, "sep_arcsec")?,
+        let given = batch.column_by_name("sep_arcsec");
+        let separations = match given {
+            Some(given) => cast_exactly(given, &DataType::Float64)
+                .map_err(|cause| invalid!("column 'sep_arcsec' should hold numbers ({cause})"))?
+                .as_primitive::<Float64Type>()
+                .clone(),
             None => Float64Array::new_null(batch.num_rows()),
         };
         let pairs = ids_in("left_id")?.into_iter().zip(ids_in("right_id")?);
         for ((left_id, right_id), sep_arcsec) in pairs.zip(&separations) {
             let left_id = left_id
                 .ok_or_else(|| invalid!("row {} has no left_id; give it one", claims.len()))?;
+            // In a file that gives separations, a pair that lacks one has it wrong.
+            let is_due = given.is_some() && right_id.is_some();
+            let sep_arcsec = sep_arcsec.or(is_due.then_some(f64::NAN));
             claims.push(Claim { left_id, right_id, sep_arcsec });
         }
     }
@@ -114,14 +122,25 @@ fn ids(batch: &RecordBatch, name: &str, kind: &DataType) -> Result<Vec<Option<Id
     fn all<T: Into<Id>>(ids: impl IntoIterator<Item = Option<T>>) -> Vec<Option<Id>> {
         ids.into_iter().map(|id| id.map(T::into)).collect()
     }
-    let strictly = CastOptions { safe: false, ..CastOptions::default() };
-    let ids = cast_with_options(column(batch, name)?, kind, &strictly)
+    let ids = cast_exactly(column(batch, name)?, kind)
         .map_err(|cause| invalid!("column '{name}' should hold {kind} ids ({cause})"))?;
     Ok(match kind {
         DataType::Int64 => all(ids.as_primitive::<Int64Type>()),
         DataType::UInt64 => all(ids.as_primitive::<UInt64Type>()),
         _ => all(ids.as_string_opt::<i32>().ok_or_else(|| Error::internal(ids.data_type()))?),
     })
+}
+
+/// Arrow would make a null of a text that is no number, and drop the fraction of 1.5.
+fn cast_exactly(values: &ArrayRef, kind: &DataType) -> Result<ArrayRef, ArrowError> {
+    let strictly = CastOptions { safe: false, ..CastOptions::default() };
+    let converted = cast_with_options(values, kind, &strictly)?;
+    let may_have_fractions = values.data_type().is_numeric() && !values.data_type().is_integer();
+    if kind.is_integer() && may_have_fractions && *cast(&converted, values.data_type())? != **values
+    {
+        return Err(ArrowError::CastError("a value is not a whole number".into()));
+    }
+    Ok(converted)
 }
 
 fn numbers(batch: &RecordBatch, name: &str) -> Result<Float64Array> {
