@@ -10,7 +10,7 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Fingerprint, Layout};
 use skyweave_sky::{Position, Radius};
 
-use crate::layout::{FROM_SEXAGESIMAL, check_fits, new_layout, not_degrees};
+use crate::layout::{FROM_SEXAGESIMAL, check_fits, check_values_fit, new_layout, not_degrees};
 use crate::types::stored_type;
 use crate::{
     ColumnNames, Run, check_rows, check_unpacked, convertible, fingerprint, sort, unpacked_bytes,
@@ -223,6 +223,9 @@ impl Intake {
             None => Err(ArrowError::SchemaError("a batch lacks it".into())),
         };
         let given = chunk.batches.iter().map(given).collect::<Result<Vec<_>>>()?;
+        if !has_role {
+            given.iter().flatten().try_for_each(|values| check_values_fit(values, field))?;
+        }
         let parts = given.into_iter().map(convert).collect::<Result<Vec<_>, _>>();
         let whole =
             parts.and_then(|parts| concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>()));

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::array::{ArrayRef, AsArray};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Layout;
 use skyweave_sky::Radius;
@@ -80,10 +82,10 @@ pub(crate) fn check_fits(given: &Schema, names: &ColumnNames, layout: &Layout) -
         }
         let new =
             column_type(field, column == layout.id, column == layout.ra || column == layout.dec)?;
-        if new != *known && !(column == layout.id && new.is_integer() && known.is_integer()) {
-            return Err(invalid!(
-                "column '{name}' is {new}, but the catalog's is {known}; convert it, or use a new catalog"
-            ));
+        let is_other_id = column == layout.id && new.is_integer() && known.is_integer();
+        let may_fit = column != layout.id && may_stand_for(&new, known);
+        if new != *known && !is_other_id && !may_fit {
+            return Err(other_type(name, &new, known));
         }
         if let Some([new, known]) = clashing_units(field, stored) {
             return Err(invalid!(
@@ -92,6 +94,34 @@ pub(crate) fn check_fits(given: &Schema, names: &ColumnNames, layout: &Layout) -
         }
     }
     Ok(())
+}
+
+/// CSV declares no types, so a column that happens to be whole or empty in one file is read as
+/// integers. It may join a catalog's column if [`check_values_fit`] finds that no value changes.
+fn may_stand_for(given: &DataType, known: &DataType) -> bool {
+    *given == DataType::Int64
+        && matches!(known, DataType::Float64 | DataType::Utf8 | DataType::Boolean)
+}
+
+/// Checks the `values` of a column that is neither id nor position against the `stored` one.
+pub(crate) fn check_values_fit(values: &ArrayRef, stored: &Field) -> Result<()> {
+    let known = stored.data_type();
+    if !stored_type(values.data_type()).is_some_and(|given| may_stand_for(&given, known)) {
+        return Ok(());
+    }
+    let integers = cast(values, &DataType::Int64).map_err(Error::internal)?;
+    let fits =
+        |value: i64| known.is_floating() && value.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS;
+    if integers.as_primitive::<Int64Type>().iter().flatten().all(fits) {
+        return Ok(());
+    }
+    Err(other_type(stored.name(), &DataType::Int64, known))
+}
+
+fn other_type(name: &str, new: &DataType, known: &DataType) -> Error {
+    invalid!(
+        "column '{name}' is {new}, but the catalog's is {known}; convert it, or use a new catalog"
+    )
 }
 
 pub(crate) fn column_type(field: &Field, is_id: bool, is_position: bool) -> Result<DataType> {

@@ -1,0 +1,12 @@
+# A CSV was refused if a column of floats happened to be whole or empty
+
+**How it showed.** "column 'mag' is Int64, but the catalog's is Float64". It has no script.
+
+**Cause.** CSV declares no types, and each file's are guessed from its own values.
+
+**Fix.** A column of 64-bit integers may join a column of doubles if every value is held exactly, and one of text or
+booleans if all its values are null.
+
+**Test.** `test_a_csv_whose_column_happens_to_be_whole_or_empty_joins_its_catalog` in `tests/files/test_meanings.py`.
+
+**Cost.** A catalog's first batch still fixes its types, so one that began with whole numbers refuses fractions.
