@@ -104,12 +104,12 @@ impl Role {
     }
 
     /// The column in this role that goes with `other`, which holds the other half of the position.
-    /// Failing a like name, it is the only usual one, unless `other` is one of several usual ones.
+    /// Failing a like name, it is the only usual one, unless that could belong to another column.
     fn companion(self, other: usize, schema: &Schema) -> Option<usize> {
         self.partner(other, schema).or_else(|| {
             let [only] = self.candidates(schema)[..] else { return None };
             let rivals = self.opposite().candidates(schema);
-            (rivals.len() == 1 || !rivals.contains(&other)).then_some(only)
+            rivals.iter().all(|&rival| rival == other).then_some(only)
         })
     }
 
@@ -215,7 +215,7 @@ mod tests {
             ("ra dec gaia_ra gaia_dec", ["", "gaia_dec"], "gaia_ra gaia_dec"),
             ("ra dec RA DEC", ["RA", ""], "RA DEC"),
             ("ra dec_deg", ["", ""], "ra dec_deg"),
-            ("ra dec moved", ["moved", ""], "moved dec"),
+            ("moved dec", ["moved", ""], "moved dec"),
         ] {
             assert_eq!(found(columns, named), expected, "{columns}");
         }
@@ -225,6 +225,8 @@ mod tests {
     fn half_of_another_pair_is_not_taken() {
         for (columns, named) in [
             ("ra dec RAJ2000 DEJ2000 moved", ["moved", ""]),
+            ("ra dec X_WORLD Y_WORLD", ["X_WORLD", ""]),
+            ("ra dec X_WORLD Y_WORLD", ["", "Y_WORLD"]),
             ("ra dec DEJ2000", ["", "DEJ2000"]),
             ("ra dec_deg DEJ2000", ["", ""]),
         ] {

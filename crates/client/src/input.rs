@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::datatypes::Schema;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_batch::{ColumnNames, for_sending, small_parts};
-use skyweave_error::{Error, Result};
+use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::{Batches, Table};
 use skyweave_ledger::Part;
 use skyweave_protocol::{Heading, Rows};
@@ -40,9 +40,21 @@ impl Input {
     fn without_filing(table: Table, names: ColumnNames) -> Result<Self> {
         let Some(hats) = table.hats() else { return Ok(Self { table, names }) };
         let [id, ra, dec] = hats.roles();
-        let names =
-            ColumnNames { id: names.id.or(id), ra: names.ra.or(ra), dec: names.dec.or(dec) };
-        let schema = table.schema();
+        let (mut names, schema) = (ColumnNames { id: names.id.or(id), ..names }, table.schema());
+        // The properties name a pair, so neither half is taken to go with another column.
+        let agrees = |named: &Option<_>, own: &Option<_>| named.is_none() || named == own;
+        if agrees(&names.ra, &ra) && agrees(&names.dec, &dec) {
+            (names.ra, names.dec) = (ra, dec);
+        } else if names.ra.is_none() || names.dec.is_none() {
+            let mut found = names.positions(&schema).into_iter().map(|at| schema.field(at).name());
+            if let Some(half) =
+                found.find(|&name| [&ra, &dec].iter().any(|own| own.as_ref() == Some(name)))
+            {
+                return Err(invalid!(
+                    "'{half}' is half of the HATS catalog's own position; name both ra and dec"
+                ));
+            }
+        }
         let kept: Vec<_> = (schema.fields().iter().map(|field| field.name().as_str()))
             .filter(|&column| !hats.is_filing(column) || names.id.as_deref() == Some(column))
             .collect();
