@@ -18,6 +18,7 @@ from hats.pixel_math import compute_spatial_index
 from hats_import import CollectionArguments, pipeline_with_client
 
 import skyweave
+from skyweave import InvalidInput
 from tests import brute_force
 from tests.brute_force import id_pairs
 from tests.local_cluster import BINARY
@@ -209,3 +210,29 @@ def knot_in_the_last_face():
     offsets = np.random.default_rng(0).uniform(0, 1, (3, 50_000))
     columns = [np.arange(50_000), 315 + offsets[0], -45 + offsets[1], offsets[2]]
     return pa.table(columns, RIGHT.column_names)
+
+
+def test_half_of_a_hats_catalogs_position_does_not_go_with_another_column(sky, name, tmp_path):
+    old = {"id": [1], "ra": [150.0], "dec": [20.0]}
+    new = old | {"ra": [151.0], "dec": [21.0], "RAJ2000": [150.0], "DEJ2000": [20.0], "x": [150.0]}
+    sky.ingest(name, new)
+    sky.export(name, folder := tmp_path / "hats")
+    assert sky.match(folder, old, 1, ra="RAJ2000").count() == 1
+    assert sky.match(folder, old, 1, dec="DEJ2000").count() == 1
+    sky.ingest(f"{name}_x", {"id": [1], "x": [151.0], "dec": [21.0], "y": [150.0]}, ra="x")
+    sky.export(f"{name}_x", unusual := tmp_path / "unusual")
+    for place, ra in [(folder, "x"), (unusual, "y")]:
+        with pytest.raises(InvalidInput, match="name both ra and dec"):
+            sky.ingest(f"{name}_again", place, ra=ra)
+
+
+def test_a_catalogs_own_columns_survive_though_hats_uses_their_names(sky, name, tmp_path):
+    rows = {"id": [1], "ra": [45.0], "dec": [30.0], "Npix": [77], "Dir": ["N"], "Norder": [2.5]}
+    key = sky.sql("SELECT CAST(healpix(29, 45.0, 30.0) AS BIGINT)").to_arrow()[0].to_pylist()
+    sky.ingest(name, rows := rows | {"_healpix_29": key})
+    sky.export(name, tmp_path / "hats")
+    sky.ingest(f"{name}_again", tmp_path / "hats")
+    assert sky.search(f"{name}_again").to_arrow().to_pydict() == rows
+    sky.ingest(name, rows | {"_healpix_29": [11]})
+    with pytest.raises(InvalidInput, match="HATS needs the name '_healpix_29'"):
+        sky.export(name, tmp_path / "refused")

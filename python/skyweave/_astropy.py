@@ -60,6 +60,31 @@ def _parts(coordinate: Any) -> dict[str, Any]:
     return parts
 
 
+def table_of_records(records: Any) -> Any:
+    """What `fits.getdata` gives, as an astropy table with its columns' units and nulls."""
+    import numpy as np
+    from astropy import units
+    from astropy.table import MaskedColumn, Table
+
+    table = Table()
+    for column in records.columns:
+        values, mask = np.asarray(records[column.name]), False
+        if values.dtype.kind in "SU":
+            values = np.char.rstrip(values)
+        if isinstance(column.null, int | np.integer):
+            # Beside a TZERO or a TSCAL, writers disagree on whether TNULL is scaled too.
+            is_scaled = column.bzero not in (None, "", 0) or column.bscale not in (None, "", 1)
+            if is_scaled or values.dtype == object:
+                raise InvalidInput(
+                    f"the nulls of column '{column.name}' cannot be told from these records; "
+                    "pass the path of their file instead"
+                )
+            mask = values == column.null
+        unit = units.Unit(column.unit, parse_strict="silent") if column.unit else None
+        table[column.name] = MaskedColumn(values, mask=mask, unit=unit, copy=False)
+    return table
+
+
 def timestamps(name: str, times: Any) -> Any:
     """A `Time` as a masked NumPy array in UTC. A leap second is read as the second after it."""
     import numpy as np

@@ -1,14 +1,42 @@
 """Columns from numpy and astropy as Arrow: byte order, masks, text and units."""
 
-from collections.abc import Callable, Iterator, Mapping
-from typing import Any
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator, KeysView, Mapping, Set
+from itertools import compress
+from numbers import Real
+from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
 from skyweave import _arguments, _astropy, _native, _nested
 from skyweave._arguments import is_instance
-from skyweave._tables import Names
 from skyweave.errors import InvalidInput
+
+if TYPE_CHECKING:
+    from skyweave._tables import Names
+
+_FROM_ASTROPY = {"table_meta_yaml": "datatype: []"}
+"""The header of astropy's Parquet files, with nothing to declare. The table is then read as one."""
+
+
+def table_of_astropy(table: Any, names: Names, known_names: Callable[[], Names]) -> pa.Table:
+    """An astropy table, in the frame that its keywords declare. A `SkyCoord` has its own."""
+    keywords = {str(key).upper(): value for key, value in table.meta.items()}
+    # A keyword may come with its comment.
+    keywords = {key: v[0] if isinstance(v, tuple) and v else v for key, v in keywords.items()}
+    keywords = {key: str(v).strip() for key, v in keywords.items() if isinstance(v, str | Real)}
+    marks = _native.frame_marks(table.colnames, {key: v for key, v in keywords.items() if v})
+    plain = [not _arguments.is_coordinate(column) for column in table.itercols()]
+    marks = dict(compress(zip(table.colnames, marks, strict=True), plain))
+    rows = table_of(dict(table.columns), names, known_names)
+    fields = [
+        field.with_metadata({k.encode(): v for k, v in mark.items()} | (field.metadata or {}))
+        if (mark := marks.get(field.name))
+        else field
+        for field in rows.schema
+    ]
+    return pa.Table.from_arrays(rows.columns, schema=pa.schema(fields, _FROM_ASTROPY))
 
 
 def table_of(given: Mapping[Any, Any], names: Names, known_names: Callable[[], Names]) -> pa.Table:
@@ -17,11 +45,11 @@ def table_of(given: Mapping[Any, Any], names: Names, known_names: Callable[[], N
     columns = _astropy.split_coordinates(columns)
     arrays, units = {}, {}
     for name, column in columns.items():
-        arrays[name], units[name] = _array_and_unit(name, column)
+        arrays[name], units[name] = array_and_unit(name, column)
     units = {name: unit for name, unit in units.items() if hasattr(unit, "is_equivalent")}
     if units:
         schema = pa.schema((name, array.type) for name, array in arrays.items())
-        names = Names._make(a or b for a, b in zip(names, known_names(), strict=True))
+        names = names.completed_by(known_names())
         for name in units.keys() & _native.position_columns(schema, names):
             if (factor := _degrees_in(name, units[name])) != 1:
                 arrays[name] = _scaled(name, arrays[name], factor)
@@ -34,11 +62,12 @@ def table_of(given: Mapping[Any, Any], names: Names, known_names: Callable[[], N
 
 
 def _labels(column: Any, unit: Any) -> dict[str, str] | None:
-    """What a column's file would keep of it: its unit, its description and its UCD."""
+    """What a column's file would keep of it: its unit, description, UCD and frame."""
     labels = {"unit": None if unit is None else str(unit)}
     if is_instance(column, "numpy", "ndarray") and hasattr(column, "info"):
         labels |= {"description": column.info.description}
-        labels |= {key: (column.info.meta or {}).get(key) for key in ("ucd", "utype", "xtype")}
+        kept = ("ucd", "utype", "xtype", "other_frame")
+        labels |= {key: (column.info.meta or {}).get(key) for key in kept}
     if is_instance(column, "astropy.time", "Time") and column.scale != "utc":
         labels |= {"description": f"In UTC, converted from {column.scale.upper()}"}
     return {key: text for key, text in labels.items() if isinstance(text, str)} or None
@@ -64,8 +93,11 @@ def _scaled(name: str, array: pa.Array, factor: float) -> pa.Array:
         ) from cause
 
 
-def _array_and_unit(name: str, column: Any) -> tuple[pa.Array | pa.ChunkedArray, Any]:
+def array_and_unit(name: str, column: Any) -> tuple[pa.Array | pa.ChunkedArray, Any]:
+    """One column of any library as Arrow, and its unit if it has one."""
     try:
+        if is_instance(column, "polars", "Series") and str(column.dtype) == "Object":
+            column = column.to_list()
         if isinstance(column, Iterator):
             column = list(column)
         return _nested.restore(name, column, _array(name, column))
@@ -84,6 +116,11 @@ def _array(name: str, column: Any) -> pa.Array | pa.ChunkedArray:
         return _from_numpy(_astropy.timestamps(name, column))
     if isinstance(column, str | bytes):
         raise TypeError("it is one value")
+    if isinstance(column, Mapping | Set) and not isinstance(column, KeysView):
+        # pyarrow would take a dict's keys for its values, and a set's values in any order.
+        raise TypeError(
+            f"it is a {type(column).__name__}, where a list or an array of its values is needed"
+        )
     return pa.array(column)
 
 

@@ -19,7 +19,11 @@ def to_pandas(table: pa.Table) -> pandas.DataFrame:
 
     def series(column: pa.ChunkedArray) -> pd.Series:
         if not (column.null_count and pa.types.is_integer(column.type)):
-            return column.to_pandas(integer_object_nulls=True)
+            try:
+                return column.to_pandas(integer_object_nulls=True)
+            except (pa.ArrowNotImplementedError, pa.ArrowInvalid):
+                # NumPy has no form for these values, but pandas can hold them as they are.
+                return pd.Series(pd.arrays.ArrowExtensionArray(column))
         values = column.fill_null(0).to_numpy()
         return pd.Series(pd.arrays.IntegerArray(values, column.is_null().to_numpy(), copy=True))
 
@@ -36,6 +40,8 @@ def to_astropy(table: pa.Table) -> astropy.table.Table:
         described = {"name": field.name, "unit": unit_of(field), "copy": not filled.flags.writeable}
         description = (field.metadata or {}).get(b"description", b"").decode(errors="replace")
         described["description"] = description or None
+        if frame := (field.metadata or {}).get(b"other_frame"):
+            described["meta"] = {"other_frame": frame.decode(errors="replace")}
         if is_null.any():
             return MaskedColumn(filled, mask=is_null, **described)
         return Column(filled, **described)

@@ -8,7 +8,7 @@ from weakref import WeakSet
 
 import pyarrow as pa
 
-from skyweave import _arguments, _native, _nested
+from skyweave import _arguments, _astropy, _columns, _native, _nested
 from skyweave._arguments import is_instance
 from skyweave._feeder import Feeder
 from skyweave.errors import Error, InvalidInput
@@ -31,6 +31,10 @@ class Names(NamedTuple):
             None if column is None else _arguments.text(prefix + role, column)
             for role, column in zip(cls._fields, given, strict=True)
         )
+
+    def completed_by(self, others: "Names") -> "Names":
+        """These names, and those of `others` for the roles that have none."""
+        return self._make(ours or theirs for ours, theirs in zip(self, others, strict=True))
 
 
 @contextmanager
@@ -58,6 +62,8 @@ def sending(
     except (pa.ArrowException, TypeError, ValueError, OverflowError) as cause:
         raise InvalidInput(f"{argument} cannot be read as Arrow ({cause}); mend it") from cause
     try:
+        if native.has_positions_to_convert():
+            native = native.in_degrees(names.completed_by(known_names()))
         yield native
     except InvalidInput:
         if feeder is None or (failure := feeder.failure) is None:
@@ -83,21 +89,22 @@ def _to_arrow(
     if is_instance(table, "pandas", "DataFrame"):
         return _from_pandas(table)
     if is_instance(table, "polars", "DataFrame", "LazyFrame"):
-        return table.lazy().collect().to_arrow()
+        return _from_polars(table.lazy().collect())
     if is_instance(table, "pyarrow.dataset", "Dataset"):
+        _check_files_agree(table)
         return table.scanner().to_reader()
     if is_instance(table, "pyarrow.dataset", "Scanner"):
         return table.to_reader()
     if _arguments.is_coordinate(table):
         table = {"id": pa.array(range(table.size), pa.int64()), "position": table.ravel()}
+    if is_instance(table, "astropy.io.fits", "FITS_rec"):
+        table = _astropy.table_of_records(table)
     if is_instance(table, "astropy.table", "Table"):
-        table = dict(table.columns)
+        return _columns.table_of_astropy(table, names, known_names)
     if is_instance(table, "numpy", "ndarray") and table.dtype.names:
         table = {name: table[name] for name in table.dtype.names}
     if isinstance(table, Mapping):
-        from skyweave._columns import table_of
-
-        return table_of(table, names, known_names)
+        return _columns.table_of(table, names, known_names)
     if hasattr(table, "__arrow_c_stream__"):
         return pa.RecordBatchReader.from_stream(table)
     raise _arguments.wrong(
@@ -106,6 +113,36 @@ def _to_arrow(
         "give a pyarrow, pandas, Polars or astropy table, an Arrow stream, a dict of columns, "
         "a SkyCoord, or the path or s3:// address of some files",
     )
+
+
+def _check_files_agree(dataset: Any) -> None:
+    """A dataset has the schema of its first file, and so loses the others' units and masks."""
+    if not is_instance(dataset, "pyarrow.dataset", "FileSystemDataset"):
+        return
+    first = None
+    for fragment in dataset.get_fragments():
+        stored = fragment.physical_schema
+        meaning = _native.Table.of_memory(stored, [], Names()).meaning()
+        meaning = meaning, {name for name in stored.names if name.endswith(".mask")}
+        first = first or (fragment.path, meaning)
+        if meaning != first[1]:
+            raise InvalidInput(
+                f"{first[0]} and {fragment.path} have different units, frames or masks, which "
+                "their dataset would lose; pass the path of their folder instead"
+            )
+
+
+def _from_polars(frame: Any) -> pa.Table:
+    """Of a column of Python objects, Polars would hand over only their addresses."""
+    import polars as pl
+
+    objects = [name for name, kind in frame.schema.items() if kind == pl.Object]
+    table = frame.with_columns(pl.lit(None).alias(name) for name in objects).to_arrow()
+    for name in objects:
+        values, unit = _columns.array_and_unit(name, frame[name])
+        field = pa.field(name, values.type, metadata=None if unit is None else {"unit": str(unit)})
+        table = table.set_column(table.schema.get_field_index(name), field, values)
+    return table
 
 
 def _from_pandas(frame: Any) -> pa.Table:

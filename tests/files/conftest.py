@@ -18,3 +18,10 @@ def load(tmp_path_factory):
             return sky.sql(f"SELECT * FROM {name} ORDER BY ra")
 
         yield load
+
+
+@pytest.fixture(scope="module")
+def select(tmp_path_factory):
+    """Selects from a table or a path, which need have no positions."""
+    with skyweave.open(tmp_path_factory.mktemp("store")) as sky:
+        yield lambda table, what="*": sky.sql(f"SELECT {what} FROM t", tables={"t": table})

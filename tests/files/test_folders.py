@@ -1,14 +1,20 @@
 """Every row and every column of a folder is read, or else the folder is refused."""
 
 import bz2
+import os
 import shutil
+import subprocess
+import sys
 
+import astropy.units as u
+import numpy as np
 import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
 from astropy.table import Table
 
+import skyweave
 from skyweave import InvalidInput
 
 STARS = pa.table({"id": [1, 2, 3, 4], "ra": [1.0, 2.0, 3.0, 4.0], "dec": [0.5] * 4})
@@ -101,3 +107,113 @@ def test_ecsv_is_not_read_as_the_plain_csv_beside_it(load, tmp_path):
     shutil.move(tmp_path / "b.ecsv", tmp_path / "b.csv")
     with pytest.raises(InvalidInput, match=r"b\.csv is ECSV"):
         load(tmp_path)
+
+
+@pytest.fixture
+def ids_at(load, bucket, tmp_path):
+    """The ids that a pattern below `tmp_path` gives, on a disk and in a bucket alike."""
+
+    def ids_at(pattern):
+        places = [tmp_path, upload(bucket, tmp_path, tmp_path.name)]
+        found = [load(f"{place}/{pattern}").to_arrow()["id"].to_pylist() for place in places]
+        assert found[0] == found[1]
+        return sorted(found[0])
+
+    return ids_at
+
+
+def write_stars(folder, *names):
+    """One star in each file, with the ids 0, 1, 2 and so on."""
+    for number, name in enumerate(names):
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_text(f"id,ra,dec\n{number},{number},0\n")
+
+
+def test_two_stars_stand_for_any_depth_and_for_none(ids_at, tmp_path):
+    write_stars(tmp_path, "survey/a.csv", "survey/old/b.csv", "survey/old/er/a.csv", "other/a.csv")
+    for pattern in ["survey/**", "survey/**/", "survey/**/**", "s*/**/*.csv", "survey/*"]:
+        assert ids_at(pattern) == [0, 1, 2], pattern
+    assert ids_at("**/a.csv") == [0, 2, 3]
+    assert ids_at("*/old/*.csv") == [1]
+
+
+def test_a_pattern_enters_a_hidden_folder_only_if_it_spells_out_the_mark(ids_at, tmp_path):
+    write_stars(tmp_path, "run/a.csv", "run/_temporary/0/a.csv", "run/.old/a.csv", "_run/a.csv")
+    for pattern in ["**/*.csv", "**", "*/a.csv", "*"]:
+        assert ids_at(pattern) == [0], pattern
+    assert ids_at("*/_temporary/*/a.csv") == [1]
+
+
+def test_a_pattern_leaves_out_the_margin_of_a_hats_collection(ids_at, tmp_path_factory, tmp_path):
+    rows = 200
+    stars = {"id": range(rows), "ra": np.linspace(44.9, 45.1, rows), "dec": np.full(rows, 0.01)}
+    with skyweave.open(tmp_path_factory.mktemp("store")) as sky:
+        sky.ingest("stars", stars)
+        sky.export("stars", tmp_path / "stars", margin=600)
+    assert ids_at("stars/margin/**/*.parquet")
+    for pattern in ["**/*.parquet", "stars/**/*.parquet", "stars/*/dataset/*/*/*.parquet"]:
+        assert ids_at(pattern) == list(range(rows)), pattern
+
+
+def test_a_file_counts_once_however_many_links_lead_to_it(load, tmp_path):
+    write_stars(tmp_path, "v2/a.csv", "v2/b.csv")
+    for name, target in {"latest": "v2", "here": ".", "also": ".", "c.csv": "v2/a.csv"}.items():
+        (tmp_path / name).symlink_to(target)
+    (tmp_path / "d.csv").hardlink_to(tmp_path / "v2/b.csv")
+    for place in [tmp_path, tmp_path / "**/*.csv", tmp_path / "*/*.csv"]:
+        assert load(place).to_arrow()["id"].to_pylist() == [0, 1]
+
+
+def test_a_file_that_is_linked_into_two_partitions_counts_in_both(load, tmp_path):
+    write_stars(tmp_path, "band=g/a.csv")
+    (tmp_path / "band=r").symlink_to("band=g")
+    assert sorted(load(tmp_path).to_arrow()["band"].to_pylist()) == ["g", "r"]
+
+
+def test_a_broken_link_is_refused_only_if_it_is_asked_for(load, tmp_path):
+    write_stars(tmp_path, "a.csv")
+    (tmp_path / "gone.fits").symlink_to("nowhere")
+    assert load(tmp_path / "**/*.csv").count() == 1
+    with pytest.raises(InvalidInput, match=r"gone\.fits"):
+        load(tmp_path)
+
+
+def test_a_pattern_reads_names_that_are_not_unicode(load, tmp_path):
+    write_stars(tmp_path, "a.csv", os.fsdecode(b"\xe9toile.csv"), os.fsdecode(b"r\xe9sum\xe9.pdf"))
+    assert load(tmp_path / "*.csv").count() == 2
+
+
+def test_a_file_whose_positions_have_no_unit_is_not_lent_that_of_another(load, tmp_path):
+    Table({"id": [1], "ra": [150.0], "dec": [1.0]}).write(tmp_path / "a.ecsv")
+    Table({"id": [2], "ra": [2.0] * u.hourangle, "dec": [1.0] * u.deg}).write(tmp_path / "b.ecsv")
+    with pytest.raises(InvalidInput, match=r"hourangle in .*b\.ecsv but has no unit in .*a\.ecsv"):
+        load(tmp_path)
+    Table({"id": [2], "ra": [30.0] * u.deg, "dec": [1.0]}).write(
+        tmp_path / "b.ecsv", overwrite=True
+    )
+    assert load(tmp_path).to_arrow()["ra"].to_pylist() == [30, 150]
+
+
+MEASURE = """
+import re, sys, skyweave
+peak_mib = lambda: int(re.search(r"VmHWM:\\s*(\\d+)", open("/proc/self/status").read())[1]) >> 10
+with skyweave.open(sys.argv[1] + "/sky") as sky:
+    for name in ("one.parquet", "survey"):
+        before_mib = peak_mib()
+        answer = sky.sql("SELECT count(c0) FROM t", tables={"t": f"{sys.argv[1]}/{name}"})
+        rows = answer.to_arrow()[0][0]
+print(rows, peak_mib() - before_mib)
+"""
+
+
+def test_the_footers_of_a_folder_are_not_all_held_at_once(tmp_path):
+    table = pa.table({f"c{number}": [1.0] * 20 for number in range(150)})
+    pq.write_table(table, tmp_path / "one.parquet", row_group_size=1, use_dictionary=False)
+    (tmp_path / "survey").mkdir()
+    for number in range(400):
+        shutil.copyfile(tmp_path / "one.parquet", tmp_path / f"survey/{number}.parquet")
+    # A reader holds a few footers for each core, and together these 400 take 600 MiB.
+    script = f"import os; os.sched_setaffinity(0, [*os.sched_getaffinity(0)][:2]){MEASURE}"
+    rows, more_mib = subprocess.check_output([sys.executable, "-c", script, tmp_path]).split()
+    assert int(rows) == 8000
+    assert int(more_mib) < 300

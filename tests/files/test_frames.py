@@ -133,3 +133,26 @@ def test_a_skycoord_in_fk5_is_read_as_it_is_only_at_j2000(sky, tmp_path, name):
     assert count("J2000") == 1
     with pytest.raises(InvalidInput, match="frame 'fk5'"):
         count("J1975")
+
+
+@pytest.mark.parametrize("keywords", [{"RADESYS": "FK4"}, {"equinox": 1950.0}, {"RADE2": "FK4"}])
+def test_the_keywords_of_a_table_in_memory_are_heeded_as_in_its_file(sky, tmp_path, keywords):
+    (table := Table(STAR, meta=keywords)).write(tmp_path / "a.fits")
+    for form in (tmp_path / "a.fits", table, Table.read(tmp_path / "a.fits")):
+        with pytest.raises(InvalidInput, match=REFUSAL):
+            sky.match(form, STAR, 1).count()
+    converted = Table({"id": [1], "place": SkyCoord([10], [30], unit="deg")}, meta=keywords)
+    assert sky.match(converted, STAR, 1).count() == 1
+
+
+@pytest.mark.parametrize("name", ["a.fits", "a.ecsv", "a.parquet", "a.vot", None])
+@pytest.mark.parametrize("system", [B1950, '<COOSYS ID="old" equinox="J1975"/>'])
+def test_an_answer_keeps_the_frame_of_its_columns(sky, tmp_path, system, name):
+    answer = sky.sql("SELECT * FROM t", tables={"t": votable(tmp_path, system)})
+    if name is None:
+        copy = answer.to_astropy()
+    else:
+        answer.write(copy := tmp_path / f"copy_{name}")
+    with pytest.raises(InvalidInput, match=REFUSAL):
+        sky.match(copy, STAR, 1).count()
+    assert sky.match(copy, STAR, 1, ra="RAJ2000").count() == 1

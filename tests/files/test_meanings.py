@@ -11,17 +11,9 @@ import pytest
 from astropy.io import fits
 from astropy.table import Table
 
-import skyweave
 from skyweave import InvalidInput
 
 ECSV = "# %ECSV 1.0\n# ---\n# datatype:\n# - {name: a, datatype: string}\n"
-
-
-@pytest.fixture(scope="module")
-def select(tmp_path_factory):
-    """Selects from a table or a path, which need have no positions."""
-    with skyweave.open(tmp_path_factory.mktemp("store")) as sky:
-        yield lambda table, what="*": sky.sql(f"SELECT {what} FROM t", tables={"t": table})
 
 
 @pytest.fixture
@@ -165,3 +157,62 @@ def test_lists_of_strings_are_written_as_text_that_tells_them_apart(select, tmp_
     texts = select(tmp_path / name).to_arrow()["x"].to_pylist()
     assert [text and json.loads(text) for text in texts] == lists
     assert texts[-1] is None
+
+
+def test_the_texts_of_several_lines_in_the_ecsv_of_the_gaia_archive_are_read(select, tmp_path):
+    (path := tmp_path / "a.ecsv").write_text(
+        "# %ECSV 1.0\n# ---\n# datatype:\n# -\n#   name: a\n#   datatype: int64\n"
+        "#   description: \n#   |\n#    Two\n#    lines\n#   unit: mas\n"
+        "# meta:\n#   QUERY: \n#   |\n#    SELECT a\n#    FROM t\n#   RELEASE: Gaia DR3\na\n7\n"
+    )
+    found, expected = select(path).to_astropy()["a"], Table.read(path)["a"]
+    assert (list(found), found.unit, found.description) == ([7], "mas", expected.description)
+
+
+VOTABLE = """<VOTABLE><RESOURCE>{}<TABLE>{}<FIELD name="a" datatype="int"/>
+    <DATA><TABLEDATA><TR><TD>1</TD></TR></TABLEDATA></DATA>{}</TABLE>{}</RESOURCE></VOTABLE>"""
+
+
+@pytest.mark.parametrize("place", range(4))
+def test_a_votable_that_reports_missing_rows_anywhere_is_refused(read, place):
+    def with_info(attributes):
+        return VOTABLE.format(*(f"<INFO {attributes}/>" * (at == place) for at in range(4)))
+
+    assert read("a.vot", with_info('name="Warning" value="No center provided"')) == {"a": [1]}
+    for attributes, refusal in {
+        'name="QUERY_STATUS" value="OVERFLOW"': "only the first rows",
+        'name="Warning" value="truncated result (maxtup=1)"': "only the first rows",
+        'name="QUERY_STATUS" value="ERROR"': "failed",
+        'ID="Error" name="Error" value="interrupted"': "failed .interrupted",
+    }.items():
+        with pytest.raises(InvalidInput, match=refusal):
+            read("a.vot", with_info(attributes))
+
+
+def test_votables_that_are_joined_end_to_end_are_refused(read):
+    with pytest.raises(InvalidInput, match="more than one TABLE"):
+        read("a.vot", VOTABLE.format("", "", "", "") * 2)
+
+
+def test_a_null_inner_array_is_written_to_ecsv_as_an_array_of_nulls(select, tmp_path):
+    stamps = pa.array([[[1, 2], None], None], pa.list_(pa.list_(pa.int32(), 2), 2))
+    select({"n": [1, 2], "x": stamps}).write(tmp_path / "a.ecsv")
+    assert select(tmp_path / "a.ecsv").to_arrow()["x"].to_pylist() == [[[1, 2], [None] * 2], None]
+
+
+def test_a_csv_whose_column_happens_to_be_whole_or_empty_joins_its_catalog(sky, name, tmp_path):
+    def send(values):
+        (tmp_path / "a.csv").write_text(f"id,ra,dec,mag,note,ok\n1,1,1,{values}\n")
+        sky.ingest(name, tmp_path / "a.csv")
+
+    for values in ["19.5,nova,true", "20,,", ",,"]:
+        send(values)
+    for values in [f"{2**53 + 1},,", "20,7,", "20,,1"]:
+        with pytest.raises(InvalidInput, match="is Int64, but the catalog's is"):
+            send(values)
+    found = sky.sql(f"SELECT mag, note, ok FROM {name} ORDER BY mag").to_arrow().to_pydict()
+    assert found == {
+        "mag": [19.5, 20, None],
+        "note": ["nova", None, None],
+        "ok": [True, None, None],
+    }

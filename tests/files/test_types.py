@@ -89,3 +89,10 @@ def test_a_decimal_is_written_as_a_double_only_if_it_keeps_its_whole_digits(load
     for value, of in [(2**53 + 1, whole), ([-(2**53) - 1], pa.list_(whole))]:
         with pytest.raises(InvalidInput, match="`x` has a decimal that a double would round"):
             load(with_column([value, None], of)).write(tmp_path / name)
+
+
+def test_what_numpy_cannot_hold_still_becomes_a_column_of_pandas(select):
+    codes = pa.array([[b"a", None], None], pa.list_(pa.binary(1)))
+    table = pa.table({"codes": codes, "time": pa.array([5, None], pa.time64("ns"))})
+    found = select(table).to_pandas()
+    assert pa.Table.from_pandas(found, preserve_index=False).equals(table)

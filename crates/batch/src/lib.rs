@@ -35,4 +35,4 @@ pub use run::Run;
 pub use saved::{conform, saved_layout};
 pub use types::stored_type;
 pub use units::{clashing_units, degrees_per_unit, unit_of};
-pub use unpacked::{check_unpacked, unpacked_bytes};
+pub use unpacked::{check_unpacked, fixed_bytes, unpacked_bytes};

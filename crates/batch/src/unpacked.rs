@@ -35,7 +35,7 @@ pub fn check_unpacked(bytes: usize) -> Result<usize> {
 }
 
 /// What every value of a type takes once it is stored, even a null. It is never nothing.
-pub(crate) fn fixed_bytes(kind: &DataType) -> usize {
+pub fn fixed_bytes(kind: &DataType) -> usize {
     let count = |declared: &i32| usize::try_from(*declared).unwrap_or(usize::MAX);
     let bytes = match kind {
         DataType::FixedSizeBinary(length) => count(length),

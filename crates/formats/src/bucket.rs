@@ -113,24 +113,26 @@ impl Object {
         Ok((piece.start, reply.bytes().await?))
     }
 
-    /// All its bytes in order. A failure has an [`Error`] inside.
-    pub(crate) fn reader(&self) -> impl Read + Send + use<> {
-        Reader { object: self.clone(), fetched_bytes: 0, window: Cursor::default() }
+    /// Its bytes in order, from `offset` on. A failure has an [`Error`] inside.
+    pub(crate) fn reader(&self, offset: u64) -> impl Read + Send + use<> {
+        Reader { object: self.clone(), offset, fetched_bytes: 0, window: Cursor::default() }
     }
 }
 
 struct Reader {
     object: Object,
+    offset: u64,
     fetched_bytes: u64,
     window: Cursor<Vec<u8>>,
 }
 
 impl Read for Reader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let (start, window) = (self.fetched_bytes, &mut self.window);
+        let (start, window) = (self.offset + self.fetched_bytes, &mut self.window);
         if window.position() == window.get_ref().len() as u64 && start < self.object.size_bytes() {
             // Little at first, for many readers want only the header.
-            let end = start + (4 * start).clamp(1 << 18, REQUEST_BYTES * REQUESTS_AT_ONCE as u64);
+            let most_bytes = REQUEST_BYTES * REQUESTS_AT_ONCE as u64;
+            let end = start + (4 * self.fetched_bytes).clamp(1 << 18, most_bytes);
             window.set_position(0);
             window.get_mut().clear();
             let fetched = self.object.fetch(Some(start..end), |_, bytes| {

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use skyweave_batch::{OTHER_FRAME, clashing_units, unit_of};
 use skyweave_error::{Result, contain, invalid};
@@ -34,52 +34,94 @@ impl FileColumns {
     }
 }
 
-/// How some of a table's columns are read from one file.
-pub(crate) struct Reading {
-    /// The stored columns to decode, each once and in the file's order.
+/// How some of a table's columns are made from those that are stored.
+pub(crate) struct Making {
+    /// The stored columns to decode, each once and in their own order.
     pub(crate) stored: Selection,
-    file: String,
+    /// What messages call the file or the table.
+    name: String,
     columns: Vec<Column>,
     schema: SchemaRef,
 }
 
-/// How to read `selection` from each of the `files`.
-pub(crate) fn readings(files: &[FileColumns], selection: &Selection) -> Result<Vec<Arc<Reading>>> {
-    let reading = |FileColumns { file, stored, columns }: &FileColumns| {
+impl Making {
+    pub(crate) fn new(
+        name: &str,
+        stored: &SchemaRef,
+        columns: &[Column],
+        selection: &Selection,
+    ) -> Result<Self> {
         let columns: Vec<_> = selection.columns.iter().map(|&at| columns[at].clone()).collect();
         let mut needs = Vec::new();
         for column in &columns {
             let refusal =
-                |reason| invalid!("the column `{}` of {file} {reason}", column.field.name());
+                |reason| invalid!("the column `{}` of {name} {reason}", column.field.name());
             column.list_needs(&mut needs).map_err(refusal)?;
         }
         needs.sort_unstable();
         needs.dedup();
         let (stored, schema) = (Selection::of(stored, needs)?, selection.schema.clone());
-        Ok(Arc::new(Reading { stored, file: file.to_string(), columns, schema }))
+        Ok(Self { stored, name: name.to_owned(), columns, schema })
+    }
+
+    pub(crate) fn make(&self, decoded: &[ArrayRef], rows: usize) -> Result<RecordBatch> {
+        let stored = |position| {
+            decoded[self.stored.columns.partition_point(|&other| other < position)].clone()
+        };
+        let make = |column: &Column| {
+            contain(|| column.make(&stored, rows)).map_err(|cause| {
+                let (column, name) = (column.field.name(), &self.name);
+                invalid!("cannot read the column `{column}` of {name} ({cause}); mend it")
+            })
+        };
+        assemble(&self.schema, self.columns.iter().map(make).collect::<Result<_>>()?, rows)
+    }
+}
+
+/// How some of a table's columns are read from one file.
+pub(crate) struct Reading {
+    file: InputFile,
+    making: Making,
+}
+
+/// How to read `selection` from each of the `files`.
+pub(crate) fn readings(files: &[FileColumns], selection: &Selection) -> Result<Vec<Arc<Reading>>> {
+    let reading = |FileColumns { file, stored, columns }: &FileColumns| {
+        let making = Making::new(&file.to_string(), stored, columns, selection)?;
+        Ok(Arc::new(Reading { file: file.clone(), making }))
     };
     files.iter().map(reading).collect()
 }
 
 impl Reading {
-    /// Turns a job that decodes the stored columns into one that gives the table's.
-    pub(crate) fn finish(self: &Arc<Self>, job: Job<RecordBatch>) -> Job<RecordBatch> {
-        let reading = self.clone();
-        job.and_then(move |decoded| reading.make(&decoded))
+    /// The stored columns to decode, each once and in the file's order.
+    pub(crate) fn stored(&self) -> &Selection {
+        &self.making.stored
     }
 
-    fn make(&self, decoded: &RecordBatch) -> Result<RecordBatch> {
-        let stored = |position| {
-            decoded.column(self.stored.columns.partition_point(|&other| other < position)).clone()
-        };
-        let make = |column: &Column| {
-            contain(|| column.make(&stored, decoded.num_rows())).map_err(|cause| {
-                let (name, file) = (column.field.name(), &self.file);
-                invalid!("cannot read the column `{name}` of {file} ({cause}); mend it")
-            })
-        };
-        let columns = self.columns.iter().map(make).collect::<Result<_>>()?;
-        assemble(&self.schema, columns, decoded.num_rows())
+    /// Turns a job that decodes the stored columns into one that gives the table's. Every format's
+    /// rows pass here, so this is where a file that was overwritten under its reader is caught.
+    pub(crate) fn finish(self: &Arc<Self>, job: Job<RecordBatch>) -> Job<RecordBatch> {
+        let reading = self.clone();
+        job.map(move |decoded| {
+            reading.file.check_unchanged()?;
+            decoded.and_then(|decoded| reading.making.make(decoded.columns(), decoded.num_rows()))
+        })
+    }
+}
+
+/// Refuses to convert a `column` whose unit only some of the `files` declare. By itself, each of
+/// the others would be taken for degrees.
+pub(crate) fn check_unit_is_shared(files: &[FileColumns], column: usize) -> Result<()> {
+    let fields = files.iter().map(|own| (&own.file, &own.columns[column].field));
+    let with = fields.clone().find_map(|(file, field)| Some((file, unit_of(field)?)));
+    match (with, fields.clone().find(|(_, field)| unit_of(field).is_none())) {
+        (Some((with, unit)), Some((without, field))) => Err(invalid!(
+            "the column `{}` is {unit} in {with} but has no unit in {without}; \
+             give it one unit in every file of the folder",
+            field.name()
+        )),
+        _ => Ok(()),
     }
 }
 

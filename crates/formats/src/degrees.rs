@@ -9,6 +9,7 @@ use skyweave_batch::degrees_per_unit;
 use skyweave_error::{Error, Result};
 
 use crate::batch::{Batches, assemble};
+use crate::columns::check_unit_is_shared;
 use crate::source::{Selection, Source};
 
 pub(crate) struct InDegrees {
@@ -20,7 +21,7 @@ pub(crate) struct InDegrees {
 
 impl InDegrees {
     /// Converts each of the `columns` that holds numbers in a known unit of angle.
-    pub(crate) fn new(source: Arc<dyn Source>, columns: &[usize]) -> Self {
+    pub(crate) fn new(source: Arc<dyn Source>, columns: &[usize]) -> Result<Self> {
         let convert = |(column, field): (usize, &Arc<Field>)| {
             let is_wanted = columns.contains(&column) && field.data_type().is_numeric();
             let Some(factor) = degrees_per_unit(field).filter(|_| is_wanted) else {
@@ -30,9 +31,12 @@ impl InDegrees {
             field.metadata_mut().insert("unit".into(), "deg".into());
             (Arc::new(field), Some(factor))
         };
-        let (fields, factors): (Vec<_>, _) =
+        let (fields, factors): (Vec<_>, Vec<_>) =
             source.schema().fields().iter().enumerate().map(convert).unzip();
-        Self { source, schema: Arc::new(Schema::new(fields)), factors }
+        for &column in columns.iter().filter(|&&column| factors[column].is_some()) {
+            check_unit_is_shared(source.files(), column)?;
+        }
+        Ok(Self { source, schema: Arc::new(Schema::new(fields)), factors })
     }
 }
 

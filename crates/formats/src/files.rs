@@ -1,22 +1,19 @@
 //! Finds the files that a path, a pattern or an address names.
 
+use std::collections::HashSet;
 use std::fs;
-use std::path::Path;
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
-use glob::{MatchOptions, Pattern};
 use skyweave_error::{Error, Result, invalid};
 
 use crate::bucket::{Bucket, Object};
 use crate::format::{EXTENSIONS, Format, extension};
+use crate::hats::{CATALOG_PROPERTIES, describes_copies};
 use crate::input::{InputFile, unreadable};
-use crate::partitions::partition_of;
-
-const WILDCARDS: [char; 3] = ['*', '?', '['];
-const AS_A_SHELL: MatchOptions = MatchOptions {
-    case_sensitive: true,
-    require_literal_separator: true,
-    require_literal_leading_dot: true,
-};
+use crate::partitions::{Partition, partition_of};
+use crate::pattern::{Progress, Steps, WILDCARDS};
 
 /// The endings of files that often lie beside a table's, and never hold its rows.
 const NOT_DATA_ENDINGS: &str = "bib crc css gif htm html ini ipynb jpeg jpg js log md md5 pdf png \
@@ -27,22 +24,20 @@ const NOT_DATA_STARTS: &str =
 
 /// The one or more files at or under `path`, sorted, and the format that they share.
 pub(crate) fn find(path: &Path) -> Result<(Format, Vec<InputFile>)> {
-    let text = path.to_str().unwrap_or_default();
-    let mut files = Vec::new();
-    match (text.strip_prefix("s3://"), fs::metadata(path)) {
-        (Some(address), _) => files = in_bucket(address)?,
-        (_, Ok(found)) if found.is_dir() => walk(path, &mut files)?,
-        (_, Ok(found)) => files.push(InputFile::on_disk(path.to_owned(), found)?),
-        (_, Err(_)) if text.contains(WILDCARDS) => expand(path, &mut files)?,
+    let text = path.to_string_lossy();
+    let mut files = match (text.strip_prefix("s3://"), fs::metadata(path)) {
+        (Some(address), _) => in_bucket(address)?,
+        (_, Ok(found)) if found.is_dir() => Walk::from(path, &Steps::default())?,
+        (_, Ok(found)) => vec![InputFile::on_disk(path.to_owned(), found)?],
+        (_, Err(_)) if text.contains(WILDCARDS) => {
+            // A folder that exists means itself, whatever is in its name.
+            let root = path.ancestors().find(|folder| folder.is_dir()).unwrap_or(Path::new(""));
+            let rest = path.strip_prefix(root).map_err(Error::internal)?;
+            Walk::from(root, &Steps::parse(&rest.to_string_lossy())?)?
+        }
         (_, Err(cause)) => return Err(unreadable(path, &cause)),
-    }
+    };
     files.sort_by(|left, right| left.path.cmp(&right.path));
-    let root = path
-        .ancestors()
-        .find(|folder| folder.is_dir() || !folder.to_string_lossy().contains(WILDCARDS));
-    for file in &mut files {
-        file.partition = partition_of(&file.path, root.unwrap_or(path));
-    }
     let unknown = files.iter().find(|file| file.path != path && Format::of(&file.path).is_err());
     if let Some(unknown) = unknown {
         return Err(invalid!(
@@ -60,24 +55,105 @@ pub(crate) fn find(path: &Path) -> Result<(Format, Vec<InputFile>)> {
     Ok((format, files))
 }
 
-fn walk(folder: &Path, files: &mut Vec<InputFile>) -> Result<()> {
-    for entry in fs::read_dir(folder).map_err(|cause| unreadable(folder, &cause))? {
-        visit(&entry.map_err(|cause| unreadable(folder, &cause))?.path(), files)?;
-    }
-    Ok(())
+/// A walk over a disk. It follows links, but finds each file once however many names lead to it.
+struct Walk<'a> {
+    root: &'a Path,
+    steps: &'a Steps,
+    /// The folders that lead to the present one. A link back to any of them is a loop.
+    trail: Vec<(Identity, Progress)>,
+    /// A file that is linked into two partitions gives other rows in each, so it counts in both.
+    seen: HashSet<(Identity, Progress, Partition)>,
+    files: Vec<InputFile>,
 }
 
-fn visit(path: &Path, files: &mut Vec<InputFile>) -> Result<()> {
-    if is_hidden(&path.file_name().unwrap_or_default().to_string_lossy()) {
-        return Ok(());
+/// What all the names of one file or folder have in common.
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Identity {
+    Resolved(PathBuf),
+    /// Used only for hard links, because some file systems give many files the same number.
+    Inode(u64, u64),
+}
+
+impl<'a> Walk<'a> {
+    fn from(root: &'a Path, steps: &'a Steps) -> Result<Vec<InputFile>> {
+        let mut walk =
+            Self { root, steps, trail: Vec::new(), seen: HashSet::new(), files: Vec::new() };
+        walk.folder(root, steps.start())?;
+        Ok(walk.files)
     }
-    let found = fs::metadata(path).map_err(|cause| unreadable(path, &cause))?;
-    if found.is_dir() {
-        walk(path, files)?;
-    } else if may_hold_rows(path, found.len()) {
-        files.push(InputFile::on_disk(path.to_owned(), found)?);
+
+    fn folder(&mut self, folder: &Path, progress: Progress) -> Result<()> {
+        let failed = |cause| unreadable(folder, &cause);
+        let inside = folder.join(".");
+        let place = (Identity::Resolved(inside.canonicalize().map_err(failed)?), progress.clone());
+        let partition = partition_of(&folder.join("any file"), self.root);
+        if self.trail.contains(&place)
+            || !self.seen.insert((place.0.clone(), progress.clone(), partition))
+        {
+            return Ok(());
+        }
+        // Some folders may be passed through but not listed.
+        let only_name = self.steps.only_name(&progress);
+        let mut names = match only_name {
+            Some(name) => vec![name.into()],
+            None => fs::read_dir(&inside)
+                .and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect())
+                .map_err(failed)?,
+        };
+        names.sort();
+        self.trail.push(place);
+        for name in names {
+            let progress = self.steps.enter(&progress, &name.to_string_lossy());
+            if !progress.is_empty() {
+                self.entry(folder.join(name), progress, only_name.is_some())?;
+            }
+        }
+        self.trail.pop();
+        Ok(())
     }
-    Ok(())
+
+    fn entry(&mut self, path: PathBuf, progress: Progress, is_spelt_out: bool) -> Result<()> {
+        let is_match = self.steps.is_match(&progress);
+        let found = match fs::metadata(&path) {
+            Ok(found) => found,
+            // A broken link stands for missing rows only if the pattern asks for it.
+            Err(_) if !is_match && path.is_symlink() => return Ok(()),
+            Err(cause)
+                if is_spelt_out && cause.kind() == ErrorKind::NotFound && !path.is_symlink() =>
+            {
+                return Ok(());
+            }
+            Err(cause) => return Err(unreadable(&path, &cause)),
+        };
+        if found.is_dir() {
+            if is_spelt_out || !holds_copies(&path)? {
+                self.folder(&path, progress)?;
+            }
+        } else if is_match && may_hold_rows(&path, found.len()) {
+            let identity = match found.nlink() {
+                2.. => Identity::Inode(found.dev(), found.ino()),
+                _ => Identity::Resolved(path.canonicalize().map_err(|e| unreadable(&path, &e))?),
+            };
+            let partition = partition_of(&path, self.root);
+            if self.seen.insert((identity, Progress::new(), partition.clone())) {
+                self.files.push(InputFile::on_disk(path, found)?.in_partition(partition));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether `folder` is a HATS table that only repeats rows of a catalog.
+fn holds_copies(folder: &Path) -> Result<bool> {
+    for path in CATALOG_PROPERTIES.map(|name| folder.join(name)) {
+        if let Ok(found) = fs::metadata(&path)
+            && found.is_file()
+            && describes_copies(&InputFile::on_disk(path, found)?)?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// A file of an unknown kind may hold rows, and so must be refused instead of being skipped.
@@ -86,29 +162,6 @@ fn may_hold_rows(path: &Path, size_bytes: u64) -> bool {
     let is_not_data = NOT_DATA_STARTS.split(' ').any(|start| name.starts_with(start))
         || NOT_DATA_ENDINGS.split(' ').any(|ending| ending == extension(path));
     Format::of(path).is_ok() || (size_bytes > 0 && !is_not_data)
-}
-
-/// As in Spark, a name that starts with `_` marks what is no part of the table, unless it is that of
-/// a partition. Among a HATS catalog's partitions is a thumbnail, which repeats some of their rows.
-fn is_hidden(name: &str) -> bool {
-    name.starts_with('.')
-        || (name.starts_with('_') && !name.contains('='))
-        || name == "data_thumbnail.parquet"
-}
-
-fn expand(pattern: &Path, files: &mut Vec<InputFile>) -> Result<()> {
-    // A folder that exists means itself, whatever is in its name.
-    let folder = pattern.ancestors().find(|folder| folder.is_dir()).unwrap_or(Path::new(""));
-    let rest = pattern.strip_prefix(folder).map_err(Error::internal)?;
-    let whole = Path::new(&Pattern::escape(&folder.to_string_lossy())).join(rest);
-    let paths = glob::glob_with(&whole.to_string_lossy(), AS_A_SHELL).map_err(bad_pattern)?;
-    for path in paths {
-        visit(&path.map_err(|failure| unreadable(failure.path(), failure.error()))?, files)?;
-    }
-    // With `**`, a file may be found both by itself and in its folder.
-    files.sort_by(|left, right| left.path.cmp(&right.path));
-    files.dedup_by(|left, right| left.path == right.path);
-    Ok(())
 }
 
 fn in_bucket(address: &str) -> Result<Vec<InputFile>> {
@@ -124,21 +177,31 @@ fn in_bucket(address: &str) -> Result<Vec<InputFile>> {
         return Ok(vec![file(key, object)]);
     }
     let folder = wildcard.map_or(key, |place| &key[..key[..place].rfind('/').unwrap_or(0)]);
-    let pattern = wildcard.map(|_| Pattern::new(key.trim_end_matches('/')));
-    let pattern = pattern.transpose().map_err(bad_pattern)?;
-    let is_wanted = |object: &Object| {
-        let key = object.key();
-        let matches = |pattern: &Pattern| {
-            Path::new(key).ancestors().any(|path| pattern.matches_path_with(path, AS_A_SHELL))
-        };
-        may_hold_rows(Path::new(key), object.size_bytes())
-            && !key.strip_prefix(folder).unwrap_or(key).split('/').any(is_hidden)
-            && pattern.as_ref().is_none_or(matches)
+    let steps =
+        wildcard.map(|_| Steps::parse(&key[folder.len()..])).transpose()?.unwrap_or_default();
+    let (root, objects) = (PathBuf::from(format!("s3://{name}/{folder}")), bucket.list(folder)?);
+    let listed = |object: &Object| file(object.key(), object.clone());
+    let mut copies = HashSet::new();
+    for file in objects.iter().map(listed) {
+        let is_properties = CATALOG_PROPERTIES.iter().any(|name| file.path.ends_with(name));
+        if is_properties && describes_copies(&file)? {
+            copies.extend(file.path.parent().map(Path::to_owned));
+        }
+    }
+    let is_wanted = |file: &InputFile| {
+        let (mut path, mut progress) = (root.clone(), steps.start());
+        for name in file.path.iter().skip(root.iter().count()) {
+            path.push(name);
+            if copies.contains(&path) && steps.only_name(&progress).is_none() {
+                return false;
+            }
+            progress = steps.enter(&progress, &name.to_string_lossy());
+        }
+        steps.is_match(&progress) && may_hold_rows(&file.path, file.size_bytes())
     };
-    let wanted = bucket.list(folder)?.into_iter().filter(is_wanted);
-    Ok(wanted.map(|object| file(object.key(), object.clone())).collect())
-}
-
-fn bad_pattern(cause: glob::PatternError) -> Error {
-    invalid!("the path is neither a file's nor a sound pattern ({}); check it", cause.msg)
+    let partitioned = |file: InputFile| {
+        let partition = partition_of(&file.path, &root);
+        file.in_partition(partition)
+    };
+    Ok(objects.iter().map(listed).filter(is_wanted).map(partitioned).collect())
 }

@@ -10,7 +10,7 @@ const DISTANT: [&str; 6] = ["FK4", "ECL", "GALACTIC", "GAPPT", "GEO_APP", "AZ_EL
 pub(crate) const FRAME_KEYWORDS: [&str; 4] = ["RADESYS", "RADECSYS", "EQUINOX", "EPOCH"];
 
 /// A frame whose positions would be wrong if they were taken for ICRS.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(crate) struct OtherFrame(String);
 
 impl OtherFrame {
@@ -36,6 +36,18 @@ impl OtherFrame {
         Self::new(system.or(old_system).as_deref(), equinox.or(old_equinox).as_deref())
     }
 
+    /// The frame that a column has been marked with.
+    pub(crate) fn of_field(field: &Field) -> Option<Self> {
+        field.metadata().get(OTHER_FRAME).cloned().map(Self)
+    }
+
+    /// Its system and the year of its equinox, as far as they were declared.
+    pub(crate) fn parts(&self) -> (Option<&str>, Option<f64>) {
+        let (system, equinox) = self.0.split_once("of equinox").unwrap_or((&self.0, ""));
+        let system = Some(system.trim()).filter(|system| !system.is_empty());
+        (system, year(equinox).filter(|year| (0.0..1e6).contains(year)))
+    }
+
     /// Marks a column for which this frame was declared.
     pub(crate) fn mark(&self, field: &mut Field) {
         field.metadata_mut().insert(OTHER_FRAME.into(), self.0.clone());
@@ -48,6 +60,17 @@ impl OtherFrame {
         if !name.contains("2000") && !name.contains("icrs") {
             self.mark(field);
         }
+    }
+}
+
+/// Marks the `number`th column of a table, counting from 1, if FITS keywords declare another frame
+/// for it. The column's own keywords overrule the table's.
+pub fn mark_frame(keyword: impl Fn(&str) -> Option<String>, number: usize, field: &mut Field) {
+    let [system, equinox] = ["RADE", "EQUI"].map(|stem| keyword(&format!("{stem}{number}")));
+    if system.is_some() || equinox.is_some() {
+        OtherFrame::new(system.as_deref(), equinox.as_deref()).inspect(|frame| frame.mark(field));
+    } else if let Some(frame) = OtherFrame::of_keywords(keyword) {
+        frame.mark_by_default(field);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::fs::{File, Metadata};
-use std::io::{self, Read};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -20,6 +20,8 @@ use crate::partitions::Partition;
 pub(crate) struct InputFile {
     pub(crate) path: PathBuf,
     pub(crate) partition: Partition,
+    /// Which extension of a FITS file is meant, if it has several tables.
+    extension: Option<usize>,
     place: Place,
 }
 
@@ -42,21 +44,56 @@ impl InputFile {
             return Err(invalid!("{} is not a regular file; save it as one", path.display()));
         }
         let absolute = std::path::absolute(&path).map_err(|cause| unreadable(&path, &cause))?;
-        Ok(Self { path, partition: Vec::new(), place: Place::Disk { absolute, found } })
+        let place = Place::Disk { absolute, found };
+        Ok(Self { path, partition: Vec::new(), extension: None, place })
     }
 
     pub(crate) fn in_bucket(address: String, object: Object) -> Self {
-        Self { path: address.into(), partition: Vec::new(), place: Place::Bucket(object) }
+        let place = Place::Bucket(object);
+        Self { path: address.into(), partition: Vec::new(), extension: None, place }
+    }
+
+    pub(crate) fn in_partition(self, partition: Partition) -> Self {
+        Self { partition, ..self }
+    }
+
+    pub(crate) fn at_extension(&self, number: usize) -> Self {
+        Self { extension: Some(number), ..self.clone() }
     }
 
     /// The contents, decompressed if the name ends in `.gz`. Only a reader that goes on to their
     /// end has had them checked.
     pub(crate) fn contents(&self) -> Result<Contents> {
-        let stored: Contents = match &self.place {
-            Place::Disk { .. } => Box::new(self.open_parts([])?.take(self.size_bytes())),
-            Place::Bucket(object) => Box::new(object.reader()),
-        };
-        Ok(if is_gzipped(&self.path) { Box::new(MultiGzDecoder::new(stored)) } else { stored })
+        self.contents_from(0)
+    }
+
+    /// The contents after their first `offset` bytes, which they must have.
+    pub(crate) fn contents_from(&self, offset: u64) -> Result<Contents> {
+        if !is_gzipped(&self.path) {
+            return self.stored_from(offset);
+        }
+        let mut contents: Contents = Box::new(MultiGzDecoder::new(self.stored_from(0)?));
+        self.skip(&mut contents, offset)?;
+        Ok(contents)
+    }
+
+    /// Reads past the next `bytes` of this file's `contents`.
+    pub(crate) fn skip(&self, contents: &mut Contents, bytes: u64) -> Result<()> {
+        match io::copy(&mut contents.take(bytes), &mut io::sink()) {
+            Ok(skipped) if skipped == bytes => Ok(()),
+            Ok(_) => Err(self.cut_short()),
+            Err(cause) => Err(self.unreadable(&cause)),
+        }
+    }
+
+    fn stored_from(&self, offset: u64) -> Result<Contents> {
+        let rest_bytes = self.size_bytes().checked_sub(offset).ok_or_else(|| self.cut_short())?;
+        if let Place::Bucket(object) = &self.place {
+            return Ok(Box::new(object.reader(offset)));
+        }
+        let mut file = self.open_parts([])?;
+        file.seek(SeekFrom::Start(offset)).map_err(|cause| self.unreadable(&cause))?;
+        Ok(Box::new(file.take(rest_bytes).chain(End(self.clone()))))
     }
 
     /// A file that has at least these `parts` of the stored bytes. For an object it is a sparse
@@ -64,12 +101,9 @@ impl InputFile {
     pub(crate) fn open_parts(&self, parts: impl IntoIterator<Item = Range<u64>>) -> Result<File> {
         let failed = |cause| self.unreadable(&cause);
         match &self.place {
-            Place::Disk { absolute, found } => {
+            Place::Disk { absolute, .. } => {
                 let file = File::open(absolute).map_err(failed)?;
-                let now = file.metadata().map_err(failed)?;
-                let is_same =
-                    now.len() == found.len() && now.modified().ok() == found.modified().ok();
-                if is_same { Ok(file) } else { Err(self.changed()) }
+                self.check_unchanged().map(|()| file)
             }
             Place::Bucket(object) => {
                 let no_room = |cause| Error::writing(&std::env::temp_dir(), &cause);
@@ -81,6 +115,18 @@ impl InputFile {
                 Ok(copy)
             }
         }
+    }
+
+    /// Refuses a file that has changed since it was found. Rows may be trusted only if this passes
+    /// after they were read. A bucket makes the same check itself, with every request.
+    pub(crate) fn check_unchanged(&self) -> Result<()> {
+        let Place::Disk { absolute, found } = &self.place else { return Ok(()) };
+        // A copy can set the time of modification back, but not the time of the last change.
+        let stamp = |file: &Metadata| {
+            (file.len(), file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec())
+        };
+        let now = absolute.metadata().map_err(|cause| self.unreadable(&cause))?;
+        if stamp(&now) == stamp(found) { Ok(()) } else { Err(self.changed()) }
     }
 
     /// Whether this is the file that has that metadata, under whatever name or link.
@@ -121,7 +167,17 @@ impl InputFile {
 
 impl fmt::Display for InputFile {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.path.display().fmt(formatter)
+        self.path.display().fmt(formatter)?;
+        self.extension.map_or(Ok(()), |number| write!(formatter, "[{number}]"))
+    }
+}
+
+/// The end of a file's contents, which is an error if it may have come early.
+struct End(InputFile);
+
+impl Read for End {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        self.0.check_unchanged().map(|()| 0).map_err(io::Error::other)
     }
 }
 

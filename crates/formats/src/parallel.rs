@@ -41,9 +41,9 @@ impl<T: Send + 'static> Job<T> {
         Self::new(bytes, 1, iter::once_with(work))
     }
 
-    /// The same job, which also takes each of its results through one more `step`.
-    pub(crate) fn and_then(self, step: impl Fn(T) -> Result<T> + Send + 'static) -> Self {
-        Self { results: Box::new(self.results.map(move |result| step(result?))), ..self }
+    /// The same job, which also takes each of its results or errors through one more `step`.
+    pub(crate) fn map(self, step: impl Fn(Result<T>) -> Result<T> + Send + 'static) -> Self {
+        Self { results: Box::new(self.results.map(step)), ..self }
     }
 
     /// Reports an error in its turn, after the results of the jobs before it.

@@ -9,14 +9,12 @@ use arrow::datatypes::{DataType, Field};
 use percent_encoding::percent_decode_str;
 
 use crate::csv::{Fit, is_placeholder};
+use crate::hats;
 use crate::input::InputFile;
 use crate::recipe::{Column, Recipe};
 
 /// The value in the name of the folder for rows whose value is null.
 const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
-
-/// HATS files its rows in folders of these names, which say nothing about the rows themselves.
-const HATS_FILING: [&str; 3] = ["Norder", "Dir", "Npix"];
 
 /// The names and the values that a file's folders give to all its rows.
 pub(crate) type Partition = Vec<(String, Option<String>)>;
@@ -24,13 +22,11 @@ pub(crate) type Partition = Vec<(String, Option<String>)>;
 /// The partition of `file`. Only the folders below `root`, which is what the caller named, count.
 pub(crate) fn partition_of(file: &Path, root: &Path) -> Partition {
     let is_hats = file.iter().any(|name| name.as_encoded_bytes().starts_with(b"Norder="));
-    // The matches of a pattern lack the `./` that it may start with.
-    let [file, root] = [file, root].map(|path| path.strip_prefix(".").unwrap_or(path));
     let folders = file.strip_prefix(root).ok().and_then(Path::parent).into_iter().flatten();
     let decode = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
     folders
         .filter_map(|folder| folder.to_str()?.split_once('='))
-        .filter(|(name, _)| !(name.is_empty() || is_hats && HATS_FILING.contains(name)))
+        .filter(|(name, _)| !(name.is_empty() || is_hats && hats::FILING.contains(name)))
         .map(|(name, value)| (decode(name), (value != NULL).then(|| decode(value))))
         .collect()
 }

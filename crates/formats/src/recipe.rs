@@ -11,6 +11,8 @@ use arrow::datatypes::{DataType, Field, Schema};
 use arrow::error::ArrowError;
 
 use crate::astropy::TimeFormat;
+use crate::blanks;
+use crate::columns::loosened;
 
 /// A column as the table's reader sees it.
 #[derive(Clone)]
@@ -27,6 +29,8 @@ pub(crate) enum Recipe {
     Flattened(usize),
     /// The values of the first column, with a null wherever the second is true.
     Masked(Box<[Column; 2]>),
+    /// The values of this column, with a null for each NaN and each empty string.
+    BlanksAsNulls(Box<Column>),
     /// A structure with these members.
     Structure(Vec<Column>),
     /// Times in UTC, from the columns that their format needs.
@@ -44,6 +48,14 @@ impl Column {
         fields.map(|(position, field)| Self { field, recipe: Recipe::Stored(position) }).collect()
     }
 
+    /// The same column, with a null for each NaN and each empty string.
+    pub(crate) fn with_blanks_as_nulls(self) -> Self {
+        let data_type = loosened(self.field.data_type());
+        let field = self.field.with_data_type(data_type).with_nullable(true);
+        let given = Self { field: field.clone(), recipe: self.recipe };
+        Self { field, recipe: Recipe::BlanksAsNulls(Box::new(given)) }
+    }
+
     /// Adds the positions of the stored columns that this one is made from, or says why it is refused.
     pub(crate) fn list_needs(&self, positions: &mut Vec<usize>) -> Result<(), &str> {
         let parts: &[Self] = match &self.recipe {
@@ -52,6 +64,7 @@ impl Column {
                 &[]
             }
             Recipe::Masked(parts) => parts.as_slice(),
+            Recipe::BlanksAsNulls(part) => std::slice::from_ref(part),
             Recipe::Structure(parts) | Recipe::Time(_, parts) => parts,
             Recipe::Constant(_) => &[],
             Recipe::Refused(reason) => return Err(reason),
@@ -74,6 +87,7 @@ impl Column {
             Recipe::Masked(parts) => {
                 apply_mask(&parts[0].make(stored, rows)?, &parts[1].make(stored, rows)?)?
             }
+            Recipe::BlanksAsNulls(part) => blanks::as_nulls(&part.make(stored, rows)?)?,
             Recipe::Structure(parts) => {
                 let fields = parts.iter().map(|part| part.field.clone()).collect();
                 Arc::new(StructArray::try_new(fields, make_all(parts)?, None)?)

@@ -16,9 +16,12 @@ use crate::source::{Selection, Source};
 
 pub(crate) type Jobs = Box<dyn Iterator<Item = Job<RecordBatch>> + Send>;
 
-/// One file, whose header has been read.
+/// One table of a file, whose header has been read.
 pub(crate) trait SequentialFile: Sized + Send + Sync + 'static {
-    fn open(file: InputFile) -> Result<Self>;
+    /// The tables that hold the rows of `file`, of which there is at least one.
+    fn open(file: InputFile) -> Result<Vec<Self>>;
+
+    fn file(&self) -> &InputFile;
 
     /// The columns that it stores.
     fn schema(&self) -> SchemaRef;
@@ -36,19 +39,19 @@ pub(crate) trait SequentialFile: Sized + Send + Sync + 'static {
 
 pub(crate) struct Sequential<Part> {
     schema: SchemaRef,
-    files: Vec<InputFile>,
     parts: Vec<Arc<Part>>,
     columns: Vec<FileColumns>,
 }
 
 impl<Part: SequentialFile> Sequential<Part> {
     pub(crate) fn open(files: Vec<InputFile>) -> Result<Self> {
-        let open = |file| Job::once(0, || Part::open(file).map(Arc::new));
-        let parts = in_order(files.iter().cloned().map(open)).collect::<Result<Vec<_>>>()?;
-        let of_file =
-            |(file, part): (_, &Arc<Part>)| FileColumns::new(file, part.schema(), part.columns());
-        let mut columns: Vec<_> = zip(&files, &parts).map(of_file).collect();
-        Ok(Self { schema: columns::share(&mut columns)?, files, parts, columns })
+        let jobs = files.into_iter().map(|file| Job::once(0, || Part::open(file)));
+        let parts = in_order(jobs).collect::<Result<Vec<_>>>()?;
+        let parts: Vec<_> = parts.into_iter().flatten().map(Arc::new).collect();
+        let of_part =
+            |part: &Arc<Part>| FileColumns::new(part.file(), part.schema(), part.columns());
+        let mut columns: Vec<_> = parts.iter().map(of_part).collect();
+        Ok(Self { schema: columns::share(&mut columns)?, parts, columns })
     }
 
     fn count(part: &Arc<Part>) -> Option<u64> {
@@ -70,21 +73,25 @@ impl<Part: SequentialFile> Source for Sequential<Part> {
     fn read(&self, selection: Selection) -> Result<Batches> {
         let readings = columns::readings(&self.columns, &selection)?;
         let jobs = zip(self.parts.clone(), readings).flat_map(|(part, reading)| {
-            part.jobs(reading.stored.clone())
+            part.jobs(reading.stored().clone())
                 .unwrap_or_else(|error| Box::new([Job::failed(error)].into_iter()))
                 .map(move |job| reading.finish(job))
         });
         Ok(Box::new(in_order(jobs)))
     }
 
+    fn files(&self) -> &[FileColumns] {
+        &self.columns
+    }
+
     fn locate(&self, mut row: u64) -> Option<String> {
-        let (last, others) = self.files.split_last()?;
-        for (file, part) in zip(others, &self.parts) {
+        let (last, others) = self.parts.split_last()?;
+        for part in others {
             match row.checked_sub(part.rows().or_else(|| Self::count(part))?) {
                 Some(later) => row = later,
-                None => return Some(format!("row {row} of {file}")),
+                None => return Some(format!("row {row} of {}", part.file())),
             }
         }
-        Some(format!("row {row} of {last}"))
+        Some(format!("row {row} of {}", last.file()))
     }
 }

@@ -9,6 +9,7 @@ use skyweave_batch::clashing_units;
 use skyweave_error::{Error, Result, invalid};
 
 use crate::batch::{Batches, assemble};
+use crate::columns::FileColumns;
 
 pub(crate) trait Source: Send + Sync {
     fn schema(&self) -> SchemaRef;
@@ -17,6 +18,11 @@ pub(crate) trait Source: Send + Sync {
 
     /// The rows of the selected columns, in batches of any size.
     fn read(&self, selection: Selection) -> Result<Batches>;
+
+    /// The columns as each of its files declares them.
+    fn files(&self) -> &[FileColumns] {
+        &[]
+    }
 
     /// Where a row is, if there is more to say than its ordinal.
     fn locate(&self, _row: u64) -> Option<String> {

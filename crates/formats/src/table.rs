@@ -13,6 +13,7 @@ use crate::batch::{Batches, bounded};
 use crate::degrees::InDegrees;
 use crate::hats::HatsCatalog;
 use crate::input::InputFile;
+use crate::notes::AsNoted;
 use crate::source::{Generated, Memory, Selection, Source, Stream};
 use crate::{files, lent, spool};
 
@@ -88,6 +89,12 @@ impl Table {
         }
     }
 
+    /// A table that is not in files, with the meaning that its Parquet file would have. That heeds the
+    /// units, masks, frames and index that astropy or pandas has noted in the schema's metadata.
+    pub fn as_noted(&self) -> Result<Self> {
+        Ok(Self { is_lent: self.is_lent, ..Self::whole(AsNoted::wrap(self.source.clone())?) })
+    }
+
     /// A table that can be read any number of times: this one, or else a copy of its stream, in
     /// memory up to 64 MiB and beyond that in an unlinked temporary file.
     pub fn repeatable(self) -> Result<Self> {
@@ -136,7 +143,7 @@ impl Table {
     /// angle. A column in a unit that is not known is left as it is.
     pub fn with_degrees_in(&self, columns: &[usize]) -> Result<Self> {
         let columns: Vec<_> = columns.iter().map(|&at| self.selection.columns[at]).collect();
-        let source = Arc::new(InDegrees::new(self.source.clone(), &columns));
+        let source = Arc::new(InDegrees::new(self.source.clone(), &columns)?);
         let selection = Selection::of(&source.schema(), self.selection.columns.clone())?;
         Ok(Self { source, selection, ..self.clone() })
     }

@@ -1,17 +1,19 @@
 //! Tables on their way in and out. Their buffers cross without being copied, so those that come
 //! in are only lent: they may belong to a NumPy array, which the caller can edit afterwards.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 
 use arrow::array::{RecordBatch, RecordBatchIterator, RecordBatchReader};
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow_pyarrow::{IntoPyArrow, PyArrowType};
 use pyo3::prelude::*;
-use skyweave_batch::{Intake, Purpose};
+use skyweave_batch::{Intake, OTHER_FRAME, Purpose, degrees_per_unit};
 use skyweave_client::{self as client, ColumnNames, Input, Radius};
+use skyweave_formats::mark_frame;
 
 use crate::batch::Batch;
 use crate::call::{guarded, raise};
@@ -41,16 +43,15 @@ impl Table {
     }
 
     #[staticmethod]
-    fn of_memory(schema: PyArrowType<Schema>, batches: Vec<Batch>, names: Names) -> Self {
+    fn of_memory(schema: PyArrowType<Schema>, batches: Vec<Batch>, names: Names) -> PyResult<Self> {
         let (schema, batches) =
             (Arc::new(schema.0), batches.into_iter().map(|batch| batch.0).collect());
-        let table = client::Table::from_batches(schema, batches).lent();
-        Self(Input { table, names: names.into() })
+        Self::of_arrow(client::Table::from_batches(schema, batches), names)
     }
 
     /// A stream of whatever is then sent to the feed.
     #[staticmethod]
-    fn of_feed(schema: PyArrowType<Schema>, names: Names) -> (Self, Feed) {
+    fn of_feed(schema: PyArrowType<Schema>, names: Names) -> PyResult<(Self, Feed)> {
         let (sender, receiver) = sync_channel(1);
         // A feed that is dropped before its end must not pass for a shorter table.
         let broken = || Some(Err(ArrowError::ExternalError("it broke off".into())));
@@ -58,13 +59,42 @@ impl Table {
             receiver.recv().map_or_else(|_| broken(), |batch: Option<_>| batch.map(Ok))
         });
         let reader = Box::new(RecordBatchIterator::new(batches, Arc::new(schema.0)));
-        let table = client::Table::from_stream(reader).lent();
-        (Self(Input { table, names: names.into() }), Feed(Some(sender)))
+        Ok((Self::of_arrow(client::Table::from_stream(reader), names)?, Feed(Some(sender))))
+    }
+
+    /// Whether the columns that seem to be its positions are in another unit of angle than degrees.
+    fn has_positions_to_convert(&self) -> bool {
+        let schema = self.0.table.schema();
+        let mut positions = self.0.names.positions(&schema).into_iter();
+        positions.any(|column| degrees_per_unit(schema.field(column)).is_some())
+    }
+
+    /// The unit and the frame of each column that has either.
+    fn meaning(&self) -> HashMap<String, [Option<String>; 2]> {
+        let of_field = |field: &FieldRef| {
+            let labels = ["unit", OTHER_FRAME].map(|key| field.metadata().get(key).cloned());
+            labels.iter().any(Option::is_some).then(|| (field.name().clone(), labels))
+        };
+        self.0.table.schema().fields().iter().filter_map(of_field).collect()
+    }
+
+    /// The same table, with the positions that `names` leads to in degrees.
+    fn in_degrees(&self, names: Names) -> PyResult<Self> {
+        let converted =
+            guarded(|| Input::new(self.0.table.clone(), names.into())).map_err(raise)?;
+        Ok(Self(Input { table: converted.table, names: self.0.names.clone() }))
     }
 
     /// The columns that its RA and declination will be read from, unless it has none.
     fn position_columns(&self) -> Option<[String; 2]> {
         positions(&self.0.table.schema(), &self.0.names).ok()
+    }
+}
+
+impl Table {
+    fn of_arrow(table: client::Table, names: Names) -> PyResult<Self> {
+        let table = guarded(|| table.lent().as_noted()).map_err(raise)?;
+        Ok(Self(Input { table, names: names.into() }))
     }
 }
 
@@ -91,6 +121,20 @@ impl Feed {
 pub(crate) fn position_columns(schema: PyArrowType<Schema>, names: Names) -> Vec<String> {
     let columns = ColumnNames::from(names).positions(&schema.0);
     columns.into_iter().map(|column| schema.0.field(column).name().clone()).collect()
+}
+
+/// The metadata that marks the frame of each of these columns, as FITS `keywords` declare it.
+#[pyfunction]
+pub(crate) fn frame_marks(
+    names: Vec<String>,
+    keywords: HashMap<String, String>,
+) -> Vec<HashMap<String, String>> {
+    let mark = |(name, number)| {
+        let mut field = Field::new(name, DataType::Null, true);
+        mark_frame(|key| keywords.get(key).cloned(), number, &mut field);
+        field.metadata().clone()
+    };
+    names.into_iter().zip(1..).map(mark).collect()
 }
 
 fn positions(schema: &Schema, names: &ColumnNames) -> PyResult<[String; 2]> {

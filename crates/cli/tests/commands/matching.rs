@@ -82,7 +82,8 @@ fn one_pattern_on_both_sides_is_a_self_match() {
 fn one_file_with_two_sets_of_positions_is_two_tables() {
     let folder = Folder::new();
     folder.write("moved.csv", "id,ra,dec,new_dec\n1,5,5,5.0001\n");
-    let outcome = folder.succeed("match moved.csv moved.csv -r 1 --right-dec new_dec");
+    let outcome =
+        folder.succeed("match moved.csv moved.csv -r 1 --right-ra ra --right-dec new_dec");
     assert_eq!(outcome.pairs(), ["1,1"]);
 }
 

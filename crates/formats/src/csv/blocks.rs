@@ -98,6 +98,23 @@ impl Sheet {
         })
     }
 
+    /// The same records in blocks of at most so many. A flaw is left for [`parse`](Self::parse).
+    pub(crate) fn divide(&self, block: Block, most_rows: usize) -> Vec<Block> {
+        let is_long = block.most_rows() > most_rows;
+        let Some(text) = is_long.then(|| str::from_utf8(&block.text).ok()).flatten() else {
+            return vec![block];
+        };
+        let (mut records, mut fields) = (Records::new(text, self.delimiter), Vec::new());
+        let (mut blocks, mut start, mut first_line) = (Vec::new(), 0, block.first_line);
+        while start < text.len() {
+            let is_full = (0..most_rows).all(|_| records.next_into(&mut fields) == Ok(true));
+            let end = if is_full { records.position } else { text.len() };
+            blocks.push(Block { text: block.text[start..end].to_vec(), first_line });
+            (start, first_line) = (end, first_line + newlines(&block.text[start..end]));
+        }
+        blocks
+    }
+
     /// Calls `visit` with the fields of each row of a block, and a way to find the row's line.
     pub(crate) fn parse(
         &self,
@@ -130,6 +147,11 @@ impl Sheet {
 }
 
 impl Block {
+    /// It has no more rows than this.
+    pub(crate) fn most_rows(&self) -> usize {
+        newlines(&self.text) as usize + 1
+    }
+
     /// Reads on to make this a whole block, and returns the start of the next unless it is the last.
     fn extend(
         &mut self,

@@ -152,8 +152,12 @@ impl Source for Files {
         let readings = columns::readings(&self.columns, &selection)?;
         let parts = zip(self.parts.clone(), self.rows.clone()).zip(readings);
         Ok(Box::new(in_order(parts.flat_map(|((part, rows), reading)| {
-            part.jobs(rows, Arc::new(reading.stored.clone())).map(move |job| reading.finish(job))
+            part.jobs(rows, Arc::new(reading.stored().clone())).map(move |job| reading.finish(job))
         }))))
+    }
+
+    fn files(&self) -> &[FileColumns] {
+        &self.columns
     }
 
     fn locate(&self, mut row: u64) -> Option<String> {

@@ -1,6 +1,7 @@
 //! The YAML that declares a table's columns.
 
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
+use skyweave_batch::OTHER_FRAME;
 use yaml_rust2::scanner::{Scanner, TokenType};
 use yaml_rust2::{Yaml, YamlLoader};
 
@@ -24,7 +25,7 @@ const DATATYPES: [(&str, DataType); 13] = [
 ];
 
 /// The metadata that ECSV has no key of its own for.
-const IN_META: [&str; 3] = ["ucd", "utype", "xtype"];
+const IN_META: [&str; 4] = ["ucd", "utype", "xtype", OTHER_FRAME];
 
 /// The loader calls itself for each level, so a header of any depth could overflow the stack.
 const DEEPEST: usize = 64;
@@ -42,13 +43,25 @@ pub(crate) struct Header {
 impl Header {
     /// `None` if `yaml` declares no columns. One of a type that Arrow lacks is text.
     pub(crate) fn parse(yaml: &str) -> Option<Self> {
-        let documents = YamlLoader::load_from_str(&without_aliases(yaml)?).ok()?;
+        let documents =
+            YamlLoader::load_from_str(&without_aliases(&with_marks_moved_up(yaml))?).ok()?;
         let header = documents.first()?;
         let fields = header["datatype"].as_vec()?.iter().map(field).collect::<Option<_>>()?;
         let delimiter = if header["delimiter"].as_str() == Some(",") { b',' } else { b' ' };
         let mut found = maps(&header["meta"]).iter().map(|map| &map["__serialized_columns__"]);
         let serialized = found.find(|entry| !entry.is_badvalue()).cloned();
-        let keyword = |key: &str| maps(&header["meta"]).iter().find_map(|map| text(&map[key]));
+        let keyword = |key: &str| {
+            // astropy puts a keyword in capitals when it writes FITS, so any case means the same.
+            let in_map = |map: &Yaml| {
+                let is_key =
+                    |name: &Yaml| name.as_str().is_some_and(|n| n.eq_ignore_ascii_case(key));
+                map.as_hash()?
+                    .iter()
+                    .find(|(name, _)| is_key(name))
+                    .and_then(|(_, value)| text(value))
+            };
+            maps(&header["meta"]).iter().find_map(in_map)
+        };
         Some(Self {
             fields,
             delimiter,
@@ -94,6 +107,21 @@ pub(super) fn declaration(data_type: &DataType) -> Option<String> {
         (false, true) => Some((*name).to_owned()),
         (false, false) => Some(format!("{name}[{}]", lengths.join(","))),
     }
+}
+
+/// The Gaia archive puts the `|` that starts a text of several lines below its key, and no further
+/// in. That is not quite YAML, but astropy reads it. This moves the mark up beside its key.
+fn with_marks_moved_up(yaml: &str) -> String {
+    let mut mended = String::new();
+    for line in yaml.lines() {
+        let is_mark = matches!(line.trim(), "|" | "|-" | "|+" | ">" | ">-" | ">+");
+        if is_mark && mended.trim_end().ends_with(':') {
+            mended.truncate(mended.trim_end().len());
+            mended += " ";
+        }
+        mended.extend([line, "\n"]);
+    }
+    mended
 }
 
 /// `yaml` with each alias made a plain word, unless it is nested too deep. The loader copies what an

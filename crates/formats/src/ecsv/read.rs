@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{FieldRef, Schema, SchemaRef};
+use skyweave_batch::fixed_bytes;
 use skyweave_error::{Result, invalid};
 
 use super::values::Declared;
 use crate::astropy;
-use crate::batch::assemble;
+use crate::batch::{BATCH_BYTES, assemble};
 use crate::csv::{Block, Sheet};
 use crate::input::InputFile;
 use crate::parallel::Job;
@@ -24,7 +25,7 @@ pub(crate) struct Part {
 }
 
 impl SequentialFile for Part {
-    fn open(file: InputFile) -> Result<Self> {
+    fn open(file: InputFile) -> Result<Vec<Self>> {
         let mut sheet = Sheet::open(file)?;
         match sheet.declared.take() {
             Some(header) if header.fields.len() == sheet.names.len() => {
@@ -38,10 +39,14 @@ impl SequentialFile for Part {
                     ));
                 }
                 let schema = Arc::new(Schema::new(header.fields.clone()));
-                Ok(Self { sheet, columns: astropy::columns(&schema, &header), schema })
+                Ok(vec![Self { sheet, columns: astropy::columns(&schema, &header), schema }])
             }
             _ => Err(invalid!("{} has no ECSV header for its columns; write it again", sheet.file)),
         }
+    }
+
+    fn file(&self) -> &InputFile {
+        &self.sheet.file
     }
 
     fn schema(&self) -> SchemaRef {
@@ -57,14 +62,19 @@ impl SequentialFile for Part {
     }
 
     fn jobs(self: Arc<Self>, selection: Selection) -> Result<Jobs> {
-        let selection = Arc::new(selection);
-        Ok(Box::new(self.sheet.blocks().map(move |block| {
-            let (part, selection) = (self.clone(), selection.clone());
+        // A null array is nothing in the file, but takes its whole size in memory.
+        let sizes = selection.schema.fields().iter().map(|field| fixed_bytes(field.data_type()));
+        let row_bytes = sizes.fold(1, usize::saturating_add);
+        let (selection, most_rows) = (Arc::new(selection), (BATCH_BYTES / row_bytes).max(1));
+        Ok(Box::new(self.sheet.blocks().flat_map(move |block| {
+            let job = |block: Block| {
+                let (part, selection) = (self.clone(), selection.clone());
+                let bytes = 4 * block.text.len() + block.most_rows().min(most_rows) * row_bytes;
+                Job::once(bytes, move || part.decode(&block, &selection))
+            };
             match block {
-                Ok(block) => {
-                    Job::once(4 * block.text.len(), move || part.decode(&block, &selection))
-                }
-                Err(error) => Job::failed(error),
+                Ok(block) => self.sheet.divide(block, most_rows).into_iter().map(job).collect(),
+                Err(error) => vec![Job::failed(error)],
             }
         })))
     }

@@ -3,14 +3,15 @@
 use std::io::{self, Write};
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
-use arrow::datatypes::{DataType, Float32Type, Float64Type, Schema};
+use arrow::array::{Array, ArrayRef, AsArray, FixedSizeListArray, RecordBatch, StringArray};
+use arrow::datatypes::{DataType, Field, Float32Type, Float64Type, Schema};
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use skyweave_error::{Error, Result};
 
 use super::header::{Header, declaration};
 use crate::csv;
+use crate::packed::flatten;
 
 pub(crate) fn write(
     mut out: impl Write,
@@ -38,10 +39,20 @@ fn respell(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     if !is_array && !has_infinity(array) {
         return Ok(array.clone());
     }
-    let formatter = ArrayFormatter::try_new(array, &FormatOptions::new().with_null("null"))?;
+    let shaped = with_whole_shape(array, flatten(array)?)?;
+    let formatter = ArrayFormatter::try_new(&shaped, &FormatOptions::new().with_null("null"))?;
     let json = |row| formatter.value(row).to_string().replace(' ', "").replace("inf", "Infinity");
     let texts = (0..array.len()).map(|row| array.is_valid(row).then(|| json(row)));
     Ok(Arc::new(StringArray::from_iter(texts)))
+}
+
+/// The `elements` in the fixed lists of `array`, none of which is null. A reader counts on the
+/// declared shape, so an inner array that is null is written as an array of nulls.
+fn with_whole_shape(array: &ArrayRef, elements: ArrayRef) -> Result<ArrayRef, ArrowError> {
+    let Some(lists) = array.as_fixed_size_list_opt() else { return Ok(elements) };
+    let items = with_whole_shape(lists.values(), elements)?;
+    let item = Arc::new(Field::new_list_field(items.data_type().clone(), true));
+    Ok(Arc::new(FixedSizeListArray::try_new(item, lists.value_length(), items, None)?))
 }
 
 fn has_infinity(array: &ArrayRef) -> bool {

@@ -32,6 +32,8 @@ const GATHERED_BYTES: usize = 256 << 20;
 
 pub(super) struct Column {
     pub(super) field: Field,
+    /// Whether it cannot be told if TNULL is meant before TZERO is added, or after.
+    pub(super) has_doubtful_null: bool,
     /// Of what is read, which is not what is stored if there is a scaling.
     shape: Shape,
     letter: char,
@@ -87,13 +89,20 @@ impl Column {
             _ => stored.fixed_bytes(),
         };
         let scale = header.number(&key("TSCAL"), Some(1.0))?;
-        let (shape, scaling) = scaled(stored, scale, header.number(&key("TZERO"), Some(0.0))?);
+        let zero = header.number(&key("TZERO"), Some(0.0))?;
+        let is_greatest = stored.null == Some(element.range().end - 1);
+        let (shape, scaling) = scaled(stored, scale, zero, header.is_from_astropy);
+        // The standard's usual null and a filler of astropy's then mean different values.
+        let has_doubtful_null = header.is_from_astropy
+            && is_greatest
+            && matches!(scaling, Scaling::OtherSign)
+            && zero > 0.0;
 
         let name = header.text(&key("TTYPE")).map_or_else(|| format!("col{number}"), str::to_owned);
         let kept = |&(stem, name): &(_, &str)| Some((name.into(), header.text(&key(stem))?.into()));
         let metadata = KEPT.iter().filter_map(kept).collect();
         let field = Field::new(name, shape.data_type(), true).with_metadata(metadata);
-        Some(Self { field, shape, letter, scaling, start, bytes })
+        Some(Self { field, has_doubtful_null, shape, letter, scaling, start, bytes })
     }
 
     pub(super) fn is_in_heap(&self) -> bool {
@@ -179,7 +188,7 @@ fn dimensions(given: Option<&str>, repeat: usize, element: Element) -> Vec<usize
     given.and_then(parse).unwrap_or_else(plain)
 }
 
-fn scaled(stored: Shape, scale: f64, zero: f64) -> (Shape, Scaling) {
+fn scaled(stored: Shape, scale: f64, zero: f64, is_from_astropy: bool) -> (Shape, Scaling) {
     let is_number = matches!(stored.element, Element::Integer { .. } | Element::Float { .. });
     if !is_number || (scale, zero) == (1.0, 0.0) {
         return (stored, Scaling::None);
@@ -188,9 +197,12 @@ fn scaled(stored: Shape, scale: f64, zero: f64) -> (Shape, Scaling) {
         let element = Element::Integer { bytes, is_signed: !is_signed };
         let shift = element.range().start - stored.element.range().start;
         if (scale, zero) == (1.0, shift as f64) {
-            // TNULL is a stored value, but astropy gives its usual filler as it is after TZERO.
+            // TNULL is a stored value, but astropy gives it as it is after TZERO. Its usual filler
+            // is known by its value, even in a file that another program has copied.
             let is_shifted = |null| {
-                null == 999_999 % element.range().end || !stored.element.range().contains(&null)
+                (is_from_astropy && element.range().contains(&null))
+                    || null == 999_999 % element.range().end
+                    || !stored.element.range().contains(&null)
             };
             let null = stored.null.map(|null| if is_shifted(null) { null } else { null + shift });
             return (Shape { element, null, ..stored }, Scaling::OtherSign);

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fmt::Display;
 use std::io::{self, Read};
+use std::iter::zip;
 use std::str::FromStr;
 
 use super::BLOCK_BYTES;
@@ -17,18 +18,22 @@ pub(super) struct Header {
     values: HashMap<String, String>,
     pub(super) comments: Vec<String>,
     pub(super) bytes: u64,
+    /// Whether its cards have the comments that astropy gives them.
+    pub(super) is_from_astropy: bool,
     sum: DataSum,
 }
 
 impl Header {
-    /// The next header, unless what comes next does not start with the keyword `first`.
-    pub(super) fn read(input: &mut impl Read, first: &str) -> io::Result<Option<Self>> {
+    /// The next header, unless what comes next is none.
+    pub(super) fn read(input: &mut impl Read) -> io::Result<Option<Self>> {
         let (mut header, mut last_key) = (Self::default(), String::new());
         for number in 0..MOST_BLOCKS {
             let mut block = Vec::with_capacity(BLOCK_BYTES);
             input.take(BLOCK_BYTES as u64).read_to_end(&mut block)?;
-            if number == 0 && !block.starts_with(first.as_bytes()) {
-                break;
+            let starts_as =
+                |first: &[u8]| !block.is_empty() && zip(first, &block).all(|(a, b)| a == b);
+            if number == 0 && !starts_as(b"SIMPLE  =") && !starts_as(b"XTENSION=") {
+                return Ok(None);
             } else if block.len() < BLOCK_BYTES {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
@@ -48,6 +53,8 @@ impl Header {
                         }
                     }
                     (_, Some(rest)) => {
+                        header.is_from_astropy |=
+                            key == "BITPIX" && rest.contains("/ array data type");
                         last_key = key.into_owned();
                         header.values.insert(last_key.clone(), value(rest));
                     }
@@ -55,7 +62,11 @@ impl Header {
                 }
             }
         }
-        Ok(None)
+        Err(io::Error::new(io::ErrorKind::InvalidInput, "a header does not end"))
+    }
+
+    pub(super) fn is_primary(&self) -> bool {
+        self.values.contains_key("SIMPLE")
     }
 
     /// Takes these `keys` from the file's `primary` header, unless this one has any of them itself.
@@ -126,8 +137,10 @@ impl Cards {
     /// A header can hold only printable ASCII, so any other character becomes a question mark.
     pub(super) fn text(&mut self, key: &str, text: &str) {
         let (mut start, mut part) = (format!("{key:8}= "), String::new());
+        let fits_one_card =
+            text.len() + text.matches('\'').count() <= CARD_BYTES - "KEYWORD_= ''".len();
         for character in text.chars() {
-            if part.len() > CARD_BYTES - "CONTINUE  '''&'".len() {
+            if !fits_one_card && part.len() > CARD_BYTES - "CONTINUE  '''&'".len() {
                 self.card(&format!("{start}'{part}&'"));
                 (start, part) = ("CONTINUE  ".to_owned(), String::new());
             }

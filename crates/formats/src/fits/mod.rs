@@ -1,13 +1,18 @@
-//! FITS binary tables. A file's first is read, and one is written after an empty primary header.
+//! FITS binary tables. A file's like tables are read as one, and one is written.
 
 mod column;
 mod datasum;
 mod header;
 mod read;
+mod tables;
 mod write;
 
 pub(crate) use read::Part;
 pub(crate) use write::write;
+
+use skyweave_error::{Error, invalid};
+
+use crate::input::InputFile;
 
 /// Headers and data are padded to a multiple of this.
 const BLOCK_BYTES: usize = 2880;
@@ -16,3 +21,7 @@ const MOST_COLUMNS: usize = 999;
 /// The keywords that are kept as a field's metadata. All but the first are conventions.
 const KEPT: [(&str, &str); 4] =
     [("TUNIT", "unit"), ("TUCD", "ucd"), ("TUTYP", "utype"), ("TCOMM", "description")];
+
+fn unsound(file: &InputFile, what: &str) -> Error {
+    invalid!("the header of {file} gives no sound {what}; write it again")
+}

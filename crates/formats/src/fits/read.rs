@@ -1,28 +1,32 @@
-//! Finds a file's first binary table, and decodes runs of its rows side by side.
+//! Reads one binary table, and decodes runs of its rows side by side.
 
 use std::io::{self, Read};
 use std::iter;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{Schema, SchemaRef};
 use skyweave_error::{Error, Result, invalid};
 
 use super::column::{Column, Heap};
 use super::datasum::DataSum;
 use super::header::Header;
-use super::{BLOCK_BYTES, MOST_COLUMNS};
+use super::tables::{self, Extension};
+use super::{BLOCK_BYTES, MOST_COLUMNS, unsound};
 use crate::astropy::{self, TimeFormat, UNSOUND_HEADER, time_column};
 use crate::batch::{BATCH_BYTES, BATCH_ROWS, assemble};
 use crate::ecsv;
 use crate::format::is_gzipped;
-use crate::frames::{FRAME_KEYWORDS, OtherFrame};
+use crate::frames::mark_frame;
 use crate::input::{Contents, InputFile};
 use crate::packed::Shape;
 use crate::parallel::Job;
 use crate::recipe::{self, Recipe};
 use crate::sequential::{Jobs, SequentialFile};
 use crate::source::Selection;
+
+const DOUBTFUL_NULL: &str = "has a TNULL that astropy and the FITS standard take for different \
+    values; write it with another fill_value or, in Python, pass Table.read(path) to take astropy's";
 
 pub(crate) struct Part {
     file: InputFile,
@@ -39,41 +43,18 @@ pub(crate) struct Part {
 }
 
 impl SequentialFile for Part {
-    fn open(file: InputFile) -> Result<Self> {
-        let (header, start) = find_table(&file)?;
-        if header.text("ZTABLE") == Some("T") || header.text("ZIMAGE") == Some("T") {
-            return Err(invalid!("{file} is compressed in tiles; run funpack on it first"));
-        } else if header.text("XT_ICOL").is_some() {
-            return Err(invalid!(
-                "{file} has more than {MOST_COLUMNS} columns; save it as a VOTable"
-            ));
-        }
-        let count = |key| header.number::<u64>(key, None).ok_or_else(|| unsound(&file, key));
-        let (mut columns, mut row_bytes) = (Vec::new(), 0);
-        for number in 1..=count("TFIELDS")? as usize {
-            let mut column = Column::new(&header, number, row_bytes)
-                .ok_or_else(|| unsound(&file, &format!("column {number}")))?;
-            mark_frame(&header, number, &mut column.field);
-            row_bytes += column.bytes;
-            columns.push(column);
-        }
-        if count("NAXIS1")? != row_bytes as u64 || !(1..=Shape::ROW_BYTES).contains(&row_bytes) {
-            return Err(unsound(&file, "NAXIS1"));
-        }
-        let (rows, bytes) = (count("NAXIS2")?, header.data_bytes());
-        let heap = header.number("THEAP", rows.checked_mul(row_bytes as u64));
-        let (Some(heap), Some(bytes)) = (heap, bytes) else { return Err(unsound(&file, "size")) };
-        if rows > bytes / row_bytes as u64 || heap > bytes {
-            return Err(unsound(&file, "size"));
-        } else if !is_gzipped(&file.path) && file.size_bytes() < start + bytes {
-            return Err(file.cut_short());
-        }
-        let fields: Vec<_> = columns.iter().map(|column| column.field.clone()).collect();
-        let schema = Arc::new(Schema::new(fields));
-        let restored = restore(&file, &header, &schema)?;
-        let offsets = [0, heap, bytes].map(|at| start + at);
-        let declared_sum = header.data_sum();
-        Ok(Self { file, schema, columns, restored, rows, row_bytes, offsets, declared_sum })
+    fn open(file: InputFile) -> Result<Vec<Self>> {
+        let tables = tables::choose(&file)?;
+        let is_alone = tables.len() == 1;
+        let part = |table: Extension| {
+            let file = if is_alone { file.clone() } else { file.at_extension(table.number) };
+            Self::new(file, &table.header, table.start)
+        };
+        tables.into_iter().map(part).collect()
+    }
+
+    fn file(&self) -> &InputFile {
+        &self.file
     }
 
     fn schema(&self) -> SchemaRef {
@@ -94,8 +75,7 @@ impl SequentialFile for Part {
         let heap = needs_heap.then(|| self.heap().map(Arc::new)).transpose()?;
         let bytes_per_row = self.row_bytes + ((end - heap_start) / self.rows.max(1)) as usize;
         let rows_at_once = (BATCH_BYTES / 2 / bytes_per_row).clamp(1, BATCH_ROWS);
-        let mut contents = self.file.contents()?;
-        skip(&mut contents, start, &self.file)?;
+        let mut contents = self.file.contents_from(start)?;
         let (selection, mut rows_left) = (Arc::new(selection), self.rows);
         let mut sum = DataSum::default();
         let mut next = move || {
@@ -123,6 +103,49 @@ impl SequentialFile for Part {
 }
 
 impl Part {
+    /// The table that has this `header`, and whose data lie from `start` on.
+    fn new(file: InputFile, header: &Header, start: u64) -> Result<Self> {
+        if header.text("ZTABLE") == Some("T") || header.text("ZIMAGE") == Some("T") {
+            return Err(invalid!("{file} is compressed in tiles; run funpack on it first"));
+        } else if header.text("XT_ICOL").is_some() {
+            return Err(invalid!(
+                "{file} has more than {MOST_COLUMNS} columns; save it as a VOTable"
+            ));
+        }
+        let count = |key| header.number::<u64>(key, None).ok_or_else(|| unsound(&file, key));
+        let (mut columns, mut row_bytes) = (Vec::new(), 0);
+        for number in 1..=count("TFIELDS")? as usize {
+            let mut column = Column::new(header, number, row_bytes)
+                .ok_or_else(|| unsound(&file, &format!("column {number}")))?;
+            mark_frame(|key| header.text(key).map(str::to_owned), number, &mut column.field);
+            row_bytes += column.bytes;
+            columns.push(column);
+        }
+        if count("NAXIS1")? != row_bytes as u64 || !(1..=Shape::ROW_BYTES).contains(&row_bytes) {
+            return Err(unsound(&file, "NAXIS1"));
+        }
+        let (rows, bytes) = (count("NAXIS2")?, header.data_bytes());
+        let heap = header.number("THEAP", rows.checked_mul(row_bytes as u64));
+        let (Some(heap), Some(bytes)) = (heap, bytes) else { return Err(unsound(&file, "size")) };
+        if rows > bytes / row_bytes as u64 || heap > bytes {
+            return Err(unsound(&file, "size"));
+        }
+        let fields: Vec<_> = columns.iter().map(|column| column.field.clone()).collect();
+        let schema = Arc::new(Schema::new(fields));
+        let mut restored = restore(&file, header, &schema)?;
+        let is_in_doubt = |column: &&mut recipe::Column| {
+            let mut needs = Vec::new();
+            column.list_needs(&mut needs).is_ok()
+                && needs.iter().any(|&at| columns[at].has_doubtful_null)
+        };
+        for column in restored.iter_mut().filter(is_in_doubt) {
+            column.recipe = Recipe::Refused(DOUBTFUL_NULL.into());
+        }
+        let offsets = [0, heap, bytes].map(|at| start + at);
+        let declared_sum = header.data_sum();
+        Ok(Self { file, schema, columns, restored, rows, row_bytes, offsets, declared_sum })
+    }
+
     fn decode(
         &self,
         bytes: &[u8],
@@ -141,8 +164,7 @@ impl Part {
         if !is_gzipped(&self.file.path) {
             return Ok(Heap { file: self.file.open_parts(Some(start..end))?, start, bytes });
         }
-        let mut contents = self.file.contents()?;
-        skip(&mut contents, start, &self.file)?;
+        let contents = self.file.contents_from(start)?;
         let no_room = |cause| Error::writing(&std::env::temp_dir(), &cause);
         let mut file = tempfile::tempfile().map_err(no_room)?;
         io::copy(&mut contents.take(bytes), &mut file).map_err(|cause| match cause.kind() {
@@ -175,49 +197,6 @@ impl Part {
     }
 }
 
-/// Marks the `number`th column if its own keywords, or else the table's, declare another frame.
-fn mark_frame(header: &Header, number: usize, field: &mut Field) {
-    let own = ["RADE", "EQUI"].map(|stem| header.text(&format!("{stem}{number}")));
-    if own != [None; 2] {
-        OtherFrame::new(own[0], own[1]).inspect(|frame| frame.mark(field));
-    } else if let Some(frame) = OtherFrame::of_keywords(|key| header.text(key).map(str::to_owned)) {
-        frame.mark_by_default(field);
-    }
-}
-
-/// The table's header, and where its data start.
-fn find_table(file: &InputFile) -> Result<(Header, u64)> {
-    let (mut contents, mut offset, mut primary) = (file.contents()?, 0, None);
-    loop {
-        let first = if offset == 0 { "SIMPLE  =" } else { "XTENSION=" };
-        let mut header = match Header::read(&mut contents, first)
-            .map_err(|cause| file.unreadable(&cause))?
-        {
-            Some(header) => header,
-            None if offset == 0 => return Err(invalid!("{file} is not FITS; check its format")),
-            None => return Err(invalid!("{file} has no binary table; save its table as one")),
-        };
-        offset += header.bytes;
-        if header.text("XTENSION") == Some("BINTABLE") {
-            primary.inspect(|primary| header.inherit(primary, &FRAME_KEYWORDS));
-            return Ok((header, offset));
-        }
-        let bytes = header.data_bytes().ok_or_else(|| unsound(file, "size"))?;
-        let padded_bytes = bytes.next_multiple_of(BLOCK_BYTES as u64);
-        skip(&mut contents, padded_bytes, file)?;
-        offset += padded_bytes;
-        primary.get_or_insert(header);
-    }
-}
-
-fn skip(contents: &mut Contents, bytes: u64, file: &InputFile) -> Result<()> {
-    match io::copy(&mut contents.take(bytes), &mut io::sink()) {
-        Ok(skipped) if skipped == bytes => Ok(()),
-        Ok(_) => Err(file.cut_short()),
-        Err(cause) => Err(file.unreadable(&cause)),
-    }
-}
-
 /// The columns that the `stored` ones stand for. astropy keeps its header among the comments, where
 /// a long line ends in a backslash and goes on in the next.
 fn restore(file: &InputFile, header: &Header, stored: &Schema) -> Result<Vec<recipe::Column>> {
@@ -244,8 +223,4 @@ fn as_time(column: &recipe::Column, header: &Header) -> Option<recipe::Column> {
     let remedy = "in Python, pass Table.read(path, astropy_native=True) in place of the path";
     let time = time_column(scale, TimeFormat::JulianDate, vec![column.clone()], remedy);
     Some(recipe::Column { field: time.field.with_name(column.field.name()), ..time })
-}
-
-fn unsound(file: &InputFile, what: &str) -> Error {
-    invalid!("the header of {file} gives no sound {what}; write it again")
 }

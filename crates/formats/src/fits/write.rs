@@ -11,10 +11,14 @@ use skyweave_error::{Error, Result, invalid};
 use super::column::LETTERS;
 use super::header::Cards;
 use super::{BLOCK_BYTES, KEPT, MOST_COLUMNS};
+use crate::frames::OtherFrame;
 use crate::packed::{Element, Packed, Shape, has_null_elements};
 use crate::printed::PRINTED_BYTES;
 use crate::source::Selection;
 use crate::spool;
+
+/// A longer name goes on in a second card, and astropy then cannot open the table.
+const LONGEST_NAME_BYTES: usize = 68;
 
 /// How FITS spells the signs that units often have. Unicode has two each for micro and for ångström.
 const ASCII_UNITS: [(&str, &str); 9] = [
@@ -46,7 +50,7 @@ pub(crate) fn write(
         Ok(batch)
     });
     let kept = spool::keep(schema.clone(), surveyed)?;
-    columns.iter_mut().for_each(Column::settle);
+    columns.iter_mut().try_for_each(Column::settle)?;
     let packed_batches = |positions: Vec<usize>| {
         let all = Selection { columns: (0..columns.len()).collect(), schema: schema.clone() };
         let columns = &columns;
@@ -128,6 +132,11 @@ impl<'schema> Column<'schema> {
             return Err(invalid!(
                 "FITS can name a column only in ASCII; rename `{name}`, or write another format"
             ));
+        } else if name.len() + name.matches('\'').count() > LONGEST_NAME_BYTES {
+            return Err(invalid!(
+                "FITS can name a column in {LONGEST_NAME_BYTES} characters at most; give `{name}` a \
+                 shorter name, as with AS in SQL, or write another format"
+            ));
         } else if let Some(unit) = unit.as_ref().filter(|unit| !is_printable(unit)) {
             return Err(invalid!(
                 "FITS can give a unit only in ASCII, and `{name}` is in '{unit}'; \
@@ -156,13 +165,26 @@ impl<'schema> Column<'schema> {
 
     /// Chooses the type of an integer and its null. Readers disagree on a TNULL beside a TZERO,
     /// and on signed bytes, so a wider signed type is taken instead wherever one will do.
-    fn settle(&mut self) {
-        let Element::Integer { bytes, .. } = self.shape.element else { return };
+    fn settle(&mut self) -> Result<()> {
+        let Element::Integer { bytes, is_signed } = self.shape.element else { return Ok(()) };
         let (low, high) = self.extremes;
         let own = self.shape.element;
-        if !self.has_nulls {
-            self.shape.element = if own == Element::signed(1) { Element::signed(2) } else { own };
-            return;
+        // astropy applies neither TNULL nor TZERO rightly to arrays whose lengths vary.
+        if self.is_in_heap() && (self.has_nulls || high > i64::MAX.into()) {
+            if high.max(-low) > 1 << f64::MANTISSA_DIGITS {
+                return Err(invalid!(
+                    "the lists in `{}` have integers of 2^63 or more, or nulls beside integers over \
+                     2^53, which astropy could not read from FITS; leave that column out, or write \
+                     Parquet or ECSV",
+                    self.field.name()
+                ));
+            }
+            self.shape.element = Element::Float { bytes: 8 };
+            return Ok(());
+        } else if !self.has_nulls {
+            let is_widened = if bytes == 1 { is_signed } else { !is_signed && self.is_in_heap() };
+            self.shape.element = if is_widened { Element::signed(8.min(2 * bytes)) } else { own };
+            return Ok(());
         }
         let plain = [Element::BYTE, Element::signed(2), Element::signed(4), Element::signed(8)];
         let candidates = plain
@@ -178,6 +200,7 @@ impl<'schema> Column<'schema> {
         let (element, null) =
             candidates.chain([own]).find_map(with_null).unwrap_or((own, own.range().end - 2));
         (self.shape.element, self.shape.null) = (element, Some(null));
+        Ok(())
     }
 
     /// The element that FITS has for this one, and what must be added to that to give this.
@@ -225,6 +248,11 @@ impl<'schema> Column<'schema> {
         }
         if let Some(null) = self.shape.null {
             cards.bare(&key("TNULL"), null - zero);
+        }
+        if let Some(frame) = OtherFrame::of_field(self.field) {
+            let (system, equinox) = frame.parts();
+            system.inspect(|system| cards.text(&key("RADE"), system));
+            equinox.inspect(|year| cards.bare(&key("EQUI"), format!("{year:?}")));
         }
         for (stem, name) in KEPT {
             let text =

@@ -1,13 +1,13 @@
 //! The Java-style properties in which HATS describes a catalog.
 
 use std::collections::HashMap;
-use std::fs::File;
+use std::fs::Metadata;
 use std::io::Read;
 use std::path::Path;
 
 use skyweave_error::Result;
 
-use crate::input::unreadable;
+use crate::input::InputFile;
 
 /// Real ones have a few kilobytes.
 const MOST_BYTES: u64 = 1 << 20;
@@ -16,14 +16,15 @@ pub(super) type Properties = HashMap<String, String>;
 
 /// The properties at `path`, or none if that is no file.
 pub(super) fn read(path: &Path) -> Result<Option<Properties>> {
-    if !path.is_file() {
-        return Ok(None);
-    }
+    let Some(found) = path.metadata().ok().filter(Metadata::is_file) else { return Ok(None) };
+    of_file(&InputFile::on_disk(path.to_owned(), found)?).map(Some)
+}
+
+pub(super) fn of_file(file: &InputFile) -> Result<Properties> {
     let mut bytes = Vec::new();
-    File::open(path)
-        .and_then(|file| file.take(MOST_BYTES).read_to_end(&mut bytes))
-        .map_err(|cause| unreadable(path, &cause))?;
-    Ok(Some(parse(&String::from_utf8_lossy(&bytes))))
+    let read = file.contents()?.take(MOST_BYTES).read_to_end(&mut bytes);
+    read.map_err(|cause| file.unreadable(&cause))?;
+    Ok(parse(&String::from_utf8_lossy(&bytes)))
 }
 
 /// One line for each property.

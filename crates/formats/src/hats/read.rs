@@ -7,7 +7,9 @@ use std::sync::Arc;
 use skyweave_error::{Result, invalid};
 
 use super::properties::{self, Properties};
-use super::{CATALOG_PROPERTIES, COLLECTION_PROPERTIES, INDEX, ROLE_PROPERTIES};
+use super::{
+    CATALOG_PROPERTIES, COLLECTION_PROPERTIES, FILING, INDEX, OWN_INDEX_PROPERTY, ROLE_PROPERTIES,
+};
 use crate::files;
 use crate::format::Format;
 use crate::input::{InputFile, unreadable};
@@ -61,7 +63,11 @@ impl HatsCatalog {
 
     /// Whether `column` says only where HATS has filed a row.
     pub fn is_filing(&self, column: &str) -> bool {
-        [INDEX, "Norder", "Dir", "Npix"].contains(&column)
+        match column {
+            INDEX => self.properties.get(OWN_INDEX_PROPERTY).is_none_or(|is_own| is_own != "true"),
+            // Skyweave does not repeat the folders as columns, so any such are the catalog's own.
+            _ => FILING.contains(&column) && !self.properties.contains_key("skyweave_version"),
+        }
     }
 
     /// Beside the partitions there may be other tables, such as a thumbnail that repeats some rows.
@@ -97,4 +103,10 @@ impl HatsCatalog {
             _ => Ok(source),
         }
     }
+}
+
+/// Whether these are the `properties` of a margin or an index, whose rows are copies of a catalog's.
+pub(crate) fn describes_copies(properties: &InputFile) -> Result<bool> {
+    let properties = properties::of_file(properties)?;
+    Ok(matches!(properties.get("dataproduct_type").map(String::as_str), Some("margin" | "index")))
 }

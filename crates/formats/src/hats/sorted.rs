@@ -4,7 +4,7 @@ use std::iter;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
-use arrow::compute::interleave_record_batch;
+use arrow::compute::{cast, interleave_record_batch};
 use arrow::datatypes::{DataType, Field, Float64Type, Int64Type, Schema, SchemaRef};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::{Cell, Key, Position};
@@ -23,7 +23,7 @@ pub(super) struct Sorter {
 }
 
 impl Sorter {
-    /// A column that already has the index's name gives way to it.
+    /// A column that already has the index's name gives way to it, and must have the same values.
     pub(super) fn new(given: &Schema, positions: [&str; 2], most_bytes: usize) -> Self {
         let index = Arc::new(Field::new(INDEX, DataType::Int64, true));
         let others = given.fields().iter().filter(|field| field.name() != INDEX).cloned();
@@ -88,10 +88,21 @@ impl Sorter {
             _ => Err(misplaced()),
         };
         let keys = iter::zip(degrees(ra)?, degrees(dec)?).map(key).collect::<Result<Vec<_>>>()?;
+        let keys: ArrayRef = Arc::new(Int64Array::from(keys));
+        let is_same = |own: &ArrayRef| {
+            own.data_type().is_integer()
+                && cast(own, &DataType::Int64).is_ok_and(|own| *own == *keys)
+        };
+        if !batch.column_by_name(INDEX).is_none_or(is_same) {
+            return Err(invalid!(
+                "HATS needs the name '{INDEX}' for each row's cell, but this catalog has other \
+                 values under it; export it to a file, or store it again with that column renamed"
+            ));
+        }
         let others = iter::zip(batch.schema_ref().fields(), batch.columns())
             .filter(|(field, _)| field.name() != INDEX)
             .map(|(_, column)| column.clone());
-        let columns = iter::once(Arc::new(Int64Array::from(keys)) as ArrayRef).chain(others);
+        let columns = iter::once(keys).chain(others);
         assemble(&self.schema, columns.collect(), batch.num_rows())
     }
 }

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use super::dataset::{Dataset, write_synced};
 use super::margin::Margins;
 use super::sorted::Sorter;
-use super::{COLLECTION_PROPERTIES, ROLE_PROPERTIES, properties};
+use super::{COLLECTION_PROPERTIES, INDEX, OWN_INDEX_PROPERTY, ROLE_PROPERTIES, properties};
 use crate::batch::Batches;
 
 const CATALOG: &str = "catalog";
@@ -103,7 +103,8 @@ impl HatsCollection<'_> {
             ("hats_builder", concat!("skyweave v", env!("CARGO_PKG_VERSION"))),
             ("skyweave_version", &version),
         ];
-        let roles: Vec<_> = ROLE_PROPERTIES.into_iter().zip(self.roles).collect();
+        let mut roles: Vec<_> = ROLE_PROPERTIES.into_iter().zip(self.roles).collect();
+        roles.extend(self.schema.index_of(INDEX).map(|_| (OWN_INDEX_PROPERTY, "true")));
         let of_margin = [
             ("obs_collection", &*format!("{}_{MARGIN}", self.name)),
             ("dataproduct_type", "margin"),

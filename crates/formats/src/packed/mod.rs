@@ -3,7 +3,7 @@
 mod pack;
 mod unpack;
 
-pub(crate) use pack::has_null_elements;
+pub(crate) use pack::{flatten, has_null_elements};
 
 use std::ops::Range;
 use std::sync::Arc;

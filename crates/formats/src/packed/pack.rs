@@ -6,6 +6,7 @@ use arrow::array::{Array, ArrayRef, AsArray, make_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::*;
 use arrow::error::ArrowError;
+use skyweave_batch::convertible;
 
 use super::{Element, Packed, Shape, item};
 use crate::printed::Printer;
@@ -163,7 +164,9 @@ impl Packed {
 pub(crate) fn has_null_elements(array: &ArrayRef) -> bool {
     // A null list of varying length is simply an empty one.
     let is_null = array.logical_null_count() > 0 && !Shape::of(array.data_type()).varies;
-    let children = array.to_data().child_data().to_vec();
+    // A slice of lists still has the items of all the others.
+    let own_rows = convertible(array).unwrap_or_else(|_| array.clone());
+    let children = own_rows.to_data().child_data().to_vec();
     is_null || children.into_iter().any(|child| has_null_elements(&make_array(child)))
 }
 
@@ -175,7 +178,7 @@ fn item_type(list: &DataType) -> DataType {
 }
 
 /// The elements of nested fixed lists. Those of a null list are null.
-fn flatten(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+pub(crate) fn flatten(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     let Some(lists) = array.as_fixed_size_list_opt() else { return Ok(array.clone()) };
     let Some(nulls) = lists.nulls() else { return flatten(lists.values()) };
     let each = |is_valid: bool| iter::repeat_n(Some(!is_valid), lists.value_length() as usize);

@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::error::ArrowError;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReader};
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
 use parquet::basic::Type;
 use parquet::file::metadata::ColumnChunkMetaData;
+use skyweave_batch::fixed_bytes;
 use skyweave_error::Result;
 
 use super::guard::{MISCOUNTED, damaged, guarded};
@@ -19,23 +20,36 @@ use crate::batch::{BATCH_BYTES, BATCH_ROWS, Batches, assemble};
 use crate::columns::Reading;
 use crate::parallel::{BUDGET_BYTES, Job, SMALL_JOB_BYTES, cores, in_order, side_by_side};
 
-pub(super) fn read(parts: &[Arc<Part>], readings: Vec<Arc<Reading>>) -> Batches {
-    let mut groups = Vec::new();
-    for (part, reading) in parts.iter().zip(readings) {
-        let mut first_row = 0;
-        for index in 0..part.footer.metadata().num_row_groups() {
-            let group = RowGroup::new(part.clone(), index, first_row, reading.clone());
-            first_row += group.rows as u64;
-            groups.push(group);
-        }
+/// Each footer is read shortly before its rows, and is let go after them.
+pub(super) fn read(parts: Vec<Arc<Part>>, readings: Vec<Arc<Reading>>) -> Batches {
+    let files = parts.len();
+    let plans = iter::zip(parts, readings)
+        .map(move |(part, reading)| Job::once(0, move || jobs_of(&part, &reading, files)));
+    let jobs =
+        in_order(plans).flat_map(|jobs| jobs.unwrap_or_else(|error| vec![Job::failed(error)]));
+    Box::new(in_order(jobs))
+}
+
+/// A job for each row group of one of so many `files`, which are taken to be much alike.
+fn jobs_of(
+    part: &Arc<Part>,
+    reading: &Arc<Reading>,
+    files: usize,
+) -> Result<Vec<Job<RecordBatch>>> {
+    let (footer, mut groups, mut first_row) = (part.footer()?, Vec::new(), 0);
+    for index in 0..footer.metadata().num_row_groups() {
+        let group = RowGroup::new(part.clone(), footer.clone(), index, first_row, reading.clone());
+        first_row += group.rows as u64;
+        groups.push(group);
     }
-    let total_bytes = groups.iter().map(|group| group.bytes).fold(0, usize::saturating_add);
-    let bytes_at_once = total_bytes.min(BUDGET_BYTES);
-    Box::new(in_order(groups.into_iter().map(move |group| group.into_job(bytes_at_once))))
+    let own_bytes = groups.iter().map(|group| group.bytes).fold(0, usize::saturating_add);
+    let bytes_at_once = own_bytes.saturating_mul(files).min(BUDGET_BYTES);
+    Ok(groups.into_iter().map(|group| group.into_job(bytes_at_once)).collect())
 }
 
 struct RowGroup {
     part: Arc<Part>,
+    footer: ArrowReaderMetadata,
     index: usize,
     reading: Arc<Reading>,
     /// How many rows of the file come before these.
@@ -46,23 +60,32 @@ struct RowGroup {
 }
 
 impl RowGroup {
-    fn new(part: Arc<Part>, index: usize, first_row: u64, reading: Arc<Reading>) -> Self {
-        let rows = part.footer.metadata().row_group(index).num_rows() as usize;
-        let group = Self { part, index, reading, first_row, rows, bytes: 0 };
-        let bytes = group.chunks(group.roots()).map(decoded_bytes).fold(1, usize::saturating_add);
-        Self { bytes, ..group }
+    fn new(
+        part: Arc<Part>,
+        footer: ArrowReaderMetadata,
+        index: usize,
+        first_row: u64,
+        reading: Arc<Reading>,
+    ) -> Self {
+        let rows = footer.metadata().row_group(index).num_rows() as usize;
+        let group = Self { part, footer, index, reading, first_row, rows, bytes: 0 };
+        let in_file = group.chunks(group.roots()).map(decoded_bytes).fold(1, usize::saturating_add);
+        // A null array is one value in the file, but takes its whole size in memory.
+        let kinds = group.roots().iter().map(|&root| group.footer.schema().field(root).data_type());
+        let row_bytes = kinds.map(fixed_bytes).fold(0, usize::saturating_add);
+        Self { bytes: in_file.max(row_bytes.saturating_mul(rows)), ..group }
     }
 
     /// The file's top-level columns to decode, in the file's order.
     fn roots(&self) -> &[usize] {
-        let columns = &self.reading.stored.columns;
-        let range_index = self.part.footer.schema().fields().len();
+        let columns = &self.reading.stored().columns;
+        let range_index = self.footer.schema().fields().len();
         columns.strip_suffix(&[range_index]).unwrap_or(columns)
     }
 
     fn chunks(&self, roots: &[usize]) -> impl Iterator<Item = &ColumnChunkMetaData> {
-        let schema = self.part.footer.parquet_schema();
-        let chunks = self.part.footer.metadata().row_group(self.index).columns().iter();
+        let schema = self.footer.parquet_schema();
+        let chunks = self.footer.metadata().row_group(self.index).columns().iter();
         (chunks.zip(0..schema.num_columns()))
             .filter(move |&(_, leaf)| {
                 roots.binary_search(&schema.get_column_root_idx(leaf)).is_ok()
@@ -74,8 +97,9 @@ impl RowGroup {
         self.bytes.div_ceil(self.rows.max(1))
     }
 
+    /// The decoder reserves room for this many rows, however few it finds.
     fn batch_rows(&self) -> usize {
-        (BATCH_BYTES / self.row_bytes()).clamp(1, BATCH_ROWS)
+        (BATCH_BYTES / self.row_bytes()).min(self.rows).clamp(1, BATCH_ROWS)
     }
 
     fn into_job(self, bytes_at_once: usize) -> Job<RecordBatch> {
@@ -106,7 +130,7 @@ impl RowGroup {
 
     /// Up to `lanes` readers, each of a run of the columns.
     fn readers(&self, lanes: usize) -> Result<Vec<ParquetRecordBatchReader>> {
-        let Part { file, footer, .. } = &*self.part;
+        let (file, footer) = (&self.part.file, &self.footer);
         let columns = self.roots().len();
         let lanes = lanes.min(columns).max(1);
         let reader = |lane: usize| {
@@ -153,11 +177,11 @@ impl RowGroup {
         let mut decoded: Vec<_> =
             pieces.iter().flatten().flat_map(RecordBatch::columns).cloned().collect();
         if let Some(index) = &self.part.range_index
-            && self.roots().len() < self.reading.stored.columns.len()
+            && self.roots().len() < self.reading.stored().columns.len()
         {
             decoded.push(index.values(first_row..first_row + rows as u64));
         }
-        let batch = assemble(&self.reading.stored.schema, decoded, rows);
+        let batch = assemble(&self.reading.stored().schema, decoded, rows);
         batch.map(Some).map_err(|cause| damaged(file, cause))
     }
 }

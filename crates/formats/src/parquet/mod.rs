@@ -5,7 +5,6 @@ mod footer;
 mod guard;
 mod open;
 mod pages;
-mod pandas;
 mod times;
 mod write;
 

@@ -2,22 +2,20 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
-use skyweave_error::{Result, invalid};
+use skyweave_error::Result;
 
 use super::decode;
 use super::footer::{look_over, open_footer};
 use super::guard::{MISCOUNTED, damaged, guarded};
-use super::pandas::RangeIndex;
 use super::times::with_int96_in_microseconds;
-use crate::astropy::{self, UNSOUND_HEADER};
 use crate::batch::Batches;
 use crate::columns::{self, FileColumns};
-use crate::ecsv;
 use crate::input::InputFile;
+use crate::notes::Noted;
+use crate::pandas::RangeIndex;
 use crate::parallel::{Job, in_order};
-use crate::recipe::Column;
 use crate::source::{Selection, Source};
 
 pub(crate) struct Files {
@@ -29,7 +27,8 @@ pub(crate) struct Files {
 /// One file of a table.
 pub(super) struct Part {
     pub(super) file: InputFile,
-    pub(super) footer: ArrowReaderMetadata,
+    /// Kept only for a table of one file. The footers of a whole folder may not fit in memory.
+    footer: Option<ArrowReaderMetadata>,
     /// The decoder gives this as one more column, after those that are really stored.
     pub(super) range_index: Option<RangeIndex>,
     rows: u64,
@@ -37,9 +36,17 @@ pub(super) struct Part {
 
 impl Files {
     pub(crate) fn open(files: Vec<InputFile>) -> Result<Self> {
-        let open = |file| {
-            let part = Part::open(file)?;
-            Ok((part.columns()?, Arc::new(part)))
+        let is_alone = files.len() == 1;
+        let open = move |file: InputFile| {
+            let footer = read_footer(&file)?;
+            let rows = footer.metadata().file_metadata().num_rows().unsigned_abs();
+            let Noted { decoded, range_index, columns } =
+                Noted::new(footer.schema(), Some(rows), &file.to_string())?;
+            let columns = FileColumns::new(&file, decoded, columns);
+            Ok((
+                columns,
+                Arc::new(Part { file, footer: is_alone.then_some(footer), range_index, rows }),
+            ))
         };
         let jobs = files.into_iter().map(|file| Job::once(0, move || open(file)));
         let (mut columns, parts): (Vec<_>, _) = in_order(jobs).collect::<Result<_>>()?;
@@ -48,44 +55,29 @@ impl Files {
 }
 
 impl Part {
-    fn open(file: InputFile) -> Result<Self> {
-        let opened = open_footer(&file)?;
-        guarded(&file, || look_over(&opened))?;
-        let footer =
-            guarded(&file, || ArrowReaderMetadata::load(&opened, ArrowReaderOptions::new()))?;
-        let footer = guarded(&file, || with_int96_in_microseconds(footer))?;
-        let metadata = footer.metadata();
-        let in_groups = metadata.row_groups().iter().try_fold(0_i64, |rows, group| {
-            rows.checked_add(group.num_rows()).filter(|_| group.num_rows() >= 0)
-        });
-        let rows = metadata.file_metadata().num_rows();
-        if in_groups != Some(rows) {
-            return Err(damaged(&file, "the row counts in its footer disagree"));
-        }
-        // The decoder would believe a count of zero, and never look at the pages.
-        let empty_groups = metadata.row_groups().iter().filter(|group| group.num_rows() == 0);
-        if empty_groups.flat_map(|group| group.columns()).any(|chunk| chunk.num_values() != 0) {
-            return Err(damaged(&file, MISCOUNTED));
-        }
-        let range_index = RangeIndex::find(footer.schema());
-        Ok(Self { file, footer, range_index, rows: rows.unsigned_abs() })
+    pub(super) fn footer(&self) -> Result<ArrowReaderMetadata> {
+        self.footer.clone().map_or_else(|| read_footer(&self.file), Ok)
     }
+}
 
-    fn columns(&self) -> Result<FileColumns> {
-        let stored = self.footer.schema();
-        let header = stored.metadata().get("table_meta_yaml").map(|yaml| ecsv::Header::parse(yaml));
-        let mut columns = match header {
-            None => Column::all_stored(stored),
-            Some(Some(header)) => astropy::columns(stored, &header),
-            Some(None) => return Err(invalid!("{} {UNSOUND_HEADER}", self.file)),
-        };
-        let mut decoded = stored.fields().to_vec();
-        if let Some(index) = &self.range_index {
-            columns.insert(0, index.column(decoded.len(), self.rows));
-            decoded.push(Arc::new(index.field.clone()));
-        }
-        Ok(FileColumns::new(&self.file, Arc::new(Schema::new(decoded)), columns))
+fn read_footer(file: &InputFile) -> Result<ArrowReaderMetadata> {
+    let opened = open_footer(file)?;
+    guarded(file, || look_over(&opened))?;
+    let footer = guarded(file, || ArrowReaderMetadata::load(&opened, ArrowReaderOptions::new()))?;
+    let footer = guarded(file, || with_int96_in_microseconds(footer))?;
+    let metadata = footer.metadata();
+    let in_groups = metadata.row_groups().iter().try_fold(0_i64, |rows, group| {
+        rows.checked_add(group.num_rows()).filter(|_| group.num_rows() >= 0)
+    });
+    if in_groups != Some(metadata.file_metadata().num_rows()) {
+        return Err(damaged(file, "the row counts in its footer disagree"));
     }
+    // The decoder would believe a count of zero, and never look at the pages.
+    let empty_groups = metadata.row_groups().iter().filter(|group| group.num_rows() == 0);
+    if empty_groups.flat_map(|group| group.columns()).any(|chunk| chunk.num_values() != 0) {
+        return Err(damaged(file, MISCOUNTED));
+    }
+    file.check_unchanged().map(|()| footer)
 }
 
 impl Source for Files {
@@ -98,7 +90,11 @@ impl Source for Files {
     }
 
     fn read(&self, selection: Selection) -> Result<Batches> {
-        Ok(decode::read(&self.parts, columns::readings(&self.columns, &selection)?))
+        Ok(decode::read(self.parts.clone(), columns::readings(&self.columns, &selection)?))
+    }
+
+    fn files(&self) -> &[FileColumns] {
+        &self.columns
     }
 
     fn locate(&self, mut row: u64) -> Option<String> {

@@ -196,7 +196,8 @@ impl Declaration {
         self
     }
 
-    pub(super) fn element(&self, field: &Field) -> String {
+    /// The FIELD, which refers to the COOSYS whose ID is `frame`.
+    pub(super) fn element(&self, field: &Field, frame: Option<&String>) -> String {
         let mut xml =
             format!("<FIELD name=\"{}\" datatype=\"{}\"", escape(field.name()), self.datatype);
         let unit = field.metadata().get("unit").map(|unit| respell(unit));
@@ -205,7 +206,9 @@ impl Declaration {
             "xtype" => (key, self.xtype.as_ref()),
             _ => (key, field.metadata().get(key)),
         });
-        for (key, value) in [("arraysize", self.arraysize.as_ref())].into_iter().chain(kept) {
+        for (key, value) in
+            [("arraysize", self.arraysize.as_ref()), ("ref", frame)].into_iter().chain(kept)
+        {
             if let Some(value) = value.filter(|value| !value.is_empty()) {
                 xml += &format!(" {key}=\"{}\"", escape(value));
             }

@@ -22,9 +22,13 @@ pub(crate) struct Part {
 }
 
 impl SequentialFile for Part {
-    fn open(file: InputFile) -> Result<Self> {
+    fn open(file: InputFile) -> Result<Vec<Self>> {
         let schema = Reader::new(file.contents()?).map_err(|error| error.within(&file))?.schema();
-        Ok(Self { file, schema })
+        Ok(vec![Self { file, schema }])
+    }
+
+    fn file(&self) -> &InputFile {
+        &self.file
     }
 
     fn schema(&self) -> SchemaRef {

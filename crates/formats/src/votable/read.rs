@@ -43,6 +43,15 @@ enum Data {
 impl<R: Read> Reader<R> {
     /// Reads as far as the first row. `input` need not be buffered.
     pub fn new(input: R) -> Result<Self> {
+        Self::open(input, true)
+    }
+
+    /// The columns that a document declares, wherever its rows are.
+    pub(crate) fn declared_schema(input: R) -> Result<SchemaRef> {
+        Ok(Self::open(input, false)?.schema)
+    }
+
+    fn open(input: R, wants_rows: bool) -> Result<Self> {
         let (mut xml, mut definitions) = (Xml::new(input), Definitions::default());
         if !xml.next().is_ok_and(|tag| tag == Tag::Open(b"VOTABLE")) {
             return Err(flawed("does not start with a VOTABLE element; check its format"));
@@ -55,6 +64,7 @@ impl<R: Read> Reader<R> {
             match definitions.next(&mut xml)? {
                 Tag::Open(b"FIELD") if columns.len() == COLUMNS => return Err(too_large()),
                 Tag::Open(b"FIELD") => columns.push(Column::read(&mut xml, &mut definitions)?),
+                Tag::Open(b"DATA" | b"PARQUET") if !wants_rows => break Data::Absent,
                 Tag::Open(b"TABLEDATA") => break Data::Elements,
                 Tag::Open(b"BINARY2") => has_flags = true,
                 Tag::Open(b"FITS" | b"PARQUET") => return Err(flawed(ELSEWHERE)),
@@ -62,6 +72,7 @@ impl<R: Read> Reader<R> {
                     (None, Some("base64")) => break Data::Binary(Stream::new(has_flags)),
                     _ => return Err(flawed(ELSEWHERE)),
                 },
+                Tag::Open(b"INFO") => check_info(&mut xml)?,
                 Tag::Close(b"TABLE") => break Data::Absent,
                 _ => {}
             }
@@ -112,10 +123,9 @@ impl<R: Read> Reader<R> {
     }
 
     fn finish(&mut self) -> Result<()> {
-        if find_table(&mut self.xml, &mut Definitions::default())? {
+        if find_table(&mut self.xml, &mut Definitions::default())? || self.xml.has_more_tables()? {
             return Err(flawed("has more than one TABLE; save the one that you want by itself"));
         }
-        self.xml.drain()?;
         match self.promised_rows {
             Some(promised) if promised != self.rows => Err(flawed(format_args!(
                 "has {} rows but says that it has {promised}; copy it again",
@@ -129,7 +139,7 @@ impl<R: Read> Reader<R> {
 const ELSEWHERE: &str = "does not hold its own rows; write it as TABLEDATA or inline BINARY2";
 
 const OVERFLOWED: &str = "has only the first rows of its query's answer; \
-    ask again with a larger MAXREC, or delete its OVERFLOW line to take these alone";
+    ask again with a larger MAXREC, or delete the INFO about its OVERFLOW to take these alone";
 
 /// Reads up to the next TABLE, or else to the end of the document.
 fn find_table(xml: &mut Xml<impl Read>, definitions: &mut Definitions) -> Result<bool> {
@@ -137,21 +147,30 @@ fn find_table(xml: &mut Xml<impl Read>, definitions: &mut Definitions) -> Result
         match definitions.next(xml)? {
             Tag::Open(b"TABLE") => return Ok(true),
             Tag::Close(b"VOTABLE") => return Ok(false),
-            Tag::Open(b"INFO") => {}
-            _ => continue,
-        }
-        match xml.attribute("value").filter(|_| xml.attribute("name") == Some("QUERY_STATUS")) {
-            Some("OVERFLOW") => return Err(flawed(OVERFLOWED)),
-            Some("ERROR") => {
-                xml.next()?;
-                let cause = decode(xml.text.trim_ascii());
-                return Err(flawed(format_args!(
-                    "is of a query that failed ({cause:.200}); ask again"
-                )));
-            }
+            Tag::Open(b"INFO") => check_info(xml)?,
             _ => {}
         }
     }
+}
+
+/// Refuses a document if the INFO that has just been opened says that rows are missing. TAP says so
+/// with a QUERY_STATUS, cone search with an Error, and VizieR also with a Warning.
+fn check_info(xml: &mut Xml<impl Read>) -> Result<()> {
+    let attribute = |key| xml.attribute(key).unwrap_or_default().trim().to_owned();
+    let (value, names) = (attribute("value"), ["name", "ID"].map(attribute));
+    let is_named = |word: &str| names.iter().any(|name| name.eq_ignore_ascii_case(word));
+    let is_status = |word: &str| is_named("QUERY_STATUS") && value.eq_ignore_ascii_case(word);
+    if is_status("OVERFLOW")
+        || (is_named("Warning") && value.to_lowercase().contains("truncated result"))
+    {
+        return Err(flawed(OVERFLOWED));
+    } else if is_status("ERROR") || is_named("Error") {
+        xml.next()?;
+        let text = decode(xml.text.trim_ascii());
+        let cause = if text.is_empty() { &*value } else { &*text };
+        return Err(flawed(format_args!("is of a query that failed ({cause:.200}); ask again")));
+    }
+    Ok(())
 }
 
 impl<R: Read> Iterator for Reader<R> {

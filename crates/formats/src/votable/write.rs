@@ -9,6 +9,7 @@ use skyweave_error::{Result, invalid};
 use super::field::Declaration;
 use super::xml::escape;
 use super::{binary, tabledata};
+use crate::frames::OtherFrame;
 use crate::packed::Packed;
 use crate::printed::PRINTED_BYTES;
 use crate::source::conform;
@@ -69,13 +70,24 @@ impl Writer {
 
     /// All that comes before the rows, with `infos` before the table.
     pub fn head(&self, infos: &[Info]) -> Vec<u8> {
-        let fields = zip(&self.declarations, self.schema.fields());
-        let fields: String = fields.map(|(declared, field)| declared.element(field)).collect();
+        let (mut frames, mut systems, mut fields) = (Vec::new(), String::new(), String::new());
+        for (declared, field) in zip(&self.declarations, self.schema.fields()) {
+            let id = OtherFrame::of_field(field).map(|frame| {
+                let number = frames.iter().position(|known| *known == frame);
+                let id = format!("other_frame_{}", number.unwrap_or(frames.len()));
+                if number.is_none() {
+                    systems += &coordinate_system(&id, &frame);
+                    frames.push(frame);
+                }
+                id
+            });
+            fields += &declared.element(field, id.as_ref());
+        }
         let data = match self.serialization {
             Serialization::TableData => "<DATA><TABLEDATA>\n",
             Serialization::Binary2 => "<DATA><BINARY2><STREAM encoding=\"base64\">\n",
         };
-        [START, &elements(infos), "<TABLE>\n", &fields, data].concat().into_bytes()
+        [START, &elements(infos), &systems, "<TABLE>\n", &fields, data].concat().into_bytes()
     }
 
     /// The next piece, which may be empty. After an error none of `batch` has been written, and
@@ -111,6 +123,18 @@ impl Writer {
         tail.extend([data, "</DATA>\n</TABLE>\n", &elements(infos), END].concat().as_bytes());
         tail
     }
+}
+
+/// A COOSYS element. VOTable has its own names for the two systems that FITS calls FK4 and FK5.
+fn coordinate_system(id: &str, frame: &OtherFrame) -> String {
+    let (system, equinox) = frame.parts();
+    let system = match system.unwrap_or("FK5") {
+        "FK4" | "FK4-NO-E" => "eq_FK4",
+        "FK5" => "eq_FK5",
+        other => other,
+    };
+    let equinox = equinox.map(|year| format!(" equinox=\"{year}\"")).unwrap_or_default();
+    format!("<COOSYS ID=\"{id}\" system=\"{}\"{equinox}/>\n", escape(system))
 }
 
 fn elements(infos: &[Info]) -> String {

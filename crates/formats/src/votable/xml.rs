@@ -110,10 +110,12 @@ impl<R: Read> Xml<R> {
         Ok(bytes > 0)
     }
 
-    /// Reads what follows the document, which is where a compressed one has its checksum.
-    pub(super) fn drain(&mut self) -> Result<()> {
-        let drained = io::copy(self.parser.get_mut(), &mut io::sink());
-        drained.map(drop).map_err(|cause| unreadable(&cause))
+    /// Reads what follows the document, which is where a compressed one has its checksum. It may be
+    /// a second document, if files have been joined end to end.
+    pub(super) fn has_more_tables(&mut self) -> Result<bool> {
+        let mut rest = Vec::new();
+        self.parser.get_mut().read_to_end(&mut rest).map_err(|cause| unreadable(&cause))?;
+        Ok(memchr::memmem::find(&rest, b"TABLE").is_some())
     }
 
     fn is_exhausted(&mut self) -> bool {

@@ -1,9 +1,11 @@
 //! What callers may rely on when they read and write tables, tested through real files.
 #![cfg(test)]
 
+mod changes;
 mod csv_files;
 mod damage;
 mod declared_files;
+mod memory;
 mod parquet_files;
 mod streams;
 mod votables;

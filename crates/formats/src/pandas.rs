@@ -1,4 +1,4 @@
-//! The index of a pandas table that a file keeps only in its metadata.
+//! The index of a pandas table that Arrow and Parquet keep only in their metadata.
 //!
 //! pandas stores no column for an index of evenly spaced integers, but just its start, stop and step.
 //! One that has a name was made from a column, and often holds the ids.
@@ -12,11 +12,12 @@ use serde_json::Value;
 
 use crate::recipe::{Column, Recipe};
 
-const STALE: &str = "is a pandas index that the file keeps only as a range, which no longer fits \
-    its rows; write the file again with to_parquet(index=True), or after reset_index()";
+const STALE: &str = "is a pandas index that is kept only as a range, which may no longer fit \
+    the rows; convert the pandas table again after reset_index(), or with to_parquet(index=True)";
 
-pub(super) struct RangeIndex {
-    pub(super) field: Field,
+#[derive(Clone)]
+pub(crate) struct RangeIndex {
+    pub(crate) field: Field,
     start: i64,
     step: i64,
     length: i128,
@@ -24,7 +25,7 @@ pub(super) struct RangeIndex {
 
 impl RangeIndex {
     /// The named range in the metadata of a file, unless a `stored` column has its name.
-    pub(super) fn find(stored: &Schema) -> Option<Self> {
+    pub(crate) fn find(stored: &Schema) -> Option<Self> {
         let metadata: Value = serde_json::from_str(stored.metadata().get("pandas")?).ok()?;
         let index =
             metadata["index_columns"].as_array()?.iter().find(|index| index["kind"] == "range")?;
@@ -38,14 +39,14 @@ impl RangeIndex {
 
     /// The index as a column of a file of `rows` rows, whose decoder gives it at `position`. The
     /// metadata outlives filtering and partitioning, after which nobody can tell each row's value.
-    pub(super) fn column(&self, position: usize, rows: u64) -> Column {
-        let fits = self.length == rows.into();
+    pub(crate) fn column(&self, position: usize, rows: Option<u64>) -> Column {
+        let fits = rows.is_some_and(|rows| self.length == rows.into());
         let recipe = if fits { Recipe::Stored(position) } else { Recipe::Refused(STALE.into()) };
         Column { field: self.field.clone(), recipe }
     }
 
     /// The values of these rows of the file.
-    pub(super) fn values(&self, rows: Range<u64>) -> ArrayRef {
+    pub(crate) fn values(&self, rows: Range<u64>) -> ArrayRef {
         // Each value lies between the start and the stop, even where the product alone overflows.
         let value = |row| self.start.wrapping_add(self.step.wrapping_mul(row as i64));
         Arc::new(Int64Array::from_iter_values(rows.map(value)))

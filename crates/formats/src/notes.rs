@@ -1,0 +1,124 @@
+//! What astropy, pandas and VOParquet note in the metadata of an Arrow schema: units, masks, frames
+//! and an index. It means the same in a Parquet file as in a table that is already in memory.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use skyweave_error::{Result, invalid};
+
+use crate::astropy::{self, UNSOUND_HEADER};
+use crate::batch::Batches;
+use crate::columns::Making;
+use crate::pandas::RangeIndex;
+use crate::recipe::Column;
+use crate::source::{Selection, Source};
+use crate::{ecsv, votable};
+
+const ASTROPY_HEADER: &str = "table_meta_yaml";
+const VOTABLE_HEADER: &str = "IVOA.VOTable-Parquet.content";
+
+/// Only astropy puts this in the VOTable of a VOParquet file.
+const ASTROPY_SIGN: &str = "Parquet-local-XML";
+
+/// What the notes of a schema make of its columns.
+pub(crate) struct Noted {
+    /// The columns that must be decoded: those of the schema, and then the index if there is one.
+    pub(crate) decoded: SchemaRef,
+    pub(crate) range_index: Option<RangeIndex>,
+    pub(crate) columns: Vec<Column>,
+}
+
+impl Noted {
+    /// Reads the notes of the table called `name`, which has so many `rows` if that is known.
+    pub(crate) fn new(stored: &Schema, rows: Option<u64>, name: &str) -> Result<Self> {
+        let (header, document) =
+            (stored.metadata().get(ASTROPY_HEADER), stored.metadata().get(VOTABLE_HEADER));
+        let described = match document {
+            Some(document) => described(stored, document).map_err(|error| error.within(name))?,
+            None => stored.clone(),
+        };
+        let mut columns = match header.map(|yaml| ecsv::Header::parse(yaml)) {
+            None => Column::all_stored(&described),
+            Some(Some(header)) => astropy::columns(&described, &header),
+            Some(None) => return Err(invalid!("{name} {UNSOUND_HEADER}")),
+        };
+        if header.is_some() || document.is_some_and(|text| text.contains(ASTROPY_SIGN)) {
+            columns = columns.into_iter().map(Column::with_blanks_as_nulls).collect();
+        }
+        let (mut decoded, range_index) = (stored.fields().to_vec(), RangeIndex::find(stored));
+        if let Some(index) = &range_index {
+            columns.insert(0, index.column(decoded.len(), rows));
+            decoded.push(Arc::new(index.field.clone()));
+        }
+        Ok(Self { decoded: Arc::new(Schema::new(decoded)), range_index, columns })
+    }
+}
+
+/// The `stored` columns, with the units, frames and descriptions that a VOTable without rows gives
+/// them. The standard matches the two by position, but columns may have been moved since.
+fn described(stored: &Schema, document: &str) -> Result<Schema> {
+    let declared = votable::Reader::declared_schema(document.as_bytes())?;
+    let is_as_long = declared.fields().len() == stored.fields().len();
+    let fields = stored.fields().iter().enumerate().map(|(position, field)| {
+        let in_place = declared.fields().get(position).map(AsRef::as_ref).filter(|_| is_as_long);
+        let in_place = in_place.filter(|twin: &&Field| stored.index_of(twin.name()).is_err());
+        let twin = declared.field_with_name(field.name()).ok().or(in_place);
+        let metadata = twin.into_iter().flat_map(|twin| twin.metadata().clone());
+        (**field).clone().with_metadata(metadata.chain(field.metadata().clone()).collect())
+    });
+    Ok(Schema::new(fields.collect::<Vec<_>>()))
+}
+
+/// Rows in memory or in a stream, read as their Parquet file would be.
+pub(crate) struct AsNoted {
+    source: Arc<dyn Source>,
+    noted: Noted,
+    schema: SchemaRef,
+}
+
+const NAME: &str = "the table";
+
+impl AsNoted {
+    /// `source` itself, if it has no notes that matter.
+    pub(crate) fn wrap(source: Arc<dyn Source>) -> Result<Arc<dyn Source>> {
+        let stored = source.schema();
+        let has = |key| stored.metadata().contains_key(key);
+        if !has(ASTROPY_HEADER) && !has(VOTABLE_HEADER) && RangeIndex::find(&stored).is_none() {
+            return Ok(source);
+        }
+        let noted = Noted::new(&stored, source.rows(), NAME)?;
+        let fields: Vec<_> = noted.columns.iter().map(|column| column.field.clone()).collect();
+        Ok(Arc::new(Self { source, noted, schema: Arc::new(Schema::new(fields)) }))
+    }
+}
+
+impl Source for AsNoted {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn rows(&self) -> Option<u64> {
+        self.source.rows()
+    }
+
+    fn read(&self, selection: Selection) -> Result<Batches> {
+        let making = Making::new(NAME, &self.noted.decoded, &self.noted.columns, &selection)?;
+        let (stored, mut needs) = (self.source.schema(), making.stored.columns.clone());
+        let index = needs.pop_if(|last| *last == stored.fields().len());
+        let (index, mut first_row) = (index.and(self.noted.range_index.clone()), 0);
+        let batches = self.source.read(Selection::of(&stored, needs)?)?;
+        Ok(Box::new(batches.map(move |batch: Result<RecordBatch>| {
+            let batch = batch?;
+            let (mut decoded, rows) = (batch.columns().to_vec(), batch.num_rows());
+            decoded
+                .extend(index.iter().map(|index| index.values(first_row..first_row + rows as u64)));
+            first_row += rows as u64;
+            making.make(&decoded, rows)
+        })))
+    }
+
+    fn is_repeatable(&self) -> bool {
+        self.source.is_repeatable()
+    }
+}

@@ -1,0 +1,11 @@
+# An ECSV with a null inner array could not be read back
+
+**How it showed.** Our own file was refused for "an array of the wrong size". It has no script.
+
+**Cause.** The inner array was written as one `null`, which does not fit the declared shape.
+
+**Fix.** It is written as an array of nulls, as in FITS and VOTable.
+
+**Test.** `test_a_null_inner_array_is_written_to_ecsv_as_an_array_of_nulls` in `tests/files/test_meanings.py`.
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# A file that was overwritten while it was read gave a mix of old and new rows
+
+**How it showed.** `file_overwritten_while_read_is_mixed.py` committed both as one batch.
+
+**Cause.** A file was checked for changes only as it was opened.
+
+**Fix.** It is checked after every batch has been decoded, and at its end. The check now includes the time of the last
+change, which `cp -p` cannot set back.
+
+**Test.** The two tests in `formats/tests/tables/changes.rs`.
+
+**Cost.** One `stat` for each batch. A file that is renamed, linked, deleted or given other permissions while it is open
+is refused too.

@@ -1,0 +1,12 @@
+# Of VOTables that were joined end to end, only the first was read
+
+**How it showed.** `cat a.vot b.vot` gave the rows of `a.vot`, without a word. It was found by reading, and has no
+script.
+
+**Cause.** What followed the first document was read only for its checksum.
+
+**Fix.** A further table there is refused, as one inside the document is.
+
+**Test.** `test_votables_that_are_joined_end_to_end_are_refused` in `tests/files/test_meanings.py`.
+
+**Cost.** None.

@@ -1,0 +1,11 @@
+# A small file of null arrays took gigabytes to read
+
+**How it showed.** `null_arrays_fill_memory.py`: under 1 MB of ECSV or Parquet passed 2 GiB.
+
+**Cause.** Batches were sized by their bytes in the file, where a null array takes almost nothing.
+
+**Fix.** They are also sized by what each row must take in memory.
+
+**Test.** `null_arrays_are_read_a_few_at_a_time` in `formats/tests/tables/memory.rs`.
+
+**Cost.** A block of ECSV with such rows is parsed twice, once to divide it.

@@ -1,0 +1,11 @@
+# Small Parquet files took gigabytes of memory
+
+**How it showed.** `small_parquet_files_fill_memory.py`: 35 MB in 5,000 files passed 4 GiB.
+
+**Cause.** The decoder reserved room for 65,536 rows for each row group, however few it had.
+
+**Fix.** It is asked for no more rows than the group has.
+
+**Test.** `the_rows_of_a_small_parquet_file_get_small_buffers` in `formats/tests/tables/memory.rs`.
+
+**Cost.** None.

@@ -1,0 +1,12 @@
+# `to_pandas` raised on some nested types
+
+**How it showed.** Lists of fixed-size bytes or of narrow decimals, and times of day with nanoseconds, raised an error of
+pyarrow's. It has no script.
+
+**Cause.** pyarrow has no NumPy form for them.
+
+**Fix.** Such a column is given to pandas as Arrow, with its values unchanged.
+
+**Test.** `test_what_numpy_cannot_hold_still_becomes_a_column_of_pandas` in `tests/files/test_types.py`.
+
+**Cost.** None.

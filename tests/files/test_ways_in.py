@@ -1,0 +1,143 @@
+"""A table has one meaning, whether it comes as a file, a folder, a pattern or an object."""
+
+import astropy.units as u
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.dataset as ds
+import pyarrow.parquet as pq
+import pytest
+from astropy.io import fits
+from astropy.table import MaskedColumn, Table
+
+from skyweave import InvalidInput
+
+ROWS = {
+    "id": [2**53 + 1, 2**53 + 2, 2**53 + 3, 2**53 + 4],
+    "ra": [30.0, 45.0, 150.0, 300.0],
+    "dec": [-10.0, 5.0, 20.0, 45.0],
+    "mag": [10.5, None, None, 21.0],
+    "visits": [4, None, 6, 0],
+    "note": ["nova", "a, b", None, "x"],
+}
+PLACES = {name: ROWS[name] for name in ("id", "ra", "dec")}
+
+
+def in_astropy():
+    """Its positions are in radians, and it has each of astropy's ways to leave a value out."""
+    table = Table({"id": ROWS["id"]})
+    table["ra"], table["dec"] = (np.radians(ROWS[axis]) * u.rad for axis in ("ra", "dec"))
+    table["mag"] = MaskedColumn([10.5, 0, np.nan, 21.0], mask=[0, 1, 0, 0])
+    table["visits"] = MaskedColumn([4, 5, 6, 0], mask=[0, 1, 0, 0])
+    table["note"] = ["nova", "a, b", "", "x"]
+    return table
+
+
+def files_of(folder, ending):
+    """The table as a file, as a folder of two files, and as patterns over that folder."""
+    table = Table(in_astropy(), copy=True)
+    if ending == "csv":
+        table["ra"], table["dec"], table["mag"].mask[2] = ROWS["ra"], ROWS["dec"], True
+    (folder / "parts/deep").mkdir(parents=True)
+    for name, rows in {"whole": table, "parts/a": table[:2], "parts/deep/b": table[2:]}.items():
+        rows.write(folder / f"{name}.{ending}", format="votable" if ending == "vot" else None)
+    return [folder / name for name in (f"whole.{ending}", "parts", "parts/**", f"p*/**/*.{ending}")]
+
+
+def assert_same(found, way=None):
+    expected = ROWS | {axis: pytest.approx(ROWS[axis], abs=1e-12) for axis in ("ra", "dec")}
+    assert found.to_arrow().to_pydict() == expected, way
+
+
+@pytest.mark.parametrize("ending", ["parquet", "fits", "fits.gz", "ecsv", "vot", "csv"])
+def test_each_format_gives_the_same_rows_as_a_file_a_folder_or_a_pattern(load, tmp_path, ending):
+    for place in files_of(tmp_path, ending):
+        assert_same(load(place), place)
+
+
+def test_each_library_gives_the_same_rows(load, tmp_path):
+    parquet, folder, *_ = files_of(tmp_path / "parquet", "parquet")
+    in_fits = files_of(tmp_path / "fits", "fits")[0]
+    frame = pd.DataFrame({name: pd.array(values) for name, values in ROWS.items()})
+    arrow = pa.table(ROWS)
+    masked = {
+        name: np.ma.array([v or values[0] * 0 for v in values], mask=[v is None for v in values])
+        for name, values in ROWS.items()
+    }
+    ways = {
+        "astropy": in_astropy(),
+        "astropy's reading of FITS": Table.read(in_fits),
+        "the records of FITS": fits.getdata(in_fits),
+        "pandas": frame,
+        "pandas with an index": frame.set_index("id"),
+        "Polars": pl.DataFrame(ROWS),
+        "lazy Polars": pl.LazyFrame(ROWS),
+        "NumPy": masked,
+        "lists": ROWS,
+        "Arrow": arrow,
+        "a stream": arrow.to_reader(max_chunksize=1),
+        "Arrow's reading of astropy's file": pq.read_table(parquet),
+        "a stream of that": pq.read_table(parquet).to_reader(max_chunksize=3),
+        "a dataset": ds.dataset(parquet),
+    }
+    for way, table in ways.items():
+        assert_same(load(table), way)
+    # Only the first of its files has a column of masks.
+    with pytest.raises(InvalidInput, match="pass the path of their folder"):
+        load(ds.dataset(folder))
+
+
+def test_a_nan_is_a_value_where_the_table_has_nulls_of_its_own(select, tmp_path):
+    pq.write_table(arrow := pa.table({"x": [np.nan, None]}), tmp_path / "a.parquet")
+    for table in [arrow, pl.from_arrow(arrow), tmp_path / "a.parquet"]:
+        assert select(table, "isnan(x) AS x").to_arrow()["x"].to_pylist() == [True, None]
+
+
+@pytest.mark.parametrize("name", [None, "a.parquet", "a.fits", "a.ecsv"])
+def test_a_nan_inside_astropys_arrays_is_null(select, tmp_path, name):
+    table = Table({"bands": [[1.0, np.nan], [np.nan, 2.0]]})
+    if name is not None:
+        table.write(table := tmp_path / name)
+    assert select(table).to_arrow()["bands"].to_pylist() == [[1, None], [None, 2]]
+
+
+def test_the_units_of_voparquet_are_read(load, tmp_path):
+    table, path = in_astropy()[[*PLACES, "note"]], tmp_path / "a.parquet"
+    units = {"id": "", "ra": "rad", "dec": "rad", "note": ""}
+    metadata = {
+        name: {"unit": unit, "ucd": "meta.id", "utype": "none"} for name, unit in units.items()
+    }
+    table.write(path, format="parquet.votable", metadata=metadata)
+    for form in [path, pq.read_table(path)]:
+        found = load(form).to_arrow().to_pydict()
+        assert (found["ra"], found["note"]) == (pytest.approx(ROWS["ra"]), ROWS["note"])
+
+
+def test_an_index_that_arrow_keeps_as_a_range_gives_the_ids(load):
+    index = pd.RangeIndex(7, 15, 2, name="id")
+    table = pa.Table.from_pandas(pd.DataFrame({"ra": ROWS["ra"], "dec": ROWS["dec"]}, index=index))
+    in_chunks = pa.Table.from_batches(table.to_batches(max_chunksize=3))
+    assert load(in_chunks).to_arrow()["id"].to_pylist() == [7, 9, 11, 13]
+    for in_doubt in [table.slice(1), table.to_reader()]:
+        with pytest.raises(InvalidInput, match=r"`id`.*reset_index"):
+            load(in_doubt)
+
+
+def test_the_objects_of_polars_are_stored_by_their_values(load):
+    for values in (
+        [[18.1, 18.3], [19.5], [], None],
+        [None, "Vega", "a", "b"],
+        [1.5, None, 2.0, 3.0],
+    ):
+        objects = pl.Series("x", values, dtype=pl.Object)
+        for table in [pl.DataFrame(PLACES).insert_column(1, objects), PLACES | {"x": objects}]:
+            assert load(table).to_arrow()["x"].to_pylist() == values
+    with pytest.raises(InvalidInput, match="column 'x' cannot be stored"):
+        load(pl.DataFrame(PLACES).with_columns(x=pl.Series([object()] * 4, dtype=pl.Object)))
+
+
+def test_a_column_that_is_a_dict_or_a_set_is_refused(load):
+    for table in [pd.DataFrame(PLACES).to_dict(), PLACES | {"id": {1, 2, 3, 4}}]:
+        with pytest.raises(InvalidInput, match=r"column 'id' .* a list or an array"):
+            load(table)
