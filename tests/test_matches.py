@@ -155,7 +155,9 @@ def test_unusual_columns_of_either_table_can_be_named(sky):
 
 def test_one_table_is_two_sides_only_with_two_sets_of_positions(sky):
     stars = {"id": [1, 2], "ra": [1.0, 2.0], "dec": [0.0, 0.0], "moved": [1.0, 3.0]}
-    assert id_pairs(sky.match(stars, stars, 1, right_ra="moved").to_arrow()) == {(1, 1): 1}
+    assert id_pairs(sky.match(stars, stars, 1, right_ra="moved", right_dec="dec").to_arrow()) == {
+        (1, 1): 1
+    }
     with pytest.raises(skyweave.InvalidInput, match="self-match"):
         sky.match(stars, stars, 1, right_ra="ra", right_dec="dec")
 
