@@ -37,6 +37,7 @@ impl Label {
     }
 
     pub(crate) fn claim(&self, disk: &dyn Disk, cluster: ClusterId, node: &str) -> Result<()> {
+        self.restore(disk)?;
         let wanted = format!("{OWNER}{cluster}-node-{}", escape(node));
         let mut known = self.owner.lock();
         let owner = match &*known {
@@ -50,6 +51,18 @@ impl Label {
             "{} belongs to `{owner}`, not to node {node} of cluster {cluster}; give this node its own folder or an empty one",
             disk.path().display()
         ))
+    }
+
+    /// The names of the disk's files, if this label and no other is among them.
+    ///
+    /// Another disk can be mounted in the folder at any moment. Since the label and the names come
+    /// from one listing, a store never learns of a stranger's files, and so cannot delete them.
+    pub(crate) fn list(&self, disk: &dyn Disk) -> io::Result<Vec<String>> {
+        let names = disk.list()?;
+        if names.iter().filter(|name| name.starts_with(DISK)).eq([&self.name]) {
+            return Ok(names);
+        }
+        Err(io::Error::other("it has been emptied, or has become another disk, while it was open"))
     }
 
     /// Labels the folder again if it has been emptied, and refuses one that is now another disk.

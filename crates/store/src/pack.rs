@@ -7,8 +7,12 @@
 //! Each column of each segment is an Arrow stream with a checksum of its own, so a match reads and
 //! checks only the few columns that it needs, however wide the catalog is.
 //!
-//! A pack of a newer format is never deleted, so a flipped bit must not pass for one. Later formats
-//! are to repeat their number in the last two of the checksum's eight bytes, which this one leaves 0.
+//! The directory has the columns' checksums and the segments' numbers, and its own checksum also
+//! covers the staging's id. So a file that has been given another pack's bytes counts as damaged.
+//! Format 2 left that id out. Such packs are still read, and the first sweep rewrites them.
+//!
+//! A pack of a newer format is never deleted, so a flipped bit must not pass for one. Each format
+//! after 2 therefore repeats its number in the last two of the checksum's eight bytes.
 
 use std::io::{self, BufWriter, ErrorKind, Write};
 
@@ -17,10 +21,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::column::{Column, write_stream};
 use crate::reader::Reader;
-use crate::{DiskFile, Mapping, Stamp};
+use crate::{DiskFile, Mapping, StagingId, Stamp};
 
 const MAGIC: &[u8; 6] = b"SKYWPK";
-const FORMAT: u16 = 2;
+const FORMAT: u16 = 3;
+const UNSIGNED_FORMAT: u16 = 2;
 const TRAILER_BYTES: u64 = 24;
 
 /// The error for bytes that were read, and are not what was written.
@@ -44,7 +49,8 @@ pub(crate) struct Segment {
 }
 
 impl Directory {
-    pub(crate) fn read(reader: &mut Reader) -> io::Result<Self> {
+    /// Reads the directory of a pack that `signer` must have signed, or else of one of format 2.
+    pub(crate) fn read(reader: &mut Reader, signer: Option<StagingId>) -> io::Result<Self> {
         let cut_short = || damaged("it is cut short");
         let end = reader.stamp.bytes.checked_sub(TRAILER_BYTES).ok_or_else(cut_short)?;
         let mut bytes = Vec::new();
@@ -54,24 +60,33 @@ impl Directory {
             return Err(cut_short());
         }
         let format = u16::from_le_bytes([kind[6], kind[7]]);
-        if format != FORMAT {
+        let expected = signer.map_or(UNSIGNED_FORMAT, |_| FORMAT);
+        if format != expected {
             let is_newer = format > FORMAT && checksum[6..] == kind[6..];
             return Err(io::Error::new(
                 if is_newer { ErrorKind::Unsupported } else { ErrorKind::InvalidData },
-                format!("it has format {format}, and this Skyweave reads {FORMAT}"),
+                format!("it has format {format}, and this Skyweave expects {expected}"),
             ));
         }
         let start = end.checked_sub(u64::from_le_bytes(length)).ok_or_else(cut_short)?;
         bytes.clear();
         let found = reader.pass(start..end, |part| bytes.write_all(part))?;
         (postcard::from_bytes(&bytes).ok())
-            .filter(|_| u64::from(found) == u64::from_le_bytes(checksum))
-            .ok_or_else(|| damaged("its directory fails its checksum"))
+            .filter(|_| checksum_word(found, signer) == checksum)
+            .ok_or_else(|| damaged("its directory fails its checksum, or is another pack's"))
     }
 
     pub(crate) fn segment(&self, number: u32) -> Option<&Segment> {
         self.0.binary_search_by_key(&number, |segment| segment.number).ok().map(|at| &self.0[at])
     }
+}
+
+/// The eight bytes that follow the length of a directory which has this checksum by itself.
+fn checksum_word(checksum: u32, signer: Option<StagingId>) -> [u8; 8] {
+    let Some(staging) = signer else { return u64::from(checksum).to_le_bytes() };
+    let mut signed = crc32fast::Hasher::new_with_initial(checksum);
+    signed.update(staging.to_string().as_bytes());
+    (u64::from(signed.finalize()) | u64::from(FORMAT) << 48).to_le_bytes()
 }
 
 impl Segment {
@@ -138,11 +153,11 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
-    pub(crate) fn finish(mut self) -> io::Result<Directory> {
+    pub(crate) fn finish(mut self, staging: StagingId) -> io::Result<Directory> {
         let directory = postcard::to_stdvec(&self.directory).map_err(io::Error::other)?;
         self.out.write_all(&directory)?;
         self.out.write_all(&(directory.len() as u64).to_le_bytes())?;
-        self.out.write_all(&u64::from(crc32fast::hash(&directory)).to_le_bytes())?;
+        self.out.write_all(&checksum_word(crc32fast::hash(&directory), Some(staging)))?;
         self.out.write_all(MAGIC)?;
         self.out.write_all(&FORMAT.to_le_bytes())?;
         self.out.flush().map(|()| self.directory)
@@ -157,9 +172,9 @@ pub(crate) struct Pack {
 }
 
 impl Pack {
-    pub(crate) fn open(file: Box<dyn DiskFile>) -> io::Result<Self> {
+    pub(crate) fn open(file: Box<dyn DiskFile>, signer: Option<StagingId>) -> io::Result<Self> {
         let mut reader = Reader::cached(file)?;
-        let directory = Directory::read(&mut reader)?;
+        let directory = Directory::read(&mut reader, signer)?;
         Ok(Self { stamp: reader.stamp, directory, file: reader.file.map()? })
     }
 }
@@ -173,6 +188,8 @@ mod tests {
 
     use super::*;
 
+    const STAGING: StagingId = crate::SegmentId::LOWEST.staging;
+
     fn segments() -> [(u32, RecordBatch); 2] {
         let ids: ArrayRef = Arc::new(Int64Array::from(vec![1, 2, 3]));
         let names: ArrayRef = Arc::new(StringArray::from(vec![Some("Vega"), None, Some("Mira")]));
@@ -184,7 +201,7 @@ mod tests {
         let (mut file, mut bytes) = (tempfile::tempfile().unwrap(), Vec::new());
         let mut writer = Writer::new(&file);
         segments().iter().try_for_each(|(number, rows)| writer.encode(*number, rows)).unwrap();
-        writer.finish().unwrap();
+        writer.finish(STAGING).unwrap();
         file.rewind().and_then(|()| file.read_to_end(&mut bytes)).unwrap();
         bytes
     }
@@ -193,7 +210,7 @@ mod tests {
     fn is_readable(bytes: &[u8]) -> bool {
         let mut file = tempfile::tempfile().unwrap();
         file.write_all(bytes).unwrap();
-        let Ok(pack) = Pack::open(Box::new(file)) else { return false };
+        let Ok(pack) = Pack::open(Box::new(file), Some(STAGING)) else { return false };
         assert!(pack.directory.segment(5).is_none());
         let mut is_whole = true;
         for (number, rows) in segments() {

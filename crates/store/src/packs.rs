@@ -9,6 +9,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 
+use crate::label::Label;
 use crate::pack::{Directory, Pack, Writer, is_damage};
 use crate::reader::Reader;
 use crate::{Disk, Epoch, SegmentId, StagingId, Stamp};
@@ -25,7 +26,12 @@ pub(crate) struct PackName {
     pub(crate) epoch: Epoch,
     /// Tells apart two packs of the same segments.
     salt: u64,
+    /// Whether the pack's checksum covers its staging, as that of format 2 did not.
+    is_signed: bool,
 }
+
+/// What follows the salt in the name of a pack that is signed.
+const SIGNED: &str = "-signed";
 
 impl PackName {
     /// The segments that could be in the pack.
@@ -33,25 +39,33 @@ impl PackName {
         self.staging.segment(self.lowest)..=self.staging.segment(self.highest)
     }
 
+    /// The staging that the pack's bytes must say they belong to, unless it is too old to say.
+    pub(crate) fn signer(self) -> Option<StagingId> {
+        self.is_signed.then_some(self.staging)
+    }
+
     /// All names of a staging's packs that begin at or before the segment with this `number`.
     fn up_to(staging: StagingId, number: u32) -> RangeInclusive<Self> {
-        Self { staging, lowest: 0, highest: 0, epoch: Epoch(0), salt: 0 }..=Self {
+        Self { staging, lowest: 0, highest: 0, epoch: Epoch(0), salt: 0, is_signed: false }..=Self {
             staging,
             lowest: number,
             highest: u32::MAX,
             epoch: Epoch(u64::MAX),
             salt: u64::MAX,
+            is_signed: true,
         }
     }
 
     fn parse(file_name: &str) -> Option<Self> {
-        let mut parts = file_name.strip_suffix(".pack")?.splitn(5, '-');
+        let stem = file_name.strip_suffix(".pack")?;
+        let mut parts = stem.strip_suffix(SIGNED).unwrap_or(stem).splitn(5, '-');
         let name = Self {
             staging: parts.next()?.parse().ok()?,
             lowest: parts.next()?.parse().ok()?,
             highest: parts.next()?.parse().ok()?,
             epoch: Epoch(parts.next()?.parse().ok()?),
             salt: parts.next()?.parse().ok()?,
+            is_signed: stem.ends_with(SIGNED),
         };
         (name.lowest <= name.highest).then_some(name)
     }
@@ -59,8 +73,9 @@ impl PackName {
 
 impl fmt::Display for PackName {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { staging, lowest, highest, epoch, salt } = self;
-        write!(out, "{staging}-{lowest}-{highest}-{epoch}-{salt}.pack")
+        let Self { staging, lowest, highest, epoch, salt, is_signed } = self;
+        let signed = if *is_signed { SIGNED } else { "" };
+        write!(out, "{staging}-{lowest}-{highest}-{epoch}-{salt}{signed}.pack")
     }
 }
 
@@ -88,13 +103,20 @@ pub(crate) struct Notes {
     pub(crate) contents: Contents,
     /// The numbers of segments that have failed a check.
     pub(crate) damaged: BTreeSet<u32>,
-    /// It was here when the store was opened, or has been tampered with, and no scrub has reached it.
+    /// This process did not write the file as it now is, and no scrub has read all of it since.
     pub(crate) is_unchecked: bool,
+    /// A scrub has begun on the file as it now is.
+    pub(crate) is_being_scrubbed: bool,
     /// Its writer may yet fail and remove it, so nothing may rely on it.
     is_draft: bool,
 }
 
 impl Notes {
+    /// All that is known of a file that has turned up, or has changed.
+    fn found(stamp: Stamp) -> Self {
+        Self { stamp, is_unchecked: true, ..Self::default() }
+    }
+
     /// The segments that are not known to be damaged.
     pub(crate) fn sound(&self) -> impl Iterator<Item = u32> {
         let segments = if let Contents::Segments(all) = &self.contents { &all[..] } else { &[] };
@@ -104,15 +126,16 @@ impl Notes {
 
 pub(crate) struct Packs {
     pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) label: Label,
     notes: RwLock<BTreeMap<PackName, Notes>>,
     open: Cache<PackName, Arc<Pack>>,
 }
 
 impl Packs {
-    pub(crate) fn on(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let packs = Self { disk, notes: RwLock::default(), open: Cache::new(MOST_OPEN_PACKS) };
+    pub(crate) fn on(disk: Arc<dyn Disk>, label: Label) -> io::Result<Self> {
+        let packs =
+            Self { disk, label, notes: RwLock::default(), open: Cache::new(MOST_OPEN_PACKS) };
         packs.list_where(|_| true)?;
-        packs.notes.write().values_mut().for_each(|notes| notes.is_unchecked = true);
         Ok(packs)
     }
 
@@ -129,11 +152,11 @@ impl Packs {
     }
 
     fn list_where(&self, may_count: impl Fn(PackName) -> bool) -> io::Result<()> {
-        for name in self.disk.list()?.iter().filter_map(|name| PackName::parse(name)) {
+        for name in self.label.list(&*self.disk)?.iter().filter_map(|name| PackName::parse(name)) {
             let is_new = !self.notes.read().contains_key(&name);
             if is_new && may_count(name) {
                 let stamp = self.disk.stamp(&name.to_string()).unwrap_or_default();
-                self.notes.write().entry(name).or_insert(Notes { stamp, ..Notes::default() });
+                self.notes.write().entry(name).or_insert(Notes::found(stamp));
             }
         }
         Ok(())
@@ -222,7 +245,7 @@ impl Packs {
     /// Opens a pack for ordinary reads, with its directory as it is now.
     pub(crate) fn read(&self, name: PackName) -> io::Result<(Reader, Directory)> {
         let mut reader = Reader::cached(self.disk.open(&name.to_string())?)?;
-        let directory = Directory::read(&mut reader);
+        let directory = Directory::read(&mut reader, name.signer());
         self.note_directory(name, reader.stamp, directory.as_ref());
         Ok((reader, directory?))
     }
@@ -233,7 +256,7 @@ impl Packs {
         if let Some(pack) = self.open.get(&name).filter(is_usable) {
             return Ok(pack);
         }
-        let pack = Pack::open(self.disk.open(&name.to_string())?);
+        let pack = Pack::open(self.disk.open(&name.to_string())?, name.signer());
         self.note_directory(name, stamp, pack.as_ref().map(|pack| &pack.directory));
         let pack = Arc::new(pack?);
         self.open.insert(name, pack.clone());
@@ -253,8 +276,16 @@ impl Packs {
             Err(_) => return,
         };
         self.note(name, |notes| {
-            notes.is_unchecked |= notes.stamp != stamp;
-            (notes.stamp, notes.contents) = (stamp, contents);
+            // A scrub gives up on a pack that it cannot open, without reading any of its columns.
+            let is_back = matches!(
+                (&notes.contents, &contents),
+                (Contents::Unreadable, Contents::Segments(_))
+            );
+            if notes.stamp != stamp {
+                *notes = Notes::found(stamp);
+            }
+            notes.is_unchecked |= is_back;
+            notes.contents = contents;
         });
     }
 
@@ -267,9 +298,7 @@ impl Packs {
         })?;
         if self.notes.read().get(&name).is_some_and(|notes| notes.stamp != stamp) {
             self.open.remove(&name);
-            self.note(name, |notes| {
-                *notes = Notes { stamp, is_unchecked: true, ..Notes::default() };
-            });
+            self.note(name, |notes| *notes = Notes::found(stamp));
         }
         Ok(stamp)
     }
@@ -297,7 +326,7 @@ impl Packs {
     ) -> PackName {
         let ((lowest, highest), (high, low)) =
             (numbers.into_inner(), self.disk.fresh_id().as_u64_pair());
-        PackName { staging, lowest, highest, epoch, salt: high ^ low }
+        PackName { staging, lowest, highest, epoch, salt: high ^ low, is_signed: true }
     }
 
     pub(crate) fn drafts(&self) -> Drafts<'_> {
@@ -326,7 +355,7 @@ impl Drafts<'_> {
             let file = self.packs.disk.create(&name.to_string())?;
             let mut writer = Writer::new(&*file);
             fill(&mut writer)?;
-            let contents = Contents::from(&writer.finish()?);
+            let contents = Contents::from(&writer.finish(name.staging)?);
             file.sync()?;
             Ok(Notes { stamp: file.stamp()?, contents, ..Notes::default() })
         };

@@ -53,7 +53,8 @@ impl Store {
 }
 
 impl Scrub {
-    /// Checks about `budget_bytes` more of a pack. One that cannot be opened waits for the next pass.
+    /// Checks about `budget_bytes` more of a pack. One that cannot be opened, or that has changed
+    /// since it was begun, waits for the next pass.
     fn advance(&mut self, packs: &Packs, name: PackName, budget_bytes: u64) -> io::Result<u64> {
         let rest = self.rest.take();
         let opened = packs.stamp(name).and_then(|_| packs.disk.open(&name.to_string()));
@@ -64,10 +65,12 @@ impl Scrub {
         })?;
         let mut bytes = 0;
         let mut rest = match rest {
-            Some(rest) => rest,
+            Some(rest) if packs.note(name, |notes| notes.is_being_scrubbed) == Some(true) => rest,
+            Some(_) => return Ok(0),
             None => {
-                let directory =
-                    Directory::read(&mut reader).inspect_err(|_| give_up(packs, name))?;
+                packs.note(name, |notes| notes.is_being_scrubbed = true);
+                let directory = Directory::read(&mut reader, name.signer())
+                    .inspect_err(|_| give_up(packs, name))?;
                 packs.note(name, |notes| notes.contents = Contents::from(&directory));
                 bytes =
                     reader.stamp.bytes.saturating_sub(directory.0.iter().map(Segment::bytes).sum());
@@ -88,7 +91,9 @@ impl Scrub {
             rest.column += 1;
             bytes += column.bytes.end - column.bytes.start;
         }
-        packs.note(name, |notes| notes.is_unchecked = false);
+        packs.note(name, |notes| {
+            notes.is_unchecked &= !std::mem::take(&mut notes.is_being_scrubbed)
+        });
         Ok(bytes)
     }
 }

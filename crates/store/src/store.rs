@@ -31,7 +31,6 @@ pub struct Store {
     noting_position: Mutex<()>,
     /// Whether packs that were here at opening may still be lost with the power.
     may_be_unsynced: Mutex<bool>,
-    label: Label,
 }
 
 /// How much a store holds.
@@ -57,9 +56,9 @@ impl Store {
     /// Opens the store on `disk`.
     pub fn on(disk: Arc<dyn Disk>) -> Result<Self> {
         let label = Label::read(&*disk)?;
-        let packs = Arc::new(Packs::on(disk.clone()).map_err(|cause| unlisted(&*disk, &cause))?);
+        let packs =
+            Arc::new(Packs::on(disk.clone(), label).map_err(|cause| unlisted(&*disk, &cause))?);
         Ok(Self {
-            label,
             may_be_unsynced: Mutex::new(packs.name_after(None).is_some()),
             packs,
             scrub: Mutex::default(),
@@ -70,12 +69,17 @@ impl Store {
 
     /// Which disk this is.
     pub fn disk(&self) -> DiskId {
-        self.label.id
+        self.packs.label.id
     }
 
-    /// Labels a new disk as this node's for good, and refuses one that is another's.
+    /// Labels a new disk as this node's for good, and refuses one that is another's, even
+    /// if it has taken this one's place since the store was opened.
     pub fn claim(&self, cluster: ClusterId, node: &str) -> Result<()> {
-        self.label.claim(&*self.packs.disk, cluster, node)
+        self.packs.label.claim(&*self.packs.disk, cluster, node)
+    }
+
+    fn confirm_label(&self) -> Result<()> {
+        self.packs.label.restore(&*self.packs.disk)
     }
 
     /// Writes segments, even those that are here. When this returns, they survive a loss of power.
@@ -88,7 +92,7 @@ impl Store {
             Error::InvalidInput(message) => Error::Unavailable(message),
             other => other,
         };
-        self.label.restore(disk)?;
+        self.confirm_label()?;
         let bytes: usize = segments.iter().map(|(_, rows)| batch_bytes(rows)).sum();
         self.expect_room(bytes as u64).map_err(|cause| failed(disk.path(), cause))?;
 
@@ -103,7 +107,7 @@ impl Store {
             written.map_err(|cause| failed(&disk.path().join(name.to_string()), cause))?;
         }
         // The folder may have been emptied or swapped since the first look.
-        self.label.restore(disk)?;
+        self.confirm_label()?;
         drafts.publish().map(drop).map_err(|cause| failed(disk.path(), cause))
     }
 
@@ -161,15 +165,19 @@ impl Store {
     /// Remembers that the ledger has reached `position`. This is a last defence, so it is not synced.
     pub fn note_position(&self, position: u64) {
         let _alone = self.noting_position.lock();
-        if position > self.stored_position().unwrap_or(0) {
-            let file = self.packs.disk.create(POSITION_FILE);
-            let _ = file.and_then(|file| file.write_at(seal(position).as_flattened(), 0));
+        if position > self.stored_position().unwrap_or(0)
+            && self.confirm_label().is_ok()
+            && let Ok(file) = self.packs.disk.create(POSITION_FILE)
+            && self.confirm_label().is_ok()
+        {
+            let _ = file.write_at(seal(position).as_flattened(), 0);
         }
     }
 
     fn stored_position(&self) -> Option<u64> {
         let mut words = [[0; 8]; 2];
         self.packs.disk.open(POSITION_FILE).ok()?.read_at(words.as_flattened_mut(), 0).ok()?;
+        self.confirm_label().ok()?;
         Some(u64::from_le_bytes(words[0])).filter(|&position| seal(position) == words)
     }
 

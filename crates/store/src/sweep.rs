@@ -112,10 +112,11 @@ impl Sweep<'_> {
         let bytes = |some: &[(u32, u64)]| some.iter().map(|(_, bytes)| bytes).sum::<u64>();
         let has_damage =
             |some: &[(u32, u64)]| some.iter().any(|each| notes.damaged.contains(&each.0));
+        let is_outdated = name.signer().is_none();
         if live.is_empty() {
             Verdict::Delete
         } else if !has_damage(&live)
-            && (has_damage(&dead) || bytes(&dead) * PARTS > bytes(segments))
+            && (is_outdated || has_damage(&dead) || bytes(&dead) * PARTS > bytes(segments))
         {
             Verdict::Rewrite
         } else {

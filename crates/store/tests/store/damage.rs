@@ -150,3 +150,48 @@ fn a_scrub_goes_in_steps_and_counts_down_what_was_there_at_opening() {
     assert_eq!(scrub_all(&store), store.usage().stored_bytes);
     assert_eq!(store.lacks(&[id(0), id(100)]), []);
 }
+
+#[test]
+fn a_pack_that_has_another_packs_bytes_is_damaged() {
+    let real = Real::new();
+    let ours = real.pack(1, [0]);
+    let (before, theirs) = (real.files(), id(100).staging.segment(0));
+    real.store.stage(Epoch(1), &[(theirs, rows(100))]).unwrap();
+    fs::copy(real.files().difference(&before).next().unwrap(), ours).unwrap();
+    for store in [&real.store, &real.reopen()] {
+        assert_eq!(store.lacks(&[id(0), theirs]), [id(0)]);
+        assert!(store.copy(id(0), None).is_err());
+    }
+}
+
+#[test]
+fn a_disk_that_goes_away_and_comes_back_is_unchecked_until_it_has_been_read() {
+    let (real, away) = (Real::new(), tempfile::tempdir().unwrap());
+    let pack = real.pack(1, [0]);
+    fs::rename(real.folder.path(), away.path()).unwrap();
+    assert_eq!(real.store.lacks(&[id(0)]), [id(0)]);
+    spoil(&away.path().join(pack.file_name().unwrap()), 0);
+    fs::rename(away.path(), real.folder.path()).unwrap();
+    assert!(real.store.take_stock(&[id(0)]).1.unchecked_bytes > 0);
+    scrub_all(&real.store);
+    let (lacking, usage) = real.store.take_stock(&[id(0)]);
+    assert_eq!((lacking, usage.unchecked_bytes), (vec![id(0)], 0));
+}
+
+#[test]
+fn a_pack_that_is_written_to_during_its_scrub_is_read_again_from_its_start() {
+    let real = Real::new();
+    let values: ArrayRef = Arc::new(Int64Array::from_iter_values(0..150_000));
+    let wide = RecordBatch::try_from_iter(vec![("value", values); 10]).unwrap();
+    let before = real.files();
+    real.store.stage(Epoch(1), &[(id(0), wide)]).unwrap();
+    let pack = writable(real.files().difference(&before).next().unwrap());
+    assert!(real.store.scrub() < real.store.usage().stored_bytes);
+    pack.write_all_at(&[0xff; 64], 4096).unwrap();
+    pack.set_modified(std::time::UNIX_EPOCH).unwrap();
+    scrub_all(&real.store);
+    assert!(real.store.take_stock(&[id(0)]).1.unchecked_bytes > 0);
+    scrub_all(&real.store);
+    let (lacking, usage) = real.store.take_stock(&[id(0)]);
+    assert_eq!((lacking, usage.unchecked_bytes), (vec![id(0)], 0));
+}

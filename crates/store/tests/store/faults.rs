@@ -182,3 +182,17 @@ fn what_a_killed_process_left_unsynced_is_durable_once_it_has_been_checked() {
         assert_eq!(readable(&open(&disk.after_power_loss(false)), [0]), [0]);
     }
 }
+
+#[test]
+fn a_pack_that_the_scrub_could_not_open_is_unchecked_once_it_can_be_read() {
+    let disk = Memory::default();
+    stage(&open(&disk), 1, [0]).unwrap();
+    let store = open(&disk);
+    assert!(store.check(id(1), None).is_err(), "this only syncs what was there at opening");
+    disk.state().failing = 0..1 << 20;
+    scrub_all(&store);
+    disk.state().failing = 0..0;
+    assert_eq!(readable(&store, [0]), [0]);
+    let (lacking, usage) = store.take_stock(&[id(0)]);
+    assert!(!lacking.is_empty() || usage.unchecked_bytes > 0);
+}

@@ -59,6 +59,41 @@ fn a_folder_that_becomes_another_disk_while_open_takes_nothing() {
 }
 
 #[test]
+fn a_strangers_disk_that_is_mounted_under_an_open_store_is_left_as_it_is() {
+    for (ours, theirs) in [(9, 5), (5, 9)] {
+        let (real, stranger, cluster) = (Real::new(), Real::new(), ClusterId::fresh());
+        real.store.claim(cluster, "a").unwrap();
+        stranger.store.claim(ClusterId::fresh(), "a").unwrap();
+        stranger.store.note_position(theirs);
+        stranger.pack(1, [0]);
+        fs::remove_dir_all(real.folder.path()).unwrap();
+        fs::rename(stranger.folder.path(), real.folder.path()).unwrap();
+        let contents = || Vec::from_iter(real.files().iter().map(|file| fs::read(file).unwrap()));
+        let before = contents();
+
+        assert_eq!(real.store.lacks(&[id(0)]), [id(0)]);
+        assert!(real.store.sweep(Epoch(2), &ids([])).is_err());
+        real.store.discard(id(0).staging);
+        real.store.note_position(ours);
+        assert_eq!(real.store.highest_position(), 0);
+        assert!(matches!(real.store.claim(cluster, "a"), Err(Error::Unavailable(_))));
+        assert_eq!(contents(), before);
+    }
+}
+
+#[test]
+fn a_strangers_files_that_are_copied_among_ours_are_not_swept() {
+    let (real, stranger) = (Real::new(), Real::new());
+    stranger.pack(1, [0]);
+    for file in stranger.files() {
+        fs::rename(&file, real.folder.path().join(file.file_name().unwrap())).unwrap();
+    }
+    let before = real.files();
+    assert!(real.store.sweep(Epoch(2), &ids([])).is_err());
+    assert_eq!(real.files(), before);
+}
+
+#[test]
 fn a_disk_of_a_newer_format_is_refused() {
     let real = Real::new();
     let label = real.files().pop_first().unwrap();

@@ -111,7 +111,7 @@ fn a_pack_of_a_newer_format_is_never_deleted() {
 fn a_pack_whose_format_has_a_flipped_bit_is_deleted_like_any_other() {
     let real = Real::new();
     let pack = real.pack(1, [0]);
-    overwrite_end(&pack, &[3, 0]);
+    overwrite_end(&pack, &[7, 0]);
     sweep(&real.store, 2, []);
     assert!(!pack.exists());
 }
