@@ -5,6 +5,7 @@ import signal
 import sys
 import threading
 import time
+import traceback
 
 import pyarrow as pa
 import pytest
@@ -103,6 +104,25 @@ def test_ctrl_c_stops_a_call_and_leaves_the_store_usable(sky, name, send, stall)
     with pytest.raises(KeyboardInterrupt):
         send(stream(lambda: (os.kill(os.getpid(), signal.SIGINT), stall())))
     assert sky.ingest(name, STARS, key="k").rows == len(STARS)
+
+
+def test_an_interrupt_that_comes_after_the_commit_carries_the_key_that_was_made(
+    sky, name, monkeypatch
+):
+    def interrupted(*_):
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt) as raised:
+        patch.setattr(skyweave.Sky, "_receipt", interrupted)
+        sky.ingest(name, STARS)
+    assert sky.ingest(name, STARS, key=raised.value.key).rows == sky.search(name).count()
+
+
+@pytest.mark.usefixtures("hears_ctrl_c")
+def test_the_traceback_of_ctrl_c_names_the_key_that_was_made(sky, name, stall):
+    with pytest.raises(KeyboardInterrupt) as raised:
+        sky.ingest(name, stream(lambda: (os.kill(os.getpid(), signal.SIGINT), stall())))
+    assert f"with the key '{raised.value.key}'" in "".join(traceback.format_exception(raised.value))
 
 
 def test_a_stream_may_itself_use_the_store(sky, name):

@@ -1,9 +1,12 @@
 """The arguments of `Sky.ingest` that say what is done with a batch."""
 
-from collections.abc import Mapping
+import uuid
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 
 from skyweave import _arguments
 from skyweave._arguments import integer, radius_arcsec, text, wrong
+from skyweave.errors import Error, OutcomeUnknown
 
 
 def matches(match: object, radius: object) -> list[tuple[str, float]]:
@@ -27,3 +30,24 @@ def part(given: object) -> tuple[int, int]:
     index, count = _arguments.pair("part", given, "give (i, n) for part i, from 0, of n")
     count = integer("the n of part", count, 1, 2**20)
     return integer("the i of part", index, 0, count - 1), count
+
+
+@contextmanager
+def spare_key(given: str | None) -> Iterator[str]:
+    """A key for a batch that was `given` none. Whatever interrupts its ingest is made to carry it.
+
+    An interrupt can come after the commit, and only the key can then settle the doubt. Skyweave's
+    own errors need nothing added, for they say whether the batch may be stored, and name the key.
+    """
+    key = str(uuid.uuid4())
+    try:
+        yield key
+    except BaseException as interrupt:
+        if given is not None or isinstance(interrupt, Error):
+            raise
+        doubt = OutcomeUnknown(
+            f"the batch may have been committed; send it again with the key '{key}'"
+        )
+        doubt.__cause__ = interrupt.__cause__ or interrupt.__context__
+        vars(interrupt).setdefault("key", key)
+        raise interrupt from doubt

@@ -70,7 +70,8 @@ class Sky:
             catalog: The catalog to add to, which its first batch creates.
             table: The rows. All their columns are kept.
             key: The same key with the same values in the same order returns the same receipt,
-                and adds nothing. If none is given, one is made.
+                and adds nothing. If none is given, one is made. If the call is then interrupted,
+                as by Ctrl-C, the traceback names it, and the exception has it as `key`.
             match: The catalogs whose pairs with these rows go in the receipt. With `catalog`
                 itself, those include the pairs inside the batch, once each.
             radius: One radius, or a dict of one for each catalog, which makes `match` optional.
@@ -94,11 +95,12 @@ class Sky:
         key = None if key is None else text("key", key)
         matches, part = _batch.matches(match, radius), None if part is None else _batch.part(part)
         with (
+            _batch.spare_key(key) as spare_key,
             Call(f"ingest {catalog}", self._seconds(timeout), self._shows(progress)) as call,
             sending("table", table, names, lambda: self._names_in(catalog, key, call)) as rows,
         ):
-            fields = self._open().ingest(rows, catalog, key, matches, part, call)
-        return self._receipt(catalog, fields, timeout)
+            fields = self._open().ingest(rows, catalog, (key, spare_key), matches, part, call)
+            return self._receipt(catalog, fields, timeout)
 
     def receipt(self, catalog: str, key: str, *, timeout: float | None = None) -> Receipt | None:
         """The receipt of a batch. None means "not so far": only resending it settles a doubt."""

@@ -82,12 +82,23 @@ impl Sky {
     /// A batch that is known to be stored always gets its receipt. If the pairs are too many to
     /// hold, or did not arrive in time, the receipt lacks them, and [`Receipt::query`] reads them.
     pub fn ingest(&self, batch: Batch, call: Call) -> Result<Receipt> {
+        self.ingest_with_spare_key(batch, uuid::Uuid::new_v4().to_string(), call)
+    }
+
+    /// The same, for a caller who must know the key even if it never sees the outcome. The
+    /// `spare_key` is used if the batch has none, and must never have been used before.
+    pub fn ingest_with_spare_key(
+        &self,
+        batch: Batch,
+        spare_key: String,
+        call: Call,
+    ) -> Result<Receipt> {
         let Batch { catalog, input, key, matches, part } = batch;
         if part.is_some() && key.is_none() {
             return Err(invalid!("a part has no key; give all the parts of a load the same one"));
         }
         let may_be_resent = key.is_some();
-        let key = key.unwrap_or_else(|| uuid::Uuid::new_v4().to_string());
+        let key = key.unwrap_or(spare_key);
         let (as_of, waited) = Default::default();
         let ingest = Ingest { catalog, key, matches, part, as_of, waited };
         let (session, doubt) = (&self.0.session, Doubt::default());

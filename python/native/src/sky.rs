@@ -58,11 +58,12 @@ impl Sky {
         &self,
         table: &Bound<'py, Table>,
         catalog: String,
-        key: Option<String>,
+        keys: (Option<String>, String),
         matches: Vec<(String, f64)>,
         part: Option<(u32, u32)>,
         waiter: Waiter,
     ) -> PyResult<Bound<'py, PyDict>> {
+        let (key, spare_key) = keys;
         let matches = matches.into_iter().map(|(name, arcsec)| Ok((name, radius(arcsec)?)));
         let batch = Batch {
             catalog,
@@ -72,10 +73,8 @@ impl Sky {
             part: part.map(|(index, count)| Part { index, count }),
         };
         let python = table.py();
-        receipt_fields(
-            python,
-            waiter.wait_for_change(python, || self.0.ingest(batch, waiter.call()))?,
-        )
+        let ingest = || self.0.ingest_with_spare_key(batch, spare_key, waiter.call());
+        receipt_fields(python, waiter.wait_for_change(python, ingest)?)
     }
 
     fn receipt<'py>(
