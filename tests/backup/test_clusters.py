@@ -1,5 +1,6 @@
 """Back-ups pass between clusters of any size and embedded stores, while things happen to them."""
 
+import shutil
 import time
 
 import pytest
@@ -21,6 +22,8 @@ def kill_a_rack_and_a_node(cluster):
 
 
 def has_mixed_segments(cluster, vault):
+    """Backs up afresh, for a place would keep the earlier back-ups of this version too."""
+    shutil.rmtree(vault, ignore_errors=True)
     run(cluster, "backup", vault)
     return any(b"_version" in file.read_bytes() for file in files_of(vault))
 

@@ -11,7 +11,9 @@ from tests.backup.commands import (
     CONFLICT,
     INVALID,
     NOT_FOUND,
+    UNAVAILABLE,
     files_of,
+    finish,
     halted_at,
     refusal,
     run,
@@ -23,7 +25,7 @@ from tests.skies import crowds, rows_of, with_value
 @pytest.fixture
 def store(tmp_path):
     with skyweave.open(tmp_path / "store", rows_per_cell=300) as sky:
-        sky.ingest("optical", crowds(1))
+        sky.ingest("optical", crowds(1), key="first")
     return tmp_path / "store"
 
 
@@ -174,6 +176,75 @@ def test_a_restore_never_touches_data_and_changes_nothing_when_repeated(store, v
     add_a_batch(copy)
     assert run(copy, "restore", vault) == {"version": 1}
     assert rows_in(copy).num_rows == 1400
+
+
+@pytest.mark.parametrize(
+    "harm",
+    [
+        lambda sky: sky.drop("optical"),
+        lambda sky: sky.expire(sky.drop("optical")),
+        lambda sky: sky.retract("optical", "first"),
+    ],
+    ids=["dropped", "expired", "retracted"],
+)
+def test_a_restore_is_not_taken_for_a_repeat_once_its_rows_were_taken_away(harm, vault, tmp_path):
+    run(tmp_path / "copy", "restore", vault)
+    with skyweave.open(tmp_path / "copy") as sky:
+        harm(sky)
+    assert "into a new store" in refusal(CONFLICT, tmp_path / "copy", "restore", vault)
+
+
+def test_a_restore_is_not_taken_for_a_repeat_once_its_files_are_lost(vault, tmp_path):
+    run(tmp_path / "copy", "restore", vault)
+    next((tmp_path / "copy").glob("segments/*.pack")).unlink()
+    assert "into a new store" in refusal(UNAVAILABLE, tmp_path / "copy", "restore", vault)
+
+
+def test_a_back_up_after_expiry_leaves_the_older_versions_in_the_place(store, tmp_path):
+    vault, rows = tmp_path / "vault", rows_in(store)
+    with skyweave.open(store) as sky:
+        sky.ingest("other", crowds(2))
+        dropped = sky.drop("optical")
+        run(store, "backup", vault)
+        sky.expire(dropped)
+    run(store, "backup", vault)
+    run(tmp_path / "copy", "restore", vault)
+    with skyweave.open(tmp_path / "copy") as sky:
+        assert rows_of(sky, "optical", at=1) == rows
+
+
+def test_a_later_back_up_of_a_version_stands_in_for_one_that_cannot_be_mended(store, tmp_path):
+    vault = tmp_path / "vault"
+    with skyweave.open(store) as sky:
+        sky.ingest("other", crowds(2))
+        dropped = sky.drop("optical")
+        run(store, "backup", vault)
+        sky.expire(dropped)
+    files_of(vault)[0].unlink()
+    run(store, "backup", vault)
+    run(tmp_path / "copy", "restore", vault)
+    with skyweave.open(tmp_path / "copy") as sky:
+        assert rows_of(sky, "other") == crowds(2).sort_by("id")
+
+
+def test_a_damaged_manifest_is_kept_and_the_next_back_up_stands_in_for_it(store, vault, tmp_path):
+    [manifest] = vault.glob("version-*")
+    flip(manifest, -5)
+    damaged = manifest.read_bytes()
+    run(store, "backup", vault)
+    run(tmp_path / "copy", "restore", vault)
+    assert (rows_in(tmp_path / "copy"), manifest.read_bytes()) == (rows_in(store), damaged)
+
+
+def test_a_place_is_taken_from_the_moment_that_its_first_back_up_begins(store, vault, tmp_path):
+    other, file = tmp_path / "other", files_of(vault)[0]
+    add_a_batch(other)
+    next(vault.glob("version-*")).unlink()
+    with halted_at(file, store, "backup", vault) as first:
+        assert "another store" in refusal(CONFLICT, other, "backup", vault)
+    finish(first)
+    run(tmp_path / "copy", "restore", vault)
+    assert rows_in(tmp_path / "copy") == rows_in(store)
 
 
 def test_a_killed_back_up_is_not_taken_for_one_and_is_resumed(store, vault, tmp_path):

@@ -1,12 +1,15 @@
 //! The files of back-ups, in a folder or an object store.
 //!
 //! ```text
-//! version-VERSION-of-CLUSTER.jsonl    a manifest for each version that was backed up
-//! segments/SEGMENT.CHECKSUM.arrows    a file for each segment, which manifests share
+//! owner                                        the store or cluster that began the first back-up
+//! version-VERSION-of-CLUSTER.jsonl             the first manifest of each version that was backed up
+//! version-VERSION-of-CLUSTER.CHECKSUM.jsonl    any later one that differs from it
+//! segments/SEGMENT.CHECKSUM.arrows             a file for each segment, which manifests share
 //! ```
 //!
 //! A file appears whole or not at all, a manifest only after all that it names, and nothing is ever
-//! deleted. So back-ups and restores may be killed, or run at once, without spoiling each other.
+//! deleted. Only a file that is named for its checksum is ever replaced, and so only by the bytes that
+//! it should have. Back-ups and restores may be killed, or run at once, without spoiling each other.
 
 mod manifest;
 mod ownership;

@@ -6,8 +6,8 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Contents, Origin, Version};
 use skyweave_store::ClusterId;
 
-use crate::Place;
 use crate::segment_file::checksum;
+use crate::{Place, ownership};
 
 /// Back-ups outlive releases, and are the way from one ledger's format to the next. So this is apart
 /// from that one, and a release that raises it must go on reading the older ones.
@@ -24,14 +24,27 @@ pub(crate) struct Manifest {
 }
 
 impl Manifest {
-    pub(crate) fn encode(&self) -> Result<Vec<u8>> {
+    /// Adds this to `place`, beside any other manifest of its version. Expiring makes no version,
+    /// so an earlier one may be all that still names the files of the older versions.
+    pub(crate) async fn write(&self, place: &Place) -> Result<()> {
+        let (Origin { cluster, version }, bytes) = (self.contents.origin, self.encode()?);
+        let stem = format!("version-{version}-of-{cluster}");
+        if !place.write_once(&format!("{stem}.jsonl"), &bytes).await? {
+            // Whoever wrote that one may have done so just now.
+            ownership::check(place, &self.contents).await?;
+            place.write(&format!("{stem}.{}.jsonl", checksum(&bytes)), bytes).await?;
+        }
+        place.sync("").await
+    }
+
+    fn encode(&self) -> Result<Vec<u8>> {
         let body = serde_json::to_string(self).map_err(Error::internal)? + "\n";
         let heading = json!({FORMAT_FIELD: FORMAT, "checksum": checksum(body.as_bytes())});
         Ok(format!("{heading}\n{body}").into_bytes())
     }
 
     /// The manifest in `bytes`, or what is wrong with them.
-    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, String> {
+    fn decode(bytes: &[u8]) -> Result<Self, String> {
         let damaged =
             || "is damaged; back up to there again, or choose an older version".to_owned();
         let first_line = bytes.iter().position(|&byte| byte == b'\n').ok_or_else(damaged)?;
@@ -50,27 +63,40 @@ impl Manifest {
     }
 }
 
-pub(crate) fn name(Origin { cluster, version }: Origin) -> String {
-    format!("version-{version}-of-{cluster}.jsonl")
+/// A manifest's file, and what its name says.
+pub(crate) struct Listed {
+    pub(crate) origin: Origin,
+    pub(crate) name: String,
 }
 
-/// The back-ups at `place`, oldest first. They are all of one store or cluster.
-pub(crate) async fn list(place: &Place) -> Result<Vec<Origin>> {
-    let origin = |name: &String| {
+impl Listed {
+    fn parse(name: String) -> Option<Self> {
         let middle = name.strip_prefix("version-")?.strip_suffix(".jsonl")?;
-        let (version, cluster) = middle.split_once("-of-")?;
+        let (version, cluster) = middle.split('.').next()?.split_once("-of-")?;
         let (cluster, version) = (ClusterId(cluster.parse().ok()?), Version(version.parse().ok()?));
-        Some(Origin { cluster, version })
-    };
-    let mut origins: Vec<_> = place.list("").await?.iter().filter_map(origin).collect();
-    origins.sort_by_key(|origin| origin.version);
-    match origins.array_windows().find(|[one, other]| one.cluster != other.cluster) {
-        Some(&[one, other]) => Err(invalid!(
+        Some(Self { origin: Origin { cluster, version }, name })
+    }
+
+    /// The manifest. If it is damaged or of a newer format, the input is invalid.
+    pub(crate) async fn read(&self, place: &Place) -> Result<Manifest> {
+        let bytes = place.read(&self.name).await?.unwrap_or_default();
+        Manifest::decode(&bytes).map_err(|problem| invalid!("{place}/{} {problem}", self.name))
+    }
+}
+
+/// The manifests at `place`, oldest version first. They are all of one store or cluster.
+pub(crate) async fn list(place: &Place) -> Result<Vec<Listed>> {
+    let mut all: Vec<_> = place.list("").await?.into_iter().filter_map(Listed::parse).collect();
+    all.sort_by(|one, other| {
+        (one.origin.version, &one.name).cmp(&(other.origin.version, &other.name))
+    });
+    match all.array_windows().find(|[one, other]| one.origin.cluster != other.origin.cluster) {
+        Some([one, other]) => Err(invalid!(
             "{place} has back-ups of two stores, {} and {}; move one's manifests away",
-            name(one),
-            name(other)
+            one.name,
+            other.name
         )),
-        None => Ok(origins),
+        None => Ok(all),
     }
 }
 

@@ -2,11 +2,12 @@
 
 use std::collections::HashMap;
 
-use skyweave_error::Result;
+use skyweave_error::{Error, Result};
 use skyweave_ledger::{Catalog, Contents, Fingerprint, Version};
 
-use crate::Place;
-use crate::manifest::{self, Manifest};
+use crate::{Place, manifest};
+
+const OWNER_FILE: &str = "owner";
 
 /// What made a version, in the catalog of this name. Merging and repair alter none of it.
 #[derive(PartialEq)]
@@ -16,21 +17,38 @@ enum Change<'a> {
     Drop { catalog: &'a str },
 }
 
-/// Whether the newest back-up at `place`, or the one that `ours` would replace, is not of our past.
-pub(crate) async fn is_anothers(place: &Place, ours: &Contents) -> Result<bool> {
-    let origins = manifest::list(place).await?;
-    let Some(&newest) = origins.last() else { return Ok(false) };
+/// Succeeds if `place` is ours, after making it so if nobody has begun a back-up there.
+///
+/// It is another's if its newest back-ups, or those of our own version, are not of our past.
+pub(crate) async fn check(place: &Place, ours: &Contents) -> Result<()> {
+    let refusal = || {
+        Err(Error::Conflict(format!(
+            "{place} has the back-ups of another store or cluster; choose another place"
+        )))
+    };
+    let manifests = manifest::list(place).await?;
+    let Some(newest) = manifests.last().map(|listed| listed.origin) else {
+        // The first back-up may take hours, and its manifest comes last.
+        place.sync("").await?;
+        let claim = format!("{}\n", ours.origin.cluster);
+        return if place.write_once(OWNER_FILE, claim.as_bytes()).await? {
+            Ok(())
+        } else {
+            refusal()
+        };
+    };
     if newest.cluster != ours.origin.cluster {
-        return Ok(true);
+        return refusal();
     }
-    for origin in origins.into_iter().filter(|origin| [newest, ours.origin].contains(origin)) {
-        let bytes = place.read(&manifest::name(origin)).await?.unwrap_or_default();
-        // To back up again is the remedy for a damaged manifest.
-        if Manifest::decode(&bytes).is_ok_and(|theirs| have_diverged(ours, &theirs.contents)) {
-            return Ok(true);
+    for listed in manifests.iter().filter(|listed| [newest, ours.origin].contains(&listed.origin)) {
+        match listed.read(place).await {
+            Ok(theirs) if have_diverged(ours, &theirs.contents) => return refusal(),
+            // To back up again is the remedy for a damaged manifest.
+            Ok(_) | Err(Error::InvalidInput(_)) => {}
+            Err(error) => return Err(error),
         }
     }
-    Ok(false)
+    Ok(())
 }
 
 /// Either may have forgotten a dropped catalog, but at one version both have the same live ones.

@@ -10,9 +10,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use object_store::aws::AmazonS3Builder;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_store::create_folder;
+use tempfile::NamedTempFile;
 
 use crate::blocking;
 
@@ -99,6 +100,32 @@ impl Place {
         }
     }
 
+    /// Makes `file` as [`Place::write`] does, unless it exists. Says whether it now has these `bytes`.
+    pub(crate) async fn write_once(&self, file: &str, bytes: &[u8]) -> Result<bool> {
+        if let Some(earlier) = self.read(file).await? {
+            return Ok(earlier == bytes);
+        }
+        let ours = bytes.to_vec();
+        match &self.medium {
+            Medium::Folder(root) => {
+                let path = root.join(file);
+                blocking(move || create(&path, &ours).map_err(|of| Error::writing(&path, &of)))
+                    .await?;
+            }
+            Medium::Bucket(bucket) => {
+                match bucket.put_opts(&file.into(), ours.into(), PutMode::Create.into()).await {
+                    Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => {}
+                    // `AWS_CONDITIONAL_PUT=disabled` says that this object store cannot refuse it.
+                    Err(object_store::Error::NotImplemented { .. }) => {
+                        self.write(file, bytes.to_vec()).await?
+                    }
+                    Err(cause) => return Err(self.refusal(&cause)),
+                }
+            }
+        }
+        Ok(self.read(file).await?.is_some_and(|found| found == bytes))
+    }
+
     /// Makes `folder` if need be, and makes the files that are in it survive a loss of power.
     pub(crate) async fn sync(&self, folder: &str) -> Result<()> {
         let Medium::Folder(root) = &self.medium else { return Ok(()) };
@@ -141,11 +168,26 @@ fn found<T>(path: &Path, read: io::Result<T>) -> Result<Option<T>> {
 }
 
 fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    draft(path, bytes)?.persist(path).map(drop).map_err(|failure| failure.error)
+}
+
+/// Does nothing if there is a file at `path` already.
+fn create(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    match draft(path, bytes)?.persist_noclobber(path) {
+        // Some file systems have neither hard links nor a way to rename without replacing.
+        Err(failure) if !path.try_exists()? => {
+            failure.file.persist(path).map(drop).map_err(|of| of.error)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// A durable file of `bytes` beside `path`.
+fn draft(path: &Path, bytes: &[u8]) -> io::Result<NamedTempFile> {
     let mut draft = tempfile::Builder::new()
         .prefix(".draft-")
         .permissions(Permissions::from_mode(0o666))
         .tempfile_in(path.parent().unwrap_or(path))?;
     draft.write_all(bytes)?;
-    draft.as_file().sync_all()?;
-    draft.persist(path).map(drop).map_err(|failure| failure.error)
+    draft.as_file().sync_all().map(|()| draft)
 }

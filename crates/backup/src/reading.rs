@@ -1,7 +1,8 @@
 //! Reading a back-up, and trusting no byte of it that fails its checksum.
 
-use futures::stream::{self, StreamExt};
-use skyweave_error::{Error, Result, invalid};
+use futures::future::ready;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use skyweave_error::{Error, Result};
 use skyweave_ledger::{Contents, Version};
 use skyweave_protocol::SegmentRows;
 
@@ -16,20 +17,38 @@ pub struct Backup {
 
 impl Backup {
     /// The back-up at `place` that was taken at `version`, or else the newest.
+    ///
+    /// If several were taken at that version, this is the whole one that reaches furthest back.
     pub async fn open(place: Place, version: Option<Version>) -> Result<Self> {
-        let origins = manifest::list(&place).await?;
-        let chosen = origins.iter().rfind(|of| version.is_none_or(|version| version == of.version));
-        let Some(&origin) = chosen else {
-            let newest = origins.iter().rev().take(20).map(|of| of.version.to_string());
+        let mut manifests = manifest::list(&place).await?;
+        let mut versions = Vec::from_iter(manifests.iter().rev().map(|of| of.origin.version));
+        versions.dedup();
+        let version = version.or(versions.first().copied());
+        manifests.retain(|listed| Some(listed.origin.version) == version);
+
+        let mut ranked = Vec::new();
+        if manifests.len() > 1 {
+            for listed in &manifests {
+                let horizon = sound(listed.read(&place).await)?.map(|of| of.contents.horizon);
+                ranked.extend(horizon.map(|horizon| (horizon, listed)));
+            }
+            ranked.sort_by_key(|(horizon, _)| *horizon);
+        }
+        for (_, listed) in &ranked {
+            let backup = Self { manifest: listed.read(&place).await?, place: place.clone() };
+            if sound(backup.segments().try_for_each(|_| ready(Ok(()))).await)?.is_some() {
+                return Ok(backup);
+            }
+        }
+        // There is no choice, or else none is whole. Any damage is named when it is reached.
+        let Some(listed) = ranked.first().map(|(_, listed)| *listed).or(manifests.first()) else {
+            let newest = versions.iter().take(20).map(Version::to_string);
             return Err(Error::NotFound(match newest.collect::<Vec<_>>().join(", ").as_str() {
                 "" => format!("{place} has no whole back-up; check the path, or back up again"),
                 some => format!("{place} has no back-up of that version; choose one of {some}"),
             }));
         };
-        let name = manifest::name(origin);
-        let bytes = place.read(&name).await?.unwrap_or_default();
-        let manifest = Manifest::decode(&bytes).map_err(|of| invalid!("{place}/{name} {of}"))?;
-        Ok(Self { place, manifest })
+        Ok(Self { manifest: listed.read(&place).await?, place })
     }
 
     /// What it has.
@@ -47,5 +66,16 @@ impl Backup {
             async move { Ok((id, segment_file::read(&place, id, &file).await?)) }
         };
         stream::iter(files).map(read).buffered(FILES_AT_ONCE).boxed()
+    }
+}
+
+/// What was read, unless it is damaged. A failure that may pass is no reason to choose another.
+fn sound<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(Error::InvalidInput(problem)) => {
+            tracing::warn!(problem, "passing over a damaged back-up of this version");
+            Ok(None)
+        }
+        read => read.map(Some),
     }
 }

@@ -11,10 +11,9 @@ use skyweave_ledger::{Segment, Version};
 use skyweave_protocol::{Service, Shipment};
 use skyweave_store::SegmentId;
 
-use crate::manifest::{self, Manifest};
-use crate::ownership::is_anothers;
+use crate::manifest::Manifest;
 use crate::segment_file::{self, FOLDER};
-use crate::{FILES_AT_ONCE, Place};
+use crate::{FILES_AT_ONCE, Place, ownership};
 
 /// What came of taking a back-up.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,11 +45,7 @@ pub async fn back_up(
     let (want, wanted) = mpsc::unbounded();
     let Shipment { contents, segments } = gateway.back_up(wanted.map(Ok).boxed()).await?;
     let origin = contents.origin;
-    if is_anothers(place, &contents).await? {
-        return Err(Error::Conflict(format!(
-            "{place} has the back-ups of another store or cluster; choose another place"
-        )));
-    }
+    ownership::check(place, &contents).await?;
     place.sync(FOLDER).await?;
     let present = &BTreeSet::from_iter(place.list(FOLDER).await?);
 
@@ -84,8 +79,9 @@ pub async fn back_up(
     let files =
         files.collect::<Option<_>>().ok_or_else(|| Error::internal("a segment never came"))?;
     place.sync(FOLDER).await?;
-    place.write(&manifest::name(origin), Manifest { contents, files }.encode()?).await?;
-    place.sync("").await.map(|()| summary)
+    // A copy of this store that has gone its own way may have been backed up meanwhile.
+    ownership::check(place, &contents).await?;
+    Manifest { contents, files }.write(place).await.map(|()| summary)
 }
 
 /// Those of the files that are `present` which are named for the segment `id`.

@@ -72,6 +72,35 @@ impl State {
             ))),
         }
     }
+
+    /// Succeeds if nothing of `restored`, which these catalogs began as, has been taken away since.
+    pub fn check_still_has(&self, restored: &Contents) -> Result<()> {
+        let version = restored.origin.version;
+        let has_lost_rows = |catalog: &Catalog| {
+            catalog.dropped.is_some_and(|dropped| dropped > version)
+                || catalog.retracted.range(..=version).any(|(_, retracted)| *retracted > version)
+        };
+        let mut original = self.catalogs.kept().filter(|catalog| catalog.created <= version);
+        if self.calendar.horizon > restored.horizon || original.any(has_lost_rows) {
+            return Err(Error::Conflict(
+                "this back-up was restored here earlier, but some of it has since been dropped, retracted or expired; restore it into a new store or cluster".into(),
+            ));
+        }
+        Ok(())
+    }
+
+    /// Refuses a new part of a load if it was first sent before the back-up that was restored here.
+    ///
+    /// A back-up has no unfinished loads, and no record of those that were retracted. So this part
+    /// may be of a load that was retracted while its sender went on trying.
+    pub fn check_part_follows_restore(&self, as_of: Version) -> Result<()> {
+        match self.restored_from.filter(|origin| origin.version > as_of) {
+            None => Ok(()),
+            Some(_) => Err(Error::Unavailable(
+                "a back-up was restored since this part was first sent; send all the parts of its load again".into(),
+            )),
+        }
+    }
 }
 
 #[cfg(test)]

@@ -16,7 +16,7 @@ use crate::peers::read_from;
 use crate::workers::start;
 
 /// No more segments than this wait in memory, however slow the caller is.
-const READS_AT_ONCE: usize = 8;
+pub(super) const READS_AT_ONCE: usize = 8;
 
 impl Gateway {
     pub(super) async fn ship(
@@ -52,7 +52,7 @@ impl Gateway {
     }
 
     /// Reads from whichever holder has a sound copy, and gives the columns their names.
-    async fn read_whole(
+    pub(super) async fn read_whole(
         &self,
         members: &Members,
         layout: &Layout,

@@ -95,6 +95,9 @@ impl Gateway {
             state.check_attempt(catalog, key, *part, *as_of)?;
             state.catalogs.check_name(catalog, false)?;
             let earlier = state.catalogs.earlier(catalog, key, *part)?;
+            if part.is_some() && earlier.is_none() {
+                state.check_part_follows_restore(*as_of)?;
+            }
             for (name, _) in matches.iter().filter(|(name, _)| name != catalog) {
                 let at = |version| state.catalogs.at(name, version);
                 match earlier {

@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use skyweave_error::{Result, invalid};
-use skyweave_ledger::{Catalog, Contents, Entry, Segment, State, Version};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::{Catalog, Contents, Entry, Layout, Segment, State, Version};
 use skyweave_protocol::{SegmentRows, Shipment};
 use skyweave_sky::{Cell, Tiling, TilingPolicy};
 use skyweave_store::{SegmentId, batch_bytes};
 
 use super::Gateway;
+use super::backup::READS_AT_ONCE;
 use super::staging::{GROUP_BYTES, Group, Staging};
 use super::stalls::unless_stalled;
 
@@ -25,6 +26,7 @@ impl Gateway {
     ) -> Result<Version> {
         let state = self.latest().await?;
         if !state.awaits_restore(contents.origin)? {
+            self.check_restored(&contents, &state).await?;
             return Ok(contents.origin.version);
         }
         let staging = Staging::new(self.roster.lease(&state));
@@ -49,6 +51,29 @@ impl Gateway {
         let (version, _) = self.publish(&staging, &entry).await?;
         tracing::info!(version = version.0, "restored");
         Ok(version)
+    }
+
+    /// Succeeds if all of a back-up that was restored here earlier can still be read.
+    async fn check_restored(&self, contents: &Contents, state: &State) -> Result<()> {
+        state.check_still_has(contents)?;
+        let _lease = self.roster.lease(state);
+        let mut reads = Vec::new();
+        for Catalog { layout, segments, .. } in state.catalogs.kept() {
+            for segment in
+                segments.iter().filter(|of| of.versions.oldest <= contents.origin.version)
+            {
+                reads.push((layout.clone(), segment.clone()));
+            }
+        }
+        let read = |(layout, segment): (Arc<Layout>, Segment)| async move {
+            self.read_whole(&state.members, &layout, &segment).await.map(drop)
+        };
+        let read_all = stream::iter(reads).map(Ok).try_for_each_concurrent(READS_AT_ONCE, read);
+        read_all.await.map_err(|error: Error| {
+            Error::Unavailable(format!(
+                "this back-up was restored here earlier, but cannot all be read now ({error}); if its copies are lost, restore it into a new store or cluster"
+            ))
+        })
     }
 
     /// Gives nodes to the cells that this cluster would have cut the rows by.

@@ -1,9 +1,9 @@
-//! Bulk loads whose catalog is created with other columns at the worst moment.
+//! Bulk loads whose catalog is created with other columns, or restored, at the worst moment.
 
 use futures::channel::oneshot;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Change, Part};
+use skyweave_ledger::{Change, Part, Version};
 use skyweave_protocol::{Heading, Ingest, Receipt, Rows, Service};
 
 use crate::site::{ROWS, Site, stars};
@@ -17,7 +17,11 @@ fn reordered() -> Rows {
 
 /// Sends one of the two parts of a load of "stars".
 async fn send_part(site: &Site, index: u32) -> Result<Receipt> {
-    let (part, as_of) = (Some(Part { index, count: 2 }), site.state().await.version());
+    send_part_as_of(site, index, site.state().await.version()).await
+}
+
+async fn send_part_as_of(site: &Site, index: u32, as_of: Version) -> Result<Receipt> {
+    let part = Some(Part { index, count: 2 });
     let (matches, waited) = Default::default();
     let ingest =
         Ingest { catalog: "stars".into(), key: "load".into(), matches, part, as_of, waited };
@@ -60,4 +64,25 @@ async fn a_load_that_can_no_longer_join_its_catalog_is_told_a_remedy_that_works(
         send_part(&site, index).await.unwrap();
     }
     assert_eq!(site.read("stars").await, Ok(2 * ROWS));
+}
+
+#[tokio::test]
+async fn a_late_part_of_a_retracted_load_is_refused_after_a_restore_too() {
+    let (site, restored) = (Site::with_stars().await, Site::new());
+    let first_sent = site.state().await.version();
+    send_part(&site, 0).await.unwrap();
+    let retract = Change::Retract { catalog: "stars".into(), key: "load".into() };
+    site.gateway().change(retract, site.state().await.version()).await.unwrap();
+    let state = site.state().await;
+    let all = Vec::from_iter(state.catalogs.segments().map(|(_, segment)| Ok(segment.id)));
+    let shipment = site.gateway().back_up(stream::iter(all).boxed()).await.unwrap();
+    restored.gateway().restore(shipment).await.unwrap();
+
+    let late = send_part_as_of(&restored, 1, first_sent).await;
+    assert!(matches!(late, Err(Error::Unavailable(_))), "{late:?}");
+    for index in 0..2 {
+        assert_eq!(restored.read("stars").await, Ok(ROWS));
+        send_part(&restored, index).await.unwrap();
+    }
+    assert_eq!(restored.read("stars").await, Ok(3 * ROWS));
 }

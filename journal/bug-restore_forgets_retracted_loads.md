@@ -1,0 +1,13 @@
+# A late part of a retracted load was accepted after a restore
+
+**How it showed.** It was found by reading, and the test below proves it. A load is retracted while one of its parts is still being sent.
+The store is backed up and restored, and the part arrives there. It was accepted, and so could take the place of a part of the next load with that key.
+
+**Cause.** The ledger remembers when each load was given up, but a back-up keeps nothing about unfinished loads.
+
+**Fix.** A gateway refuses a new part that was first sent at a version before the one that was restored. Its load cannot have survived
+the restore in any case. A part that is already stored still gets its receipt.
+
+**Test.** `a_late_part_of_a_retracted_load_is_refused_after_a_restore_too` in `crates/cluster/tests/mishaps/loads.rs`.
+
+**Cost.** A part that is on its way while a restore commits has to be sent again. No format changed.

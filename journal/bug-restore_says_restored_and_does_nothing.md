@@ -1,0 +1,13 @@
+# `restore` said "restored" to a target whose rows were gone
+
+**How it showed.** In `restore_says_restored_and_does_nothing`, a back-up is restored, and the catalog is then dropped and expired, or its
+packs are deleted. Restoring the same back-up there again exited with 0, and did nothing.
+
+**Cause.** A repeated restore must succeed, so that a doubt can be settled. But the gateway asked only whether the target had once begun as that back-up.
+
+**Fix.** A repeat succeeds only if nothing of the back-up has been dropped, retracted or expired since, and every segment of it can be read
+right now. Otherwise the error says that it was restored earlier, and to use a new target.
+
+**Tests.** `test_a_restore_is_not_taken_for_a_repeat_once_its_rows_were_taken_away` and `..._once_its_files_are_lost`, in `tests/backup/test_files.py`.
+
+**Cost.** A repeated restore reads all the rows once, where it used to return at once.
