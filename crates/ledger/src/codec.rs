@@ -8,7 +8,15 @@ use skyweave_error::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Followers must agree on what every entry does, so this rises with any change to that, too.
-const FORMAT: u8 = 9;
+const FORMAT: u8 = 10;
+
+/// The oldest format that is still read.
+///
+/// Since then, variants have only been added at the end of an enum, and fields only at the end of
+/// an entry or of the state. An older value is read as if zeros followed it, which makes each such
+/// field `None`, 0 or empty.
+const OLDEST_FORMAT: u8 = 9;
+const ABSENT_FIELDS: [u8; 64] = [0; 64];
 
 pub(crate) fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
     let mut bytes = postcard::to_extend(value, vec![FORMAT]).map_err(Error::internal)?;
@@ -23,6 +31,9 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8], what: impl Display) -> R
         bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body) == u64::from_le_bytes(**sum));
     match checked.ok_or_else(|| refuse("fails its checksum; restore it from a copy"))?.0 {
         [FORMAT, body @ ..] => postcard::from_bytes(body).map_err(Error::internal),
+        [OLDEST_FORMAT..FORMAT, body @ ..] => {
+            postcard::from_bytes(&[body, &ABSENT_FIELDS].concat()).map_err(Error::internal)
+        }
         [format, ..] if *format < FORMAT => {
             Err(refuse("was written by an older Skyweave; back it up with that, and restore it"))
         }
@@ -50,6 +61,13 @@ mod tests {
         let mut older = vec![2, 7];
         older.extend(xxh3_64(&older).to_le_bytes());
         assert!(decode::<u8>(&older, "it").unwrap_err().to_string().contains("an older Skyweave"));
+    }
+
+    #[test]
+    fn a_value_of_the_oldest_format_lacks_only_the_fields_that_were_added_since() {
+        let mut older = vec![OLDEST_FORMAT, 7];
+        older.extend(xxh3_64(&older).to_le_bytes());
+        assert_eq!(decode(&older, "it"), Ok((7_u8, None::<u64>, Vec::<u8>::new())));
     }
 
     #[test]
