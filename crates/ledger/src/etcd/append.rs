@@ -4,6 +4,7 @@
 //! gets its revision back, and the entry's key stays taken until the head has left its shelf far
 //! behind. So the first answer to any copy stops all of them, and no fence has to be written. That
 //! answer also shows whether another copy got in first, unless the shelf has since been trimmed.
+//! So a copy goes to each of two members, and both must say the same of where the entry is.
 
 use std::cmp::Ordering::{Greater, Less};
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,12 +13,12 @@ use std::time::Duration;
 use skyweave_error::{Error, Result};
 use tokio::time::Instant;
 
-use super::EtcdLog;
 use super::blob::{Haste, Upload};
 use super::keys::SLACK;
-use super::members::{Answered, Unanswered, deadline};
-use super::protocol::{Operation, Range, Test, Transaction};
+use super::members::{Unanswered, deadline};
+use super::protocol::{Answer, Operation, Range, Test, Transaction};
 use super::values::{Body, Manifest};
+use super::{EtcdLog, lower_head};
 use crate::{Log, Position, WriteError};
 
 /// Bounds the size of a page of entries.
@@ -37,28 +38,25 @@ impl EtcdLog {
             if let Some(upload) = &upload {
                 upload.publish_in(&mut transaction);
             }
-            let Answered { answer, others_in_doubt } =
-                self.members.transact_by(deadline(), &transaction).await.map_err(unsettled)?;
-            let head = answer.revision_in(0);
-            if answer.passed {
-                self.see_head(answer.revision);
-                if upload.is_none() {
-                    self.recent.lock().remember(Position(head), Position(answer.revision), entry);
-                }
-                return Ok(Position(answer.revision));
+            let agreement = |one: &Answer, other: &Answer| filed_at(one) == filed_at(other);
+            let sent = self.members.transact_by(deadline(), &transaction, Some(agreement));
+            let answered = sent.await.map_err(unsettled)?;
+            if let Some(position) = filed_at(&answered.answer) {
+                self.see_head(position.0);
+                return Ok(position);
             }
+            let head = lower_head(&answered);
             self.see_head(head);
-            if let Some(filed) = answer.first(1) {
-                return Ok(Position(filed.revision));
-            }
             if head < shelf {
                 // What a ledger that forgets will do with the other copies cannot be known.
                 return Err(WriteError::InDoubt(Error::Unavailable(format!(
                     "the ledger has gone back from position {shelf} to {head}; restore its newest copy"
                 ))));
             }
-            let is_intact = Manifest::decode(answer.first(2)).is_ok_and(|it| it.floor <= shelf);
-            if others_in_doubt && !is_intact {
+            let is_intact = |answer: &Answer| {
+                Manifest::decode(answer.first(2)).is_ok_and(|it| it.floor <= shelf)
+            };
+            if answered.others_in_doubt && !answered.both().all(is_intact) {
                 let cause = "the ledger was folded while an answer was lost";
                 return Err(WriteError::InDoubt(Error::Unavailable(cause.into())));
             }
@@ -81,12 +79,9 @@ impl EtcdLog {
         };
         // A member that is paused, cut off or still starting keeps what it is sent and says nothing.
         // So while the quorum is missed a pin goes first, whose fate does not matter.
-        if self.members.is_quorum_missed() {
+        let is_head_old = self.head_seen.lock().is_none_or(|seen| seen.elapsed() > HEAD_KEEPS_FOR);
+        if self.members.is_quorum_missed() || is_head_old {
             self.pin().await?;
-        }
-        if self.head_seen.lock().is_none_or(|seen| seen.elapsed() > HEAD_KEEPS_FOR) {
-            let found = self.members.read(&[Range::key(&self.keys.head())], 0).await?;
-            self.see_head(found.revision_in(0));
         }
         Ok((body, upload))
     }
@@ -104,13 +99,15 @@ impl EtcdLog {
                 Operation::Get(Range::key(&entry).without_values()),
                 Operation::get(&self.keys.manifest()),
             ],
-            then: vec![
-                Operation::get(&head),
-                Operation::touch(&head),
-                Operation::Put { key: entry, value: body.into() },
-            ],
+            then: vec![Operation::touch(&head), Operation::Put { key: entry, value: body.into() }],
         }
     }
+}
+
+/// Where the entry is, by one answer to its filing: this copy put it there, or an earlier one had.
+fn filed_at(answer: &Answer) -> Option<Position> {
+    let earlier = answer.first(1).map(|filed| filed.revision);
+    answer.passed.then_some(answer.revision).or(earlier).map(Position)
 }
 
 fn unsettled(Unanswered { error, in_doubt }: Unanswered) -> WriteError {

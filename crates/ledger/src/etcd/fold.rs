@@ -9,7 +9,7 @@ use skyweave_error::{Error, Result};
 use super::EtcdLog;
 use super::blob::{Haste, name_in};
 use super::keys::SLACK;
-use super::members::deadline;
+use super::members::{deadline, have_same_pages};
 use super::protocol::{Operation, Pair, Range, Test, Transaction, successor};
 use super::values::Manifest;
 use crate::Checkpoint;
@@ -22,7 +22,8 @@ const BLOBS_AT_ONCE: usize = 30;
 
 impl EtcdLog {
     pub(super) async fn newest_manifest(&self) -> Result<Manifest> {
-        Manifest::decode(self.read_newest(&self.keys.manifest(), deadline()).await?.first(0))
+        let found = self.read_newest(&self.keys.manifest(), deadline(), have_same_pages).await?;
+        Manifest::decode(found.answer.first(0))
     }
 
     /// Returns a manifest in force that is at least as new as `checkpoint`.
@@ -53,7 +54,9 @@ impl EtcdLog {
                 otherwise: vec![Operation::get(&key)],
             };
             upload.publish_in(&mut swap);
-            let found = Manifest::decode(self.members.transact(&swap).await?.first(0))?;
+            let swapped =
+                self.members.transact_by(deadline(), &swap, Some(have_same_pages)).await?;
+            let found = Manifest::decode(swapped.answer.first(0))?;
             if found.position <= current.position {
                 return Err(Error::Unavailable(
                     "the ledger has gone back during a fold; restore its newest copy".into(),
@@ -71,13 +74,14 @@ impl EtcdLog {
             let shelves = Range::between(self.keys.shelf(0), self.keys.shelf(manifest.floor));
             self.clear(shelves, ENTRIES_A_STEP, reached).await?;
         }
-        let mut claims = self.list(&self.keys.claims(), reached).await?;
-        claims.retain(|claim| claim.revision <= manifest.trimmed.0);
+        // No key is as old as revision 1.
+        let claims = self.list(&self.keys.claims(), manifest.trimmed.0.max(1), reached).await?;
         for claims in claims.chunks(BLOBS_AT_ONCE) {
             let revisions = try_join_all(claims.iter().map(|claim| self.revoke(claim))).await?;
             reached = revisions.into_iter().fold(reached, u64::max);
         }
-        for revoked in self.list(&self.keys.revoked(), reached).await?.chunks(BLOBS_AT_ONCE) {
+        let revoked = self.list(&self.keys.revoked(), reached, reached).await?;
+        for revoked in revoked.chunks(BLOBS_AT_ONCE) {
             try_join_all(revoked.iter().map(|revoked| self.erase(revoked))).await?;
         }
         Ok(())
@@ -98,16 +102,21 @@ impl EtcdLog {
         self.members.transact(&self.deletion(Operation::delete(&revoked.key))).await.map(drop)
     }
 
-    async fn list(&self, folder: &str, reached: u64) -> Result<Vec<Pair>> {
-        Ok(self.members.read(&[Range::within(folder)], reached).await?.into_first_page().pairs)
+    async fn list(&self, folder: &str, written_by: u64, reached: u64) -> Result<Vec<Pair>> {
+        let range = Range::within(folder).written_by(written_by);
+        Ok(self.members.read(&[range], reached).await?.into_first_page().pairs)
     }
 
     /// Empties a range to which nothing has been added since the revision `closed`.
+    ///
+    /// One member's word will do for the steps, since none of them can leave the range.
     async fn clear(&self, range: Range, keys_a_step: u64, closed: u64) -> Result<()> {
         let mut rest = [Range { limit: Some(keys_a_step), ..range.without_values() }];
-        while let Some(last) = self.members.read(&rest, closed).await?.into_first_page().pairs.pop()
+        while let Some(last) =
+            self.members.read_with(&rest, closed, None).await?.into_first_page().pairs.pop()
         {
-            let end = successor(&last.key);
+            let is_within = rest[0].start <= last.key && last.key < rest[0].end;
+            let end = if is_within { successor(&last.key) } else { rest[0].end.clone() };
             let start = std::mem::replace(&mut rest[0].start, end.clone());
             self.members.transact(&self.deletion(Operation::Delete { start, end })).await?;
         }

@@ -142,6 +142,7 @@ fn get(range: &Range, mut options: GetOptions) -> TxnOp {
         options = options.with_keys_only();
     }
     options = options.with_limit(range.limit.unwrap_or(0) as i64);
+    options = options.with_max_mod_revision(range.most_revision as i64);
     TxnOp::get(&*range.start, Some(options.with_min_mod_revision(range.least_revision as i64)))
 }
 

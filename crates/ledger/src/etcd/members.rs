@@ -1,12 +1,18 @@
-//! Getting an answer from whichever of etcd's members can give one.
+//! Getting an answer from whichever of etcd's members can give one, and believing none alone.
+//!
+//! Consensus gives every member the same transactions, but each applies them to its own database,
+//! which has no checksums, and answers from that. One flipped bit can make a member hide an entry,
+//! or say that it has stored one which the others refused. So an answer that anything depends on
+//! counts only once two members have given it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -40,23 +46,37 @@ impl From<Unanswered> for Error {
     }
 }
 
-/// The first answer to any copy of a request.
+/// The first answers to agree.
 pub(super) struct Answered {
+    /// Of those answers, the one with the greater revision.
     pub(super) answer: Answer,
+    /// The other, if two were needed.
+    pub(super) witness: Option<Answer>,
     /// Whether another copy may have run as well.
     pub(super) others_in_doubt: bool,
 }
 
+impl Answered {
+    pub(super) fn both(&self) -> impl Iterator<Item = &Answer> {
+        self.witness.iter().chain([&self.answer])
+    }
+}
+
+/// Whether two answers, in the order of their revisions, bear each other out.
+pub(super) type Agreement = fn(&Answer, &Answer) -> bool;
+
 /// All the members, asked as one.
 pub(super) struct Members {
     members: Vec<Arc<dyn EtcdMember>>,
-    last_to_answer: AtomicUsize,
+    /// The order in which they are asked. Those that were last believed come first.
+    order: Mutex<Vec<usize>>,
     is_quorum_missed: AtomicBool,
 }
 
 impl Members {
     pub(super) fn new(members: Vec<Arc<dyn EtcdMember>>) -> Self {
-        Self { members, last_to_answer: AtomicUsize::default(), is_quorum_missed: false.into() }
+        let order = Mutex::new((0..members.len()).collect());
+        Self { members, order, is_quorum_missed: false.into() }
     }
 
     /// Whether the last transaction to end went unanswered.
@@ -64,18 +84,20 @@ impl Members {
         self.is_quorum_missed.load(Ordering::Relaxed)
     }
 
-    /// Runs a transaction that does no harm if it runs many times, or late.
+    /// Runs a transaction that does no harm if it runs many times, or late. The answer is one
+    /// member's, so a caller may let a false one cost time, and nothing else.
     pub(super) async fn transact(&self, transaction: &Transaction) -> Result<Answer> {
-        Ok(self.transact_by(deadline(), transaction).await?.answer)
+        Ok(self.transact_by(deadline(), transaction, None).await?.answer)
     }
 
-    /// The same, for a caller who has a deadline or must know what became of the other copies.
+    /// The same, but it is run until two members' answers are in `agreement`, if that is given.
     pub(super) async fn transact_by(
         &self,
         deadline: Instant,
         transaction: &Transaction,
+        agreement: Option<Agreement>,
     ) -> Result<Answered, Unanswered> {
-        let outcome = self.ask(deadline, |member| member.transact(transaction)).await;
+        let outcome = self.ask(deadline, agreement, |member| member.transact(transaction)).await;
         self.is_quorum_missed.store(outcome.is_err(), Ordering::Relaxed);
         outcome
     }
@@ -88,9 +110,19 @@ impl Members {
         failed.map(|(member, _)| member.name().to_owned()).collect()
     }
 
-    /// Reads from any member that has `reached` the revision given.
+    /// Reads from two members that have `reached` the revision given, and have the same pages.
     pub(super) async fn read(&self, ranges: &[Range], reached: u64) -> Result<Answer> {
-        let read = self.ask(deadline(), |member| async move {
+        self.read_with(ranges, reached, Some(have_same_pages)).await
+    }
+
+    /// The same with another `agreement`, or from one member if there is none.
+    pub(super) async fn read_with(
+        &self,
+        ranges: &[Range],
+        reached: u64,
+        agreement: Option<Agreement>,
+    ) -> Result<Answer> {
+        let read = self.ask(deadline(), agreement, |member| async move {
             match member.read(ranges).await? {
                 Answer { revision, .. } if revision < reached => {
                     Err(Failure::Refused(format!("it is at revision {revision}, not {reached}")))
@@ -101,25 +133,34 @@ impl Members {
         Ok(read.await?.answer)
     }
 
-    /// Sends a request to one member after another, withdrawing none, until a copy is answered.
+    /// Sends a request to one member after another, withdrawing none, until enough have answered.
     async fn ask<'a, F: Future<Output = Result<Answer, Failure>>>(
         &'a self,
         deadline: Instant,
+        agreement: Option<Agreement>,
         request: impl Fn(&'a dyn EtcdMember) -> F,
     ) -> Result<Answered, Unanswered> {
         if self.members.is_empty() {
             let error = invalid!("the ledger has no members; give their addresses");
             return Err(Unanswered { error, in_doubt: false });
         }
-        let began = Instant::now();
-        let mut turn = self.last_to_answer.load(Ordering::Relaxed);
-        let mut next_copy = began;
-        let mut copies = FuturesUnordered::new();
-        let mut in_doubt = false;
+        // Fewer than three could neither outvote a member nor do without one.
+        let agreement = agreement.filter(|_| self.members.len() >= 3);
+        let needed = if agreement.is_some() { 2 } else { 1 };
+        let (began, order) = (Instant::now(), self.order.lock().clone());
+        let send = |turn: usize| {
+            let member = order[turn % order.len()];
+            let copy = request(&*self.members[member]);
+            async move { (member, copy.await) }
+        };
+        let mut copies: FuturesUnordered<_> = (0..needed).map(send).collect();
+        let (mut turn, mut next_copy) = (needed, began + HEDGE);
+        // Each member's last answer, and how many copies have run or may have.
+        let (mut heard, mut run) = (Vec::<(usize, Answer)>::new(), 0);
         let mut last_failure = "none answered".to_owned();
         let error = loop {
             let now = Instant::now();
-            let is_winding_up = next_copy > began && now + LAST_ANSWERS >= deadline;
+            let is_winding_up = now + LAST_ANSWERS >= deadline;
             if now >= deadline || (is_winding_up && copies.is_empty()) {
                 break Error::Unavailable(format!(
                     "no quorum of the ledger served a request in {PATIENCE:?} ({last_failure}); \
@@ -131,9 +172,7 @@ impl Members {
             if is_winding_up {
                 next_copy = deadline;
             } else if now >= next_copy {
-                let member = turn % self.members.len();
-                let copy = request(&*self.members[member]);
-                copies.push(async move { (member, copy.await) });
+                copies.push(send(turn));
                 turn += 1;
                 next_copy = now + HEDGE + backoff;
             }
@@ -144,22 +183,51 @@ impl Members {
             };
             let cause = match answer {
                 Ok(answer) => {
-                    self.last_to_answer.store(member, Ordering::Relaxed);
-                    return Ok(Answered {
-                        answer,
-                        others_in_doubt: in_doubt || !copies.is_empty(),
-                    });
+                    run += 1;
+                    let others_in_doubt = run > needed || !copies.is_empty();
+                    let Some(agreement) = agreement else {
+                        self.prefer(member);
+                        return Ok(Answered { answer, witness: None, others_in_doubt });
+                    };
+                    heard.retain(|(other, _)| *other != member);
+                    let agrees = |(_, earlier): &(usize, Answer)| {
+                        let mut both = [earlier, &answer];
+                        both.sort_by_key(|each| each.revision);
+                        agreement(both[0], both[1])
+                    };
+                    if let Some(place) = heard.iter().position(agrees) {
+                        let (other, earlier) = heard.swap_remove(place);
+                        [member, other].into_iter().for_each(|each| self.prefer(each));
+                        let mut both = [earlier, answer];
+                        both.sort_by_key(|each| each.revision);
+                        let [witness, answer] = both;
+                        return Ok(Answered { answer, witness: Some(witness), others_in_doubt });
+                    }
+                    heard.push((member, answer));
+                    if heard.len() == 1 && !copies.is_empty() {
+                        last_failure = format!("only {} answered", self.members[member].name());
+                        continue;
+                    }
+                    "no other member bears out its answer".to_owned()
                 }
                 Err(Failure::Hopeless(error)) => break error,
                 Err(Failure::Refused(cause)) => cause,
                 Err(Failure::Lost(cause)) => {
-                    in_doubt = true;
+                    run += 1;
                     cause
                 }
             };
             last_failure = format!("{}: {cause}", self.members[member].name());
             next_copy = next_copy.min(Instant::now() + PAUSE_AFTER_REFUSAL + backoff);
         };
-        Err(Unanswered { error, in_doubt: in_doubt || !copies.is_empty() })
+        Err(Unanswered { error, in_doubt: run > 0 || !copies.is_empty() })
     }
+
+    fn prefer(&self, member: usize) {
+        self.order.lock().sort_by_key(|other| *other != member);
+    }
+}
+
+pub(super) fn have_same_pages(one: &Answer, other: &Answer) -> bool {
+    one.pages == other.pages
 }

@@ -1,6 +1,7 @@
 //! The log of a cluster, on etcd. Its positions are etcd's revisions, so they have gaps.
 //!
 //! [`keys`] explains how entries are filed, on which [`append`], [`read`] and [`fold`] all rest.
+//! [`members`] explains why two members are asked everything.
 //! Only [`grpc`] touches the network, and the only clock is tokio's.
 
 mod append;
@@ -11,7 +12,6 @@ mod keys;
 mod members;
 pub mod protocol;
 mod read;
-mod recent;
 mod values;
 
 use std::sync::Arc;
@@ -25,7 +25,7 @@ use uuid::Uuid;
 
 pub use self::grpc::{EtcdAccess, EtcdTls};
 use self::keys::Keys;
-use self::members::{Members, deadline};
+use self::members::{Agreement, Answered, Members, deadline};
 use self::protocol::{Answer, EtcdMember, Operation, Transaction};
 use crate::log::check_reached;
 use crate::{Checkpoint, Log, Position, Stretch, WriteError};
@@ -44,7 +44,6 @@ pub struct EtcdLog {
     /// The last pin to succeed: its number among those sent, and its answer.
     last_pin: tokio::sync::Mutex<(u64, Position)>,
     bookmark: Mutex<read::Bookmark>,
-    recent: Mutex<recent::Recent>,
 }
 
 impl EtcdLog {
@@ -65,7 +64,6 @@ impl EtcdLog {
             pins_sent: AtomicU64::default(),
             last_pin: Default::default(),
             bookmark: Mutex::default(),
-            recent: Mutex::default(),
         }
     }
 
@@ -91,11 +89,30 @@ impl EtcdLog {
     }
 
     /// Reads a key beside a write, and so through consensus. A mere read can be stale (etcd#20418).
-    async fn read_newest(&self, key: &str, deadline: Instant) -> Result<Answer> {
+    async fn read_newest(
+        &self,
+        key: &str,
+        deadline: Instant,
+        agreement: Agreement,
+    ) -> Result<Answered> {
         let then = vec![Operation::get(key), Operation::touch(&self.keys.pin())];
         let read = Transaction { then, ..Transaction::default() };
-        Ok(self.members.transact_by(deadline, &read).await?.answer)
+        Ok(self.members.transact_by(deadline, &read, Some(agreement)).await?)
     }
+}
+
+/// Whether two pins found the same head, or the later found one that was written between them.
+/// Either way the later head is no older than a sound member's, if one of the two is sound.
+fn could_follow(earlier: &Answer, later: &Answer) -> bool {
+    let head = later.revision_in(0);
+    earlier.revision_in(0) < earlier.revision
+        && (head == earlier.revision_in(0)
+            || (earlier.revision + 1..later.revision).contains(&head))
+}
+
+/// The lower of the heads in two answers. One that is too low costs an append only another try.
+fn lower_head(answered: &Answered) -> u64 {
+    answered.both().map(|answer| answer.revision_in(0)).min().unwrap_or(0)
 }
 
 #[async_trait]
@@ -116,9 +133,9 @@ impl Log for EtcdLog {
         let mut last_pin = self.last_pin.lock().await;
         if last_pin.0 <= sent_before {
             let number = self.pins_sent.fetch_add(1, Ordering::SeqCst) + 1;
-            let head = self.read_newest(&self.keys.head(), deadline).await?.revision_in(0);
-            *last_pin = (number, Position(head));
-            self.see_head(head);
+            let pinned = self.read_newest(&self.keys.head(), deadline, could_follow).await?;
+            *last_pin = (number, Position(pinned.answer.revision_in(0)));
+            self.see_head(lower_head(&pinned));
         }
         Ok(last_pin.1)
     }

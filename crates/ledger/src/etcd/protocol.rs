@@ -70,6 +70,8 @@ pub struct Range {
     pub end: String,
     /// Leaves out the keys last written before this revision.
     pub least_revision: u64,
+    /// Leaves out the keys last written after this revision, unless it is 0.
+    pub most_revision: u64,
     /// The most keys to return, of those that remain.
     pub limit: Option<u64>,
     /// Whether values come back empty.
@@ -88,7 +90,7 @@ pub struct Answer {
 }
 
 /// What was in a range.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Page {
     /// In the order of their keys.
     pub pairs: Vec<Pair>,
@@ -97,7 +99,7 @@ pub struct Page {
 }
 
 /// A key and its value.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Pair {
     /// The key.
     pub key: String,
@@ -140,7 +142,7 @@ impl Operation {
 
 impl Range {
     pub(super) fn between(start: String, end: String) -> Self {
-        Self { start, end, least_revision: 0, limit: None, keys_only: false }
+        Self { start, end, least_revision: 0, most_revision: 0, limit: None, keys_only: false }
     }
 
     pub(super) fn key(key: &str) -> Self {
@@ -150,6 +152,11 @@ impl Range {
     /// Every key in `folder`, which ends with a slash. The log's own names all sort before `~`.
     pub(super) fn within(folder: &str) -> Self {
         Self::between(folder.into(), format!("{folder}~"))
+    }
+
+    /// What was written later is left out, so that members which are not equally far can agree.
+    pub(super) fn written_by(self, most_revision: u64) -> Self {
+        Self { most_revision, ..self }
     }
 
     pub(super) fn without_values(self) -> Self {

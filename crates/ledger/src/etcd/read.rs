@@ -83,10 +83,6 @@ impl EtcdLog {
         if through <= after {
             return Ok(Vec::new());
         }
-        if let Some(entries) = self.recent.lock().between(after, through) {
-            *self.bookmark.lock() = Bookmark { last_entry: through, through };
-            return Ok(entries);
-        }
         let earlier = self.last_entry_through(after).await?;
         let mut pairs = self.scan(earlier.0.saturating_sub(SLACK), after, through).await?;
         pairs.sort_unstable_by_key(|pair| pair.revision);
@@ -119,9 +115,9 @@ impl EtcdLog {
         while end > 0 {
             let start = end.saturating_sub(shelves);
             let range = Range::between(self.keys.shelf(start), self.keys.shelf(end));
-            let found = self.members.read(&[range.without_values()], position.0).await?;
-            let positions = found.into_first_page().pairs.into_iter().map(|pair| pair.revision);
-            if let Some(last) = positions.filter(|found| *found <= position.0).max() {
+            let range = range.written_by(position.0).without_values();
+            let found = self.members.read(&[range], position.0).await?.into_first_page();
+            if let Some(last) = found.pairs.iter().map(|pair| pair.revision).max() {
                 return Ok(Position(last));
             }
             (end, shelves) = (start, shelves.saturating_mul(2));
@@ -142,19 +138,17 @@ impl EtcdLog {
         let mut wanted = Vec::new();
         let mut start = self.keys.shelf(first_shelf);
         let (mut end, mut shelves) = (first_shelf + PAGE_ENTRIES, PAGE_ENTRIES);
-        // A filter makes etcd load the whole range too, and only the first page has much to drop.
-        let mut filter = after.0 + 1;
         loop {
             let range = Range {
-                least_revision: std::mem::take(&mut filter),
+                least_revision: after.0 + 1,
+                most_revision: through.0,
                 limit: Some(PAGE_ENTRIES),
                 ..Range::between(start, self.keys.shelf(end.min(through.0)))
             };
             let Page { pairs, more } = self.page_after(after, range, through.0).await?;
             let rest = pairs.last().filter(|_| more).map(|pair| successor(&pair.key));
             let sparse = (pairs.len() as u64) < PAGE_ENTRIES / 4;
-            let between = |pair: &Pair| after.0 < pair.revision && pair.revision <= through.0;
-            wanted.extend(pairs.into_iter().filter(between));
+            wanted.extend(pairs);
             if let Some(rest) = rest {
                 start = rest;
                 shelves = (shelves / 2).max(PAGE_ENTRIES);
@@ -168,7 +162,7 @@ impl EtcdLog {
         }
     }
 
-    /// A page from a member that has `reached` a revision and still has all that came `after`.
+    /// A page from members that have `reached` a revision and still have all that came `after`.
     pub(super) async fn page_after(
         &self,
         after: Position,

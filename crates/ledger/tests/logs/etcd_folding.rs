@@ -141,16 +141,6 @@ async fn a_fold_that_halts_at_any_step_harms_nothing_and_leaves_nothing() {
 }
 
 #[tokio::test]
-async fn a_follower_reads_its_own_append_without_asking() {
-    let etcd = Etcd::start(1).await;
-    let (gate, log) = Gate::before(&etcd).await;
-    let known = etcd.log().await.append("theirs".into()).await.unwrap();
-    let position = log.append("ours".into()).await.unwrap();
-    let read = gate.run(0, log.read(known, position)).await.unwrap().unwrap();
-    assert_eq!(read.entries, [(position, b"ours".to_vec())]);
-}
-
-#[tokio::test]
 async fn no_revision_holds_only_deletions() {
     let etcd = Etcd::start(1).await;
     let log = etcd.log().await;

@@ -45,7 +45,9 @@ impl Keys {
 
     fn page(&self, range: &Range) -> Page {
         let within = self.values.range(range.start.clone()..range.end.clone());
-        let recent = within.filter(|(_, (_, revision))| *revision >= range.least_revision);
+        let most = if range.most_revision == 0 { u64::MAX } else { range.most_revision };
+        let recent =
+            within.filter(|(_, (_, revision))| (range.least_revision..=most).contains(revision));
         let mut pairs = recent.map(|(key, (value, revision))| {
             let value = if range.keys_only { Vec::new() } else { value.to_vec() };
             Pair { key: key.clone(), value, revision: *revision }

@@ -1,0 +1,12 @@
+# A damaged member of the ledger acknowledged batches that the other four had refused
+
+**How it showed.** `flipped_bit_at_cold_start_loses_later_batches.py` lowered one member's note of the last entry applied. It applied some entries twice, so its revisions ran ahead, and the batches that it acknowledged were gone when it restarted.
+
+**The cause.** Each member decides from its own database whether a transaction's tests hold, and an append believed the first answer.
+
+**The fix.** An append is sent to two members, and succeeds only when two name the same position for it. See [the rule](bug-one_flipped_bit_loses_a_batch.md).
+A cold start still passes such a disk, since members' notes rightly differ. The member is outvoted until its next restart replaces its database.
+
+**The test.** `an_append_is_acknowledged_only_if_two_members_have_it_at_one_position`, in `crates/ledger/tests/logs/etcd_damage.rs`.
+
+**The cost.** Each append passes through consensus twice, side by side, and takes effect once.
