@@ -3,6 +3,7 @@
 //! Each is asked for `/members` on its peer port. A running etcd answers with its own list of
 //! members. A member that has yet to start holds the port itself, and answers with what its disk holds.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
@@ -16,17 +17,19 @@ use skyweave_error::{Error, Result, invalid};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::ServerName;
 use uuid::Uuid;
 
-use super::disk::{Contents, Disk};
+use super::disk::{Contents, Disk, is_disk_fault};
 use super::plan::Seen;
 use super::tls::Credentials;
 use super::{LedgerMember, Member, POLL, TlsFiles, url};
 
 const PATIENCE: Duration = Duration::from_secs(1);
+/// How often a disk that has failed to read is tried again.
+const RETRY_DISK_AFTER: Duration = Duration::from_secs(3);
 /// A running etcd takes this for a passing failure, and cannot mistake what follows for its JSON.
 const NOT_STARTED: &str = "HTTP/1.0 503 Not Started\r\n\r\nnot started ";
 
@@ -41,6 +44,8 @@ pub(super) struct Census<'a> {
     member: &'a LedgerMember,
     credentials: &'a Credentials,
     own: watch::Sender<Answer>,
+    /// When the disk was last examined, if it then failed in a way that may pass.
+    failed_at: Cell<Option<Instant>>,
 }
 
 impl<'a> Census<'a> {
@@ -53,16 +58,9 @@ impl<'a> Census<'a> {
     ) -> Result<Self> {
         drop(listen(member.listen, member, me, credentials).await?);
         let listener = listen(member.peer_listen, member, me, credentials).await?;
-        let (ledger, contents) = disk.examine()?;
-        let seen = match contents {
-            Contents::Nothing => Seen::Blank(Uuid::new_v4().to_string()),
-            Contents::Intact(position, digests) => Seen::Waiting(position, digests),
-            Contents::Damaged(cause) => {
-                member.warn(&format!("this disk is damaged ({cause}), and will be replaced"));
-                Seen::Damaged
-            }
-        };
-        let (own, published) = watch::channel(Answer { ledger, seen });
+        let (own, published) = watch::channel(Answer { ledger: None, seen: Seen::Absent });
+        let census = Self { member, credentials, own, failed_at: Cell::default() };
+        census.examine(me, disk)?;
         let acceptor = credentials.acceptor.clone();
         tokio::spawn(async move {
             loop {
@@ -74,7 +72,32 @@ impl<'a> Census<'a> {
                 tokio::spawn(timeout(PATIENCE, answer(acceptor.clone(), caller, own)));
             }
         });
-        Ok(Self { member, credentials, own })
+        Ok(census)
+    }
+
+    fn examine(&self, me: &Member, disk: &Disk) -> Result<()> {
+        let (ledger, contents) = disk.examine(&url(&me.peer_address))?;
+        let has_said = self.failed_at.take().is_some();
+        let seen = match contents {
+            Contents::Nothing => Seen::Blank(Uuid::new_v4().to_string()),
+            Contents::Intact(position, digests) => Seen::Waiting(position, digests),
+            Contents::Damaged(cause) => {
+                if !has_said {
+                    let news = format!("this disk is damaged ({cause}), and will be replaced");
+                    self.member.warn(&news);
+                }
+                self.failed_at.set(is_disk_fault(&cause).then(Instant::now));
+                Seen::Damaged
+            }
+        };
+        self.own.send_replace(Answer { ledger, seen });
+        Ok(())
+    }
+
+    /// Looks again at a disk that failed a while ago, for a quorum may be waiting for it.
+    pub(super) fn retry_disk(&self, me: &Member, disk: &Disk) -> Result<()> {
+        let is_due = self.failed_at.get().is_some_and(|at| at.elapsed() > RETRY_DISK_AFTER);
+        if is_due { self.examine(me, disk) } else { Ok(()) }
     }
 
     /// Every member, in the order of their names. It fails if this disk is another ledger's.

@@ -116,6 +116,7 @@ impl LedgerMember {
         let census = Census::open(self, me, &credentials, disk).await?;
         let mut last_reason = String::new();
         loop {
+            census.retry_disk(me, disk)?;
             let members = &census.take().await?;
             let Self { name, found, presumed_lost, .. } = self;
             let awaited = match (Situation { name, may_found: *found, presumed_lost, members })

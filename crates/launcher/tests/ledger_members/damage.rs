@@ -1,7 +1,11 @@
 //! Flipped bytes neither keep a member away nor reach the others.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, symlink};
+use std::process::Command;
+
+use futures::future::join_all;
+use skyweave_ledger::Log;
 
 use crate::members::{ALL, Members, until};
 
@@ -81,4 +85,98 @@ async fn a_returning_member_does_not_copy_a_damaged_database() {
     members.kill(&[1, 2]);
     members.start(&[1, 2], false);
     all_are_sound(&mut members).await;
+}
+
+/// Stops all five, of which the last three have the newest disks, and so would be chosen to start.
+async fn stopped() -> Members {
+    let mut members = Members::founded().await;
+    members.kill(&[0, 1]);
+    members.append().await;
+    members.kill(&ALL);
+    members
+}
+
+/// Makes every read of the member's database fail as a bad sector does, until the result is called.
+fn fail_reads(members: &Members, member: usize) -> impl FnOnce() + use<> {
+    let database = members.file(member, "db").unwrap();
+    let sound = database.with_extension("sound");
+    fs::rename(&database, &sound).unwrap();
+    symlink("/proc/self/mem", &database).unwrap();
+    move || fs::rename(sound, database).unwrap()
+}
+
+#[tokio::test]
+async fn a_bad_sector_and_a_copy_of_another_members_disk_do_not_block_a_cold_start() {
+    let mut members = stopped().await;
+    members.wipe(3);
+    let [clone, original] = [3, 4].map(|member| &members.settings[member].dir);
+    assert!(Command::new("cp").arg("-r").args([original, clone]).status().unwrap().success());
+    drop(fail_reads(&members, 2));
+    members.start(&ALL, false);
+    members.until_said(3, "a copy of another member's").await;
+    all_are_sound(&mut members).await;
+}
+
+#[tokio::test]
+async fn a_cold_start_goes_on_when_disks_that_failed_can_be_read_again() {
+    let mut members = stopped().await;
+    let mends = [2, 3, 4].map(|member| fail_reads(&members, member));
+    members.start(&ALL, false);
+    members.until_said(0, "a quorum of sound disks").await;
+    mends.into_iter().for_each(|mend| mend());
+    all_are_sound(&mut members).await;
+}
+
+/// Where the kind of each record is, in one of etcd's log files.
+fn places_of_kinds(log: &[u8]) -> Vec<usize> {
+    let (mut offset, mut places) = (0, Vec::new());
+    while let header @ 1.. = u64::from_le_bytes(log[offset..][..8].try_into().unwrap()) {
+        places.push(offset + 9);
+        offset += 8 + (header << 8 >> 8) as usize + (header >> 56 & 7) as usize;
+    }
+    places
+}
+
+#[tokio::test]
+async fn a_record_of_the_log_that_passes_for_another_kind_is_damage() {
+    let mut members = stopped().await;
+    let path = members.file(4, ".wal").unwrap();
+    let (log, file) = (fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());
+    let places = places_of_kinds(&log);
+    // These are all the ways in which one bit turns one of the five kinds into another.
+    let flips = [(1, 3), (1, 5), (2, 3), (3, 1), (3, 2), (4, 5), (5, 1), (5, 4)];
+    for (done, (kind, other)) in flips.into_iter().enumerate() {
+        let place = *places.iter().rfind(|place| log[**place] == kind).unwrap() as u64;
+        file.write_all_at(&[other], place).unwrap();
+        members.start(&[4], false);
+        until("it waits", async || members.times_said(4, "m4 is damaged") > done).await;
+        members.kill(&[4]);
+        file.write_all_at(&[kind], place).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn all_start_cold_though_each_has_lost_the_name_of_its_newest_snapshot() {
+    let mut members = Members::founded().await;
+    // The first time there is no earlier snapshot, and the second time there is.
+    for snapshots in [1, 2] {
+        for _ in 0..snapshots {
+            let before = ALL.map(|member| members.file(member, ".snap"));
+            while ALL.into_iter().any(|member| members.file(member, ".snap") == before[member]) {
+                let entry = b"filler".to_vec();
+                let appends = join_all((0..50).map(|_| members.log.append(entry.clone()))).await;
+                members
+                    .acknowledged
+                    .extend(appends.into_iter().map(|at| (at.unwrap(), entry.clone())));
+            }
+        }
+        members.acknowledged.sort();
+        members.append().await;
+        members.kill(&ALL);
+        for member in ALL {
+            fs::remove_file(members.file(member, ".snap").unwrap()).unwrap();
+        }
+        members.start(&ALL, false);
+        all_are_sound(&mut members).await;
+    }
 }

@@ -48,7 +48,7 @@ async fn an_untested_version_of_etcd_is_refused_before_the_disk_is_touched() {
 }
 
 #[tokio::test]
-async fn a_disk_that_gives_a_read_error_is_not_taken_for_damaged() {
+async fn a_file_that_cannot_be_opened_is_not_taken_for_a_damaged_disk() {
     let mut members = Members::founded().await;
     members.kill(&[0]);
     let real = members.settings[0].etcd.clone();
@@ -56,10 +56,10 @@ async fn a_disk_that_gives_a_read_error_is_not_taken_for_damaged() {
     for file in ["db", ".wal"].map(|ending| members.file(0, ending).unwrap()) {
         let aside = file.with_extension("aside");
         fs::rename(&file, &aside).unwrap();
-        // Reading the start of this gives the very error that a bad disk does, even to root.
-        symlink("/proc/self/mem", &file).unwrap();
+        // Like wrong permissions, this says nothing about the disk, and it stops even root.
+        symlink(&file, &file).unwrap();
         let said = run_to_its_end(&members, 0);
-        assert!(said.contains("Input/output error") && said.contains("left as it is"), "{said}");
+        assert!(said.contains("symbolic links") && said.contains("left as it is"), "{said}");
         fs::rename(aside, file).unwrap();
         assert_eq!(folders(&members, 0), ["etcd"]);
     }

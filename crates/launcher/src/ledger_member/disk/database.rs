@@ -36,6 +36,15 @@ pub(super) struct Database {
     pub(super) applied_index: u64,
     pub(super) etcd_version: String,
     pub(super) digests: Digests,
+    pub(super) members: Vec<Listed>,
+}
+
+/// One of the ledger's members, as the database has it.
+#[derive(Deserialize)]
+pub(super) struct Listed {
+    pub(super) id: u64,
+    #[serde(rename = "peerURLs")]
+    pub(super) peer_urls: Vec<String>,
 }
 
 impl Database {
@@ -49,6 +58,7 @@ impl Database {
                 (b"meta", b"scheduledCompactRev") => compacting = leading_number(value)?,
                 (b"meta", b"finishedCompactRev") => compacted = leading_number(value)?,
                 (b"cluster", _) => database.etcd_version = String::from_utf8_lossy(value).into(),
+                (b"members", _) => database.members.extend(serde_json::from_slice(value).ok()),
                 _ => {}
             }
             Ok(())

@@ -23,6 +23,9 @@ const SNAPSHOT: i64 = 5;
 const MOST_FRAME_BYTES: u64 = 10 << 20;
 const SECTOR_BYTES: u64 = 512;
 
+/// Members' ids are 64 random bits, and terms count up from 1. This lies between them.
+const MOST_TERM: u64 = 1 << 28;
+
 /// A place in a Raft log. Of two logs, Raft calls the one with the greater end more up to date.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Message)]
 pub(crate) struct Position {
@@ -47,19 +50,31 @@ pub(super) struct Summary {
     pub(super) identity: Option<Identity>,
     checksum: u32,
     last_entry: Position,
+    /// Every entry from this index to the last is here.
+    unbroken_from: u64,
     committed_index: u64,
     snapshots: Vec<Position>,
 }
 
 impl Summary {
-    /// The snapshot that etcd will start from.
-    pub(super) fn base(&self) -> Position {
+    /// The newest snapshot that is known to be committed.
+    fn newest_snapshot(&self) -> Position {
         let committed = |snapshot: &Position| snapshot.index <= self.committed_index;
         self.snapshots.iter().copied().filter(committed).max().unwrap_or_default()
     }
 
+    /// The snapshots that etcd could start from, newest first. Any but the newest will do only if
+    /// the log has every entry since.
+    pub(super) fn bases(&self) -> Vec<Position> {
+        let newest = self.newest_snapshot();
+        let reaches = |base: &Position| {
+            *base < newest && self.unbroken_from <= base.index + 1 && newest <= self.last_entry
+        };
+        [newest].into_iter().chain(self.snapshots.iter().rev().copied().filter(reaches)).collect()
+    }
+
     pub(super) fn end(&self) -> Position {
-        self.last_entry.max(self.base())
+        self.last_entry.max(self.newest_snapshot())
     }
 
     /// A copy of another member's database starts with no entries, and gets them only from a leader.
@@ -79,7 +94,7 @@ impl Summary {
     /// Stops at zeros or at a torn write. If the file goes on, the next one's checksum will tell.
     fn read_file(&mut self, path: &Path) -> io::Result<()> {
         let mut file = BufReader::with_capacity(1 << 16, File::open(path)?);
-        let (mut frame, mut offset) = (Vec::new(), 0);
+        let (mut frame, mut offset, mut place) = (Vec::new(), 0, 0);
         let mut fill = |frame: &mut Vec<u8>, bytes: u64| {
             frame.clear();
             file.by_ref().take(bytes).read_to_end(frame).map(|read| read as u64 == bytes)
@@ -92,11 +107,12 @@ impl Summary {
                 break;
             }
             match self.verified(&frame[..length as usize]) {
-                Some(record) => self.note(&record)?,
+                Some(record) => self.note(&record, place)?,
                 None if is_torn(&frame, offset + 8) => break,
                 None => return Err(damage("a record of the log fails its checksum")),
             }
             offset += 8 + length + padding;
+            place += 1;
         }
         Ok(())
     }
@@ -112,21 +128,32 @@ impl Summary {
         })
     }
 
-    fn note(&mut self, Record { kind, data, .. }: &Record) -> io::Result<()> {
-        match *kind {
-            IDENTITY => self.identity = Some(Identity::decode(&**data)?),
-            ENTRY => {
+    /// No checksum covers a record's kind, so each must look like its kind and be in a `place` for it.
+    fn note(&mut self, Record { kind, data, .. }: &Record, place: usize) -> io::Result<()> {
+        let misfit = "a record of the log is not of the kind that it claims";
+        match (*kind, place) {
+            (CHECKSUM, 0) => {}
+            (IDENTITY, 1) => self.identity = Some(Identity::decode(&**data)?),
+            (ENTRY, 2..) => {
                 let Entry { term, index } = Entry::decode(&**data)?;
-                // No checksum covers a record's kind, so an entry can vanish.
+                // An entry has its term where a state has the member that was voted for.
+                require((1..=MOST_TERM).contains(&term), misfit)?;
                 let snapshot_index = self.snapshots.last().map_or(0, |snapshot| snapshot.index);
                 let next = self.last_entry.index.max(snapshot_index) + 1;
                 let is_first = self.last_entry.index == 0;
                 require(is_first || index <= next, "an entry of the log is missing")?;
+                if is_first || index > self.last_entry.index + 1 {
+                    self.unbroken_from = index;
+                }
                 self.last_entry = Position { term, index };
             }
-            STATE => self.committed_index = State::decode(&**data)?.committed_index,
-            SNAPSHOT => self.snapshots.push(Position::decode(&**data)?),
-            _ => require(*kind == CHECKSUM, "a record of the log is of no known kind")?,
+            (STATE, 2..) => {
+                let State { vote, committed_index, .. } = State::decode(&**data)?;
+                require(!(1..=MOST_TERM).contains(&vote), misfit)?;
+                self.committed_index = committed_index;
+            }
+            (SNAPSHOT, 2..) => self.snapshots.push(Position::decode(&**data)?),
+            _ => return Err(damage(misfit)),
         }
         Ok(())
     }
@@ -142,7 +169,7 @@ fn is_torn(frame: &[u8], offset: u64) -> bool {
 
 /// Writes a log that holds nothing but a snapshot at `position`.
 pub(super) fn create(folder: &Path, identity: Identity, position: Position) -> io::Result<()> {
-    let state = State { term: position.term, committed_index: position.index };
+    let state = State { term: position.term, vote: 0, committed_index: position.index };
     let (mut bytes, mut checksum) = (Vec::new(), 0);
     for (kind, data) in [
         (CHECKSUM, Vec::new()),
@@ -183,6 +210,8 @@ struct Entry {
 struct State {
     #[prost(uint64, tag = 1)]
     term: u64,
+    #[prost(uint64, tag = 2)]
+    vote: u64,
     #[prost(uint64, tag = 3)]
     committed_index: u64,
 }

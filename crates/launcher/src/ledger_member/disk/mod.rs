@@ -14,6 +14,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use ring::digest;
+use rustix::io::Errno;
 use skyweave_error::{Error, Result};
 
 use self::database::Database;
@@ -56,9 +57,10 @@ impl Disk {
     /// Which ledger the disk belongs to, if that can be told, and what it holds. First this finishes
     /// or undoes a replacement that was interrupted, so the member must not be running.
     ///
-    /// A file that cannot be read says nothing about what is in it, so that is an error.
-    pub(super) fn examine(&self) -> Result<(Option<u64>, Contents)> {
-        self.recover().and_then(|()| self.contents()).map(|(log, contents)| {
+    /// A disk that is not that of the member at `peer_url` counts as damaged, and so does one with a
+    /// bad sector. Any other failure to read says nothing about the disk, and is an error.
+    pub(super) fn examine(&self, peer_url: &str) -> Result<(Option<u64>, Contents)> {
+        self.recover().and_then(|()| self.contents(Some(peer_url))).map(|(log, contents)| {
             let ledger = log.identity.map(|identity| identity.ledger);
             (ledger.filter(|_| !matches!(contents, Contents::Nothing)), contents)
         }).map_err(|cause| {
@@ -71,15 +73,15 @@ impl Disk {
         })
     }
 
-    fn contents(&self) -> io::Result<(log::Summary, Contents)> {
+    fn contents(&self, peer_url: Option<&str>) -> io::Result<(log::Summary, Contents)> {
         let mut log = log::Summary::default();
-        match self.read(&mut log) {
+        match self.read(&mut log, peer_url) {
             Err(cause) if is_damage(&cause) => Ok((log, Contents::Damaged(cause))),
             contents => Ok((log, contents?)),
         }
     }
 
-    fn read(&self, log: &mut log::Summary) -> io::Result<Contents> {
+    fn read(&self, log: &mut log::Summary, peer_url: Option<&str>) -> io::Result<Contents> {
         let (data, snapshots) = (self.data(), self.data().join(SNAPSHOTS));
         if !data.join(LOG).try_exists()? {
             return Ok(Contents::Nothing);
@@ -89,8 +91,7 @@ impl Disk {
         if log.end().term <= 1 {
             return Ok(Contents::Nothing);
         }
-        let base = log.base();
-        snapshot::verify(&snapshots, base)?;
+        let base = snapshot::find(&snapshots, &log.bases())?;
         // etcd may have stopped between receiving a leader's database and moving it into place.
         let received = snapshots.join(format!("{:016x}.snap.db", base.index));
         let mut database = Database::read(&snapshots.join("db"))?;
@@ -99,6 +100,10 @@ impl Disk {
         }
         let agree = (base.index..=log.end().index).contains(&database.applied_index);
         require(agree, "the database and the log do not meet")?;
+        let mut members = database.members.iter();
+        let me = members.find(|listed| listed.peer_urls.iter().any(|url| Some(&**url) == peer_url));
+        let is_mine = me.zip(log.identity).is_none_or(|(me, writer)| me.id == writer.member);
+        require(is_mine, "it is a copy of another member's")?;
         Ok(Contents::Intact(log.end(), database.digests))
     }
 
@@ -150,9 +155,20 @@ fn check_and_remove_digest(path: &Path) -> io::Result<()> {
     file.set_len(bytes)
 }
 
-/// Whether an error shows that a file is missing, too short, or not what etcd wrote. Any other may pass.
+/// Whether an error shows that a file is missing, too short, not what etcd wrote, or on a bad sector.
 fn is_damage(cause: &io::Error) -> bool {
     matches!(cause.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound)
+        || is_disk_fault(cause)
+}
+
+/// Whether the device failed, or the file system found its own records wrong. That may pass.
+pub(super) fn is_disk_fault(cause: &io::Error) -> bool {
+    match Errno::from_io_error(cause) {
+        Some(Errno::IO | Errno::BADMSG) => true,
+        #[cfg(target_os = "linux")]
+        Some(Errno::UCLEAN) => true,
+        _ => false,
+    }
 }
 
 fn require(holds: bool, otherwise: &str) -> io::Result<()> {

@@ -83,7 +83,7 @@ impl Disk {
             Err(cause) if is_damage(&cause) => false,
             read => read.map(|()| !log.has_entries())?,
         };
-        Ok(is_unused && !matches!(self.contents()?.1, Contents::Intact(..)))
+        Ok(is_unused && !matches!(self.contents(None)?.1, Contents::Intact(..)))
     }
 
     fn previous(&self) -> PathBuf {

@@ -9,14 +9,22 @@ use etcd_client::Member;
 use prost::Message;
 use serde_json::{Map, Value, json};
 
-use super::{Position, require, write_durably};
+use super::{Position, damage, require, write_durably};
 
-pub(super) fn verify(folder: &Path, position: Position) -> io::Result<()> {
-    if position.index == 0 {
-        return Ok(());
+/// The one of `bases` that etcd will start from, which is the first that exists. etcd never syncs a
+/// new snapshot's name, so a loss of power can take it from every member at once.
+pub(super) fn find(folder: &Path, bases: &[Position]) -> io::Result<Position> {
+    for &base in bases {
+        if base.index == 0 {
+            return Ok(base);
+        }
+        if path(folder, base).try_exists()? {
+            let Sealed { checksum, snapshot } = Sealed::decode(&*fs::read(path(folder, base))?)?;
+            let is_sound = !snapshot.is_empty() && crc32c(&snapshot) == checksum;
+            return require(is_sound, "a snapshot fails its checksum").map(|()| base);
+        }
     }
-    let Sealed { checksum, snapshot } = Sealed::decode(&*fs::read(path(folder, position))?)?;
-    require(!snapshot.is_empty() && crc32c(&snapshot) == checksum, "a snapshot fails its checksum")
+    Err(damage("a snapshot is missing"))
 }
 
 pub(super) fn create(
