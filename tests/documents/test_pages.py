@@ -43,3 +43,11 @@ def test_every_link_leads_somewhere():
 def test_the_map_has_every_document():
     the_map = ROOT / "docs/README.md"
     assert not set(DOCUMENTS) - {the_map} - {path for path, _ in links(the_map)}
+
+
+def test_the_systemd_unit_restarts_a_member_however_etcd_exits():
+    """A Go program that crashes exits with 2, as Skyweave does for a mistake in its options."""
+    unit = (ROOT / "docs/systemd/skyweave@.service").read_text()
+    settings = dict(re.findall(r"^(\w+)=(.*)", unit, re.MULTILINE))
+    assert settings["Restart"] == "always"
+    assert "RestartPreventExitStatus" not in settings

@@ -1,0 +1,11 @@
+# The systemd unit never restarted a member of the ledger that had crashed
+
+**How it showed.** `unit_never_restarts_a_crashed_ledger.py` made etcd fault. It exited with 2, which the unit exempted from restarts.
+
+**The cause.** Skyweave exits with 2 for a mistake in its options. But a member becomes etcd, and any Go program that crashes exits with 2.
+
+**The fix.** The unit restarts after every exit. Install it again to get the change.
+
+**The test.** `test_the_systemd_unit_restarts_a_member_however_etcd_exits`, in `tests/documents/test_pages.py`. It reads the unit, and does not run systemd.
+
+**The cost.** A process with a mistake in its options says so every second, where it used to stop.
