@@ -8,6 +8,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_protocol::Priority;
+use skyweave_store::NoFork;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
@@ -179,7 +180,10 @@ impl Threads {
 }
 
 fn aside_runtime() -> Result<&'static Runtime> {
+    let _no_fork = NoFork::begin();
     let (mut aside, process) = (ASIDE.lock(), std::process::id());
+    #[cfg(test)]
+    tests::dawdle();
     if let Some((_, runtime)) = aside.filter(|(owner, _)| *owner == process) {
         return Ok(runtime);
     }
@@ -243,4 +247,43 @@ pub(crate) async fn take_turn(
         metrics::counter!("skyweave_overloads_total").increment(1);
     }
     turn
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::io::ErrorKind;
+    use std::os::unix::process::CommandExt;
+    use std::process::Command;
+    use std::sync::mpsc::{Sender, channel};
+    use std::thread;
+
+    use super::*;
+
+    thread_local!(static ON_LOCKING: Cell<Option<Sender<()>>> = const { Cell::new(None) });
+
+    /// Has a thread that asked for it say that it has the lock, and keep that for a while.
+    pub(super) fn dawdle() {
+        if let Some(has_locked) = ON_LOCKING.take() {
+            has_locked.send(()).unwrap();
+            thread::sleep(Duration::from_millis(500));
+        }
+    }
+
+    #[test]
+    #[expect(unsafe_code, reason = "there is no safe way to run code in a forked child")]
+    fn a_child_that_is_forked_while_sql_finds_its_threads_does_not_inherit_the_lock() {
+        let (sender, has_locked) = channel();
+        let holder = thread::spawn(|| {
+            ON_LOCKING.set(Some(sender));
+            aside_runtime().map(drop)
+        });
+        has_locked.recv().unwrap();
+        let look = || if ASIDE.is_locked() { Err(ErrorKind::Deadlock.into()) } else { Ok(()) };
+        let mut child = Command::new("true");
+        // SAFETY: the child only reads an atomic before it becomes another program.
+        unsafe { child.pre_exec(look) };
+        assert!(child.status().is_ok(), "the child found the lock held");
+        holder.join().unwrap().unwrap();
+    }
 }

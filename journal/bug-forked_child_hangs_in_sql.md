@@ -1,0 +1,11 @@
+# A forked child's first SQL statement could hang for ever
+
+**How it showed.** `forked_child_hangs_in_sql.py` forked beside threads that run SQL. About one child in 500 hung.
+
+**The cause.** The lock on the threads that plan SQL was copied while another thread held it.
+
+**The fix.** A fork waits until nobody holds that lock, [as it does for SQLite](bug-forked_child_inherits_ledger_lock.md).
+
+**The test.** `a_child_that_is_forked_while_sql_finds_its_threads_does_not_inherit_the_lock`, in `crates/cluster/src/workers.rs`, holds the lock at the fork on purpose.
+
+**The cost.** Nothing that can be measured.
