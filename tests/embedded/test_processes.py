@@ -65,6 +65,43 @@ def test_a_forked_child_is_told_to_open_the_store_again_and_can(tmp_path):
     assert child.run(program, tmp_path).split() == ["True", "0", "1400"]
 
 
+READER = """
+    import sqlite3, time
+
+    ledger = sqlite3.connect(arguments[0] + "/ledger.sqlite")
+    ledger.execute("BEGIN")
+    print(ledger.execute("SELECT count(*) FROM log").fetchall())
+    sys.stdin.readline()
+    time.sleep(1)
+"""
+
+
+def test_a_child_that_is_forked_while_a_thread_commits_can_use_the_store(tmp_path):
+    program = """
+        import os, signal, threading
+        from tests.embedded import child
+        from tests.local_cluster import eventually
+
+        star = {"id": [1], "ra": [10.0], "dec": [20.0]}
+        sky = skyweave.open(arguments[0])
+        sky.ingest("stars", star)
+        # Another process reads the ledger, so the commit waits there with its lock taken.
+        reader = child.start(arguments[1], arguments[0])
+        reader.stdout.readline()
+        sender = threading.Thread(target=sky.ingest, args=("stars", star))
+        sender.start()
+        eventually(lambda: os.path.getsize(arguments[0] + "/ledger.sqlite-journal"))
+        print(file=reader.stdin, flush=True)
+        if (forked := os.fork()) == 0:
+            signal.alarm(50)
+            skyweave.open(arguments[0]).ingest("stars", star)
+            os._exit(0)
+        sender.join()
+        print(os.waitpid(forked, 0)[1], sky.search("stars").count())
+    """
+    assert child.run(program, tmp_path, READER).split() == ["0", "3"]
+
+
 @pytest.mark.parametrize(
     "last_words",
     [

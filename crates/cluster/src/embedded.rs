@@ -3,15 +3,16 @@
 //! Several processes may have the folder open at once. They are then simply several gateways.
 //! Nothing runs in the background: the steward's work is done by whichever opens the store alone.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{EmbeddedLog, Ledger};
+use skyweave_ledger::{EmbeddedLog, Ledger, State};
 use skyweave_protocol::Connect;
 use skyweave_sky::TilingPolicy;
-use skyweave_store::{Epoch, Scratch, Store, create_folder};
+use skyweave_store::{Epoch, Scratch, SegmentId, Store, create_folder};
 use tokio::sync::Semaphore;
 
 use crate::{Gateway, Limits, Settings, StorageNode, StoreLock, Upkeep, Workers};
@@ -61,16 +62,9 @@ pub async fn open_embedded_with(
         Arc::new(|_| Err(Error::Unavailable("an embedded store has no other copy".into())));
     let spill = Scratch::new(&segments, 0);
     let node = StorageNode::new(NODE, NODE, store.clone(), spill, workers.clone(), no_other, None);
-    let ledger = Ledger::new(Arc::new(EmbeddedLog::open(&folder.join(LEDGER_FILE))?.under(&lock)));
-    let highest_position = store.highest_position();
-    let state = ledger.latest().await?;
-    if state.position.0 < highest_position {
-        return Err(Error::Unavailable(format!(
-            "the ledger in {} ends at position {}, but the store has seen {highest_position}; restore its newest copy",
-            folder.display(),
-            state.position
-        )));
-    }
+    let log = EmbeddedLog::open(&folder.join(LEDGER_FILE))?.under(&lock);
+    let ledger = Ledger::new(Arc::new(log.witnessed_by(store.clone())));
+    let state = read_if_own(&ledger, &store, &folder).await?;
 
     let settings = Settings {
         name: NODE.to_owned(),
@@ -98,10 +92,47 @@ pub async fn open_embedded_with(
     Ok((gateway, lock))
 }
 
+/// The ledger's state, unless the segments were stored under another ledger. Every later step,
+/// from labelling them to sweeping them, rests on this.
+async fn read_if_own(ledger: &Ledger, store: &Store, folder: &Path) -> Result<State> {
+    // A ledger is named before its segments are labelled, and they before any is stored. Another
+    // process may be doing all that now, so they are looked at in the opposite order.
+    let (has_packs, owner) = (store.usage().stored_bytes > 0, store.owner()?);
+    let state = ledger.latest().await?;
+    let is_own = if owner.is_some() {
+        owner == state.cluster
+    } else {
+        let kept = Vec::from_iter(kept_by(&state));
+        !has_packs || store.lacks(&kept).len() < kept.len()
+    };
+    if !is_own {
+        return Err(Error::Unavailable(format!(
+            "the segments in {0} were not stored under {0}/{LEDGER_FILE}, so they were left as they \
+             are; put back the ledger that belongs with them",
+            folder.display()
+        )));
+    }
+    Ok(state)
+}
+
 /// With no other process here, whatever is staged and not committed never will be.
 async fn tidy(gateway: &Gateway, store: &Store) -> Result<()> {
     let state = gateway.steward().tidy_alone().await?;
-    store.sweep(Epoch(u64::MAX), &state.kept().map(|(_, segment)| segment).collect()).map(drop)
+    // A ledger that names what is not here may be that of a copy of this store, which has since gone
+    // its own way. It would then take for garbage all that this one has been given.
+    let live: Vec<_> = state.catalogs.segments().map(|(_, segment)| segment.id).collect();
+    if let Some(segment) = store.lacks(&live).first() {
+        return Err(Error::Unavailable(format!(
+            "segment {segment} is missing or damaged, so nothing is deleted"
+        )));
+    }
+    // An earlier ledger needs what is about to go, so none may ever be accepted again.
+    store.keep_position(state.position.0)?;
+    store.sweep(Epoch(u64::MAX), &kept_by(&state)).map(drop)
+}
+
+fn kept_by(state: &State) -> BTreeSet<SegmentId> {
+    state.kept().map(|(_, segment)| segment).collect()
 }
 
 #[cfg(test)]

@@ -1,6 +1,9 @@
 //! The log of an embedded store, in a SQLite file that several processes may share.
 
+use std::fs::File;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -9,6 +12,7 @@ use parking_lot::Mutex;
 use rusqlite::TransactionBehavior::Immediate;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, ffi};
 use skyweave_error::{Error, Result, invalid};
+use skyweave_store::{NoFork, Store};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::log::check_reached;
@@ -45,23 +49,49 @@ const LONGEST_REST: Duration = Duration::from_millis(100);
 /// A [`Log`] on this machine's disk. Its positions count up from 1 with no gaps.
 pub struct EmbeddedLog {
     path: PathBuf,
-    connection: Arc<Mutex<Connection>>,
+    database: Arc<Database>,
     lock: Option<Weak<dyn Send + Sync>>,
+    store: Option<Arc<Store>>,
+    /// The entries through here are known to survive a loss of power.
+    synced: AtomicU64,
+}
+
+/// A connection that is never in use, or being closed, when the process forks. SQLite keeps one
+/// record of a file's locks for the whole process, so a child would wait for ever on those it copied.
+struct Database {
+    connection: Mutex<Connection>,
+    /// Fields are dropped in order, so this outlasts the connection.
+    closing: Option<NoFork>,
+}
+
+impl Database {
+    fn with<T>(&self, work: impl FnOnce(&mut Connection) -> T) -> T {
+        let _no_fork = NoFork::begin();
+        work(&mut self.connection.lock())
+    }
+}
+
+impl Drop for Database {
+    fn drop(&mut self) {
+        self.closing = Some(NoFork::begin());
+    }
 }
 
 impl EmbeddedLog {
     /// Opens the log at `path`, which is made if need be.
     pub fn open(path: &Path) -> Result<Self> {
         let open = || {
+            let _no_fork = NoFork::begin();
             let mut connection = Connection::open(path)?;
             connection.busy_timeout(Duration::from_secs(60))?;
             if format_of(&connection)?.is_none_or(|format| format == FORMAT) {
                 connection.execute_batch(SETTINGS)?;
                 set_up(&mut connection)?;
             }
-            Ok((format_of(&connection)?.unwrap_or_default(), connection))
+            let format = format_of(&connection)?.unwrap_or_default();
+            Ok((format, Database { connection: Mutex::new(connection), closing: None }))
         };
-        let (format, connection) = open().map_err(|cause| unavailable(path, &cause))?;
+        let (format, database) = open().map_err(|cause| unavailable(path, &cause))?;
         if format != FORMAT {
             let remedy = if format > FORMAT { "upgrade Skyweave" } else { "make a new store" };
             let path = path.display();
@@ -69,7 +99,8 @@ impl EmbeddedLog {
                 "the ledger {path} is in format {format}, not {FORMAT}; {remedy}"
             ));
         }
-        Ok(Self { path: path.to_owned(), connection: Arc::new(Mutex::new(connection)), lock: None })
+        let (path, database) = (path.to_owned(), Arc::new(database));
+        Ok(Self { path, database, lock: None, store: None, synced: AtomicU64::default() })
     }
 
     /// The same log, whose entries land only while `lock` is held. An append outlives a caller who
@@ -77,6 +108,13 @@ impl EmbeddedLog {
     #[must_use]
     pub fn under(self, lock: &Arc<impl Send + Sync + 'static>) -> Self {
         Self { lock: Some(Arc::downgrade(lock) as _), ..self }
+    }
+
+    /// The same log, whose every entry `store` is told of. If the file ever ends before an entry
+    /// that the store has heard of, because it is an old copy or is damaged, the log refuses all use.
+    #[must_use]
+    pub fn witnessed_by(self, store: Arc<Store>) -> Self {
+        Self { store: Some(store), ..self }
     }
 
     async fn store(&self, Checkpoint { position, state }: Checkpoint) -> Result<()> {
@@ -133,8 +171,8 @@ impl EmbeddedLog {
         &self,
         work: impl FnOnce(&mut Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let connection = self.connection.clone();
-        let done = tokio::task::spawn_blocking(move || work(&mut connection.lock())).await;
+        let database = self.database.clone();
+        let done = tokio::task::spawn_blocking(move || database.with(work)).await;
         done.map_err(Error::internal)?.map_err(|cause| unavailable(&self.path, &cause))
     }
 }
@@ -149,16 +187,29 @@ impl Log for EmbeddedLog {
         let closed = || Error::Unavailable("the store has been closed; open it again".into());
         let lock = self.lock.as_ref().map(|lock| lock.upgrade().ok_or_else(closed)).transpose();
         let (lock, path) = (lock.map_err(WriteError::Refused)?, self.path.clone());
+        let store = self.store.clone();
         let appended = self.with(move |connection| {
             let _held = lock;
-            Ok(insert_entry(connection, &entry, &path))
+            Ok(insert_entry(connection, &entry, &path, store.as_deref()))
         });
-        appended.await?
+        let position = appended.await??;
+        self.synced.fetch_max(position.0, Ordering::Relaxed);
+        Ok(position)
     }
 
     async fn pin(&self) -> Result<Position> {
-        let head = "SELECT coalesce(max(position), 0) FROM log";
-        self.with(|connection| connection.prepare_cached(head)?.query_row([], position_in)).await
+        let (path, store) = (self.path.clone(), self.store.clone());
+        let synced = self.synced.load(Ordering::Relaxed);
+        let pinned = self.with(move |connection| {
+            let witnessed = store.map_or(0, |store| store.highest_position());
+            let head = "SELECT coalesce(max(position), 0) FROM log";
+            let head = connection.prepare_cached(head)?.query_row([], position_in)?;
+            let sync = || if head.0 > synced { sync_journal(&path) } else { Ok(()) };
+            Ok(check_witnessed(&path, head, witnessed).and_then(|()| sync()).map(|()| head))
+        });
+        let head = pinned.await??;
+        self.synced.fetch_max(head.0, Ordering::Relaxed);
+        Ok(head)
     }
 
     async fn read(&self, after: Position, through: Position) -> Result<Stretch> {
@@ -201,15 +252,46 @@ fn insert_entry(
     connection: &mut Connection,
     entry: &[u8],
     path: &Path,
+    store: Option<&Store>,
 ) -> Result<Position, WriteError> {
     let refused = |cause| WriteError::Refused(unavailable(path, &cause));
     let transaction = connection.transaction_with_behavior(Immediate).map_err(refused)?;
     transaction.execute("INSERT INTO log (entry) VALUES (?)", [entry]).map_err(refused)?;
     let position = Position(transaction.last_insert_rowid() as u64);
+    let witnessed = store.map_or(0, Store::highest_position);
+    check_witnessed(path, Position(position.0 - 1), witnessed).map_err(WriteError::Refused)?;
     match transaction.commit() {
-        Ok(()) => Ok(position),
+        Ok(()) => {
+            store.inspect(|store| store.note_position(position.0));
+            Ok(position)
+        }
         Err(cause) if is_rolled_back(&cause) => Err(refused(cause)),
         Err(cause) => Err(WriteError::InDoubt(unavailable(path, &cause))),
+    }
+}
+
+fn check_witnessed(path: &Path, head: Position, witnessed: u64) -> Result<()> {
+    if head.0 < witnessed {
+        return Err(Error::Unavailable(format!(
+            "the ledger {} ends at position {head}, but the store has seen {witnessed}; restore its newest copy",
+            path.display()
+        )));
+    }
+    Ok(())
+}
+
+/// Makes others' commits durable. A commit is the cutting of the journal, and everyone sees it at
+/// once. If its process was killed before syncing that, a loss of power would still undo it.
+fn sync_journal(path: &Path) -> Result<()> {
+    // SQLite keeps the journal beside the file itself, and not beside a link to it.
+    let mut journal = path.canonicalize().unwrap_or_else(|_| path.to_owned()).into_os_string();
+    journal.push("-journal");
+    match File::open(&journal).and_then(|file| file.sync_all()) {
+        Err(cause) if cause.kind() != ErrorKind::NotFound => Err(Error::Unavailable(format!(
+            "cannot sync {} ({cause}); check the disk",
+            journal.display()
+        ))),
+        _ => Ok(()),
     }
 }
 

@@ -105,8 +105,15 @@ impl Ledger {
 
     async fn read(&self, mut state: State, through: Position) -> Result<State> {
         let stretch = self.log.read(state.position, through).await?;
-        if let Some(Checkpoint { state: bytes, .. }) = stretch.checkpoint {
+        if let Some(Checkpoint { position, state: bytes }) = stretch.checkpoint {
             state = decode(&bytes, "the ledger's checkpoint")?;
+            // The log chose the entries by the position that it had filed, which has no checksum.
+            if state.position != position {
+                return Err(Error::Unavailable(format!(
+                    "the ledger's checkpoint of position {} is filed under {position}; restore the ledger from a copy",
+                    state.position
+                )));
+            }
             *self.growth.lock() = Growth { checkpoint_bytes: bytes.len(), entry_bytes: 0 };
         }
         for (position, bytes) in stretch.entries {

@@ -83,6 +83,12 @@ impl Label {
     }
 }
 
+/// The cluster that the disk is labelled for, if any.
+pub(crate) fn owner_of(disk: &dyn Disk) -> io::Result<Option<ClusterId>> {
+    let cluster = |name: &String| name.strip_prefix(OWNER)?.split('-').next()?.parse().ok();
+    Ok(disk.list()?.iter().find_map(cluster).map(ClusterId))
+}
+
 /// The one name that begins with `kind`, which is `proposed` if there was none. It is durable.
 fn establish(disk: &dyn Disk, kind: &str, proposed: &str) -> Result<String> {
     let find_or_make = || -> io::Result<Vec<String>> {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 
 use crate::folder::Folder;
-use crate::label::Label;
+use crate::label::{Label, owner_of};
 use crate::packs::Packs;
 use crate::scrub::Scrub;
 use crate::{
@@ -65,6 +65,11 @@ impl Store {
             sweeping: Mutex::default(),
             noting_position: Mutex::default(),
         })
+    }
+
+    /// The cluster that has claimed the disk, if any has.
+    pub fn owner(&self) -> Result<Option<ClusterId>> {
+        owner_of(&*self.packs.disk).map_err(|cause| unlisted(&*self.packs.disk, &cause))
     }
 
     /// Which disk this is.
@@ -179,6 +184,20 @@ impl Store {
         self.packs.disk.open(POSITION_FILE).ok()?.read_at(words.as_flattened_mut(), 0).ok()?;
         self.confirm_label().ok()?;
         Some(u64::from_le_bytes(words[0])).filter(|&position| seal(position) == words)
+    }
+
+    /// As [`Store::note_position`], but this outlasts a loss of power, or else fails.
+    pub fn keep_position(&self, position: u64) -> Result<()> {
+        self.note_position(position);
+        let disk = &self.packs.disk;
+        let keep = || {
+            if self.highest_position() < position {
+                return Err(io::Error::other("the position was not stored"));
+            }
+            disk.open(POSITION_FILE)?.sync()?;
+            disk.sync_folder()
+        };
+        keep().map_err(|cause| Error::writing(&disk.path().join(POSITION_FILE), &cause))
     }
 
     pub(crate) fn list(&self) -> Result<()> {

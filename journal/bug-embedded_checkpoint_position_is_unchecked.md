@@ -1,0 +1,11 @@
+# One flipped bit in a checkpoint's position hid batches from an embedded store, which then deleted them
+
+**How it showed.** `embedded_checkpoint_position_is_unchecked.py`, and the first half of `one_bit_in_the_embedded_ledger.py`, raised the position under which the checkpoint is filed. The entries between were skipped.
+
+**The cause.** The log chooses entries by the position that it filed, which has no checksum. The state inside has one, and holds the position too, but the two were never compared.
+
+**The fix.** `Ledger::read` compares them, for both kinds of log, and refuses.
+
+**The test.** `test_a_checkpoint_under_the_wrong_position_is_refused`, in `tests/embedded/test_wrong_ledger.py`.
+
+**The cost.** Nothing.

@@ -1,0 +1,142 @@
+"""A store whose ledger is another's, is old or is damaged deletes nothing, and misleads nobody."""
+
+import shutil
+import sqlite3
+from contextlib import closing, suppress
+
+import pyarrow as pa
+import pytest
+
+import skyweave
+from tests.skies import all_sky
+
+STAR = {"id": [1], "ra": [10.0], "dec": [20.0]}
+
+
+def fill(store, batches):
+    with skyweave.open(store) as sky:
+        for seed in range(batches):
+            sky.ingest("stars", all_sky(seed, 100))
+
+
+def count(store):
+    with skyweave.open(store) as sky:
+        return sky.search("stars").count()
+
+
+def edit(store, statement):
+    with closing(sqlite3.connect(store / "ledger.sqlite")) as ledger, ledger:
+        assert ledger.execute(statement).rowcount == 1
+
+
+def assert_refused_and_unharmed(store, spoil, reason):
+    """Opens the store twice after its ledger is spoiled, and then puts the right one back."""
+    ledger, rows = store / "ledger.sqlite", count(store)
+    right = ledger.read_bytes()
+    spoil(ledger)
+    for _ in range(2):
+        with pytest.raises(skyweave.Unavailable, match=reason):
+            skyweave.open(store)
+    ledger.write_bytes(right)
+    with skyweave.open(store) as sky:
+        assert sky.search("stars").to_arrow().num_rows == rows
+
+
+@pytest.mark.parametrize("is_labelled", [True, False])
+def test_another_stores_ledger_is_refused(tmp_path, is_labelled):
+    ours, theirs = tmp_path / "ours", tmp_path / "theirs"
+    fill(ours, 2)
+    fill(theirs, 10)
+
+    def swap(ledger):
+        shutil.copy(theirs / "ledger.sqlite", ledger)
+        if not is_labelled:
+            next(ours.glob("segments/cluster-*")).unlink()
+
+    assert_refused_and_unharmed(ours, swap, "were not stored under")
+
+
+def test_no_new_ledger_is_begun_beside_old_segments(tmp_path):
+    def lose(ledger):
+        ledger.unlink()
+        (tmp_path / "segments/highest-position").unlink()
+
+    fill(tmp_path, 2)
+    assert_refused_and_unharmed(tmp_path, lose, "were not stored under")
+
+
+def test_a_ledger_from_before_a_merge_is_refused(tmp_path):
+    fill(tmp_path, 60)
+    older = (tmp_path / "ledger.sqlite").read_bytes()
+    skyweave.open(tmp_path).close()
+    merged = (tmp_path / "ledger.sqlite").read_bytes()
+    assert merged != older
+    (tmp_path / "ledger.sqlite").write_bytes(older)
+    with pytest.raises(skyweave.Unavailable, match="has seen"):
+        skyweave.open(tmp_path)
+    (tmp_path / "ledger.sqlite").write_bytes(merged)
+    assert count(tmp_path) == 6000
+
+
+def test_the_ledger_of_a_copy_that_has_gone_its_own_way_deletes_nothing(tmp_path):
+    ours, copy = tmp_path / "ours", tmp_path / "copy"
+    fill(ours, 1)
+    shutil.copytree(ours, copy)
+    fill(ours, 1)
+    fill(copy, 3)
+    packs = set(ours.glob("segments/*.pack"))
+    shutil.copy(copy / "ledger.sqlite", ours)
+    with suppress(skyweave.Unavailable):
+        skyweave.open(ours).close()
+    assert packs <= set(ours.glob("segments/*.pack"))
+
+
+def test_a_checkpoint_under_the_wrong_position_is_refused(tmp_path):
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("stars", STAR)
+        # A megabyte of entries makes the next opening write a checkpoint.
+        for number in range(4):
+            sky.ingest(f"wide{number}", described(300_000))
+    count(tmp_path)
+    with skyweave.open(tmp_path) as sky:
+        for _ in range(3):
+            sky.ingest("stars", STAR)
+    flip = "UPDATE checkpoints SET position = position + 2"
+    assert_refused_and_unharmed(tmp_path, lambda _: edit(tmp_path, flip), "is filed under")
+
+
+def described(text_bytes):
+    """A star with columns whose descriptions come to about this much."""
+    about = {"description": "x" * 15_000}
+    table = pa.table(STAR)
+    for number in range(text_bytes // 15_000):
+        table = table.append_column(pa.field(f"c{number}", pa.int64(), metadata=about), [[1]])
+    return table
+
+
+def test_a_retraction_that_vanishes_from_the_ledger_is_missed_by_every_process(tmp_path):
+    with skyweave.open(tmp_path) as sky, skyweave.open(tmp_path) as other:
+        sky.ingest("stars", STAR, key="bad")
+        assert other.search("stars").count() == 1
+        sky.retract("stars", "bad")
+        edit(tmp_path, "DELETE FROM log WHERE position = (SELECT max(position) FROM log)")
+        with pytest.raises(skyweave.Unavailable, match="has seen"):
+            other.search("stars", timeout=2).count()
+    with pytest.raises(skyweave.Unavailable, match="has seen"):
+        skyweave.open(tmp_path)
+
+
+def test_nobody_is_told_of_anothers_commit_until_it_has_been_synced(tmp_path):
+    """The process that committed may have been killed before it synced SQLite's journal."""
+    with skyweave.open(tmp_path) as sky, skyweave.open(tmp_path) as other:
+        sky.ingest("stars", STAR, key="first")
+        other.catalogs()
+        receipt = sky.ingest("stars", STAR, key="second")
+        # This reads as an empty journal, and cannot be synced.
+        journal = tmp_path / "ledger.sqlite-journal"
+        journal.unlink()
+        journal.symlink_to("/proc/self/cmdline")
+        with pytest.raises(skyweave.Unavailable, match="cannot sync"):
+            other.receipt("stars", "second", timeout=2)
+        journal.unlink()
+        assert other.ingest("stars", STAR, key="second").version == receipt.version
