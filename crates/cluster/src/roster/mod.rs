@@ -1,9 +1,11 @@
 //! A process's view of its cluster: the ledger, and which nodes answer as whom.
 
 mod rounds;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::future::TryFutureExt;
@@ -49,6 +51,8 @@ pub(crate) struct Roster {
     sightings: Mutex<Sightings>,
     /// The highest position that any node has been told of.
     highest_position: Mutex<Position>,
+    /// Whether enough nodes have said so since this process was last out of touch.
+    has_heard_enough: AtomicBool,
     last_followed: Mutex<Option<Instant>>,
     /// When the last greeting began that a node answered.
     last_answered: Mutex<Option<Instant>>,
@@ -67,6 +71,7 @@ impl Roster {
             leases,
             sightings,
             highest_position,
+            has_heard_enough: AtomicBool::default(),
             last_followed,
             last_answered,
             last_return,
@@ -139,10 +144,14 @@ impl Roster {
         self.latest().await
     }
 
-    /// Appends an entry, unless the ledger has lost some. One more would hide that for good, for it
-    /// could land beyond all that the nodes have seen.
+    /// Appends an entry, unless the ledger has lost some, or may have. One more would hide that for
+    /// good, for it could land beyond all that the nodes have seen.
     pub(crate) async fn propose(&self, entry: &Entry) -> Result<(Version, State), WriteError> {
-        if self.is_out_of_touch() || self.ledger.known().position < *self.highest_position.lock() {
+        if self.is_out_of_touch() {
+            self.latest().await.map_err(WriteError::Refused)?;
+        }
+        self.check_witnesses().map_err(WriteError::Refused)?;
+        if self.ledger.known().position < *self.highest_position.lock() {
             self.latest().await.map_err(WriteError::Refused)?;
         }
         let entry = entry.clone();
@@ -245,6 +254,7 @@ impl Roster {
         addresses.extend(newcomer);
         let greetings = addresses.iter().map(|at| self.greet(at, cluster, state)).collect();
         let answering: Vec<Member> = staggered(greetings).await.into_iter().flatten().collect();
+        self.count_witnesses();
         if !answering.is_empty() {
             self.note_answer(began);
         }

@@ -1,0 +1,51 @@
+//! Hearing from enough nodes before anything is added to the ledger.
+//!
+//! The ledger may have been put back to an older copy while this process was down or cut off. Only
+//! the nodes can tell, by the positions that they remember, and only until new entries pass those.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::SeqCst;
+
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{Members, Status};
+
+use super::Roster;
+
+impl Roster {
+    /// Takes note of the answers to a roll. What was heard before a long silence no longer counts.
+    pub(super) fn count_witnesses(&self) {
+        if self.is_out_of_touch() {
+            self.has_heard_enough.store(false, SeqCst);
+        }
+        let _ = self.check_witnesses();
+    }
+
+    /// Succeeds once enough nodes have said how far the ledger had come, even if they then fail.
+    pub(super) fn check_witnesses(&self) -> Result<()> {
+        if self.has_heard_enough.load(SeqCst) {
+            return Ok(());
+        }
+        let (members, sightings) = (self.ledger.known().members, self.sightings());
+        let greetings = sightings.values().filter_map(|sighting| sighting.answer.as_ref().ok());
+        if !are_enough(&members, &greetings.map(|greeting| &*greeting.name).collect()) {
+            return Err(Error::Unavailable(
+                "nothing was applied, for too few nodes have answered to show that the ledger is \
+                 not an old copy; start the others, on empty folders if their disks are gone"
+                    .into(),
+            ));
+        }
+        self.has_heard_enough.store(true, SeqCst);
+        Ok(())
+    }
+}
+
+/// Whether half the nodes are `answering` in each of half the racks. With five racks, that holds
+/// whichever rack and node are down.
+fn are_enough(members: &Members, answering: &BTreeSet<&str>) -> bool {
+    let mut majorities = BTreeMap::<&str, i64>::new();
+    for (_, member) in members.iter().filter(|(node, _)| members.status(*node) != Status::Left) {
+        let vote = if answering.contains(&*member.name) { 1 } else { -1 };
+        *majorities.entry(&member.rack).or_default() += vote;
+    }
+    2 * majorities.values().filter(|majority| **majority >= 0).count() >= majorities.len()
+}
