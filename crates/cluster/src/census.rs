@@ -31,6 +31,8 @@ pub(crate) struct Finding {
     pub(crate) absence: Option<(Error, Instant)>,
     /// Segments that the ledger takes it to have, and that it has not.
     pub(crate) lacking: BTreeSet<SegmentId>,
+    /// Segments that it has lately failed to merge or divide.
+    pub(crate) unmergeable: BTreeSet<SegmentId>,
     pub(crate) usage: Usage,
     pub(crate) traffic: Vec<(Cell, u64)>,
     /// When it began to fail the steward's errands, and when it last did, unless it has done one since.
@@ -81,7 +83,7 @@ impl Census {
         for ((node, process), stock) in due.into_iter().zip(staggered_by_size(stocks).await) {
             let finding = self.of_mut(node);
             match stock {
-                Ok(Stock { lacking, usage, traffic, .. }) => {
+                Ok(Stock { lacking, unmergeable, usage, traffic, .. }) => {
                     // Errands that failed because it died are not held against it when it is back.
                     finding
                         .failing
@@ -89,11 +91,22 @@ impl Census {
                     (finding.absence, finding.stocked) = (None, Some((process, Instant::now())));
                     (finding.usage, finding.traffic) = (usage, traffic);
                     finding.lacking = lacking.into_iter().collect();
+                    finding.unmergeable = unmergeable.into_iter().collect();
                 }
                 Err(error) => finding.note_absence(error, Instant::now()),
             }
         }
         Ok(Some(took))
+    }
+
+    /// Whether it has a finding for each of `members`.
+    pub(crate) fn covers(&self, members: &Members) -> bool {
+        self.0.len() >= members.iter().len()
+    }
+
+    /// Whether a node that has `segment` has lately failed to merge or divide it.
+    pub(crate) fn is_unmergeable(&self, segment: &Segment) -> bool {
+        segment.holders.iter().any(|holder| self.of(holder.node).unmergeable.contains(&segment.id))
     }
 
     pub(crate) fn of(&self, node: NodeId) -> &Finding {

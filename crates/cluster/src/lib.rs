@@ -5,6 +5,7 @@
 //! steward, which repairs, recuts, moves and collects. An embedded store is one of each.
 
 mod census;
+mod debt;
 mod embedded;
 mod gateway;
 mod lane;

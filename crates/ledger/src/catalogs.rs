@@ -44,6 +44,21 @@ impl Load {
     }
 }
 
+/// A catalog or an unfinished load, as something that has segments.
+#[derive(Clone, Copy)]
+pub struct Owner<'a> {
+    /// The name that batches are sent to, unless it has been dropped.
+    pub name: Option<&'a str>,
+    /// The version that created it, by which the steward's decisions name it.
+    pub created: Version,
+    /// Its columns.
+    pub layout: &'a Arc<Layout>,
+    /// Its segments.
+    pub segments: &'a SegmentIndex,
+    /// The catalog, unless this is a load.
+    pub catalog: Option<&'a Catalog>,
+}
+
 impl Catalogs {
     /// The catalogs that the latest version has, oldest first.
     pub fn iter(&self) -> impl Iterator<Item = &Catalog> {
@@ -131,11 +146,28 @@ impl Catalogs {
         Err(if will_fit { Error::Unavailable(problem) } else { Error::InvalidInput(problem) })
     }
 
+    /// Every catalog that is kept, and then every unfinished load.
+    pub fn owners(&self) -> impl Iterator<Item = Owner<'_>> {
+        let catalogs = self.by_creation.values().map(|catalog| Owner {
+            name: catalog.dropped.is_none().then_some(&catalog.name),
+            created: catalog.created,
+            layout: &catalog.layout,
+            segments: &catalog.segments,
+            catalog: Some(catalog),
+        });
+        let loads = self.loads.iter().map(|((name, _), load)| Owner {
+            name: Some(name),
+            created: load.created,
+            layout: &load.layout,
+            segments: &load.segments,
+            catalog: None,
+        });
+        catalogs.chain(loads)
+    }
+
     /// Every segment that must be kept, with the version that created its catalog or its load.
     pub fn segments(&self) -> impl Iterator<Item = (Version, &Segment)> {
-        let catalogs = self.by_creation.values().map(|of| (of.created, &of.segments));
-        let loads = self.loads.values().map(|of| (of.created, &of.segments));
-        catalogs.chain(loads).flat_map(|(owner, index)| index.iter().map(move |of| (owner, of)))
+        self.owners().flat_map(|owner| owner.segments.iter().map(move |of| (owner.created, of)))
     }
 
     /// Succeeds unless a catalog called `name` was dropped after `as_of`.

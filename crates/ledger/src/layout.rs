@@ -96,6 +96,14 @@ impl Layout {
         Arc::new(Schema::new(fields))
     }
 
+    /// About how much memory a segment takes besides its values, however few rows it has.
+    pub fn overhead_bytes(&self) -> usize {
+        /// Arrow's array and its buffers, or the headings of a column in a file or a message.
+        const BYTES_PER_COLUMN: usize = 600;
+        const ADDED_COLUMNS: usize = 3;
+        (self.schema.flattened_fields().len() + ADDED_COLUMNS) * BYTES_PER_COLUMN
+    }
+
     /// Whether the columns have the same names and types as those of `other`, in any order.
     pub(crate) fn has_names_and_types_of(&self, other: &Self) -> bool {
         let [ours, theirs] = [self, other].map(|layout| {

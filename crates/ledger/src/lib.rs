@@ -29,7 +29,7 @@ mod write_error;
 
 pub use calendar::{Beat, Calendar};
 pub use catalog::{Batch, Catalog, Snapshot};
-pub use catalogs::{Catalogs, Load, conflict};
+pub use catalogs::{Catalogs, Load, Owner, conflict};
 pub use contents::{Contents, Origin};
 pub use embedded::EmbeddedLog;
 pub use entry::{Change, Commit, Decision, Entry, Fingerprint, Move, Part, Replacement, Target};

@@ -85,6 +85,11 @@ impl SegmentIndex {
         self.containing(cell).filter(move |segment| segment.cell != cell).chain(inside)
     }
 
+    /// How many segments there are. This takes no time.
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     /// Every segment, in order of cell.
     pub fn iter(&self) -> impl Iterator<Item = &Segment> {
         self.0.values()

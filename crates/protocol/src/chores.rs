@@ -13,6 +13,8 @@ pub struct Stock {
     pub disk: DiskId,
     /// The expected segments that are not on it, or are known to be damaged.
     pub lacking: Vec<SegmentId>,
+    /// The expected segments that it has lately read, and then failed to merge or divide.
+    pub unmergeable: Vec<SegmentId>,
     /// How full it is.
     pub usage: Usage,
     /// The cells that the node has lately read most rows for, and how many a second.

@@ -27,6 +27,14 @@ pub struct Health {
     pub endangered_segments: u64,
     /// How many have no such copy at all.
     pub unreachable_segments: u64,
+    /// How many small segments are waiting to be merged.
+    pub unmerged_segments: u64,
+    /// How many are small, and have too few others of their catalog in their cell to be merged.
+    pub scattered_segments: u64,
+    /// How many a node has lately tried to merge or divide, and could not.
+    pub unmergeable_segments: u64,
+    /// The catalogs whose senders are slowed or refused, until more of their segments are merged.
+    pub slowed_catalogs: Vec<String>,
 }
 
 impl Health {

@@ -84,6 +84,7 @@ impl Setup {
             keep_versions: seconds(&[3, 20, 10_000]),
             traffic_per_cell: dice.pick(&[10, 50, u64::MAX]),
             least_fold_bytes: dice.pick(&[2_000, 20_000]),
+            ..Upkeep::default()
         };
         let tiling = TilingPolicy {
             rows_per_cell: dice.pick(&[40, 120, 400]),

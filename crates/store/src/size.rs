@@ -36,5 +36,26 @@ pub fn array_bytes(array: &dyn Array) -> usize {
 
 fn list_bytes(offsets: &[impl ArrowNativeType], values: &dyn Array) -> usize {
     let (start, end) = (offsets[0].as_usize(), offsets[offsets.len() - 1].as_usize());
-    size_of_val(offsets) + array_bytes(&values.slice(start, end - start))
+    // Items such as nulls take no bytes. Each counts as a bit all the same, so that lists which are
+    // small enough to be joined never have more items than an offset can count.
+    size_of_val(offsets) + array_bytes(&values.slice(start, end - start)).max((end - start) / 8)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ListArray, NullArray};
+    use arrow::buffer::OffsetBuffer;
+    use arrow::datatypes::Field;
+
+    use super::*;
+
+    #[test]
+    fn a_list_of_items_that_take_no_bytes_is_not_taken_for_a_small_one() {
+        let (item, count) = (Arc::new(Field::new_list_field(DataType::Null, true)), 600_000_000);
+        let nulls = Arc::new(NullArray::new(count));
+        let list = ListArray::new(item, OffsetBuffer::from_lengths([count]), nulls, None);
+        assert!(array_bytes(&list) >= count / 8);
+    }
 }

@@ -62,6 +62,10 @@ impl Health {
             "segments": health.segments,
             "endangered_segments": health.endangered_segments,
             "unreachable_segments": health.unreachable_segments,
+            "unmerged_segments": health.unmerged_segments,
+            "scattered_segments": health.scattered_segments,
+            "unmergeable_segments": health.unmergeable_segments,
+            "slowed_catalogs": health.slowed_catalogs,
         });
         if self.json {
             report["nodes"] = health.nodes.iter().map(to_json).collect();

@@ -13,7 +13,6 @@ use super::commit::{Stored, commit_of};
 impl Gateway {
     /// Whatever comes of this, nothing is discarded, for another gateway may commit the same vouchers.
     pub(super) async fn take_over(self: &Arc<Self>, handover: Handover) -> Result<Remainder> {
-        let mut arrival = self.arrive(handover.waited).await?;
         let direct = self.settings.direct.as_ref().ok_or_else(|| {
             Error::Unavailable(
                 "this gateway takes only visits that it relays; send the rows".into(),
@@ -26,10 +25,13 @@ impl Gateway {
         let Handover { as_of, waited, .. } = handover;
         let ingest = Ingest { catalog, key, matches, part: None, as_of, waited };
         let segments = all_segments(&brief, &vouchers)?;
+        let mut arrival = self.arrive(self.pace(&ingest).await?).await?;
+        let credit = self.grant_credit(&ingest, segments.iter().map(|of| of.bytes)).await?;
         let commit =
             commit_of(&ingest, Target::Existing(created), fingerprint, brief.epoch, segments);
         self.enrol().await?;
         let (version, state) = self.roster.propose(&Entry::Commit(commit)).await?;
+        drop(credit);
         arrival.stopwatch.lap("commit");
 
         let stands = |voucher: &Voucher| {

@@ -33,7 +33,7 @@ impl Gateway {
         ingest: &Ingest,
         rows: Rows,
     ) -> Result<Acknowledgement> {
-        let mut arrival = self.arrive(ingest.waited).await?;
+        let mut arrival = self.arrive(self.pace(ingest).await?).await?;
         let stored = self.store(ingest, rows, &mut arrival.stopwatch).await?;
         self.acknowledge(ingest, stored, &[], arrival)
     }
@@ -76,7 +76,9 @@ impl Gateway {
         // A slow sender may have taken any time.
         let state = self.roster.ledger.known();
         let staging = Staging::new(self.roster.lease(&state));
-        let (cuts, state) = self.cut_and_place(&sorted, state).await?;
+        let cuts = self.cut(&sorted, &state, &state.tiling).await?;
+        let _credit = self.grant_credit(ingest, cuts.cuts.iter().map(|of| of.bytes as u64)).await?;
+        let (cuts, state) = self.place_cuts(&sorted, cuts, state).await?;
         stopwatch.lap("cut");
         let segments = self.stage(&staging, &cuts, &state, sorted.is_visit).await?;
         self.confirm(&sorted).await?;
@@ -125,12 +127,16 @@ impl Gateway {
         }
     }
 
-    /// Cuts the batch by a tiling all of whose cells have nodes.
-    async fn cut_and_place(&self, sorted: &Sorted, mut state: State) -> Result<(Arc<Cuts>, State)> {
+    /// Gives nodes to the cells of `cuts`, and cuts the batch again if those cells have split.
+    async fn place_cuts(
+        &self,
+        sorted: &Sorted,
+        mut cuts: Arc<Cuts>,
+        mut state: State,
+    ) -> Result<(Arc<Cuts>, State)> {
         let is_placed = |cuts: &Cuts, state: &State| {
             cuts.cuts.iter().all(|cut| state.placement.nodes(cut.cell).is_some())
         };
-        let mut cuts = self.cut(sorted, &state, &state.tiling).await?;
         // A bulk load is announced even if its cells are placed, so that later cells avoid its nodes.
         if !sorted.is_visit || !is_placed(&cuts, &state) {
             let sizes = cuts.cuts.iter().map(|cut| (cut.cell, cut.bytes as u64));

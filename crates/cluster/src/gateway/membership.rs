@@ -9,6 +9,7 @@ use skyweave_protocol::{Health, Metrics, NodeHealth};
 
 use super::Gateway;
 use crate::census::Census;
+use crate::debt::Debt;
 use crate::roster::ROUND;
 use crate::stagger::staggered;
 
@@ -94,17 +95,20 @@ impl Gateway {
             tokio::join!(self.roster.call_roll(), self.roster.ledger.absent_members());
         self.check_founded(&state?)?;
         let (roster, workers) = (self.roster.clone(), self.workers.clone());
+        let upkeep = self.settings.upkeep;
         let assessment = self.assessments.join(async move {
             let (sightings, state) = (roster.sightings(), roster.ledger.known());
             let mut census = Census::default();
             census.update(&roster, &workers, &sightings, &state, Duration::ZERO).await?;
-            workers.in_background(move || Ok(health(&state, &census))).await
+            workers
+                .in_background(move || Ok(health(&state, &census, &Debt::count(&state, &upkeep))))
+                .await
         });
         Ok(Health { absent_ledger_members, ..assessment.await? })
     }
 }
 
-fn health(state: &State, census: &Census) -> Health {
+fn health(state: &State, census: &Census, debt: &Debt) -> Health {
     let members = &state.members;
     let node_health = |(node, member): (NodeId, &Member)| NodeHealth {
         member: member.clone(),
@@ -124,12 +128,17 @@ fn health(state: &State, census: &Census) -> Health {
         segments: 0,
         endangered_segments: 0,
         unreachable_segments: 0,
+        unmerged_segments: debt.unmerged() as u64,
+        scattered_segments: debt.scattered() as u64,
+        unmergeable_segments: 0,
+        slowed_catalogs: debt.slowed().map(String::from).collect(),
     };
     for (_, segment) in state.catalogs.segments() {
         let sources = census.sources(members, segment);
         health.segments += 1;
         health.endangered_segments += u64::from(!members.is_safe(&sources));
         health.unreachable_segments += u64::from(sources.is_empty());
+        health.unmergeable_segments += u64::from(census.is_unmergeable(segment));
         for node in members.having(&segment.holders) {
             let is_lacking = census.of(node).lacking.contains(&segment.id);
             health.nodes[node.0 as usize].rows +=

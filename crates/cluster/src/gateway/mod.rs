@@ -9,6 +9,7 @@ mod ingest;
 mod membership;
 mod orders;
 mod overview;
+mod pacing;
 mod query;
 mod receipt;
 mod restore;
@@ -46,6 +47,7 @@ use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
 pub use self::orders::DirectRoute;
 use self::overview::Lookout;
+use self::pacing::Pacing;
 use self::sharing::Desk;
 pub use self::sharing::Limits;
 use self::stalls::rows_unless_stalled;
@@ -91,6 +93,7 @@ pub struct Gateway {
     /// Places for each priority, so that loads and look-ups never take those of visits.
     batches: [Arc<Semaphore>; 2],
     desk: Desk,
+    pacing: Pacing,
     waits: Waits,
     lookout: Lookout,
     assessments: Tally<Health>,
@@ -124,6 +127,7 @@ impl Gateway {
             enrolled,
             batches,
             desk,
+            pacing: Pacing::default(),
             waits,
             lookout,
             assessments,
@@ -135,7 +139,12 @@ impl Gateway {
     pub async fn keep_watch(self: Arc<Self>) {
         let steward = self.steward();
         let is_enrolled = || self.enrolled.initialized();
-        tokio::join!(self.roster.follow(), self.keep_enrolling(), steward.stand_by(is_enrolled));
+        tokio::join!(
+            self.roster.follow(),
+            self.keep_enrolling(),
+            self.keep_counting_debt(),
+            steward.stand_by(is_enrolled)
+        );
     }
 
     /// The latest state. Until it has greeted the nodes, a gateway can't tell a ledger that has

@@ -74,6 +74,7 @@ impl Gateway {
         }
         let policy = self.tiling_policy(state);
         if cuts.len() > MOST_CUTS
+            || !self.has_credit(state, &visit.catalog, cuts.len())
             || visit.fingerprint.rows > MOST_ROWS_OF_A_VISIT
             || cuts.iter().any(|&(cell, ..)| cell.order() > policy.deepest_order())
         {

@@ -1,16 +1,20 @@
 //! A node's work for the steward and for itself, all of which gives way to visits.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use skyweave_batch::{Recipe, Recut};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Segment;
 use skyweave_protocol::{Errand, Made, Node, Priority, Sweep};
 use skyweave_store::{Epoch, SegmentId, batch_bytes, nameless};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::StorageNode;
@@ -34,6 +38,29 @@ const REST_BETWEEN_SCRUBS: Duration = Duration::from_secs(60);
 /// During that rest, a node looks this often for files that something else has written to.
 const LOOK_FOR_CHANGES_EVERY: Duration = Duration::from_secs(5);
 
+/// A recipe that fails on sound rows will most likely fail again, so it is not tried for this long.
+const RETRY_A_RECIPE_AFTER: Duration = Duration::from_secs(600);
+
+/// The old segments of the recipes that have failed, and when. The census tells the steward, which
+/// leaves them out, and `health`.
+#[derive(Clone, Default)]
+pub(super) struct Unmergeable(Arc<Mutex<BTreeMap<SegmentId, Instant>>>);
+
+impl Unmergeable {
+    pub(super) fn segments(&self) -> Vec<SegmentId> {
+        let mut failed = self.0.lock();
+        failed.retain(|_, at| at.elapsed() < RETRY_A_RECIPE_AFTER);
+        failed.keys().copied().collect()
+    }
+
+    /// Follows `recipe`, and notes if that fails. Even a panic must not cost the others of its errand.
+    fn follow(&self, recipe: &Recipe, old: &[Vec<ArrayRef>], now: Instant) -> Result<Vec<Recut>> {
+        let followed = catch_unwind(AssertUnwindSafe(|| recipe.follow(old)));
+        let followed = followed.unwrap_or_else(|_| Err(Error::internal("a merge panicked")));
+        followed.inspect_err(|_| self.0.lock().extend(recipe.old.iter().map(|of| (of.id, now))))
+    }
+}
+
 impl StorageNode {
     pub(super) async fn copy_segments(&self, errand: Errand<Segment>) -> Result<Vec<bool>> {
         self.check_disk(errand.disk)?;
@@ -52,7 +79,7 @@ impl StorageNode {
             }
             self.write(errand.epoch, segments).await.map(|()| outcomes)
         };
-        self.in_turn(REST_PER_COPY, copy).await
+        self.in_turn(&self.copies[Priority::current() as usize], REST_PER_COPY, copy).await
     }
 
     pub(super) async fn follow_recipes(
@@ -63,12 +90,13 @@ impl StorageNode {
         let (epoch, is_pressing) = (errand.epoch, errand.is_pressing);
         let recut = async {
             let old = self.gather(&errand).await?;
+            let (unmergeable, now) = (self.unmergeable.clone(), Instant::now());
             let follow = move || {
                 let (mut old, mut outcomes, mut segments) = (old.into_iter(), vec![], vec![]);
                 for recipe in errand.items {
                     let read: Vec<_> = old.by_ref().take(recipe.old.len()).collect();
                     let read = read.into_iter().collect::<Result<Vec<_>>>();
-                    let recuts = read.and_then(|read| recipe.follow(&read));
+                    let recuts = read.and_then(|read| unmergeable.follow(&recipe, &read, now));
                     let recuts =
                         recuts.inspect_err(|error| tracing::warn!(%error, "cannot rewrite")).ok();
                     outcomes.push(recuts.as_ref().map(|all| all.iter().map(describe).collect()));
@@ -83,7 +111,7 @@ impl StorageNode {
             }
         };
         let rest = if is_pressing { 0 } else { REST_PER_RECUT };
-        let (outcomes, segments) = self.in_turn(rest, recut).await?;
+        let (outcomes, segments) = self.in_turn(&self.merges, rest, recut).await?;
         // Every node of a round comes to this at the same moment, and some may share a disk.
         let write = async |(bytes, portion)| {
             if !is_pressing {
@@ -139,11 +167,16 @@ impl StorageNode {
         }
     }
 
-    /// Does one errand at a time, and rests after it if there were visits meanwhile. The copies
+    /// Does an errand in one of the `turns`, and rests after it if there were visits meanwhile. The copies
     /// of a saved result are made on low threads, a few at a time, and only their writes rest.
-    async fn in_turn<T>(&self, rest: u32, errand: impl Future<Output = Result<T>>) -> Result<T> {
+    async fn in_turn<T>(
+        &self,
+        turns: &Semaphore,
+        rest: u32,
+        errand: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let priority = Priority::current();
-        let _turn = self.errands[priority as usize].acquire().await.map_err(Error::internal)?;
+        let _turn = turns.acquire().await.map_err(Error::internal)?;
         let began = Instant::now();
         let outcome = errand.await?;
         if priority == Priority::High && self.visits.any_since(began) {
@@ -185,8 +218,6 @@ fn describe(&Recut { cell, id, home_rows, ref rows }: &Recut) -> Made {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use arrow::array::Int64Array;
     use skyweave_store::memory::Memory;
     use skyweave_store::{Scratch, StagingId, Store};

@@ -30,6 +30,7 @@ use skyweave_sky::Cell;
 use skyweave_store::{DiskId, Epoch, Scratch, SegmentId, StagingId, Store, batch_bytes, fresh_id};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
+use self::chores::Unmergeable;
 use self::fetch::Fetcher;
 use self::greeting::Greetings;
 use self::queue::Queue;
@@ -77,8 +78,11 @@ pub struct StorageNode {
     recutting: Yielding,
     greetings: Greetings,
     stocktaking: Stocktaking,
-    /// One for each priority.
-    errands: [Semaphore; 2],
+    /// Turns at copying, for each priority.
+    copies: [Semaphore; 2],
+    /// Merges take turns of their own, so that no repair waits behind one.
+    merges: Semaphore,
+    unmergeable: Unmergeable,
     /// Held through a sweep.
     sweeping: Arc<Mutex<Sweeping>>,
 }
@@ -114,7 +118,9 @@ impl StorageNode {
             recutting: Yielding::default(),
             greetings: Greetings::default(),
             stocktaking: Stocktaking::default(),
-            errands: [1, COPIES_OF_PIECES_AT_ONCE].map(Semaphore::new),
+            copies: [1, COPIES_OF_PIECES_AT_ONCE].map(Semaphore::new),
+            merges: Semaphore::new(1),
+            unmergeable: Unmergeable::default(),
             sweeping: Arc::default(),
         })
     }
@@ -300,9 +306,10 @@ impl Node for StorageNode {
 
     async fn take_stock(&self, expected: SegmentList) -> Result<Stock> {
         let (traffic, store) = (self.traffic.busiest(), self.store.clone());
+        let unmergeable = self.unmergeable.segments();
         let look = move |expected: &[SegmentId]| {
             let (lacking, usage) = store.take_stock(expected);
-            Stock { disk: store.disk(), lacking, usage, traffic }
+            Stock { disk: store.disk(), lacking, unmergeable, usage, traffic }
         };
         self.stocktaking.join(&self.workers, expected, look).await
     }

@@ -70,11 +70,13 @@ fn tell_all(askers: Vec<Asker>, look: impl FnOnce(&[SegmentId]) -> Stock) {
     let mut all = Vec::from_iter(askers.iter().flat_map(|(expected, _)| expected.iter()));
     all.sort();
     all.dedup();
-    let Stock { disk, lacking, usage, traffic } = look(&all);
-    let lacking = BTreeSet::from_iter(lacking);
+    let mut stock = look(&all);
+    let found = [&mut stock.lacking, &mut stock.unmergeable];
+    let found = found.map(|segments| BTreeSet::from_iter(std::mem::take(segments)));
     for (expected, tell) in askers {
-        let lacking = expected.iter().filter(|segment| lacking.contains(segment)).collect();
-        let _ = tell.send(Stock { disk, lacking, usage, traffic: traffic.clone() });
+        let among = |found: &BTreeSet<_>| expected.iter().filter(|of| found.contains(of)).collect();
+        let [lacking, unmergeable] = found.each_ref().map(among);
+        let _ = tell.send(Stock { lacking, unmergeable, ..stock.clone() });
     }
 }
 
@@ -89,8 +91,8 @@ mod tests {
     use super::*;
 
     fn all_lacking(segments: &[SegmentId]) -> Stock {
-        let (usage, traffic) = Default::default();
-        Stock { disk: DiskId(fresh_id()), lacking: segments.to_vec(), usage, traffic }
+        let (unmergeable, usage, traffic) = Default::default();
+        Stock { disk: DiskId(fresh_id()), lacking: segments.to_vec(), unmergeable, usage, traffic }
     }
 
     #[tokio::test]

@@ -3,6 +3,8 @@
 //! Each round looks at the ledger and the disks afresh, so a steward that dies leaves nothing to
 //! be taken over but garbage. What to do is decided in [`plan`]. The other modules write the new
 //! segments, and only then propose an entry, which is void if what it assumed no longer holds.
+//!
+//! Repair and merging have rounds of their own, side by side, so repair never waits for merging.
 
 mod collecting;
 mod deciding;
@@ -18,12 +20,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_error::Result;
-use skyweave_ledger::{Decision, Entry, NodeId, State, Version};
+use skyweave_ledger::{Decision, Entry, NodeId, State};
 use skyweave_sky::TilingPolicy;
 use tokio::time::{Instant, sleep};
 
-use self::pace::Pace;
-use self::plan::{Mood, Scene};
+use self::plan::{Mood, Scene, Urgency};
+use self::recutting::Recutting;
 use self::repairing::Repairs;
 use crate::Workers;
 use crate::census::Census;
@@ -61,6 +63,12 @@ pub struct Upkeep {
     pub traffic_per_cell: u64,
     /// The log is not folded into a checkpoint until its entries come to this many bytes.
     pub least_fold_bytes: usize,
+    /// How many small segments may wait to be merged. One catalog may have half of them. Each node,
+    /// up to 400, adds a hundredth to this.
+    pub most_unmerged: usize,
+    /// With this many small segments that cannot be merged, a batch that would add over a thousand
+    /// more is refused. Nodes add to this in the same way.
+    pub most_scattered: usize,
 }
 
 impl Default for Upkeep {
@@ -72,6 +80,8 @@ impl Default for Upkeep {
             // About a quarter of what one slow core can join.
             traffic_per_cell: 10_000_000,
             least_fold_bytes: 1 << 20,
+            most_unmerged: 200_000,
+            most_scattered: 400_000,
         }
     }
 }
@@ -85,123 +95,149 @@ pub(crate) struct Steward {
     pub(crate) tiling: TilingPolicy,
 }
 
-/// One term's work, and what it remembers from round to round.
+/// One term's work, and what its two kinds of round tell each other.
 struct Shift<'a> {
     steward: &'a Steward,
     term: u64,
-    census: Census,
-    /// The latest version a round ago. A cell with newer rows may be about to get more.
-    settled: Version,
+    /// The rounds of repair keep this up to date.
+    census: tokio::sync::Mutex<Census>,
     /// What the last census cost.
-    listing: Duration,
+    listing: Mutex<Duration>,
     next_entry: Mutex<Instant>,
-    next_rearranging: Instant,
-    recutting: Pace,
+    /// What the last round of repair came to.
+    repairs: Mutex<Repairs>,
     /// The nodes on which merging was far behind, when that was last planned.
-    behind: Vec<NodeId>,
-    planning: Duration,
+    behind: Mutex<Vec<NodeId>>,
+}
+
+/// How long the planning of a round has taken, which the steward makes up for by resting.
+#[derive(Default)]
+struct Planning(Duration);
+
+impl Planning {
+    /// Rests after a round, whose `outcome` says whether there is more to do.
+    async fn rest_after(&mut self, outcome: Result<bool>) {
+        let is_busy = outcome.unwrap_or_else(|error| {
+            tracing::warn!(%error, "the steward's round failed");
+            false
+        });
+        let rest = if is_busy { IDLE_REST / 20 } else { IDLE_REST };
+        sleep(rest + std::mem::take(&mut self.0) * if is_busy { 1 } else { REST_PER_PLANNING })
+            .await;
+    }
 }
 
 impl<'a> Shift<'a> {
     fn new(steward: &'a Steward, term: u64) -> Self {
-        let (census, settled, listing, recutting, planning) = Default::default();
-        let now = Instant::now();
-        Self {
-            steward,
-            term,
-            census,
-            settled,
-            listing,
-            next_entry: Mutex::new(now),
-            next_rearranging: now,
-            recutting,
-            behind: Vec::new(),
-            planning,
-        }
+        let (census, listing, repairs, behind) = Default::default();
+        let next_entry = Mutex::new(Instant::now());
+        Self { steward, term, census, listing, next_entry, repairs, behind }
     }
 
-    async fn work(mut self) {
+    async fn work(self) {
+        tokio::join!(self.keep_repairing(), self.keep_merging());
+    }
+
+    async fn keep_repairing(&self) {
+        let (mut planning, mut next_rearranging) = (Planning::default(), Instant::now());
         loop {
-            let is_busy = self.round().await.unwrap_or_else(|error| {
-                tracing::warn!(%error, "the steward's round failed");
-                false
-            });
-            let planning = std::mem::take(&mut self.planning);
-            let rest = if is_busy { IDLE_REST / 20 } else { IDLE_REST };
-            sleep(rest + planning * if is_busy { 1 } else { REST_PER_PLANNING }).await;
+            let outcome = self.round_of_repair(&mut planning, &mut next_rearranging).await;
+            planning.rest_after(outcome).await;
         }
     }
 
-    /// Does some of whatever is most needed, and says whether there was anything.
-    async fn round(&mut self) -> Result<bool> {
-        let state = self.look().await?;
-        let _lease = self.steward.roster.lease(&state);
-        let Repairs { is_repairing, is_urgent, has_last_copies } = self.repair(&state).await?;
-        if is_urgent {
-            // Cells that visits keep adding to are still merged, or their queries would grow ever slower.
-            if !has_last_copies && let Err(error) = self.recut(&state, Version(0), false).await {
-                tracing::warn!(%error, "cannot merge");
-            }
-            return Ok(true);
+    async fn keep_merging(&self) {
+        let mut recutting = Recutting::default();
+        loop {
+            let outcome = self.round_of_merging(&mut recutting).await;
+            recutting.planning.rest_after(outcome).await;
         }
-        let is_recutting = self.recut(&state, self.settled, true).await? >= REWRITES_OF_A_BACKLOG;
-        self.settled = state.version();
-        let mood = if !self.behind.is_empty() {
+    }
+
+    /// Makes some of the copies and the moves that are most needed, and says whether there were any.
+    async fn round_of_repair(
+        &self,
+        planning: &mut Planning,
+        next_rearranging: &mut Instant,
+    ) -> Result<bool> {
+        let repaired = async {
+            let state = self.look().await?;
+            let lease = self.steward.roster.lease(&state);
+            Ok((self.repair(planning, &state).await?, state, lease))
+        };
+        let repaired: Result<_> = repaired.await;
+        *self.repairs.lock() = repaired.as_ref().map_or(Repairs::default(), |of| of.0);
+        let (Repairs { is_repairing, is_urgent, .. }, state, _lease) = repaired?;
+        if is_urgent || Instant::now() < *next_rearranging {
+            return Ok(is_repairing);
+        }
+        let mood = if !self.behind.lock().is_empty() {
             Mood::Behind
         } else if is_repairing {
             Mood::Repairing
         } else {
             Mood::Calm
         };
-        let is_rearranging = self.rearrange(&state, mood).await?;
-        Ok(is_repairing || is_recutting || is_rearranging)
-    }
-
-    async fn rearrange(&mut self, state: &State, mood: Mood) -> Result<bool> {
         let began = Instant::now();
-        if began < self.next_rearranging {
-            return Ok(false);
-        }
-        let decisions = self.plan(state, move |scene| plan::rearrange(scene, mood)).await?;
+        let decisions =
+            self.plan(planning, &state, move |scene| plan::rearrange(scene, mood)).await?;
         if decisions.is_empty() {
             let rest = began.elapsed() * REST_PER_REARRANGING;
-            self.next_rearranging = began + rest.min(self.steward.upkeep.collect_after / 4);
-            return Ok(false);
+            *next_rearranging = began + rest.min(self.steward.upkeep.collect_after / 4);
+            return Ok(is_repairing);
         }
         for decision in decisions {
             self.decide(decision).await?;
         }
         if mood == Mood::Behind {
-            self.next_rearranging = began + REST_AFTER_A_RELIEF;
+            *next_rearranging = began + REST_AFTER_A_RELIEF;
         }
         Ok(true)
     }
 
+    /// Merges and divides some segments, and says whether there is a backlog. It gives way to repair.
+    async fn round_of_merging(&self, recutting: &mut Recutting) -> Result<bool> {
+        let Repairs { is_urgent, has_last_copies, .. } = *self.repairs.lock();
+        if is_urgent && has_last_copies {
+            return Ok(false);
+        }
+        let state = self.steward.roster.latest().await?;
+        let _lease = self.steward.roster.lease(&state);
+        if !self.census.lock().await.covers(&state.members) {
+            return Ok(false);
+        }
+        let urgency = if is_urgent { Urgency::BesideRepair } else { Urgency::Usual };
+        Ok(self.recut(recutting, &state, urgency).await? >= REWRITES_OF_A_BACKLOG)
+    }
+
     /// The latest state, with the census brought up to it.
-    async fn look(&mut self) -> Result<State> {
+    async fn look(&self) -> Result<State> {
         let Steward { roster, workers, upkeep, .. } = self.steward;
         // In this order, no node counts as answering unless the ledger has all that it has heard of.
         let sightings = roster.sightings();
         let state = roster.latest().await?;
+        let listing = *self.listing.lock();
         let lasts =
-            (self.listing * REST_PER_LISTING).clamp(upkeep.collect_after / 4, upkeep.collect_after);
-        let took = self.census.update(roster, workers, &sightings, &state, lasts).await?;
-        self.listing = took.unwrap_or(self.listing);
+            (listing * REST_PER_LISTING).clamp(upkeep.collect_after / 4, upkeep.collect_after);
+        let mut census = self.census.lock().await;
+        let took = census.update(roster, workers, &sightings, &state, lasts).await?;
+        *self.listing.lock() = took.unwrap_or(listing);
         Ok(state)
     }
 
     /// Works out a plan on a thread that gives way to requests.
     async fn plan<T: Send + 'static>(
-        &mut self,
+        &self,
+        planning: &mut Planning,
         state: &State,
         plan: impl FnOnce(&Scene) -> T + Send + 'static,
     ) -> Result<T> {
         let Steward { upkeep, tiling, workers, .. } = self.steward;
+        let (state, census) = (state.clone(), self.census.lock().await.clone());
         let now = Instant::now();
-        let (state, census) = (state.clone(), self.census.clone());
         let scene = Scene { state, census, now, upkeep: *upkeep, tiling: *tiling };
         let planned = workers.in_background(move || Ok(plan(&scene))).await;
-        self.planning += now.elapsed();
+        planning.0 += now.elapsed();
         planned
     }
 }
@@ -217,10 +253,10 @@ impl Steward {
             return Ok(state);
         }
         let term = self.roster.record(&Entry::Claim(self.name.clone(), state.term)).await?.term;
-        let mut shift = Shift::new(self, term.number);
+        let (shift, mut recutting) = (Shift::new(self, term.number), Recutting::default());
         loop {
             let state = shift.look().await?;
-            if shift.recut(&state, state.version(), false).await? == 0 {
+            if shift.recut(&mut recutting, &state, Urgency::Tidying).await? == 0 {
                 break;
             }
         }

@@ -9,9 +9,10 @@ use skyweave_protocol::{Errand, Made};
 use skyweave_store::StagingId;
 use tokio::time::Instant;
 
-use super::Shift;
 use super::errands::{attend, errand};
-use super::plan::{self, Rewrite, Rewrites, Scope};
+use super::pace::Pace;
+use super::plan::{self, Rewrite, Rewrites, Urgency};
+use super::{Planning, Shift};
 use crate::stagger::staggered_by_size;
 
 /// A recipe carries its catalog's columns.
@@ -20,19 +21,29 @@ const BYTES_PER_RECIPE: usize = 1280;
 /// Errands may then take this many times as long, or most of a round would go on looking and planning.
 const LONGER_WHILE_BEHIND: u32 = 3;
 
+/// What merging remembers from round to round.
+#[derive(Default)]
+pub(super) struct Recutting {
+    pub(super) planning: Planning,
+    pace: Pace,
+    /// The latest version a round ago.
+    settled: Version,
+}
+
 impl Shift<'_> {
-    /// Says how many rewrites took effect. See [`Scope`] for `settled` and `divides`.
+    /// Does one round's rewrites, and says how many took effect.
     pub(super) async fn recut(
-        &mut self,
+        &self,
+        Recutting { planning, pace, settled }: &mut Recutting,
         state: &State,
-        settled: Version,
-        divides: bool,
+        urgency: Urgency,
     ) -> Result<usize> {
         let staging = StagingId::fresh();
-        let scope = Scope { settled, divides, per_node: self.recutting.items };
+        let settled = std::mem::replace(settled, state.version());
+        let scope = urgency.scope(settled, pace.items);
         let Rewrites { all: rewrites, behind } =
-            self.plan(state, move |scene| plan::recut(scene, scope, staging)).await?;
-        self.behind = behind;
+            self.plan(planning, state, move |scene| plan::recut(scene, scope, staging)).await?;
+        self.behind.lock().clone_from(&behind);
         if rewrites.is_empty() {
             return Ok(0);
         }
@@ -44,21 +55,23 @@ impl Shift<'_> {
         tracing::info!(
             merges = rewrites.len() - divisions,
             divisions,
-            behind = self.behind.len(),
+            behind = behind.len(),
             "rewriting"
         );
         let run = |(&node, numbers): (&NodeId, &Vec<usize>)| {
             let recipes = numbers.iter().map(|&at| &rewrites[at].recipe).collect();
-            (numbers.len() * BYTES_PER_RECIPE, self.run(state, node, recipes))
+            (
+                numbers.len() * BYTES_PER_RECIPE,
+                self.run(state, node, recipes, behind.contains(&node)),
+            )
         };
         let calls: Vec<_> = shares.iter().map(run).collect();
         let (sent, all_outcomes) = (Instant::now(), staggered_by_size(calls).await);
-        let longer = if divides && !self.behind.is_empty() { LONGER_WHILE_BEHIND } else { 1 };
-        self.recutting
-            .note(shares.values().map(Vec::len).max().unwrap_or(0), sent.elapsed() / longer);
+        let longer = if scope.divides && !behind.is_empty() { LONGER_WHILE_BEHIND } else { 1 };
+        pace.note(shares.values().map(Vec::len).max().unwrap_or(0), sent.elapsed() / longer);
         let mut made: Vec<Vec<Vec<Made>>> = vec![Vec::new(); rewrites.len()];
         for ((&node, numbers), outcomes) in shares.iter().zip(all_outcomes) {
-            self.census.of_mut(node).note_errand(outcomes.is_err());
+            self.census.lock().await.of_mut(node).note_errand(outcomes.is_err());
             let outcomes = outcomes.unwrap_or_else(|error| {
                 tracing::warn!(node = state.members.get(node).name, %error, "cannot rewrite");
                 Vec::new()
@@ -85,10 +98,11 @@ impl Shift<'_> {
         state: &State,
         node: NodeId,
         recipes: Vec<&Recipe>,
+        is_pressing: bool,
     ) -> Result<Vec<Option<Vec<Made>>>> {
         let old = || recipes.iter().flat_map(|recipe| &recipe.old);
         let errand = errand(state, node, recipes.iter().copied().cloned().collect(), old());
-        let errand = Errand { is_pressing: self.behind.contains(&node), ..errand };
+        let errand = Errand { is_pressing, ..errand };
         let peer = self.steward.roster.peer(&state.members, node)?;
         attend(&peer, old().map(|segment| segment.bytes).sum(), peer.far.recut(errand)).await
     }

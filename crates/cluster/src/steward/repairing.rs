@@ -8,10 +8,10 @@ use skyweave_ledger::{Decision, Holders, Move, NodeId, Segment, State};
 use skyweave_store::SegmentId;
 use tokio::time::Instant;
 
-use super::Shift;
 use super::errands::{attend, errand};
 use super::pace::Pace;
 use super::plan::{self, Mend};
+use super::{Planning, Shift};
 use crate::stagger::staggered;
 
 /// An errand takes a node's link for a fifth of a second, so that no visit waits long behind it.
@@ -20,15 +20,12 @@ const BYTES_PER_ERRAND: u64 = 8 << 20;
 /// After this long the steward looks again, for another fault may have changed what is most urgent.
 const COPYING_PER_ROUND: Duration = Duration::from_secs(5);
 
-/// If nothing is in danger, merges that are far behind go first. They too put segments in their places.
-const COPYING_WHILE_BEHIND: Duration = Duration::from_secs(1);
-
 /// How much of one node's disk is checked in a round, before other copies are let go.
 const BYTES_CHECKED_PER_ROUND: u64 = 256 << 20;
 const SEGMENTS_RELEASED_PER_ROUND: usize = 4096;
 
 /// What a round of repairs came to.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Repairs {
     /// Whether anything was copied or let go.
     pub(super) is_repairing: bool,
@@ -39,8 +36,8 @@ pub(super) struct Repairs {
 }
 
 impl Shift<'_> {
-    pub(super) async fn repair(&mut self, state: &State) -> Result<Repairs> {
-        let mends = self.plan(state, plan::repair).await?;
+    pub(super) async fn repair(&self, planning: &mut Planning, state: &State) -> Result<Repairs> {
+        let mends = self.plan(planning, state, plan::repair).await?;
         let endangered = mends.iter().filter(|mend| mend.is_endangered).count();
         metrics::gauge!("skyweave_segments_to_repair").set(endangered as f64);
         if mends.is_empty() {
@@ -53,13 +50,11 @@ impl Shift<'_> {
         if !queues.is_empty() {
             tracing::info!(segments = mends.len(), endangered, nodes = queues.len(), "repairing");
         }
-        let can_wait = endangered == 0 && !self.behind.is_empty();
-        let time = if can_wait { COPYING_WHILE_BEHIND } else { COPYING_PER_ROUND };
-        let fills: Vec<_> =
-            queues.iter().map(|(&node, of)| self.fill(state, node, of, time)).collect();
+        let fills: Vec<_> = queues.iter().map(|(&node, of)| self.fill(state, node, of)).collect();
         let mut all_copied = BTreeSet::new();
         for (node, (copied, has_failed)) in queues.keys().zip(staggered(fills).await) {
-            let finding = self.census.of_mut(*node);
+            let mut census = self.census.lock().await;
+            let finding = census.of_mut(*node);
             copied.iter().for_each(|segment| _ = finding.lacking.remove(segment));
             finding.note_errand(has_failed);
             all_copied.extend(copied);
@@ -73,19 +68,18 @@ impl Shift<'_> {
         Ok(Repairs { is_repairing, is_urgent, has_last_copies })
     }
 
-    /// Has `node` fetch as much of `queue` as it has `time` for. Gives that, and whether it failed.
+    /// Has `node` fetch as much of `queue` as a round has time for. Gives that, and whether it failed.
     async fn fill(
         &self,
         state: &State,
         node: NodeId,
         mut queue: &[&Mend],
-        time: Duration,
     ) -> (Vec<SegmentId>, bool) {
         let (began, mut pace, mut copied) = (Instant::now(), Pace::default(), Vec::new());
-        while !queue.is_empty() && began.elapsed() < time {
+        while !queue.is_empty() && began.elapsed() < COPYING_PER_ROUND {
             let mut bytes = 0;
             let fitting = queue.iter().take(pace.items).take_while(|mend| {
-                bytes += mend.segment.bytes;
+                bytes += mend.segment.bytes + mend.overhead_bytes;
                 bytes <= BYTES_PER_ERRAND
             });
             let mends;
@@ -128,7 +122,7 @@ impl Shift<'_> {
     }
 
     /// Lets go of spare copies, once those that stay have passed their checksums just now.
-    async fn release(&mut self, state: &State, mends: &[Mend]) -> Result<bool> {
+    async fn release(&self, state: &State, mends: &[Mend]) -> Result<bool> {
         let mut checks: BTreeMap<NodeId, (u64, Vec<&Segment>)> = BTreeMap::new();
         let mut releasing: BTreeMap<SegmentId, &Mend> = BTreeMap::new();
         for mend in mends.iter().filter(|mend| !mend.spare.is_empty()) {
@@ -158,7 +152,7 @@ impl Shift<'_> {
                     releasing.remove(&segment.id);
                 }
                 if is_held == Some(false) {
-                    self.census.of_mut(*node).lacking.insert(segment.id);
+                    self.census.lock().await.of_mut(*node).lacking.insert(segment.id);
                 }
             }
         }

@@ -1,7 +1,9 @@
-//! What a gateway does when a commit fails half-way, a client stalls, or a load is overtaken.
+//! What a gateway does when a commit fails half-way, a client stalls, a load is overtaken, or
+//! merging falls behind.
 
 #![cfg(test)]
 
+mod debt;
 mod doubt;
 mod loads;
 mod site;

@@ -1,6 +1,6 @@
-//! A gateway and one node, on a log that can be made to misbehave.
+//! A gateway and a node or a few, on a log that can be made to misbehave.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use skyweave_cluster::{Gateway, Limits, Settings, StorageNode, Upkeep, Workers};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Catalog, Checkpoint, Commit, EmbeddedLog, Entry, Ledger, Log, Position, State, Stretch, Target,
-    WriteError,
+    Catalog, Checkpoint, Commit, Decision, EmbeddedLog, Entry, Ledger, Log, Position, Segment,
+    State, Stretch, Target, WriteError,
 };
 use skyweave_protocol::{Connect, Heading, Ingest, Receipt, Reply, Rows, Run, Save, Service, Want};
 use skyweave_query::{Query, Source};
@@ -19,6 +19,7 @@ use skyweave_sky::TilingPolicy;
 use skyweave_store::memory::Memory;
 use skyweave_store::{Scratch, Store};
 use tempfile::TempDir;
+use tokio::sync::watch;
 
 /// How many rows [`stars`] has.
 pub(crate) const ROWS: u64 = 100;
@@ -38,11 +39,16 @@ pub(crate) enum Mishap {
 struct UnreliableLog {
     log: EmbeddedLog,
     next_mishap: Mutex<Option<Mishap>>,
+    /// While this is false, a merge waits to enter the log.
+    takes_merges: watch::Sender<bool>,
 }
 
 #[async_trait]
 impl Log for UnreliableLog {
     async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
+        if matches!(Entry::decode(Position(0), &entry)?, Entry::Decide(_, Decision::Replace(..))) {
+            self.takes_merges.subscribe().wait_for(|takes| *takes).await.map(drop).unwrap();
+        }
         let position = self.log.append(entry.clone()).await?;
         let publishes =
             matches!(Entry::decode(position, &entry)?, Entry::Commit(_) | Entry::Restore(..));
@@ -76,19 +82,38 @@ impl Log for UnreliableLog {
 pub(crate) struct Site {
     gateway: Arc<Gateway>,
     log: Arc<UnreliableLog>,
+    /// Each node's disk, and the store on it.
+    pub(crate) disks: Vec<(Memory, Arc<Store>)>,
     _folder: TempDir,
 }
 
 impl Site {
     pub(crate) fn new() -> Self {
-        let (folder, disk) = (TempDir::new().unwrap(), Memory::default());
-        disk.state().total_bytes = 1 << 40;
-        let (store, workers) = (Arc::new(Store::on(Arc::new(disk)).unwrap()), Workers::inline());
-        let (spill, nobody): (_, Connect) = (Scratch::in_memory(), Arc::new(|_| unreachable!()));
-        let node = StorageNode::new("a", "1", store, spill, workers.clone(), nobody, None);
-        let settings = Settings {
+        Self::of(1, |_| {})
+    }
+
+    /// A site with so many nodes, each in a rack of its own.
+    pub(crate) fn of(count: u8, adjust: impl FnOnce(&mut Settings)) -> Self {
+        let (folder, workers) = (TempDir::new().unwrap(), Workers::inline());
+        let names = Vec::from_iter((0..count).map(|number| char::from(b'a' + number).to_string()));
+        let nodes = Arc::new(OnceLock::<Vec<Arc<StorageNode>>>::new());
+        let reached = nodes.clone();
+        let connect: Connect = Arc::new(move |name| {
+            Ok(reached.get().unwrap()[usize::from(name.as_bytes()[0] - b'a')].clone())
+        });
+        let disks = Vec::from_iter(names.iter().map(|_| {
+            let disk = Memory::default();
+            disk.state().total_bytes = 1 << 40;
+            (disk.clone(), Arc::new(Store::on(Arc::new(disk)).unwrap()))
+        }));
+        let start = |(name, (_, store)): (&String, &(Memory, Arc<Store>))| {
+            let (store, spill) = (store.clone(), Scratch::in_memory());
+            StorageNode::new(name, name, store, spill, workers.clone(), connect.clone(), None)
+        };
+        nodes.get_or_init(|| names.iter().zip(&disks).map(start).collect());
+        let mut settings = Settings {
             name: "gateway".into(),
-            nodes: vec!["a".into()],
+            nodes: names,
             tiling: TilingPolicy::default(),
             upkeep: Upkeep { collect_after: Duration::from_secs(12), ..Upkeep::default() },
             most_batches: Gateway::MOST_BATCHES,
@@ -97,11 +122,12 @@ impl Site {
             direct: None,
         };
         let log = EmbeddedLog::open(&folder.path().join("ledger")).unwrap();
-        let log = Arc::new(UnreliableLog { log, next_mishap: Mutex::default() });
-        let (ledger, connect): (_, Connect) =
-            (Ledger::new(log.clone()), Arc::new(move |_| Ok(node.clone())));
+        let takes_merges = watch::Sender::new(true);
+        let log = Arc::new(UnreliableLog { log, next_mishap: Mutex::default(), takes_merges });
+        let ledger = Ledger::new(log.clone());
+        adjust(&mut settings);
         let gateway = Gateway::new(ledger, connect, Scratch::in_memory(), workers, settings);
-        Self { gateway, log, _folder: folder }
+        Self { gateway, log, disks, _folder: folder }
     }
 
     /// A site whose catalog "stars" has one batch, with the key "first".
@@ -119,14 +145,22 @@ impl Site {
         *self.log.next_mishap.lock() = Some(mishap);
     }
 
+    pub(crate) fn take_merges(&self, takes: bool) {
+        self.log.takes_merges.send_replace(takes);
+    }
+
     pub(crate) async fn state(&self) -> State {
         Ledger::new(self.log.clone()).latest().await.unwrap()
     }
 
     /// Appends the commit of a batch without rows that creates a catalog like this one.
     pub(crate) async fn create_empty(&self, like: &Catalog) {
-        let (state, (part, fingerprint, segments, matches)) =
-            (self.state().await, Default::default());
+        self.create_by_hand(like, Vec::new()).await;
+    }
+
+    /// The same, for a batch that has these `segments`.
+    pub(crate) async fn create_by_hand(&self, like: &Catalog, segments: Vec<Segment>) {
+        let (state, (part, fingerprint, matches)) = (self.state().await, Default::default());
         let commit = Commit {
             catalog: like.name.clone(),
             key: "empty".into(),

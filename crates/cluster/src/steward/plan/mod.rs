@@ -15,7 +15,7 @@ use skyweave_sky::{Cell, TilingPolicy};
 use tokio::time::Instant;
 
 pub(super) use self::rearrange::{Mood, rearrange};
-pub(super) use self::recut::{Rewrite, Rewrites, Scope, is_untidy, recut};
+pub(super) use self::recut::{Rewrite, Rewrites, Urgency, is_untidy, recut};
 pub(super) use self::repair::{Mend, repair};
 use super::Upkeep;
 use crate::census::Census;

@@ -1,23 +1,22 @@
 //! Which segments to merge, and which to divide among the children of a cell that has split.
 
+use std::collections::BTreeSet;
+
 use skyweave_batch::Recipe;
-use skyweave_ledger::{Catalog, NodeId, Nodes, Segment, State, Version};
+use skyweave_ledger::{NodeId, Nodes, Owner, Segment, State, Version};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::StagingId;
 
 use super::Scene;
-
-/// Merging fewer would rewrite each row too many times.
-const FEWEST_MERGED: usize = 4;
+use crate::debt::{Debt, FEWEST_MERGED, SMALL_BYTES, cut_by_the_tiling};
 
 /// A cell that is still getting rows is left alone until it has this many to merge.
 const MOST_UNMERGED: usize = 24;
 
-/// Segments smaller than this cost more to name and open than to rewrite.
-const SMALL_BYTES: u64 = 256 << 10;
-
 /// How much one node rewrites in a round, all of which is in memory at once.
 const BYTES_PER_NODE: u64 = 32 << 20;
+/// What the columns of those segments may take besides their values. See `Layout::overhead_bytes`.
+const OVERHEAD_PER_NODE: usize = 128 << 20;
 const MOST_REWRITES: usize = 2048;
 const MOST_MERGED: usize = 512;
 
@@ -56,60 +55,105 @@ pub(in crate::steward) struct Scope {
     pub(in crate::steward) per_node: usize,
 }
 
+/// Why the steward is merging.
+#[derive(Clone, Copy)]
+pub(in crate::steward) enum Urgency {
+    /// It has nothing more urgent to do.
+    Usual,
+    /// Endangered segments are being copied. Only cells with many segments are merged, or their
+    /// queries would grow ever slower.
+    BesideRepair,
+    /// Nobody else is using the store, so no cell is about to get more rows.
+    Tidying,
+}
+
+impl Urgency {
+    pub(in crate::steward) fn scope(self, a_round_ago: Version, per_node: usize) -> Scope {
+        let (settled, divides) = match self {
+            Self::Usual => (a_round_ago, true),
+            Self::BesideRepair => (Version(0), false),
+            Self::Tidying => (Version(u64::MAX), false),
+        };
+        Scope { settled, divides, per_node }
+    }
+}
+
+/// What one node has been given in a round.
+#[derive(Clone, Copy, Default)]
+struct Share {
+    rewrites: usize,
+    bytes: u64,
+    overhead_bytes: usize,
+}
+
 /// What to rewrite now. The new segments are numbered in `staging`.
 pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId) -> Rewrites {
     let state = &scene.state;
+    let debt = Debt::count(state, &scene.upkeep);
+    let slowed: BTreeSet<_> = debt.slowed().collect();
+    let is_slowed = |owner: Owner<'_>| owner.name.is_some_and(|name| slowed.contains(name));
     let mut candidates = Vec::new();
-    for (catalog, of_cell) in by_cell(state) {
-        let is_settled = of_cell.iter().all(|segment| segment.versions.newest <= scope.settled);
-        if scope.divides && catalog.dropped.is_none() && state.tiling.is_split(of_cell[0].cell) {
-            let count = fitting(&of_cell, |_, _| true).max(1);
-            candidates.push((true, catalog, of_cell[..count].to_vec()));
-        } else {
-            let old = mergeable(&of_cell);
-            if old.len() >= if is_settled { FEWEST_MERGED } else { MOST_UNMERGED } {
-                candidates.push((false, catalog, old.to_vec()));
-            }
+    for of_cell in by_cell(state, |segment| !scene.census.is_unmergeable(segment)) {
+        let OfCell { owner, ref segments, .. } = of_cell;
+        let is_live = owner.catalog.is_some_and(|catalog| catalog.dropped.is_none());
+        if scope.divides && is_live && state.tiling.is_split(segments[0].cell) {
+            let count = of_cell.fitting(|_, _| true).max(1);
+            candidates.push((true, segments[..count].to_vec(), of_cell));
+            continue;
+        }
+        // An unfinished load is always about to get more rows.
+        let is_settled = owner.catalog.is_some()
+            && segments.iter().all(|segment| segment.versions.newest <= scope.settled);
+        let enough = if is_settled || is_slowed(owner) { FEWEST_MERGED } else { MOST_UNMERGED };
+        let old = of_cell.mergeable();
+        if old.len() >= enough.min(of_cell.most_merged()) {
+            candidates.push((false, old.to_vec(), of_cell));
         }
     }
-    candidates.sort_by_key(|(_, _, old)| std::cmp::Reverse(old.len()));
-    let behind = behind(state, candidates.iter().map(|(_, _, old)| &old[..]));
+    // A merge takes only so many, so it is the cell's own count that says how far behind it is.
+    candidates
+        .sort_by_key(|(_, old, of_cell)| std::cmp::Reverse((old.len(), of_cell.segments.len())));
+    let behind = behind(state, candidates.iter().map(|(_, old, _)| &old[..]));
 
-    let mut shares = vec![(0, 0); state.members.iter().len()];
+    let mut shares = vec![Share::default(); state.members.iter().len()];
     let (mut rewrites, mut numbers) = (Vec::new(), 0..);
-    for (is_division, catalog, old) in candidates {
+    for (is_division, old, OfCell { owner, overhead_bytes, .. }) in candidates {
         let is_full = |node: &NodeId| {
-            let (count, bytes) = shares[node.0 as usize];
-            count >= scope.per_node || bytes >= BYTES_PER_NODE
+            let share = shares[node.0 as usize];
+            share.rewrites >= scope.per_node
+                || share.bytes >= BYTES_PER_NODE
+                || share.overhead_bytes >= OVERHEAD_PER_NODE
         };
         // In a backlog this rules out nearly all, without a look at each segment.
         if state.placement.nodes(old[0].cell).is_some_and(|own| own.iter().any(is_full)) {
             continue;
         }
-        let Some(nodes) = nodes_for(scene, &old).filter(|of| !of.iter().any(is_full)) else {
-            continue;
-        };
-        let bytes: u64 = old.iter().map(|segment| segment.bytes).sum();
-        for node in &nodes {
-            let share = &mut shares[node.0 as usize];
-            *share = (share.0 + 1, share.1 + bytes);
-        }
+        let nodes = nodes_for(scene, &old, is_slowed(owner));
+        let Some(nodes) = nodes.filter(|of| !of.iter().any(is_full)) else { continue };
         let cell = old[0].cell;
         let cells =
             if is_division { parts(&state.tiling, cell, ORDERS_PER_STEP) } else { vec![cell] };
+        let bytes: u64 = old.iter().map(|segment| segment.bytes).sum();
+        for node in &nodes {
+            let share = &mut shares[node.0 as usize];
+            share.rewrites += 1;
+            share.bytes += bytes;
+            share.overhead_bytes += (old.len() + cells.len()) * overhead_bytes;
+        }
+        let purged = owner.catalog.map(|catalog| catalog.retracted_by(state.calendar.horizon));
         let mut recipe = Recipe {
-            layout: catalog.layout.clone(),
+            layout: owner.layout.clone(),
             old: old.into_iter().cloned().collect(),
             new: cells
                 .into_iter()
                 .zip(&mut numbers)
                 .map(|(of, at)| (of, staging.segment(at)))
                 .collect(),
-            purged: catalog.retracted_by(state.calendar.horizon),
+            purged: purged.unwrap_or_default(),
         };
         let versions = recipe.versions();
         recipe.purged.retain(|&version| versions.contains(version));
-        rewrites.push(Rewrite { owner: catalog.created, recipe, nodes });
+        rewrites.push(Rewrite { owner: owner.created, recipe, nodes });
         if rewrites.len() == MOST_REWRITES {
             break;
         }
@@ -130,44 +174,63 @@ fn behind<'a>(state: &State, waiting: impl Iterator<Item = &'a [&'a Segment]>) -
 
 /// Whether a store has enough to merge or to free to be worth a pause.
 pub(in crate::steward) fn is_untidy(state: &State) -> bool {
-    let merged = by_cell(state).map(|(_, of_cell)| mergeable(&of_cell).len());
+    let merged = by_cell(state, |_| true).map(|of_cell| of_cell.mergeable().len());
     state.has_retired()
         || merged.filter(|&count| count >= FEWEST_MERGED).sum::<usize>() >= UNTIDY_SEGMENTS
 }
 
-/// The segments that each catalog has for each cell, the smallest first.
-fn by_cell(state: &State) -> impl Iterator<Item = (&Catalog, Vec<&Segment>)> {
-    state.catalogs.kept().flat_map(|catalog| {
-        let mut segments = catalog.cut_segments().peekable();
+/// The segments that a catalog or a load has for one cell, the smallest first.
+struct OfCell<'a> {
+    owner: Owner<'a>,
+    /// What each takes in memory besides its values.
+    overhead_bytes: usize,
+    segments: Vec<&'a Segment>,
+}
+
+/// The segments that `will_do`, by catalog or load and by cell.
+fn by_cell<'a>(
+    state: &'a State,
+    will_do: impl Fn(&Segment) -> bool + Copy + 'a,
+) -> impl Iterator<Item = OfCell<'a>> {
+    cut_by_the_tiling(state).flat_map(move |owner| {
+        let overhead_bytes = owner.layout.overhead_bytes();
+        let mut all = owner.segments.iter().filter(move |segment| will_do(segment)).peekable();
         std::iter::from_fn(move || {
-            let cell = segments.peek()?.cell;
-            let same = std::iter::from_fn(|| segments.next_if(|segment| segment.cell == cell));
-            let mut of_cell: Vec<_> = same.collect();
-            of_cell.sort_by_key(|segment| segment.bytes);
-            Some((catalog, of_cell))
+            let cell = all.peek()?.cell;
+            let same = std::iter::from_fn(|| all.next_if(|segment| segment.cell == cell));
+            let mut segments: Vec<_> = same.collect();
+            segments.sort_by_key(|segment| segment.bytes);
+            Some(OfCell { owner, overhead_bytes, segments })
         })
     })
 }
 
-/// The most that can be merged so that each row's segment at least doubles, unless it is small.
-/// A row is then rewritten a number of times that grows only as the logarithm of the nights.
-fn mergeable<'a, 'b>(of_cell: &'a [&'b Segment]) -> &'a [&'b Segment] {
-    &of_cell[..fitting(of_cell, |largest, others| largest <= others.max(SMALL_BYTES))]
-}
-
-/// The most of the first `segments` that fit in one, and are `alike` in their bytes.
-fn fitting(segments: &[&Segment], alike: impl Fn(u64, u64) -> bool) -> usize {
-    let (mut count, mut bytes) = (0, 0);
-    for (index, segment) in segments.iter().take(MOST_MERGED).enumerate() {
-        if bytes + segment.bytes > BYTES_PER_NODE {
-            break;
-        }
-        if alike(segment.bytes, bytes) {
-            count = index + 1;
-        }
-        bytes += segment.bytes;
+impl<'a> OfCell<'a> {
+    /// The most that can be merged so that each row's segment at least doubles, unless it is small.
+    /// A row is then rewritten a number of times that grows only as the logarithm of the nights.
+    fn mergeable(&self) -> &[&'a Segment] {
+        &self.segments[..self.fitting(|largest, others| largest <= others.max(SMALL_BYTES))]
     }
-    count
+
+    /// The most of the first segments that fit in one, and are `alike` in their bytes.
+    fn fitting(&self, alike: impl Fn(u64, u64) -> bool) -> usize {
+        let (mut count, mut bytes) = (0, 0);
+        for (index, segment) in self.segments.iter().take(self.most_merged()).enumerate() {
+            if bytes + segment.bytes > BYTES_PER_NODE {
+                break;
+            }
+            if alike(segment.bytes, bytes) {
+                count = index + 1;
+            }
+            bytes += segment.bytes;
+        }
+        count
+    }
+
+    /// How many segments with so many columns a node can have in memory at once.
+    fn most_merged(&self) -> usize {
+        (OVERHEAD_PER_NODE / self.overhead_bytes).clamp(FEWEST_MERGED, MOST_MERGED)
+    }
 }
 
 /// The tiling's cells within `cell`, down to this many more `orders`.
@@ -178,10 +241,11 @@ fn parts(tiling: &Tiling, cell: Cell, orders: u8) -> Vec<Cell> {
     cell.children().flat_map(|child| parts(tiling, child, orders - 1)).collect()
 }
 
-/// Where `old` are to be rewritten, unless that had better wait for a node to come back.
-fn nodes_for(scene: &Scene, old: &[&Segment]) -> Option<Nodes> {
+/// Where `old` are to be rewritten, unless that had better wait for a node to come back. The
+/// merges of a catalog whose senders are slowed wait for no node: stand-ins do them.
+fn nodes_for(scene: &Scene, old: &[&Segment], is_slowed: bool) -> Option<Nodes> {
     let (members, cell) = (&scene.state.members, old[0].cell);
-    let is_awaited = |&node: &_| scene.is_awaited(node);
+    let is_awaited = |&node: &_| !is_slowed && scene.is_awaited(node);
     if scene.state.placement.nodes(cell).is_some_and(|own| own.iter().any(is_awaited))
         || old.iter().any(|segment| scene.census.sources(members, segment).is_empty())
     {

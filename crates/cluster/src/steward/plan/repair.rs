@@ -3,6 +3,8 @@
 //! One comparison covers a lost disk, a stand-in, a drain and a move alike: where a segment should
 //! be, against where it is.
 
+use std::collections::BTreeMap;
+
 use skyweave_ledger::{Holder, Holders, NodeId, Nodes, Placement, Segment, Status, Version};
 use skyweave_sky::Cell;
 
@@ -23,6 +25,8 @@ pub(in crate::steward) struct Mend {
     pub(in crate::steward) owner: Version,
     /// The segment, with only the holders that it can be fetched from, in the order to try them.
     pub(in crate::steward) segment: Segment,
+    /// What it takes on the way, besides its values.
+    pub(in crate::steward) overhead_bytes: u64,
     /// Whether it would not survive a rack and a node as it is.
     pub(in crate::steward) is_endangered: bool,
     /// The nodes that have it, or that had and are expected back.
@@ -55,7 +59,11 @@ pub(in crate::steward) fn repair<'a>(scene: &'a Scene) -> Vec<Mend> {
     };
     let mut amiss: Vec<_> = segments.map(ranked).collect();
     amiss.sort_unstable_by_key(|(rank, ..)| *rank);
-    let mends = amiss.into_iter().filter_map(|(_, owner, of)| mend(scene, owner, of));
+    let owners = scene.state.catalogs.owners().filter(|_| !amiss.is_empty());
+    let overheads: BTreeMap<_, _> =
+        owners.map(|owner| (owner.created, owner.layout.overhead_bytes() as u64)).collect();
+    let mends =
+        amiss.into_iter().filter_map(|(_, owner, of)| mend(scene, owner, of, overheads[&owner]));
     let mut mends: Vec<_> = mends.take(MOST_MENDS).collect();
     mends.sort_by_key(|mend| !mend.is_endangered);
     spread(scene, &mut mends);
@@ -91,7 +99,7 @@ fn spread(scene: &Scene, mends: &mut [Mend]) {
     }
 }
 
-fn mend(scene: &Scene, owner: Version, segment: &Segment) -> Option<Mend> {
+fn mend(scene: &Scene, owner: Version, segment: &Segment, overhead_bytes: u64) -> Option<Mend> {
     let members = &scene.state.members;
     let mut sources = scene.census.sources(members, segment);
     let patience = scene.upkeep.repair_after / if sources.len() > 1 { 1 } else { HASTE };
@@ -119,5 +127,5 @@ fn mend(scene: &Scene, owner: Version, segment: &Segment) -> Option<Mend> {
     let holders = sources.iter().map(|&node| members.holder(node)).collect();
     let (segment, is_endangered) =
         (Segment { holders, ..segment.clone() }, !members.is_safe(&counted));
-    Some(Mend { owner, segment, is_endangered, counted, wanted, copy_to, spare })
+    Some(Mend { owner, segment, overhead_bytes, is_endangered, counted, wanted, copy_to, spare })
 }

@@ -5,7 +5,7 @@ mod pods;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
+use arrow::datatypes::{DataType, Field, Schema};
 use skyweave_error::Error;
 use skyweave_ledger::{
     Commit, Entry, Fingerprint, Layout, Member, Position, Segment, Target, Version, Versions,
@@ -13,6 +13,7 @@ use skyweave_ledger::{
 use skyweave_sky::Radius;
 use skyweave_store::{DiskId, StagingId, Usage};
 
+use super::recut::Scope;
 use super::*;
 use crate::census::{Finding, list_by_node};
 
@@ -56,6 +57,15 @@ impl Scene {
 
     /// Commits a segment of `bytes` to each of `cells`, on its own nodes.
     fn commit(&mut self, cells: impl Iterator<Item = Cell>, bytes: u64) {
+        self.commit_with_columns(cells, bytes, 0);
+    }
+
+    fn commit_with_columns(
+        &mut self,
+        cells: impl Iterator<Item = Cell>,
+        bytes: u64,
+        columns: usize,
+    ) {
         let staging = StagingId::fresh();
         let segment = |(cell, number)| {
             let own = self.state.placement.nodes(cell).unwrap().iter();
@@ -63,7 +73,8 @@ impl Scene {
             let (id, versions) = (staging.segment(number), Versions::default());
             Segment { id, cell, versions, home_rows: 1, margin_rows: 0, bytes, holders }
         };
-        let schema = Arc::new(Schema::empty());
+        let schema =
+            Arc::new(Schema::new(vec![Field::new("flux", DataType::Float32, true); columns]));
         let layout = Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::USUAL_MARGIN };
         self.apply(Entry::Commit(Commit {
             catalog: "stars".into(),
@@ -270,4 +281,45 @@ fn what_an_empty_disk_has_no_time_for_is_made_safe_on_stand_ins() {
     let mends = repair(&scene);
     let taken_by = |node| mends.iter().filter(|mend| mend.copy_to[..] == [NodeId(node)]).count();
     assert!(mends.len() > 50 && (0..10).all(|node| (1..=9).contains(&taken_by(node))));
+}
+
+#[test]
+fn merging_waits_for_no_silent_node_once_senders_are_slowed() {
+    let mut scene = Scene::of_ten_nodes();
+    (0..10).for_each(|_| scene.commit((0..192).map(cell), 100));
+    scene.silence(&[0, 5, 1], 1);
+    let is_hit = |scene: &Scene, rewrite: &Rewrite| {
+        let own = scene.state.placement.nodes(rewrite.recipe.old[0].cell).unwrap();
+        own.iter().any(|&node| !scene.answers(node))
+    };
+    assert!(!rewrites(&scene, 10).iter().any(|rewrite| is_hit(&scene, rewrite)));
+    scene.upkeep.most_unmerged = 4000;
+    // The cells are still getting rows, too.
+    let planned = rewrites(&scene, 0);
+    assert!(planned.iter().any(|rewrite| is_hit(&scene, rewrite)));
+    assert!(planned.iter().flat_map(|of| &of.nodes).all(|&node| scene.answers(node)));
+}
+
+#[test]
+fn a_segment_that_a_node_could_not_merge_is_left_out_and_the_rest_of_its_cell_is_not() {
+    let mut scene = Scene::of_ten_nodes();
+    (0..5).for_each(|_| scene.commit([cell(7)].into_iter(), 100));
+    let (node, odd) = scene.state.kept().next().unwrap();
+    scene.census.of_mut(node).unmergeable.insert(odd);
+    let old = &rewrites(&scene, 5)[0].recipe.old;
+    assert!(old.len() == 4 && old.iter().all(|segment| segment.id != odd));
+}
+
+#[test]
+fn a_node_is_given_only_as_many_columns_to_merge_as_fit_in_its_memory() {
+    const COLUMNS: usize = 1300;
+    let mut scene = Scene::of_ten_nodes();
+    (0..300).for_each(|_| scene.commit_with_columns((0..48).map(cell), 2000, COLUMNS));
+    let planned = rewrites(&scene, 0);
+    assert!(!planned.is_empty());
+    for (node, _) in scene.state.members.iter() {
+        let own = planned.iter().filter(|rewrite| rewrite.nodes.contains(&node));
+        let arrays: usize = own.map(|rewrite| rewrite.recipe.old.len() * COLUMNS).sum();
+        assert!(arrays * 600 < 300 << 20, "{arrays}");
+    }
 }

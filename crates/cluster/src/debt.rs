@@ -1,0 +1,180 @@
+//! Counting small segments, and deciding when there are too many.
+//!
+//! A segment costs every gateway memory, and every query, census and repair time, however few rows
+//! it has. Large segments grow only with the data. Small ones grow with the number of batches, so
+//! they are bounded, in two accounts:
+//!
+//! - *Unmerged* segments share their cell with enough others of their catalog to be merged. The
+//!   steward pays this debt. Senders are slowed when it grows, and refused when it is at its limit.
+//! - *Scattered* segments are the rest, which no merge can remove. Each catalog leaves one in every
+//!   cell that it touches, until it has been dropped and has expired.
+
+use std::collections::BTreeMap;
+
+use skyweave_ledger::{Owner, State};
+
+use crate::Upkeep;
+
+/// Segments no larger than this cost more to name and open than to rewrite.
+pub(crate) const SMALL_BYTES: u64 = 256 << 10;
+
+/// Merging fewer would rewrite each row too many times.
+pub(crate) const FEWEST_MERGED: usize = 4;
+
+/// A query of a cell opens all its segments on one node, however large the cluster is.
+const MOST_UNMERGED_IN_A_CELL: usize = 8_000;
+
+/// Senders are slowed from this part of a limit onwards.
+const SLOWED_FROM: f64 = 0.5;
+
+/// More nodes share the work of more segments, so each node adds a hundredth to the limits. But
+/// every gateway must know every segment, so nodes beyond these add nothing.
+const MOST_NODES_COUNTED: usize = 400;
+
+/// A field of the telescope, or a catalog of one region, touches fewer cells than this.
+const MOST_SEGMENTS_OF_A_COMPACT_BATCH: usize = 1_000;
+
+/// So many take a gateway about 1.5 GiB. Not even a compact batch may add to them.
+const MOST_SCATTERED_OF_ANY_KIND: usize = 3_000_000;
+
+/// The small segments of a cluster at some moment.
+#[derive(Clone, Default)]
+pub(crate) struct Debt {
+    by_name: BTreeMap<String, Account>,
+    total: Account,
+    scattered: usize,
+    most_unmerged: usize,
+    most_scattered: usize,
+}
+
+/// What some catalogs and loads have.
+#[derive(Clone, Copy, Default)]
+struct Account {
+    /// Large and small.
+    segments: usize,
+    unmerged: usize,
+    most_in_a_cell: usize,
+}
+
+/// How the debt bears on the batches that are sent to one name.
+#[derive(Clone, Copy)]
+pub(crate) struct Standing {
+    /// How much of its limit is used: 0 for none, and 1 or more for all.
+    usage: f64,
+    scattered: usize,
+    most_scattered: usize,
+}
+
+/// Small segments that are on their way to the ledger.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Arriving {
+    /// For the name in question.
+    pub(crate) own: usize,
+    /// For all names.
+    pub(crate) all: usize,
+}
+
+impl Debt {
+    /// Goes through every segment.
+    pub(crate) fn count(state: &State, upkeep: &Upkeep) -> Self {
+        let nodes = state.members.serving().count().min(MOST_NODES_COUNTED);
+        let [most_unmerged, most_scattered] =
+            [upkeep.most_unmerged, upkeep.most_scattered].map(|most| most + most * nodes / 100);
+        let mut debt = Self { most_unmerged, most_scattered, ..Self::default() };
+        for owner in cut_by_the_tiling(state) {
+            let mut account = Account { segments: owner.segments.count(), ..Account::default() };
+            let mut small = owner.segments.iter().filter(|of| of.bytes <= SMALL_BYTES).peekable();
+            while let Some(cell) = small.peek().map(|segment| segment.cell) {
+                let count = std::iter::from_fn(|| small.next_if(|of| of.cell == cell)).count();
+                if count < FEWEST_MERGED {
+                    debt.scattered += count;
+                } else {
+                    account.unmerged += count;
+                    account.most_in_a_cell = account.most_in_a_cell.max(count);
+                }
+            }
+            debt.total.add(account);
+            if let Some(name) = owner.name {
+                debt.by_name.entry(name.to_owned()).or_default().add(account);
+            }
+        }
+        debt
+    }
+
+    pub(crate) fn unmerged(&self) -> usize {
+        self.total.unmerged
+    }
+
+    pub(crate) fn scattered(&self) -> usize {
+        self.scattered
+    }
+
+    /// The names whose senders are slowed or refused.
+    pub(crate) fn slowed(&self) -> impl Iterator<Item = &str> {
+        let is_slowed = |own: &Account| self.usage(*own, self.total.unmerged) > SLOWED_FROM;
+        self.by_name.iter().filter(move |(_, own)| is_slowed(own)).map(|(name, _)| name.as_str())
+    }
+
+    /// How `name` stands in a `later` state, without counting again. Whatever has been committed
+    /// since the count, or is `arriving`, is taken to be small and to be owed in both accounts.
+    pub(crate) fn standing(&self, later: &State, name: &str, arriving: Arriving) -> Standing {
+        let Arriving { mut own, mut all } = arriving;
+        for owner in cut_by_the_tiling(later) {
+            all += owner.segments.count();
+            own += if owner.name == Some(name) { owner.segments.count() } else { 0 };
+        }
+        let counted = self.by_name.get(name).copied().unwrap_or_default();
+        let own = Account { unmerged: counted.unmerged_at(own), ..counted };
+        Standing {
+            usage: self.usage(own, self.total.unmerged_at(all)),
+            scattered: self.scattered + all.saturating_sub(self.total.segments),
+            most_scattered: self.most_scattered,
+        }
+    }
+
+    /// A name may owe as much as is left free, so one that floods the cluster leaves half to the rest.
+    fn usage(&self, own: Account, all_unmerged: usize) -> f64 {
+        if own.unmerged == 0 {
+            return 0.0;
+        }
+        let of_the_whole = (own.unmerged + all_unmerged) as f64 / self.most_unmerged as f64;
+        of_the_whole.max(own.most_in_a_cell as f64 / MOST_UNMERGED_IN_A_CELL as f64)
+    }
+}
+
+impl Account {
+    fn add(&mut self, other: Self) {
+        self.segments += other.segments;
+        self.unmerged += other.unmerged;
+        self.most_in_a_cell = self.most_in_a_cell.max(other.most_in_a_cell);
+    }
+
+    /// About how many are unmerged, now that there are so many `segments`.
+    fn unmerged_at(self, segments: usize) -> usize {
+        (self.unmerged + segments).saturating_sub(self.segments)
+    }
+}
+
+impl Standing {
+    /// How hard to slow the senders, from 0 to 1.
+    pub(crate) fn slowing(self) -> f64 {
+        ((self.usage - SLOWED_FROM) / (1.0 - SLOWED_FROM)).clamp(0.0, 1.0)
+    }
+
+    /// Whether no batch is to be taken until some segments have been merged.
+    pub(crate) fn is_at_its_limit(self) -> bool {
+        self.usage >= 1.0
+    }
+
+    /// Whether a batch may bring so many `small` segments, none of which may ever be merged.
+    pub(crate) fn has_room_for(self, small: usize) -> bool {
+        let is_compact = small <= MOST_SEGMENTS_OF_A_COMPACT_BATCH;
+        let most = if is_compact { MOST_SCATTERED_OF_ANY_KIND } else { self.most_scattered };
+        small == 0 || self.scattered < most
+    }
+}
+
+/// A saved result's segments are not cut by the tiling, and grow only with its rows.
+pub(crate) fn cut_by_the_tiling(state: &State) -> impl Iterator<Item = Owner<'_>> {
+    state.catalogs.owners().filter(|owner| !owner.layout.is_saved())
+}

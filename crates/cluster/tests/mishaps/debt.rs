@@ -1,0 +1,199 @@
+//! What is owed is bounded, and repair never waits for merging. The clock of these tests is simulated.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
+use futures::future::join_all;
+use futures::stream::{self, StreamExt};
+use skyweave_cluster::Settings;
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{Catalog, Change, Part, Segment};
+use skyweave_protocol::{Heading, Health, Ingest, Receipt, Rows, Service};
+use skyweave_store::{StagingId, nameless};
+use tokio::time::{Instant, sleep};
+
+use crate::site::{ROWS, Site, stars};
+
+/// One catalog may have half of these.
+const MOST_UNMERGED: usize = 80;
+
+/// A site with a steward, whose gateway has counted its segments.
+async fn site(nodes: u8, adjust: impl FnOnce(&mut Settings)) -> Site {
+    let site = Site::of(nodes, adjust);
+    tokio::spawn(site.gateway().keep_watch());
+    until(&site, |health| health.steward.is_some()).await;
+    site
+}
+
+/// One that soon has too many segments, because no merge takes effect.
+async fn site_that_is_behind() -> Site {
+    let site = site(1, |settings| settings.upkeep.most_unmerged = MOST_UNMERGED).await;
+    site.take_merges(false);
+    site
+}
+
+async fn until(site: &Site, is_so: impl Fn(&Health) -> bool) -> Health {
+    let began = Instant::now();
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        let health = site.gateway().health().await.unwrap();
+        if is_so(&health) {
+            return health;
+        }
+        assert!(began.elapsed() < Duration::from_secs(60), "{health:?}");
+    }
+}
+
+async fn send(site: &Site, catalog: &str, key: usize, rows: Rows) -> Result<Receipt> {
+    send_part(site, catalog, key, None, rows).await
+}
+
+async fn send_part(
+    site: &Site,
+    catalog: &str,
+    key: usize,
+    part: Option<Part>,
+    rows: Rows,
+) -> Result<Receipt> {
+    let (as_of, (matches, waited)) = (site.gateway().version().await?, Default::default());
+    let (catalog, key) = (catalog.to_owned(), key.to_string());
+    let ingest = Ingest { catalog, key, matches, part, as_of, waited };
+    site.gateway().ingest(ingest, rows).await?.gather().await
+}
+
+fn is_overload(outcome: &Result<Receipt>) -> bool {
+    outcome.as_ref().is_err_and(Error::is_overload)
+}
+
+/// Rows that are spread evenly over the sky.
+fn scattered(count: u32) -> Rows {
+    let ra = (0..count).map(|row| f64::from(row) * 137.508 % 360.0);
+    let dec = (0..count).map(|row| (f64::from(2 * row + 1) / f64::from(count) - 1.0).asin());
+    let columns: [(_, ArrayRef); 3] = [
+        ("id", Arc::new(Int64Array::from_iter_values(0..count.into()))),
+        ("ra", Arc::new(Float64Array::from_iter_values(ra))),
+        ("dec", Arc::new(Float64Array::from_iter_values(dec.map(f64::to_degrees)))),
+    ];
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
+    let heading = Heading { schema: batch.schema(), names: Default::default() };
+    Rows { heading, batches: stream::iter([Ok(batch)]).boxed() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sender_is_slowed_then_refused_and_gets_through_once_the_debt_is_paid() {
+    let (site, mut waits) = (site_that_is_behind().await, Vec::new());
+    let first = send(&site, "stars", 0, stars()).await.unwrap();
+    for key in 1..MOST_UNMERGED / 2 {
+        let began = Instant::now();
+        send(&site, "stars", key, stars()).await.unwrap();
+        waits.push(began.elapsed());
+    }
+    assert!(waits[15].is_zero() && !waits[25].is_zero() && waits[25] < waits[35], "{waits:?}");
+    assert!(is_overload(&send(&site, "stars", 99, stars()).await));
+    let health = site.gateway().health().await.unwrap();
+    assert_eq!((health.unmerged_segments, health.slowed_catalogs), (40, vec!["stars".into()]));
+
+    // Nothing that is stored is denied, and other catalogs go on.
+    assert_eq!(send(&site, "stars", 0, stars()).await.unwrap().version, first.version);
+    assert!(matches!(send(&site, "stars", 0, scattered(1)).await, Err(Error::Conflict(_))));
+    for key in 0..10 {
+        send(&site, "others", key, stars()).await.unwrap();
+    }
+
+    site.take_merges(true);
+    until(&site, |health| health.unmerged_segments == 0).await;
+    sleep(Duration::from_secs(1)).await;
+    send(&site, "stars", 99, stars()).await.unwrap();
+    assert_eq!(site.read("stars").await, Ok(41 * ROWS));
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_that_come_at_once_cannot_all_take_the_same_room() {
+    let site = site_that_is_behind().await;
+    let outcomes = join_all((0..50).map(|key| send(&site, "stars", key, scattered(200)))).await;
+    assert!(outcomes.iter().all(|outcome| outcome.is_ok() || is_overload(outcome)));
+    // Each makes a segment in all 12 cells, so the fourth reaches the limit.
+    assert_eq!(outcomes.iter().filter(|outcome| outcome.is_ok()).count(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_parts_of_a_load_are_merged_before_it_is_whole_so_that_any_number_get_through() {
+    const PARTS: u32 = 100;
+    let (site, mut refusals) = (site_that_is_behind().await, 0);
+    for index in 0..PARTS {
+        let part = Some(Part { index, count: PARTS });
+        while let Err(error) = send_part(&site, "stars", 0, part, stars()).await {
+            refusals += 1;
+            assert!(error.is_overload() && refusals < 30, "{error}");
+            site.take_merges(true);
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+    assert!(refusals > 0);
+    assert_eq!(site.read("stars").await, Ok(u64::from(PARTS) * ROWS));
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropped_catalogs_refuse_only_scattered_batches_and_only_until_they_expire() {
+    let adjust = |settings: &mut Settings| {
+        (settings.tiling.shallowest_order, settings.upkeep.most_scattered) = (4, 2000);
+    };
+    let site = site(1, adjust).await;
+    let change = async |change| {
+        let version = site.gateway().version().await.unwrap();
+        site.gateway().change(change, version).await.unwrap()
+    };
+    let mut latest = Default::default();
+    for name in ["first", "second"] {
+        send(&site, name, 0, scattered(1200)).await.unwrap();
+        latest = change(Change::Drop(name.into())).await;
+    }
+    assert!(until(&site, |_| true).await.scattered_segments > 2000);
+    let refusal = send(&site, "third", 0, scattered(1200)).await.unwrap_err();
+    assert!(refusal.is_overload() && refusal.to_string().contains("expire"), "{refusal}");
+    send(&site, "stars", 0, stars()).await.unwrap();
+
+    change(Change::Expire(latest)).await;
+    until(&site, |health| health.scattered_segments < 10).await;
+    send(&site, "third", 0, scattered(1200)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_copies_are_made_again_while_a_merge_is_stuck() {
+    let site = site(3, |_| {}).await;
+    site.take_merges(false);
+    for key in 0..5 {
+        send(&site, "stars", key, stars()).await.unwrap();
+    }
+    let packs = || site.disks[0].0.state().names.keys().filter(|of| of.ends_with(".pack")).count();
+    until(&site, |_| packs() == 6).await;
+
+    site.disks[0].0.state().names.retain(|name, _| !name.ends_with(".pack"));
+    assert_eq!(site.gateway().health().await.unwrap().endangered_segments, 5);
+    assert_eq!(until(&site, |health| health.endangered_segments == 0).await.segments, 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_that_panics_stops_no_other_and_shows_in_health() {
+    let site = site(1, |_| {}).await;
+    send(&site, "stars", 0, stars()).await.unwrap();
+    let state = site.state().await;
+    let stars_catalog = state.catalogs.get("stars").unwrap();
+    let like = stars_catalog.segments.iter().next().unwrap();
+    // Their keys are of the wrong type.
+    let numbers: ArrayRef = Arc::new(Float64Array::from(vec![1.0; ROWS as usize]));
+    let odd = [(); 4].map(|()| Segment { id: StagingId::fresh().segment(0), ..like.clone() });
+    for segment in &odd {
+        let rows = nameless(vec![numbers.clone(); 5]).unwrap();
+        site.disks[0].1.stage(state.calendar.now, &[(segment.id, rows)]).unwrap();
+    }
+    let odd_catalog = Catalog { name: "odd".into(), ..stars_catalog.clone() };
+    site.create_by_hand(&odd_catalog, odd.into()).await;
+
+    for key in 1..10 {
+        send(&site, "stars", key, stars()).await.unwrap();
+    }
+    until(&site, |health| (health.segments, health.unmergeable_segments) == (5, 4)).await;
+    assert_eq!(site.read("stars").await, Ok(10 * ROWS));
+}

@@ -1,0 +1,29 @@
+# Batches that were scattered over the sky made a segment in every cell, until a gateway or a node ran out of memory
+
+## How it showed
+
+`scattered_batches_fill_memory`, also with `dropped` and `parts`. Batches of 5,000 rows made 2,500 segments each, and a process passed 4 GiB within three minutes.
+
+## The cause
+
+The steward records at most 10,000 merged segments a second, and nothing slowed the senders. The parts of a load were never merged before it was whole.
+A catalog of one batch has nothing to merge with, and keeps its segments for 30 days after it is dropped. A node also kept 16,384 packs open, however large their directories were.
+
+## The fix
+
+- Senders are [slowed and refused](bug-flood_stops_queries_and_healing.md). Batches that a gateway is still staging count as well, or 256 could take the same room.
+- The steward merges the parts of an unfinished load, so a load of any number of parts gets through.
+- Small segments that no merge can remove have a limit of their own. Past it, a batch that would add over 1,000 is refused, and told to drop and expire catalogs.
+  Visits and catalogs of one region still pass, up to a last limit of 3,000,000, which is what a gateway has memory for.
+- Open packs are [limited by what they take](bug-mapped_packs_use_up_the_process.md).
+
+## The tests
+
+In `crates/cluster/tests/mishaps/debt.rs`: `batches_that_come_at_once_cannot_all_take_the_same_room`,
+`the_parts_of_a_load_are_merged_before_it_is_whole_so_that_any_number_get_through` and `dropped_catalogs_refuse_only_scattered_batches_and_only_until_they_expire`.
+
+## What it cost
+
+[The limits](../docs/operations.md#small-segments) are new. On 400 nodes, the reference sky and its nights leave at most three small segments of each of three catalogs in each of some 60,000 cells,
+and nearly always one. That leaves room for about 35 more small catalogs that cover the whole sky, dropped ones included. Large catalogs are not limited.
+A load whose parts are each scattered over the sky goes only as fast as they are merged.
