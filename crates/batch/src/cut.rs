@@ -109,10 +109,15 @@ impl Cuts {
 
     /// The segments' numbers, in consecutive groups of about `bytes`.
     pub fn groups(&self, bytes: usize) -> Vec<Range<usize>> {
+        self.groups_with_overhead(bytes, 0)
+    }
+
+    /// The same, if each segment takes `overhead_bytes` besides its values.
+    pub fn groups_with_overhead(&self, bytes: usize, overhead_bytes: usize) -> Vec<Range<usize>> {
         let mut groups = Vec::new();
         let (mut start, mut size) = (0, 0);
         for (number, cut) in self.cuts.iter().enumerate() {
-            size += cut.bytes;
+            size += cut.bytes + overhead_bytes;
             if size >= bytes || number + 1 == self.cuts.len() {
                 groups.push(start..number + 1);
                 (start, size) = (number + 1, 0);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
+use skyweave_sky::Radius;
 use skyweave_store::ClusterId;
 
 use crate::catalog::footprint;
@@ -163,6 +164,11 @@ impl Catalogs {
             catalog: None,
         });
         catalogs.chain(loads)
+    }
+
+    /// The margins of the catalogs and the loads whose segments a split would divide.
+    pub fn margins(&self) -> impl Iterator<Item = Radius> {
+        self.owners().filter(|owner| owner.name.is_some()).map(|owner| owner.layout.margin)
     }
 
     /// Every segment that must be kept, with the version that created its catalog or its load.

@@ -9,6 +9,10 @@ use crate::{Angle, Cell, Key, Radius};
 /// size with even rows copies a fifth of them; below it, work is divided by left rows instead.
 const SHORTEST_EDGE_IN_MARGINS: f64 = 20.0;
 
+/// A new catalog's margin is narrowed until the smallest cells that there are already are this many
+/// margins long. Even they then copy each row only about once.
+const SHORTEST_OLD_EDGE_IN_MARGINS: f64 = 4.0;
+
 /// Keys are rounded, so even a margin of 0 reaches about this far.
 const THINNEST_MARGIN_ARCSEC: f64 = 0.002;
 
@@ -44,6 +48,19 @@ impl Tiling {
     /// Whether `cell` has given way to its children.
     pub fn is_split(&self, cell: Cell) -> bool {
         self.split.contains(&cell)
+    }
+
+    /// The margin for a new catalog: the one that is `wanted`, unless cells that split under a
+    /// narrower one would copy each row many times. A margin changes no answer.
+    pub fn fitting_margin(&self, wanted: Radius) -> Radius {
+        let Some(order) = self.split.iter().map(|cell| cell.order() + 1).max() else {
+            return wanted;
+        };
+        let widest = FACE_EDGE.arcsec() / f64::from(1_u32 << order) / SHORTEST_OLD_EDGE_IN_MARGINS;
+        Radius::from_arcsec(widest)
+            .ok()
+            .filter(|_| widest < wanted.angle().arcsec())
+            .unwrap_or(wanted)
     }
 
     /// The cell that is the home of `key`.
@@ -98,6 +115,13 @@ impl Default for TilingPolicy {
 }
 
 impl TilingPolicy {
+    /// The policy for cells that hold catalogs with these `margins`, which each keeps for ever.
+    #[must_use]
+    pub fn beside(self, margins: impl Iterator<Item = Radius>) -> Self {
+        let wider = |a: Radius, b: Radius| if a.angle() < b.angle() { b } else { a };
+        Self { margin: margins.fold(self.margin, wider), ..self }
+    }
+
     /// The order at which cells stop splitting, however dense a crowd is.
     pub fn deepest_order(&self) -> u8 {
         let margin_arcsec = self.margin.angle().arcsec().max(THINNEST_MARGIN_ARCSEC);

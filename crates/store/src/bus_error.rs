@@ -21,6 +21,7 @@ const MOST_MAPPINGS: usize = 1 << 16;
 /// could safely take one.
 static SLOTS: [Slot; MOST_MAPPINGS] = [const { Slot::vacant() }; MOST_MAPPINGS];
 static NEXT_SLOT: AtomicUsize = AtomicUsize::new(0);
+static SLOTS_TAKEN: AtomicUsize = AtomicUsize::new(0);
 
 /// What the process did about SIGBUS before our handler was installed.
 static EARLIER_ACTION: OnceLock<libc::sigaction> = OnceLock::new();
@@ -62,7 +63,14 @@ impl Guarded {
                 io::Error::new(io::ErrorKind::OutOfMemory, "too many files are mapped")
             })?;
         slot.bytes.store(mapping.len(), SeqCst);
+        SLOTS_TAKEN.fetch_add(1, SeqCst);
         Ok(Self { mapping, slot })
+    }
+
+    /// Whether all the stores of this process together have half of its mappings. The program needs
+    /// the rest for its threads and its memory, so a new one must then not be kept.
+    pub(crate) fn are_scarce() -> bool {
+        SLOTS_TAKEN.load(SeqCst) >= MOST_MAPPINGS / 2
     }
 
     /// Whether it has turned to zeros.
@@ -77,6 +85,7 @@ impl Drop for Guarded {
         self.slot.bytes.store(0, SeqCst);
         self.slot.has_failed.store(false, SeqCst);
         self.slot.start.store(0, SeqCst);
+        SLOTS_TAKEN.fetch_sub(1, SeqCst);
     }
 }
 

@@ -12,6 +12,7 @@ mod id;
 mod label;
 mod mapping;
 pub mod memory;
+mod open_packs;
 mod pack;
 mod packs;
 mod reader;

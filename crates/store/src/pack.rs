@@ -168,6 +168,8 @@ impl<'a> Writer<'a> {
 pub(crate) struct Pack {
     pub(crate) stamp: Stamp,
     pub(crate) directory: Directory,
+    /// Of all its segments together.
+    pub(crate) column_count: u64,
     pub(crate) file: Mapping,
 }
 
@@ -175,7 +177,8 @@ impl Pack {
     pub(crate) fn open(file: Box<dyn DiskFile>, signer: Option<StagingId>) -> io::Result<Self> {
         let mut reader = Reader::cached(file)?;
         let directory = Directory::read(&mut reader, signer)?;
-        Ok(Self { stamp: reader.stamp, directory, file: reader.file.map()? })
+        let column_count = directory.0.iter().map(|segment| segment.columns.len() as u64).sum();
+        Ok(Self { stamp: reader.stamp, directory, column_count, file: reader.file.map()? })
     }
 }
 

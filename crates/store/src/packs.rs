@@ -7,15 +7,12 @@ use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use quick_cache::sync::Cache;
 
 use crate::label::Label;
+use crate::open_packs::OpenPacks;
 use crate::pack::{Directory, Pack, Writer, is_damage};
 use crate::reader::Reader;
 use crate::{Disk, Epoch, SegmentId, StagingId, Stamp};
-
-/// Each open pack is a mapping, of which Linux allows a process 65,530.
-const MOST_OPEN_PACKS: usize = 16_384;
 
 /// A pack's name says what could be in it, and since when, even if none of its bytes can be read.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -128,13 +125,12 @@ pub(crate) struct Packs {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) label: Label,
     notes: RwLock<BTreeMap<PackName, Notes>>,
-    open: Cache<PackName, Arc<Pack>>,
+    open: OpenPacks,
 }
 
 impl Packs {
     pub(crate) fn on(disk: Arc<dyn Disk>, label: Label) -> io::Result<Self> {
-        let packs =
-            Self { disk, label, notes: RwLock::default(), open: Cache::new(MOST_OPEN_PACKS) };
+        let packs = Self { disk, label, notes: RwLock::default(), open: OpenPacks::new()? };
         packs.list_where(|_| true)?;
         Ok(packs)
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use skyweave_error::{Error, Result};
 
+use crate::bus_error::Guarded;
 use crate::column::Column;
 use crate::pack::{Pack, damaged};
 use crate::packs::{Contents, PackName, Packs};
@@ -22,7 +23,8 @@ pub struct Reading {
     ///
     /// Whatever is made of them must be a copy, and is sound only if [`Reading::confirm`] then agrees.
     pub arrays: Vec<ArrayRef>,
-    source: Source,
+    /// None if all the arrays are copies, which have been checked.
+    source: Option<Source>,
 }
 
 /// The mapping that a reading's arrays point into, which outlives the pack's name.
@@ -38,8 +40,8 @@ impl Reading {
     /// Succeeds if the arrays pass their checksums right now. If not, the next read prefers
     /// another copy.
     pub fn confirm(&self) -> Result<()> {
-        let Source { packs, name, number, .. } = &self.source;
-        let verified = packs.noting(*name, *number, self.source.confirm());
+        let Some(source @ Source { packs, name, number, .. }) = &self.source else { return Ok(()) };
+        let verified = packs.noting(*name, *number, source.confirm());
         verified.map_err(|cause| unreadable(packs, *name, &cause))
     }
 }
@@ -68,10 +70,13 @@ impl Source {
 }
 
 impl Store {
-    /// The chosen columns of a segment, in place.
+    /// The chosen columns of a segment, in place unless the process is short of mappings.
     pub fn read(&self, segment: SegmentId, columns: &[usize]) -> Result<Reading> {
         self.find(segment, Some(columns), |source| {
-            Ok(Reading { arrays: source.each(Column::view)?, source })
+            if Guarded::are_scarce() {
+                return Ok(Reading { arrays: source.each(Column::copy)?, source: None });
+            }
+            Ok(Reading { arrays: source.each(Column::view)?, source: Some(source) })
         })
     }
 

@@ -52,6 +52,7 @@ impl Gateway {
             Some(catalog) if catalog.layout == intake.layout => Target::Existing(catalog.created),
             _ => Target::Like(intake.layout.clone()),
         };
+        let overhead_bytes = intake.layout.overhead_bytes();
         let incoming = Incoming {
             intake: Arc::new(intake),
             batches: rows.batches,
@@ -80,7 +81,7 @@ impl Gateway {
         let _credit = self.grant_credit(ingest, cuts.cuts.iter().map(|of| of.bytes as u64)).await?;
         let (cuts, state) = self.place_cuts(&sorted, cuts, state).await?;
         stopwatch.lap("cut");
-        let segments = self.stage(&staging, &cuts, &state, sorted.is_visit).await?;
+        let segments = self.stage(&staging, &cuts, overhead_bytes, &state, sorted.is_visit).await?;
         self.confirm(&sorted).await?;
         stopwatch.lap("stage");
         let commit = commit_of(ingest, target, sorted.fingerprint, staging.lease.epoch, segments);
@@ -112,8 +113,9 @@ impl Gateway {
                 }
             }
             let (known, load) = state.catalogs.layout_to_use(catalog, key)?.unzip();
-            let purpose =
-                known.map_or(Purpose::Create(self.settings.tiling.margin), Purpose::Append);
+            let create =
+                || Purpose::Create(state.tiling.fitting_margin(self.settings.tiling.margin));
+            let purpose = known.map_or_else(create, Purpose::Append);
             let is_new = state.catalogs.get(catalog).is_none();
             match Intake::new(&heading.schema, &heading.names, purpose) {
                 Err(_) if earlier.is_some() => Err(conflict(catalog, key)),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result, invalid};
@@ -17,7 +18,15 @@ use super::staging::{GROUP_BYTES, Group, Staging};
 use super::stalls::unless_stalled;
 
 /// The segments that are yet to come, by their names in the back-up, and their columns.
-type Awaited = HashMap<SegmentId, (Segment, SchemaRef)>;
+type Awaited = HashMap<SegmentId, (Segment, Columns)>;
+
+/// What many segments of a catalog have in common.
+#[derive(Clone)]
+struct Columns {
+    schema: SchemaRef,
+    /// What each of them takes in memory besides its values.
+    overhead_bytes: usize,
+}
 
 impl Gateway {
     pub(super) async fn take_shipment(
@@ -32,11 +41,16 @@ impl Gateway {
         let staging = Staging::new(self.roster.lease(&state));
 
         // With names of its own, an attempt that fails can be discarded without harming another.
-        let mut awaited = Awaited::new();
+        let (mut awaited, mut shared) = (Awaited::new(), BTreeMap::new());
         for ((catalog, segment), number) in contents.segments().zip(0..) {
             let renamed = Segment { id: staging.id.segment(number), ..segment.clone() };
-            let schema = catalog.layout.schema_of(segment.versions);
-            if awaited.insert(segment.id, (renamed, schema)).is_some() {
+            let columns = shared
+                .entry((catalog.created, segment.versions.is_mixed()))
+                .or_insert_with(|| Columns {
+                    schema: catalog.layout.schema_of(segment.versions),
+                    overhead_bytes: catalog.layout.overhead_bytes(),
+                });
+            if awaited.insert(segment.id, (renamed, columns.clone())).is_some() {
                 return Err(invalid!("the back-up has segment {} twice; use another", segment.id));
             }
         }
@@ -79,6 +93,8 @@ impl Gateway {
     /// Gives nodes to the cells that this cluster would have cut the rows by.
     async fn place(&self, contents: &Contents, state: State) -> Result<State> {
         let (contents, policy) = (contents.clone(), self.tiling_policy(&state));
+        let live = contents.catalogs.iter().filter(|catalog| catalog.dropped.is_none());
+        let policy = policy.beside(live.map(|catalog| catalog.layout.margin));
         let plan = move || Ok(cells_to_place(&contents, state.tiling, policy));
         let cells = self.workers.lane(false).compute(plan).await?;
         self.roster.record(&Entry::Place(cells)).await
@@ -114,13 +130,16 @@ fn groups(segments: SegmentRows, awaited: Awaited) -> BoxStream<'static, Result<
         while bytes < GROUP_BYTES
             && let Some((id, rows)) = segments.try_next().await?
         {
-            let fits = |(segment, schema): &(Segment, SchemaRef)| {
-                rows.num_rows() == segment.rows() as usize && rows.schema_ref() == schema
+            let fits = |(segment, columns): &(Segment, Columns)| {
+                rows.num_rows() == segment.rows() as usize && *rows.schema_ref() == columns.schema
             };
-            let (segment, _) = awaited.remove(&id).filter(fits).ok_or_else(|| {
+            let (segment, columns) = awaited.remove(&id).filter(fits).ok_or_else(|| {
                 invalid!("segment {id} is not as the back-up's manifest says; use another back-up")
             })?;
-            bytes += batch_bytes(&rows);
+            bytes += batch_bytes(&rows) + columns.overhead_bytes;
+            // Each came with a copy of the schema, which may be larger than its rows.
+            let rows = RecordBatch::try_new(columns.schema, rows.into_parts().1)
+                .map_err(Error::internal)?;
             group.push((segment, rows));
         }
         match awaited.keys().min().filter(|_| group.is_empty()) {

@@ -106,7 +106,7 @@ impl Gateway {
     }
 
     pub(super) fn tiling_policy(&self, state: &State) -> TilingPolicy {
-        let mut policy = self.settings.tiling;
+        let mut policy = self.settings.tiling.beside(state.catalogs.margins());
         let nodes = state.members.serving().count();
         while nodes > 1 && 12 << (2 * policy.shallowest_order) < CELLS_PER_NODE * nodes {
             policy.shallowest_order += 1;

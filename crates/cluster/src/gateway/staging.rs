@@ -84,15 +84,17 @@ impl Drop for Settlement {
 
 impl Gateway {
     /// Stages every segment of `cuts`, whose cells `state` has placed, and says where each is.
+    /// Each takes `overhead_bytes` of memory besides its values.
     pub(super) async fn stage(
         self: &Arc<Self>,
         staging: &Arc<Staging>,
         cuts: &Arc<Cuts>,
+        overhead_bytes: usize,
         state: &State,
         is_visit: bool,
     ) -> Result<Vec<Segment>> {
         let begin = |group: Range<usize>| {
-            let bytes = cuts.cuts[group.clone()].iter().map(|cut| cut.bytes).sum();
+            let bytes = cuts.cuts[group.clone()].iter().map(|cut| cut.bytes + overhead_bytes).sum();
             let (cuts, id) = (cuts.clone(), staging.id);
             let build = move |number: usize| {
                 let segment =
@@ -103,7 +105,8 @@ impl Gateway {
             };
             Ok((bytes, move || group.map(build).collect()))
         };
-        let groups = stream::iter(cuts.groups(GROUP_BYTES)).map(begin).boxed();
+        let groups =
+            stream::iter(cuts.groups_with_overhead(GROUP_BYTES, overhead_bytes)).map(begin).boxed();
         self.stage_groups(staging, groups, state, is_visit).await
     }
 

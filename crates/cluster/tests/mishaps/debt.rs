@@ -68,13 +68,20 @@ fn is_overload(outcome: &Result<Receipt>) -> bool {
 
 /// Rows that are spread evenly over the sky.
 fn scattered(count: u32) -> Rows {
+    scattered_with_columns(count, 0)
+}
+
+/// The same, with so many columns besides ids and positions.
+pub(crate) fn scattered_with_columns(count: u32, more: usize) -> Rows {
     let ra = (0..count).map(|row| f64::from(row) * 137.508 % 360.0);
     let dec = (0..count).map(|row| (f64::from(2 * row + 1) / f64::from(count) - 1.0).asin());
-    let columns: [(_, ArrayRef); 3] = [
+    let columns: [(&str, ArrayRef); 3] = [
         ("id", Arc::new(Int64Array::from_iter_values(0..count.into()))),
         ("ra", Arc::new(Float64Array::from_iter_values(ra))),
         ("dec", Arc::new(Float64Array::from_iter_values(dec.map(f64::to_degrees)))),
     ];
+    let more = Vec::from_iter((0..more).map(|at| (format!("flux{at}"), columns[0].1.clone())));
+    let columns = columns.map(|(name, values)| (name.to_owned(), values)).into_iter().chain(more);
     let batch = RecordBatch::try_from_iter(columns).unwrap();
     let heading = Heading { schema: batch.schema(), names: Default::default() };
     Rows { heading, batches: stream::iter([Ok(batch)]).boxed() }

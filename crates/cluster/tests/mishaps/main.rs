@@ -8,3 +8,4 @@ mod doubt;
 mod loads;
 mod site;
 mod stalls;
+mod wide;

@@ -72,9 +72,9 @@ fn scatter_the_busy(board: &mut Board) {
             *traffic.entry(*cell).or_default() += rows;
         }
     }
-    traffic.retain(|cell, rows| {
-        *rows > scene.upkeep.traffic_per_cell && cell.order() < scene.tiling.deepest_order()
-    });
+    let deepest_order = scene.tiling.beside(scene.state.catalogs.margins()).deepest_order();
+    traffic
+        .retain(|cell, rows| *rows > scene.upkeep.traffic_per_cell && cell.order() < deepest_order);
     for cell in traffic.into_keys() {
         let Some((nodes, bytes)) = board.cells.remove(&cell) else { continue };
         board.moved.remove(&cell);

@@ -1,0 +1,74 @@
+//! The packs that are kept mapped between reads, within a limit on what they take.
+
+use std::sync::Arc;
+
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
+
+use crate::bus_error::Guarded;
+use crate::pack::Pack;
+use crate::packs::PackName;
+
+/// Each is a mapping, of which Linux allows a process 65,530.
+const MOST_PACKS: u64 = 16_384;
+
+/// Each also keeps its directory in memory, and an array for each column that has been read.
+const MOST_BYTES: u64 = 512 << 20;
+const BYTES_PER_COLUMN: u64 = 256;
+
+pub(crate) struct OpenPacks(Cache<PackName, Arc<Pack>, ByMemory>);
+
+#[derive(Clone)]
+struct ByMemory;
+
+impl Weighter<PackName, Arc<Pack>> for ByMemory {
+    /// None is too heavy to keep, or it would be opened again for each of its segments.
+    fn weight(&self, _: &PackName, pack: &Arc<Pack>) -> u64 {
+        (pack.column_count * BYTES_PER_COLUMN).clamp(MOST_BYTES / MOST_PACKS, MOST_BYTES / 2)
+    }
+}
+
+impl OpenPacks {
+    pub(crate) fn new() -> std::io::Result<Self> {
+        // With several shards, each would have room for only a part of a large pack.
+        let mut options = OptionsBuilder::new();
+        options.shards(1).estimated_items_capacity(MOST_PACKS as usize).weight_capacity(MOST_BYTES);
+        let options = options.build().map_err(std::io::Error::other)?;
+        let (hasher, lifecycle) = (DefaultHashBuilder::default(), DefaultLifecycle::default());
+        Ok(Self(Cache::with_options(options, ByMemory, hasher, lifecycle)))
+    }
+
+    pub(crate) fn get(&self, name: &PackName) -> Option<Arc<Pack>> {
+        self.0.get(name)
+    }
+
+    /// Keeps `pack` in place of any other of that name, unless the process is short of mappings.
+    pub(crate) fn insert(&self, name: PackName, pack: Arc<Pack>) {
+        if Guarded::are_scarce() { self.remove(&name) } else { self.0.insert(name, pack) }
+    }
+
+    pub(crate) fn remove(&self, name: &PackName) {
+        self.0.remove(name);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::memory::Memory;
+    use crate::pack::Directory;
+    use crate::{Epoch, Mapping, StagingId, Stamp, Store};
+
+    #[test]
+    fn packs_with_very_many_columns_are_kept_open_only_a_few_at_a_time() {
+        let (store, open) =
+            (Store::on(Arc::new(Memory::default())).unwrap(), OpenPacks::new().unwrap());
+        let names = [(); 100].map(|()| store.packs.fresh_name(StagingId::fresh(), 0..=0, Epoch(1)));
+        for name in names {
+            let (directory, file) = (Directory(Vec::new()), Mapping::simulated(&[]));
+            let pack = Pack { stamp: Stamp::default(), directory, column_count: 200_000, file };
+            open.insert(name, Arc::new(pack));
+        }
+        assert!((1..=10).contains(&names.iter().filter(|name| open.get(name).is_some()).count()));
+    }
+}

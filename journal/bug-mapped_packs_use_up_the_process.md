@@ -1,0 +1,23 @@
+# Stores with tens of thousands of batches used up their process's memory mappings
+
+## How it showed
+
+`mapped_packs_use_up_the_process` and `many_batches_run_out_of_mappings`. A query failed and blamed a sound file, and the program could no longer allocate an array.
+
+## The cause
+
+Linux allows a process 65,530 mappings. Each store kept up to 16,384, however many stores were open, and a match kept one for every file of its cell.
+
+## The fix
+
+The process counts its mappings. Once its stores have half of the allowance, no new one is kept: a read copies and checks the columns that it needs, and unmaps the file.
+A store's open packs are also limited to 512 MiB of directories and arrays (`store/src/open_packs.rs`), where they were limited only by their number.
+
+## The tests
+
+`more_packs_than_a_process_can_map_are_read_at_once_and_leave_it_room` in `crates/store/tests/open_packs.rs`,
+and `packs_with_very_many_columns_are_kept_open_only_a_few_at_a_time` in `crates/store/src/open_packs.rs`.
+
+## What it cost
+
+Past 32,768 mappings, each read opens its file again, which is slower. An embedded store still merges its segments only when it is opened.

@@ -1,0 +1,34 @@
+"""A catalog keeps its margin, and the tiling its splits, when a store is opened with another margin."""
+
+import numpy as np
+
+import skyweave
+
+
+def field(rows):
+    random = np.random.default_rng(rows)
+    ra, dec = random.uniform(-0.1, 0.1, (2, rows))
+    return {"id": np.arange(rows), "ra": 10 + ra, "dec": 20 + dec}
+
+
+def copies_of_each_row(sky, name):
+    return next(each.margin_rows / each.rows for each in sky.catalogs() if each.name == name)
+
+
+def test_cells_stay_wide_enough_for_a_catalog_whose_margin_is_wider_than_the_setting(tmp_path):
+    with skyweave.open(tmp_path, margin=900, rows_per_cell=200) as sky:
+        sky.ingest("wide", field(100))
+    with skyweave.open(tmp_path, rows_per_cell=200) as sky:
+        sky.ingest("crowded", field(20_000))
+        sky.ingest("wide", field(1000))
+        assert copies_of_each_row(sky, "wide") < 3
+
+
+def test_a_new_catalog_gets_no_margin_that_is_far_wider_than_the_cells(tmp_path):
+    with skyweave.open(tmp_path, rows_per_cell=200) as sky:
+        sky.ingest("crowded", field(20_000))
+        pairs = sky.match(field(1000), "crowded", 120).count()
+    with skyweave.open(tmp_path, margin=900, rows_per_cell=200) as sky:
+        sky.ingest("wide", field(1000))
+        assert copies_of_each_row(sky, "wide") < 3
+        assert sky.match("crowded", "wide", 120).count() == pairs
