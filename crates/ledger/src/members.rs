@@ -91,6 +91,11 @@ impl Members {
         Holder { node, generation: self.nodes[node.0 as usize].generation }
     }
 
+    /// Whether `node` once had `disk`, and has another now.
+    pub fn has_replaced(&self, node: NodeId, disk: DiskId) -> bool {
+        self.get(node).disk != disk && self.nodes[node.0 as usize].disks.contains(&disk)
+    }
+
     /// What `node` is there for.
     pub fn status(&self, node: NodeId) -> Status {
         self.nodes[node.0 as usize].status

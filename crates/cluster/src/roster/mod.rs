@@ -1,6 +1,8 @@
 //! A process's view of its cluster: the ledger, and which nodes answer as whom.
 
 mod rounds;
+#[cfg(test)]
+mod tests;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -206,18 +208,39 @@ impl Roster {
     pub(crate) async fn call_roll_with(&self, newcomer: Option<&String>) -> Result<State> {
         let (cluster, state) = self.found().await?;
         let mut answering = self.greet_all(cluster, &state, newcomer).await;
+        let state = self.latest().await?;
+        // A cluster goes on beside a stray. But whoever joins a node is told if its name is in use.
+        let joining =
+            answering.iter().find(|of| Some(&of.address) == newcomer).map(|of| of.name.clone());
+        answering.retain(|member| {
+            Some(&member.name) == joining.as_ref() || !self.is_stray(&state.members, member)
+        });
         let mut names = BTreeSet::new();
         if let Some(twice) = answering.iter().find(|member| !names.insert(&member.name)) {
             let name = &twice.name;
             return Err(invalid!("two nodes are called '{name}'; give each a name of its own"));
         }
-        let state = self.latest().await?;
         let known: BTreeMap<_, _> = state.members.iter().map(|(_, of)| (&of.name, of)).collect();
         answering.retain(|member| known.get(&member.name) != Some(&member));
         if answering.is_empty() {
             return Ok(state);
         }
         self.record(&Entry::Join(answering)).await
+    }
+
+    /// Whether `member` answers to the name of a node that the ledger has elsewhere, and that still
+    /// answers there or has taken its place. That is how a machine looks that boots after it was replaced.
+    fn is_stray(&self, members: &Members, member: &Member) -> bool {
+        let namesake = members.iter().find(|(_, known)| known.name == member.name);
+        let Some((node, known)) = namesake.filter(|(_, known)| known.address != member.address)
+        else {
+            return false;
+        };
+        let sightings = self.sightings.lock();
+        let greeting = sightings.get(&known.address).and_then(|last| last.answer.as_ref().ok());
+        let has_left = members.status(node) == Status::Left;
+        members.has_replaced(node, member.disk)
+            || (!has_left && greeting.is_some_and(|greeting| greeting.name == known.name))
     }
 
     /// The cluster's name, which is chosen now if it has none.
@@ -235,12 +258,13 @@ impl Roster {
     /// Where the nodes are that have not left, and the founders that are yet to join.
     fn addresses<'a>(&'a self, state: &'a State) -> BTreeSet<&'a String> {
         let mut addresses: BTreeSet<&String> = self.founders.iter().collect();
-        for (node, member) in state.members.iter() {
-            match state.members.status(node) {
-                Status::Left => addresses.remove(&member.address),
-                _ => addresses.insert(&member.address),
-            };
+        let has_left = |&(node, _): &(NodeId, &Member)| state.members.status(node) == Status::Left;
+        let (left, present): (Vec<_>, Vec<_>) = state.members.iter().partition(has_left);
+        // In this order, for one that is present may have the address of one that has left.
+        for (_, member) in left {
+            addresses.remove(&member.address);
         }
+        addresses.extend(present.into_iter().map(|(_, member)| &member.address));
         addresses
     }
 

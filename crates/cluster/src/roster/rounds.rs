@@ -76,7 +76,8 @@ impl Roster {
         if !self.is_out_of_touch() {
             self.note_answer(began);
         }
-        if self.ledger.known().members.iter().all(|(_, known)| *known != member) {
+        let members = self.ledger.known().members;
+        if members.iter().all(|(_, known)| *known != member) && !self.is_stray(&members, &member) {
             surprise.notify_one();
         }
     }

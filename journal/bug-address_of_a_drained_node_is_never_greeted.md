@@ -1,0 +1,21 @@
+# A node that took the address of a drained one was taken for dead
+
+## How it showed
+
+`address_of_a_drained_node_is_never_greeted`. `join` accepted the node, and gateways then never greeted it.
+
+## The cause
+
+The addresses to greet were gathered in the order of the members, so a later member that had left struck off the address of an earlier one.
+
+## The fix
+
+The addresses of those that have left are struck off first, and then those of all the others are added.
+
+## The test
+
+`a_node_at_the_address_of_one_that_has_left_is_greeted`, in `crates/cluster/src/roster/tests.rs`.
+
+## What it cost
+
+Nothing.

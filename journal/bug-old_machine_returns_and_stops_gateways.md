@@ -1,0 +1,22 @@
+# A machine that booted again after it had been replaced stopped every gateway
+
+## How it showed
+
+`old_machine_returns_and_stops_gateways`. `health` failed, and each gateway that restarted refused every call with "two nodes are called 'node-2'".
+
+## The cause
+
+Gateways go on greeting the addresses that the cluster was founded with. Two answers with one name failed the whole roll call.
+
+## The fix
+
+The ledger's address wins. A node at another address is ignored if its namesake still answers, or if its disk is one that has been replaced.
+An operator who tries to `join` it beside its namesake is still refused.
+
+## The test
+
+`a_machine_that_boots_after_it_was_replaced_is_ignored`, in `crates/cluster/src/roster/tests.rs`.
+
+## What it cost
+
+Going back to the old machine and its disk now takes a `join`.
