@@ -9,12 +9,16 @@ use rustix::time::{ClockId, clock_gettime};
 use skyweave_error::{Error, Result};
 use skyweave_protocol::Priority;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::timeout;
 
 use crate::turns::{Asker, Place, Turns};
 use crate::workers::Threads;
 
 /// What every turn counts for in a simulation, which may read no real clock.
 const SIMULATED_TURN: Duration = Duration::from_millis(10);
+
+/// Work that keeps another waiting for this long is set aside.
+const LONGEST_TURN: Duration = Duration::from_secs(1);
 
 type Queue = Arc<Mutex<Turns<oneshot::Sender<()>>>>;
 
@@ -69,8 +73,15 @@ impl Lane {
     }
 
     async fn wait_for_turn(&self) -> Result<Turn> {
-        let (turn, called) = Turn::queue_for(self);
-        called.await.map(|()| turn).map_err(Error::internal)
+        let (turn, mut called) = Turn::queue_for(self);
+        loop {
+            let begun = self.queue.lock().begun();
+            if let Ok(called) = timeout(LONGEST_TURN, &mut called).await {
+                return called.map(|()| turn).map_err(Error::internal);
+            }
+            self.queue.lock().set_aside(begun);
+            call_next(&self.queue);
+        }
     }
 
     /// Waits until `bytes` of working memory are free, and holds them until the permit is dropped.
@@ -119,9 +130,9 @@ impl Drop for Turn {
 }
 
 fn call_next(queue: &Queue) {
-    let bell = queue.lock().call_next();
+    let next = || queue.lock().call_next();
     // One who no longer listens is being dropped, and so gives the core back.
-    let _ = bell.map(|bell| bell.send(()));
+    std::iter::from_fn(next).for_each(|bell| _ = bell.send(()));
 }
 
 /// Unlike the time on the wall, this leaves out whatever visits took meanwhile.
@@ -160,6 +171,16 @@ mod tests {
         for is_aside in [false, true] {
             assert_eq!(order_of_service(is_aside).await, "abbba");
         }
+    }
+
+    #[tokio::test]
+    async fn work_that_does_not_end_keeps_no_other_user_from_the_core() {
+        let (lane, (release, released)) = (one_core(), std::sync::mpsc::channel());
+        let other = lane.clone().on_behalf_of(&Asker { user: "b".into(), ..Asker::default() });
+        let endless = lane.compute(move || released.recv().map_err(Error::internal));
+        let next = other.compute(move || release.send(()).map_err(Error::internal));
+        let both = timeout(Duration::from_secs(60), futures::future::join(endless, next));
+        assert_eq!(both.await, Ok((Ok(()), Ok(()))));
     }
 
     /// User `a` asks twice for 50 ms, and then `b` asks three times for next to nothing.

@@ -2,6 +2,10 @@
 //!
 //! This is fair queueing, with jobs for packets. In the long run, busy users get equal time. In the
 //! short run a small job goes before a large one, whoever's they are, and its user pays afterwards.
+//!
+//! Some work cannot be cut into short turns. Once it has kept others waiting, it is **set aside**: it
+//! goes on as a thread among threads, and its core is given to the next. No user has more under way
+//! than there are cores, so long work holds up only its own user.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,6 +18,9 @@ const LARGE: Duration = Duration::from_secs(1);
 
 /// Each time that every core has worked this long, half of what each job has had is forgotten.
 const HALF_LIFE_FOR_JOBS: Duration = Duration::from_secs(16);
+
+/// Work that is set aside still holds its memory, so there is no more than this for each core.
+const MOST_ASIDE_PER_CORE: usize = 8;
 
 /// Less than this is forgotten altogether.
 const NEGLIGIBLE: Duration = Duration::from_millis(1);
@@ -36,7 +43,11 @@ pub(crate) struct Place(u64);
 /// The queue for some cores. Each who waits leaves a `Bell`, by which to be told of their turn.
 pub(crate) struct Turns<Bell> {
     cores: u32,
-    idle_cores: u32,
+    /// How many turns have begun.
+    begun: u64,
+    /// Whose each core is, and how many turns had begun before.
+    running: BTreeMap<Place, (User, u64)>,
+    aside: BTreeMap<Place, User>,
     last_place: Place,
     waiting: BTreeMap<Asker, BTreeMap<Place, Bell>>,
     /// How much more each user has had than one who comes now.
@@ -48,7 +59,9 @@ impl<Bell> Turns<Bell> {
     pub(crate) fn new(cores: u32) -> Self {
         Self {
             cores,
-            idle_cores: cores,
+            begun: 0,
+            running: BTreeMap::new(),
+            aside: BTreeMap::new(),
             last_place: Place(0),
             waiting: BTreeMap::new(),
             leads: BTreeMap::new(),
@@ -64,8 +77,17 @@ impl<Bell> Turns<Bell> {
 
     /// Gives a core to whoever is next, if there is one of each.
     pub(crate) fn call_next(&mut self) -> Option<Bell> {
-        let idle_cores = self.idle_cores.checked_sub(1)?;
-        let claims = self.waiting.iter().filter_map(|(asker, places)| {
+        let cores = self.cores as usize;
+        if self.running.len() >= cores {
+            return None;
+        }
+        let mut under_way: BTreeMap<&User, usize> = BTreeMap::new();
+        for user in self.running.values().map(|(user, _)| user).chain(self.aside.values()) {
+            *under_way.entry(user).or_default() += 1;
+        }
+        let may_begin = |asker: &Asker| under_way.get(&asker.user).is_none_or(|&own| own < cores);
+        let claims = self.waiting.iter().filter(|(asker, _)| may_begin(asker));
+        let claims = claims.filter_map(|(asker, places)| {
             let size = asker.expected_time.max(self.jobs.of(asker)).min(LARGE);
             let lead = self.leads.get(&asker.user).copied().unwrap_or_default();
             Some((lead + size, *places.keys().next()?, asker))
@@ -75,8 +97,21 @@ impl<Bell> Turns<Bell> {
         let common = finish.saturating_sub(LARGE);
         self.leads.values_mut().for_each(|lead| *lead = lead.saturating_sub(common));
         self.leads.retain(|_, lead| !lead.is_zero());
-        self.idle_cores = idle_cores;
+        self.running.insert(place, (asker.user.clone(), self.begun));
+        self.begun += 1;
         self.remove(&asker.clone(), place)
+    }
+
+    /// How many turns have begun so far.
+    pub(crate) fn begun(&self) -> u64 {
+        self.begun
+    }
+
+    /// Frees the cores of whichever of the first `count` turns have not ended.
+    pub(crate) fn set_aside(&mut self, count: u64) {
+        let room = MOST_ASIDE_PER_CORE * self.cores as usize - self.aside.len();
+        let overdue = self.running.extract_if(.., |_, (_, before)| *before < count).take(room);
+        self.aside.extend(overdue.map(|(place, (user, _))| (place, user)));
     }
 
     /// Gives up a place or, if its turn has come, the core on which it has `spent` so long.
@@ -84,10 +119,11 @@ impl<Bell> Turns<Bell> {
         if self.remove(asker, place).is_some() {
             return;
         }
-        self.idle_cores += 1;
+        self.running.remove(&place);
+        self.aside.remove(&place);
         self.jobs.add(asker, spent);
         *self.leads.entry(asker.user.clone()).or_default() += spent;
-        if self.idle_cores == self.cores && self.waiting.is_empty() {
+        if self.running.is_empty() && self.waiting.is_empty() {
             self.leads.clear();
         }
     }
@@ -260,6 +296,31 @@ mod tests {
         scene.plan("b", 0, 100, 10, 10);
         scene.plan("a", 0, 10, 1, 10);
         assert_eq!(scene.serve(1), "a0");
+    }
+
+    #[test]
+    fn long_work_that_is_set_aside_holds_up_only_its_own_user() {
+        let mut scene = Scene::new();
+        scene.ask("a", 0, 2, 10);
+        assert_eq!(scene.turns.call_next(), Some(0));
+        scene.ask("b", 0, 2, 10);
+        scene.turns.set_aside(0);
+        assert_eq!(scene.serve(9), "");
+        scene.turns.set_aside(1);
+        assert_eq!(scene.serve(9), "b0 b0");
+        scene.turns.leave(&scene.requests[0].0, scene.requests[0].1, Duration::ZERO);
+        assert_eq!(scene.serve(9), "a0");
+    }
+
+    #[test]
+    fn only_so_much_work_is_set_aside() {
+        let mut scene = Scene::new();
+        (0..100).for_each(|user| scene.ask(&user.to_string(), 0, 1, 10));
+        let begun = std::iter::from_fn(|| {
+            scene.turns.set_aside(u64::MAX);
+            scene.turns.call_next()
+        });
+        assert_eq!(begun.count(), MOST_ASIDE_PER_CORE + 1);
     }
 
     #[test]

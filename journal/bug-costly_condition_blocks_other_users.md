@@ -1,0 +1,16 @@
+# One reader's costly condition kept a node's core from everybody else for minutes
+
+**How it showed.** `costly_condition_blocks_other_users`: a filter on the right side of a match, or a condition on its
+pairs.
+
+**Cause.** A turn at a core lasted until its piece was done, and only a left filter's cost could make a piece smaller. A
+nearest match cannot be divided by its right rows at all.
+
+**Fix.** One rule covers all long work, on nodes and gateways alike (`cluster/turns.rs`). Work that has kept another
+waiting for a second is set aside: it goes on as an ordinary thread, and its core is given to the next. No user has more
+under way than there are cores, so such work holds up only its own user.
+
+**Test.** `work_that_does_not_end_keeps_no_other_user_from_the_core`, and two tests in `turns.rs`.
+
+**Cost.** Others wait up to a second, and then share the processor with what was set aside. That keeps its memory, so at
+most eight are set aside for each core. Nine users who all run such work on one core still make a tenth wait.
