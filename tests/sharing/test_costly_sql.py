@@ -168,3 +168,51 @@ def test_a_match_repeats_a_long_value_a_few_times_at_once(sky, find):
     )
     pairs = sky.match(left, right, 0.5, find=find, columns=["s"])
     assert sum(len(batch) for batch in pairs.batches()) == 2500
+
+
+def test_the_many_wide_neighbours_of_one_row_come_a_few_at_a_time(cluster, sky):
+    places = 70 + np.arange(400) / 1e5
+    images = pa.chunked_array([pa.array([b"y" * 2_000_000] * 10)] * 40)
+    with cluster.connect() as operator:
+        cutouts = pa.table({"id": np.arange(400), "ra": places, "dec": places, "image": images})
+        operator.ingest("cutouts", cutouts)
+    nearest = sky.match(
+        {"ra": [70.0], "dec": [70.0]}, "cutouts", 60, find="nearest", k=350, columns="right_image"
+    )
+    found = [batch["right_id"].to_pylist() for batch in nearest.batches()]
+    assert sorted(row for batch in found for row in batch) == list(range(350))
+
+
+def test_many_neighbours_that_are_met_farthest_first_are_found_in_seconds(cluster, sky):
+    rows, k = 600_000, 65_535
+    with cluster.connect() as operator:
+        dec = 20 + np.arange(rows) / rows / 50
+        operator.ingest("line", {"id": np.arange(rows), "ra": np.full(rows, 10.0), "dec": dec})
+    targets = {"ra": np.full(16, 10.0), "dec": 20.021 + np.arange(16) / 1e5}
+    found = sky.match(targets, "line", 100, find="nearest", k=k).to_arrow(timeout=60)
+    assert np.array_equal(np.sort(found["right_id"]), np.repeat(np.arange(rows - k, rows), 16))
+
+
+def test_nodes_stop_in_the_middle_of_a_polygon(cluster, sky):
+    rows, random = 450_000, np.random.default_rng(0)
+    ra, dec = 100 + random.random(rows), 20 + random.random(rows)
+    with cluster.connect() as operator:
+        operator.ingest("field", {"id": np.arange(rows), "ra": ra, "dec": dec})
+    teeth = [(100 + tooth / 4094, 20 + (tooth % 2 == 0)) for tooth in range(4094)]
+    search = sky.search("field", skyweave.Polygon([*teeth, (101, 19.9), (99.99, 19.9)]))
+    with pytest.raises(skyweave.Unavailable):
+        search.count(timeout=4)
+    assert any(are_nodes_idle(cluster) for _ in range(10))
+
+
+@pytest.mark.parametrize(
+    ("columns", "radius"), [(each(20, "b.mag * {n}.5 c{n}"), 9), ("a.s", 0.1)], ids=["many", "wide"]
+)
+def test_one_row_may_have_more_partners_than_fit_in_a_piece(sky, columns, radius):
+    one = pa.table({"id": [0], "ra": [1.0005], "dec": [1.0005], "s": ["x" * 400_000]})
+    statement = f"""SELECT b.id, {columns} FROM one a JOIN knot b
+        ON separation_arcsec(a.ra, a.dec, b.ra, b.dec) <= {radius}"""
+    found = [batch["id"] for batch in sky.sql(statement, tables={"one": one}).batches()]
+    wanted = sky.match(one, "knot", radius).to_arrow()["right_id"]
+    assert len(wanted) >= 200
+    assert np.array_equal(np.sort(np.concatenate(found)), np.sort(wanted))

@@ -204,3 +204,16 @@ async fn many_small_batches_in_a_cell_share_their_requests() {
     assert_eq!(pieces.iter().map(|piece| piece.rows).sum::<u64>(), batches * (batches - 1) / 2);
     assert!(pieces.len() < 100, "{}", pieces.len());
 }
+
+#[tokio::test]
+async fn missing_ranges_that_no_survey_could_have_found_are_refused() {
+    let (gateway, _folder) = site(stars(1000), HUGE_COST).await;
+    let count = async |ranges: u64, spacing: u64, length: u64| {
+        let missing = (0..ranges).map(|n| n * spacing..n * spacing + length).collect();
+        let run = Run { missing, ..Run::new(search("stars", &[]), Want::Count) };
+        gateway.clone().run(run, Vec::new()).await.map(drop).map_err(|error| error.to_string())
+    };
+    assert_eq!(count(3000, 1 << 46, 1 << 44).await, Ok(()));
+    assert!(count(3000, 1 << 46, 1).await.is_err_and(|of| of.contains("finer than the cells")));
+    assert!(count(600_000, 0, 0).await.is_err_and(|of| of.contains("over 500000 missing")));
+}

@@ -203,6 +203,11 @@ impl Run {
 
     /// Refuses `missing` ranges that no survey would have found, and saving less than everything.
     pub fn check(&self) -> Result<()> {
+        if self.missing.len() > MOST_MISSING_RANGES {
+            return Err(invalid!(
+                "there are over {MOST_MISSING_RANGES} missing ranges; send those of a survey"
+            ));
+        }
         let ends = self.missing.iter().flat_map(|keys| [keys.start, keys.end]);
         if !ends.chain([EVERY_KEY.end]).is_sorted() {
             return Err(invalid!(
@@ -217,6 +222,9 @@ impl Run {
         Ok(())
     }
 }
+
+/// A survey of a million cells could find no more.
+const MOST_MISSING_RANGES: usize = 500_000;
 
 /// What is wanted of a query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -135,8 +135,11 @@ impl Plan {
     }
 
     /// What is left of `allowed` once one core has done all of it, unless that is too little or the
-    /// cells are too many to tell quickly.
+    /// cells are too many, or the region too costly, to tell quickly.
     pub fn time_left_of(&self, allowed: Duration, members: &Members) -> Option<Duration> {
+        if self.task.binding().query.has_costly_region() {
+            return None;
+        }
         let mut cells = self.each_cell(|_| false);
         let spend =
             |left: Duration, cell| left.checked_sub(time_of(self.portion(cell, members).cost));

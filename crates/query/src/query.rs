@@ -31,6 +31,11 @@ pub struct Query {
 }
 
 impl Query {
+    /// Whether testing many cells or rows against its region could take seconds.
+    pub fn has_costly_region(&self) -> bool {
+        self.region.as_ref().is_some_and(Region::is_costly)
+    }
+
     /// Every row and column of `left`.
     pub fn search(left: Source) -> Self {
         Self {

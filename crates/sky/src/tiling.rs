@@ -45,6 +45,11 @@ impl Tiling {
         self.refine_to(Cell::containing(key, order));
     }
 
+    /// How many cells have given way to their children.
+    pub fn splits(&self) -> usize {
+        self.split.len()
+    }
+
     /// Whether `cell` has given way to its children.
     pub fn is_split(&self, cell: Cell) -> bool {
         self.split.contains(&cell)

@@ -10,8 +10,9 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Batch, Catalog, Holders, Layout, SegmentIndex, Snapshot, State, Version};
 use skyweave_protocol::{Heading, Prepared, Reply, Rows, Run, Save, Stopwatch, Want};
 use skyweave_query::{Binding, Find, Plan, Query, Side, Source, Task};
-use skyweave_sky::{Key, Radius};
+use skyweave_sky::{Cell, Key, Radius, Tiling};
 use skyweave_store::StagingId;
+use tokio_util::sync::CancellationToken;
 
 use super::Gateway;
 use super::dispatch::Job;
@@ -23,6 +24,9 @@ use crate::workers::start;
 
 /// A segment's text is read from the disk, joined, gathered and put in order, and each makes a copy.
 const COPIES_WHILE_BUILDING: usize = 4;
+
+/// Two gateways' tilings differ by less than this, even during a bulk load.
+const MOST_SPLITS_FOR_MISSING: usize = 1 << 15;
 
 /// What a task is answered from, and how much of the answer is wanted.
 pub(super) struct Reading<'a> {
@@ -134,12 +138,8 @@ impl Gateway {
                 }
             });
         }
-        // The gateway that surveyed may have known a finer tiling than this one does.
-        missing
-            .iter()
-            .flat_map(|keys| [keys.start, keys.end])
-            .for_each(|key| job.plan.tiling.cut_at(key));
-        let mut cells = job.plan.cells();
+        cut_around(missing, &mut job.plan.tiling)?;
+        let (job, mut cells) = self.with_cells(job).await?;
         if want == Want::Survey {
             let missing = self.survey(&job, cells).await?;
             let reply = Reply { missing, progress: 1.0, ..Reply::default() };
@@ -163,6 +163,22 @@ impl Gateway {
             None => answer(None),
         };
         Ok(replies.chain(log.filter_map(|()| ready(None))).boxed())
+    }
+
+    /// The job and its cells. Testing those against a costly region takes a turn, and can be stopped.
+    async fn with_cells(&self, job: Job) -> Result<(Job, Vec<Cell>)> {
+        if !job.plan.task.binding().query.has_costly_region() {
+            let cells = job.plan.cells();
+            return Ok((job, cells));
+        }
+        let abandoned = CancellationToken::new();
+        let _when_dropped = abandoned.clone().drop_guard();
+        let lane = self.workers.lane(false).on_behalf_of(&job.asker());
+        lane.compute(move || {
+            let cells = job.plan.cells_but(|_| abandoned.is_cancelled());
+            Ok((job, cells))
+        })
+        .await
     }
 
     /// The version to answer at, and a state that reaches it. An old one needs no word from the ledger.
@@ -273,6 +289,21 @@ impl Gateway {
         }
         Ok(index)
     }
+}
+
+/// Makes cells begin and end where the `missing` ranges do, for the gateway that surveyed may have
+/// known a finer tiling than this one does.
+fn cut_around(missing: &[Range<Key>], tiling: &mut Tiling) -> Result<()> {
+    let most_splits = tiling.splits() + MOST_SPLITS_FOR_MISSING;
+    for key in missing.iter().flat_map(|keys| [keys.start, keys.end]) {
+        tiling.cut_at(key);
+        if tiling.splits() > most_splits {
+            return Err(invalid!(
+                "the missing ranges are far finer than the cells; send those of a survey"
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// The rows of the catalog called `name` that one side of `task` may read.

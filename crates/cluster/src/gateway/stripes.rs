@@ -20,7 +20,8 @@ impl Gateway {
     pub(super) fn cuts_for(&self, query: &Query, state: &State, version: Version) -> Vec<Key> {
         let (Source::Catalog(name), None) = (&query.left, &query.batch) else { return Vec::new() };
         let left = state.catalogs.at(name, version).ok().filter(|left| !left.layout.is_saved());
-        let Some(left) = left else { return Vec::new() };
+        // These are chosen outside any turn, so they must be quick to find.
+        let Some(left) = left.filter(|_| !query.has_costly_region()) else { return Vec::new() };
         let is_wanted =
             |cell| query.region.as_ref().is_none_or(|region| region.overlap(cell) != Overlap::None);
         let cells: Vec<Cell> = state.tiling.cells(is_wanted).collect();

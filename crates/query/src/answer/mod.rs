@@ -117,11 +117,33 @@ impl Task {
         let stage = self.binding().pushdown.as_ref().and_then(|pushdown| pushdown.stage.as_ref());
         let Some((stage, rows)) = stage.zip(whole.batches.first()) else { return Ok(whole) };
         let Some(staged) = stage.run(rows, bytes.max(2 * PIECE_BYTES), segments)? else {
-            return Ok(Piece { rest: divide(units)?, ..Piece::default() });
+            return Ok(Piece { rest: self.divide(units)?, ..Piece::default() });
         };
         whole.rows = staged.num_rows() as u64;
         whole.batches = Vec::from_iter((whole.rows > 0).then_some(staged));
         Ok(whole)
+    }
+
+    /// Smaller shares of `units`, of which a stage made too much for one piece.
+    fn divide(&self, units: &[Unit]) -> Result<Vec<Unit>> {
+        let [unit] = units else { return Ok(units.to_vec()) };
+        let rows_of = |slice: &Slice| slice.rows.start as usize..slice.rows.end as usize;
+        if unit.left.rows.len() > 1 {
+            return Ok(in_halves(unit, rows_of(&unit.left)).rest);
+        }
+        // One left row may have many partners, and all its pairs can be shared out by their right rows.
+        let finds_all = self.binding().query.join.as_ref().is_some_and(|of| of.find == Find::All);
+        let shares: Vec<Vec<Slice>> = match &unit.right[..] {
+            _ if !finds_all || unit.is_for_unmatched => Vec::new(),
+            [one] => halves(one, rows_of(one)).map(|half| vec![half]).collect(),
+            all => all.chunks(all.len().div_ceil(2).max(1)).map(<[_]>::to_vec).collect(),
+        };
+        if shares.len() < 2 {
+            return Err(invalid!(
+                "the statement makes too much of a single row; choose fewer columns"
+            ));
+        }
+        Ok(shares.into_iter().map(|right| Unit { right: right.into(), ..unit.clone() }).collect())
     }
 
     fn answer_one<'a>(
@@ -140,7 +162,7 @@ impl Task {
         effort.add(filter_steps + STEPS_PER_JOIN * unit.right.len());
         left.selected = left.passing(Side::Left)?;
         if let Some(region) = &self.binding().query.region {
-            left = left.within(region);
+            left = left.within(region)?;
         }
         if left.selected_rows() == 0 {
             return Ok(Piece::default());
@@ -251,18 +273,6 @@ impl Effort {
 fn in_halves(unit: &Unit, rows: Range<usize>) -> Piece {
     let rest = halves(&unit.left, rows).map(|left| Unit { left, ..unit.clone() });
     Piece { rest: rest.collect(), ..Piece::default() }
-}
-
-/// Smaller shares of `units`, of which a stage made too much for one piece.
-fn divide(units: &[Unit]) -> Result<Vec<Unit>> {
-    match units {
-        [unit] if unit.left.rows.len() > 1 => {
-            let rows = unit.left.rows.start as usize..unit.left.rows.end as usize;
-            Ok(in_halves(unit, rows).rest)
-        }
-        [_] => Err(invalid!("the statement makes too much of a single row; choose fewer columns")),
-        _ => Ok(units.to_vec()),
-    }
 }
 
 /// `rows` of a slice's segment in two halves, so that what was too much for one piece is shared out.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, Float64Array, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::{interleave, take};
-use skyweave_error::{Error, Result, invalid};
+use skyweave_error::{Error, Result};
 use skyweave_sky::Points;
 use skyweave_sky::join::{Nearest, Neighbour, RunRow};
 
@@ -15,7 +15,7 @@ use super::run::Run;
 use super::searched::Searched;
 use super::{BYTES_PER_PAIR, Effort, Job, MOST_BUILT_BYTES, PIECE_BYTES, halves, in_halves};
 use crate::pace::null_bytes;
-use crate::{Keep, Piece, Side, Unit};
+use crate::{Keep, Piece, Side, Slice, Unit};
 
 /// A left row, and its partner if it has one.
 type Row = (usize, Option<Neighbour>);
@@ -63,13 +63,31 @@ impl Job<'_> {
         rows.retain(|(_, partner)| {
             keep == Keep::Left || partner.is_some() == (keep == Keep::Matched)
         });
-        if rows.len() > 1 && rows.len() * self.left.widest_output_bytes()? > MOST_BUILT_BYTES {
-            return Err(invalid!(
-                "a long value would be repeated for too many neighbours; ask for fewer, or leave its column out"
-            ));
+        // Rows were taken for as long as they fitted. But even one may have too many neighbours.
+        let row_bytes = self.left.widest_output_bytes()? + right_widest;
+        if fitting == 1 && rows.len() > 1 && rows.len() * row_bytes > MOST_BUILT_BYTES {
+            piece.rest.extend(self.among_few(&rows, &right, PIECE_BYTES.div_ceil(row_bytes)));
+            return Ok(piece);
         }
         self.task.add_rows(&mut piece, rows.len(), || self.gather(&rows, &right))?;
         Ok(piece)
+    }
+
+    /// Units for the one left row, each of which searches only `count` of the neighbours that have
+    /// been found for it, and so finds all of those again.
+    fn among_few(&self, rows: &[Row], right: &Ranked<'_>, count: usize) -> Vec<Unit> {
+        let only = |run: &Run<'_>, row: u32| {
+            let row = run.rows.start as u32 + row;
+            Slice { rows: row..row + 1, ..run.slice.clone() }
+        };
+        let mut partners: Vec<_> = rows.iter().filter_map(|(_, of)| Some((*of)?.at)).collect();
+        partners.sort_unstable_by_key(|at| (at.run, at.row));
+        let unit = |partners: &[RunRow]| Unit {
+            left: only(&self.left, 0),
+            right: partners.iter().map(|at| only(right.runs[at.run as usize], at.row)).collect(),
+            ..self.unit.clone()
+        };
+        partners.chunks(count).map(unit).collect()
     }
 
     /// Each left row with each of its partners, or with none. None if finding them takes too long.
@@ -150,10 +168,12 @@ impl Job<'_> {
         let is_self_match = self.task.is_self_match();
         for (number, (run, identities)) in (0..).zip(searched.runs.iter().zip(&searched.identities))
         {
+            self.segments.check_wanted()?;
             nearest.search(number, run.points(), |row, other| {
                 is_self_match && identity(row) == identities.of(other)
             });
         }
+        nearest.finish();
         searched.failure.get().cloned().map_or(Ok(nearest), Err)
     }
 
@@ -162,23 +182,28 @@ impl Job<'_> {
         let partners = || rows.iter().map(|(_, partner)| partner.as_ref());
         let separations: Float64Array =
             partners().map(|partner| Some(partner?.separation.arcsec())).collect();
-        // A row of nulls follows the runs, for those without a partner.
-        let place = |partner: &Neighbour| (partner.at.run as usize, partner.at.row as usize);
+        // Which rows are wanted of each run. A row of nulls follows the runs, for those without a partner.
+        let mut wanted: Vec<Vec<u32>> = vec![Vec::new(); right.runs.len()];
+        let mut place = |partner: &Neighbour| {
+            let of_run = &mut wanted[partner.at.run as usize];
+            of_run.push(partner.at.row);
+            (partner.at.run as usize, of_run.len() - 1)
+        };
         let right_rows: Vec<_> =
-            partners().map(|partner| partner.map_or((right.runs.len(), 0), place)).collect();
-        let mut has_partner = vec![false; right.runs.len()];
-        partners().flatten().for_each(|partner| has_partner[partner.at.run as usize] = true);
+            partners().map(|partner| partner.map_or((right.runs.len(), 0), &mut place)).collect();
+        let wanted: Vec<_> = wanted.into_iter().map(UInt32Array::from).collect();
         let column = |side, column| {
             if side == Side::Left {
                 return take(&self.left.column(column)?, &left_rows, None).map_err(Error::internal);
             }
             let null = new_null_array(self.task.layout(side).schema.field(column).data_type(), 1);
-            // Text is copied out of its file, so it is read only from the runs that it is taken from.
-            let read = |(run, is_needed): (&&Run<'_>, &bool)| {
-                if *is_needed { run.column(column) } else { Ok(null.clone()) }
+            // Text is copied out of its file, so no more of it is kept than is taken.
+            let read = |(run, rows): (&&Run<'_>, &UInt32Array)| match rows.len() {
+                0 => Ok(null.clone()),
+                _ => take(&run.column(column)?, rows, None).map_err(Error::internal),
             };
             let mut arrays: Vec<ArrayRef> =
-                right.runs.iter().zip(&has_partner).map(read).collect::<Result<_>>()?;
+                right.runs.iter().zip(&wanted).map(read).collect::<Result<_>>()?;
             arrays.push(null);
             let arrays: Vec<&dyn Array> = arrays.iter().map(AsRef::as_ref).collect();
             interleave(&arrays, &right_rows).map_err(Error::internal)

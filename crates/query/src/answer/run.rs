@@ -16,6 +16,9 @@ use crate::filter::Filter;
 use crate::pace::widest_bytes;
 use crate::{Segments, Side, Slice, Task};
 
+/// The largest polygon takes under a second over this many rows, and the work can be stopped between them.
+const ROWS_PER_COSTLY_TEST: usize = 4096;
+
 pub(super) struct Run<'a> {
     task: &'a Task,
     side: Side,
@@ -128,8 +131,17 @@ impl<'a> Run<'a> {
     }
 
     /// Only the rows in `region`.
-    pub(super) fn within(self, region: &Region) -> Self {
-        let inside = region.select(self.points());
+    pub(super) fn within(self, region: &Region) -> Result<Self> {
+        let (mut inside, Points { keys, ra_deg, dec_deg, .. }) = (Vec::new(), self.points());
+        let step = if region.is_costly() { ROWS_PER_COSTLY_TEST } else { keys.len().max(1) };
+        for start in (0..keys.len()).step_by(step) {
+            self.segments.check_wanted()?;
+            let these = start..keys.len().min(start + step);
+            let (keys, ra_deg, dec_deg) =
+                (&keys[these.clone()], &ra_deg[these.clone()], &dec_deg[these]);
+            let found = region.select(Points { keys, ra_deg, dec_deg, selected: None });
+            inside.extend(found.into_iter().map(|rows| start + rows.start..start + rows.end));
+        }
         let span =
             inside.first().zip(inside.last()).map_or(0..0, |(first, last)| first.start..last.end);
         let mut run = self.only(span.clone());
@@ -137,7 +149,7 @@ impl<'a> Run<'a> {
             let selected = run.selected.get_or_insert_with(|| vec![true; span.len()]);
             selected[pair[0].end - span.start..pair[1].start - span.start].fill(false);
         }
-        run
+        Ok(run)
     }
 
     /// Only `rows` of this run.

@@ -33,7 +33,8 @@ pub struct Nearest<'a, Tie> {
     radius: Angle,
     k: usize,
     break_tie: Tie,
-    /// `k` places for each probing row, of which the first `counts[row]` are filled, in order.
+    /// `k` places for each probing row, of which the first `counts[row]` are filled. Until the
+    /// search is finished they are a heap, with the farthest first, so that a large `k` costs little.
     neighbours: Vec<Neighbour>,
     counts: Vec<u32>,
     measured: usize,
@@ -58,7 +59,18 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
         self.measured > MOST_MEASURED && self.counts.len() > 1
     }
 
-    /// The neighbours of a probing row, nearest first.
+    /// Puts each row's neighbours in order, after the last run has been searched.
+    pub fn finish(&mut self) {
+        for (places, &count) in self.neighbours.chunks_mut(self.k).zip(&self.counts) {
+            for last in (1..count as usize).rev() {
+                let displaced = places[last];
+                places[last] = places[0];
+                replace_farthest(&mut places[..last], displaced, &self.break_tie);
+            }
+        }
+    }
+
+    /// The neighbours of a probing row. Once the search is finished, the nearest is first.
     pub fn of(&self, row: usize) -> &[Neighbour] {
         &self.neighbours[row * self.k..][..self.counts[row] as usize]
     }
@@ -158,7 +170,7 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
 
     /// How far a row may be and still become a neighbour of `row`.
     fn limit(&self, row: usize) -> Angle {
-        self.of(row).get(self.k - 1).map_or(self.radius, |farthest| farthest.separation)
+        if self.counts[row] as usize == self.k { self.of(row)[0].separation } else { self.radius }
     }
 
     /// Adds `new` to the neighbours of `row` if it is among the nearest, and says whether it was.
@@ -166,21 +178,54 @@ impl<'a, Tie: Fn(RunRow, RunRow) -> Ordering> Nearest<'a, Tie> {
         if new.separation > self.limit(row) {
             return false;
         }
-        let place = self.of(row).partition_point(|known| {
-            known.separation < new.separation
-                || (known.separation == new.separation
-                    && (self.break_tie)(known.at, new.at).is_lt())
-        });
-        if place == self.k {
+        let (count, heap) =
+            (self.counts[row] as usize, &mut self.neighbours[row * self.k..][..self.k]);
+        if count < self.k {
+            append(&mut heap[..=count], new, &self.break_tie);
+            self.counts[row] += 1;
+        } else if is_nearer(new, heap[0], &self.break_tie) {
+            replace_farthest(heap, new, &self.break_tie);
+        } else {
             return false;
         }
-        let count = self.k.min(self.of(row).len() + 1);
-        let places = &mut self.neighbours[row * self.k..][..count];
-        places.copy_within(place..count - 1, place + 1);
-        places[place] = new;
-        self.counts[row] = count as u32;
+        // Each level of the heap costs about as much as a separation.
+        self.measured += self.k.ilog2() as usize;
         true
     }
+}
+
+fn is_nearer(a: Neighbour, b: Neighbour, break_tie: &impl Fn(RunRow, RunRow) -> Ordering) -> bool {
+    a.separation < b.separation || (a.separation == b.separation && break_tie(a.at, b.at).is_lt())
+}
+
+/// Adds `new` to a heap whose last place is empty.
+fn append(heap: &mut [Neighbour], new: Neighbour, tie: &impl Fn(RunRow, RunRow) -> Ordering) {
+    let mut place = heap.len() - 1;
+    while place > 0 && is_nearer(heap[(place - 1) / 2], new, tie) {
+        heap[place] = heap[(place - 1) / 2];
+        place = (place - 1) / 2;
+    }
+    heap[place] = new;
+}
+
+/// Adds `new` to a heap, which loses its first.
+fn replace_farthest(
+    heap: &mut [Neighbour],
+    new: Neighbour,
+    tie: &impl Fn(RunRow, RunRow) -> Ordering,
+) {
+    let mut place = 0;
+    while 2 * place + 1 < heap.len() {
+        let first = 2 * place + 1;
+        let farther = first
+            + usize::from(first + 1 < heap.len() && is_nearer(heap[first], heap[first + 1], tie));
+        if !is_nearer(new, heap[farther], tie) {
+            break;
+        }
+        heap[place] = heap[farther];
+        place = farther;
+    }
+    heap[place] = new;
 }
 
 /// Lists the candidates within `reach` of `key`, and says whether they were at most `most`.

@@ -17,6 +17,9 @@ use rectangle::Rectangle;
 /// Testing this many rows one by one costs about as much as asking about four cells.
 const FEW_ROWS: usize = 64;
 
+/// A polygon with this many is tested in about a microsecond.
+const FEW_EDGES: usize = 32;
+
 /// Looking this many orders deeper tells a near miss from a touch to 1% of a cell's width.
 const CLOSER_ORDERS: u8 = 8;
 
@@ -115,6 +118,11 @@ impl Region {
             Shape::Moc(moc) => moc.bytes_touching(parts),
             _ => 0,
         }
+    }
+
+    /// Whether each test of a row or a cell takes microseconds, as for a polygon of many vertices.
+    pub fn is_costly(&self) -> bool {
+        matches!(&self.0, Shape::Polygon(polygon) if polygon.edges() > FEW_EDGES)
     }
 
     /// Whether the region holds the row that has this key and position.

@@ -69,6 +69,10 @@ impl From<Polygon> for Vec<Position> {
 }
 
 impl Polygon {
+    pub(super) fn edges(&self) -> usize {
+        self.vertices.len()
+    }
+
     pub(super) fn contains(&self, position: Position) -> bool {
         let point = position.unit_vector();
         self.encloses(point) || self.has_edge_within(point, ON_THE_EDGE)

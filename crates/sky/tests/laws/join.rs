@@ -73,6 +73,7 @@ proptest! {
             let searched = Points { selected: Some(selected), ..right.points() };
             nearest.search(run, searched, |row, other| row == other);
         }
+        nearest.finish();
         for row in 0..left.keys.len() {
             let mut expected = partners(left.points(), row, right.points(), radius);
             expected.sort_by(|a, b| a.0.total_cmp(&b.0).then(b.1.cmp(&a.1)));

@@ -1,0 +1,11 @@
+# A join on distance was refused as too much for a single row when one row had many partners
+
+**How it showed.** `join_with_many_partners_refused`.
+
+**Cause.** A piece of which a statement made too much was halved by its left rows only.
+
+**Fix.** Once one left row remains, its right rows are halved (`query/answer/mod.rs`).
+
+**Test.** `test_one_row_may_have_more_partners_than_fit_in_a_piece`.
+
+**Cost.** None.
