@@ -9,6 +9,7 @@ import pytest
 import requests
 
 import skyweave
+from tests.brute_force import assert_same, match
 from tests.local_cluster import Cluster
 from tests.sharing.crowd import STARS, peak_mib
 from tests.skies import all_sky
@@ -108,3 +109,30 @@ def test_the_list_of_tables_is_written_as_it_is_read(cluster, sky):
         sky.ingest(f"described{number}", table)
     sizes = at_once(24, lambda _: bytes_read(cluster, "/tap/tables"))
     assert min(sizes) > 12 * 100 * 16_000 * len("&quot;")
+
+
+@pytest.mark.parametrize(
+    ("side", "options"),
+    [
+        ("right", {}),
+        ("right", {"find": "nearest", "k": 3, "keep": "left"}),
+        ("left", {"find": "mutual"}),
+    ],
+)
+def test_an_upload_that_is_all_within_reach_of_one_cell_is_matched(sky, side, options):
+    """It has 1.2 GB, which is more than one message may have."""
+    random = np.random.default_rng(0)
+
+    def scattered(rows):
+        ra, dec = 40 + random.random((2, rows)) / 100
+        return pa.table({"id": np.arange(rows), "ra": ra, "dec": dec})
+
+    stored, places = scattered(5), scattered(1200)
+    sky.ingest("few", stored, key="once")
+    images = pa.chunked_array([pa.array([random.bytes(MIB)] * 10)] * 120)
+    upload = places.append_column("image", images)
+    sides, truth = ("few", upload), (stored, places)
+    if side == "left":
+        sides, truth = sides[::-1], truth[::-1]
+    found = sky.match(*sides, 11, where={side: "image IS NOT NULL"}, **options).to_arrow()
+    assert_same(found, match(*truth, 11, **options))

@@ -14,7 +14,7 @@ use skyweave_store::{Scratch, ScratchRows, SegmentId};
 use crate::{Run, sort};
 
 /// However wide its rows are, a segment stays near this size, for it is sorted in memory.
-const LARGEST_SEGMENT_BYTES: usize = 96 << 20;
+pub const LARGEST_SEGMENT_BYTES: usize = 96 << 20;
 
 /// Which of a run's rows go to which cells.
 pub struct Sharing {

@@ -23,7 +23,7 @@ mod units;
 mod unpacked;
 
 pub use beneath::convertible;
-pub use cut::{Cut, Cuts, Sharing};
+pub use cut::{Cut, Cuts, LARGEST_SEGMENT_BYTES, Sharing};
 pub use frames::{OTHER_FRAME, check_frame};
 pub use heading::{check_heading, heading_bytes};
 pub use intake::{Chunk, Intake, Purpose};

@@ -4,6 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use skyweave_store::budget;
+
+use crate::Priority;
+
+/// So little is had even when memory is short: a place, a connection, or the message of a small call.
+const SMALL_BYTES: usize = 1 << 20;
 
 /// An amount of something, and who holds how much of it.
 pub struct Stock<Holder>(Mutex<Books<Holder>>);
@@ -38,8 +44,11 @@ impl<Holder: Ord + Clone> Holding<Holder> {
         self.amount
     }
 
-    /// Takes `amount` more, if that is within its holder's share.
+    /// Takes `amount` more, if that is within its holder's share, and within the process's budget.
     pub fn try_take(&mut self, amount: usize) -> bool {
+        if self.amount + amount > SMALL_BYTES && !has_budget() {
+            return false;
+        }
         let mut books = self.stock.0.lock();
         let held = books.held.get(&self.holder).copied().unwrap_or_default();
         let is_allowed = held + amount <= books.free;
@@ -50,6 +59,10 @@ impl<Holder: Ord + Clone> Holding<Holder> {
         }
         is_allowed
     }
+}
+
+fn has_budget() -> bool {
+    !if Priority::current() == Priority::High { budget::is_spent() } else { budget::is_short() }
 }
 
 impl<Holder: Ord + Clone> Drop for Holding<Holder> {

@@ -3,6 +3,7 @@
 //! A store does not know which segments are visible, or what their columns mean. It keeps what it
 //! is given, and returns exactly that or an error.
 
+pub mod budget;
 mod bus_error;
 mod column;
 mod disk;

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 
 use crate::spill::{Place, Spill};
-use crate::{ScratchRows, batch_bytes};
+use crate::{ScratchRows, batch_bytes, budget};
 
 /// Whatever holds some memory or disk in a caller's name, until it is dropped.
 pub type Charge = Box<dyn Send + Sync>;
@@ -73,17 +73,20 @@ impl Scratch {
     /// The same rows, either where they were or in a file that has no name.
     pub fn keep(&self, rows: RecordBatch) -> Result<ScratchRows> {
         let bytes = batch_bytes(&rows);
-        if self
-            .space
-            .free_bytes
-            .fetch_update(Relaxed, Relaxed, |free| free.checked_sub(bytes))
-            .is_ok()
+        // Space that has no folder has nowhere else to keep them.
+        let may_stay = !budget::is_short() || self.space.folder.as_os_str().is_empty();
+        if may_stay
+            && self
+                .space
+                .free_bytes
+                .fetch_update(Relaxed, Relaxed, |free| free.checked_sub(bytes))
+                .is_ok()
         {
             self.held_bytes.fetch_add(bytes, Relaxed);
             return Ok(rows.into());
         }
         if let Some(quota) = &self.space.quota {
-            if let Some(charge) = quota.memory(bytes) {
+            if may_stay && let Some(charge) = quota.memory(bytes) {
                 self.charges.lock().push(charge);
                 return Ok(rows.into());
             }

@@ -51,6 +51,10 @@ impl Gateway {
         staging: &Staging,
         entry: &Entry,
     ) -> Result<(Version, State)> {
+        let _room = match entry {
+            Entry::Commit(commit) => self.room_for_heading(commit)?,
+            _ => None,
+        };
         staging.meet(Fate::InDoubt);
         let proposed = self.roster.propose(entry).await;
         staging.meet(match &proposed {

@@ -11,14 +11,13 @@ use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Members, NodeId, State};
 use skyweave_protocol::Reply;
-use skyweave_query::{
-    Assignment, Backlog, PIECE_BYTES, Piece, Plan, Portion, Unit, schedule, slices_of,
-};
+use skyweave_query::{Assignment, Backlog, PIECE_BYTES, Piece, Plan, Portion, Unit, schedule};
 use skyweave_sky::{Cell, EVERY_KEY};
 use skyweave_store::{SegmentId, batch_bytes};
 use tokio::time::Instant;
 
 use super::Gateway;
+use super::carrying::Uploaded;
 use super::save::Saving;
 use super::sharing::{Room, Ticket, Window};
 use crate::leases::Lease;
@@ -84,9 +83,6 @@ impl From<Vec<Unit>> for Bundle {
     }
 }
 
-/// The uploaded segments that travel with a request.
-type Carried = HashMap<SegmentId, Arc<Kept>>;
-
 impl Gateway {
     /// A job whose segments, as `state` has them, stay where they are for as long as it lives.
     pub(super) fn job(&self, plan: Plan, state: &State, ticket: Arc<Ticket>) -> Job {
@@ -144,7 +140,9 @@ impl Gateway {
         cells: Vec<Cell>,
         width: usize,
     ) -> Result<Backlog> {
-        let (gateway, planned, is_small) = (self.clone(), job.clone(), cells.len() <= FEW_CELLS);
+        let (gateway, planned) = (self.clone(), job.clone());
+        let is_small =
+            cells.len() <= FEW_CELLS && !job.plan.task.binding().query.has_costly_region();
         let least_cost = self.settings.limits.least_request_cost;
         let plan = move || {
             let portions = planned.plan.portions(&cells, width, least_cost, &planned.members);
@@ -198,13 +196,10 @@ impl Gateway {
         bundle: Bundle,
     ) -> impl Future<Output = Result<(Piece, Room)>> {
         let (task, units) = (&job.plan.task, &bundle.units);
-        let named = slices_of(units).map(|(_, slice)| slice.segment);
-        let uploads: Carried = named
-            .filter_map(|segment| Some((segment, job.uploads.get(&segment)?.clone())))
-            .collect();
-        let carried_bytes: usize = uploads.values().map(|kept| kept.rows.bytes()).sum();
+        let uploads = Uploaded::named_by(units, &job);
         let piece_bytes = if task.is_receipt() { task.piece_bytes(units) } else { 0 };
-        let room = window.room(task.request_bytes(units) + carried_bytes + piece_bytes).await;
+        let room =
+            window.room(task.request_bytes(units) + uploads.moving_bytes() + piece_bytes).await;
         start(self.answer(job, window, bundle, uploads, room))
     }
 
@@ -213,13 +208,14 @@ impl Gateway {
         job: Arc<Job>,
         window: Arc<Window>,
         Bundle { units, assignment }: Bundle,
-        uploads: Carried,
+        uploads: Uploaded,
         room: Room,
     ) -> Result<(Piece, Room)> {
-        let is_any_spilled = uploads.values().any(|kept| kept.rows.is_spilled());
-        let load = move || uploads.iter().map(|(id, kept)| Ok((*id, kept.rows.load()?))).collect();
-        let carried = if is_any_spilled { self.workers.blocking(load).await } else { load() }?;
-        let mut piece = self.send(&job, units, assignment, carried).await?;
+        let mut piece = if uploads.travels() {
+            self.send(&job, units, assignment, self.load(uploads).await?).await?
+        } else {
+            self.answer_here(&job, units, uploads).await?
+        };
         job.saving.iter().for_each(|saving| saving.accept(&mut piece));
         let room = window.fit(room, piece.batches.iter().map(batch_bytes).sum());
         if piece.rows == 0 && !piece.rest.is_empty() {

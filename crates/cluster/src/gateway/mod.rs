@@ -1,10 +1,12 @@
 //! A gateway: it follows the ledger, commits batches and plans queries. It keeps nothing.
 
 mod backup;
+mod carrying;
 mod commit;
 mod copies;
 mod dispatch;
 mod handover;
+mod headings;
 mod ingest;
 mod membership;
 mod orders;
@@ -29,6 +31,7 @@ mod tally;
 mod waits;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -42,7 +45,7 @@ use skyweave_protocol::{
 };
 use skyweave_query::Question;
 use skyweave_sky::TilingPolicy;
-use skyweave_store::{Scratch, SegmentId};
+use skyweave_store::{Scratch, SegmentId, budget};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
 pub use self::orders::DirectRoute;
@@ -94,6 +97,8 @@ pub struct Gateway {
     batches: [Arc<Semaphore>; 2],
     desk: Desk,
     pacing: Pacing,
+    /// What the columns take of the new catalogs that are being proposed.
+    proposed_heading_bytes: Arc<AtomicUsize>,
     waits: Waits,
     lookout: Lookout,
     assessments: Tally<Health>,
@@ -128,6 +133,7 @@ impl Gateway {
             batches,
             desk,
             pacing: Pacing::default(),
+            proposed_heading_bytes: Arc::default(),
             waits,
             lookout,
             assessments,
@@ -145,6 +151,12 @@ impl Gateway {
             self.keep_counting_debt(),
             steward.stand_by(is_enrolled)
         );
+    }
+
+    /// Gives the process its budget, and keeps it within that for as long as it lives.
+    pub async fn keep_within_budget(self: Arc<Self>) {
+        budget::set(self.settings.limits.budget_bytes());
+        self.desk.keep_within_budget().await;
     }
 
     /// The latest state. Until it has greeted the nodes, a gateway can't tell a ledger that has

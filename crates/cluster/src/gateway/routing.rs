@@ -16,7 +16,6 @@ use super::Gateway;
 use super::dispatch::Job;
 use super::save::SAVING_PATIENCE;
 use crate::peers::{NodePeer, PATIENCE, PATIENCE_IN_A_QUEUE};
-use crate::shelf::{Fetched, Shelf};
 use crate::turns::Asker;
 
 /// Any node can fetch what it lacks, so if this many fail, the data is what is unreachable.
@@ -33,10 +32,7 @@ impl Gateway {
     ) -> Result<Piece> {
         let chosen = assignment.as_ref().and_then(|assignment| assignment.node);
         let (task, holders) = (job.plan.task.clone(), self.rank(job, &units, chosen)?);
-        let Some((first, first_peer)) = holders.first() else {
-            let lane = self.workers.lane(false).on_behalf_of(&job.asker());
-            return Shelf::new(None, carried, Fetched::new()).answer(lane, task, units).await;
-        };
+        let (first, first_peer) = holders.first().ok_or_else(|| Error::internal("no holders"))?;
         let sky = units.first().map_or(0..0, |unit| unit.left.keys.clone());
         let address = |(node, _): &(NodeId, _)| (*node, job.members.get(*node).address.clone());
         let addresses = holders.iter().map(address).collect();

@@ -103,6 +103,7 @@ impl Gateway {
         tracing::info!(address = %self.listen, http = %self.http, tls, "gateway listening");
         tokio::spawn(gateway.clone().keep_watch());
         tokio::spawn(gateway.clone().report_waits());
+        tokio::spawn(gateway.clone().keep_within_budget());
         let served = tokio::try_join!(
             serve_gateway(calls, gateway.clone(), tokens, tls.then(|| secrets.server_tls())),
             serve_web(pages, gateway, readers, tls.then(|| secrets.server_pem())),

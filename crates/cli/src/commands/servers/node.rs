@@ -7,7 +7,7 @@ use skyweave_cluster::{StorageNode, Workers};
 use skyweave_error::Result;
 use skyweave_protocol::Seal;
 use skyweave_security::NodeSecrets;
-use skyweave_store::{Scratch, Store};
+use skyweave_store::{Scratch, Store, budget};
 use skyweave_wire::{connect_to_nodes, listen, serve_node};
 
 use super::ServerOptions;
@@ -15,6 +15,9 @@ use super::ServerOptions;
 const EXAMPLES: &str = "\
 Example:
   skyweave node --name n17 --rack r2 --dir /data/sky --secrets /etc/skyweave --listen 0.0.0.0:7101";
+
+/// Each core makes pieces of its own, so a larger machine has a larger budget.
+const BYTES_PER_FURTHER_CORE: usize = 256 << 20;
 
 /// Run a storage node of a cluster
 #[derive(clap::Args)]
@@ -42,7 +45,9 @@ impl Node {
                 (server.dir.join("segments"), connect_to_nodes(secrets.to_nodes()));
             let (store, spill) = (Arc::new(Store::open(&folder, false)?), Scratch::new(&folder, 0));
             let seal = Some(Seal::new(secrets.seal_key()));
-            let node = StorageNode::new(name, rack, store, spill, Workers::default(), peers, seal);
+            let workers = Workers::default();
+            budget::set(budget::USUAL_BYTES + BYTES_PER_FURTHER_CORE * (workers.cores() - 1));
+            let node = StorageNode::new(name, rack, store, spill, workers, peers, seal);
             let listener = listen(*address).await?;
             tracing::info!(name, rack, %address, "node listening");
             tokio::spawn(node.clone().keep_house());

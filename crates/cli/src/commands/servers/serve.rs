@@ -76,6 +76,7 @@ impl Serve {
         self.announce(url?, http?, token.transpose()?)?;
         let readers = Readers { tokens: tokens.clone(), may_be_anonymous: self.anonymous_read };
         tokio::spawn(gateway.clone().report_waits());
+        tokio::spawn(gateway.clone().keep_within_budget());
         let served = tokio::try_join!(
             serve_gateway(calls, gateway.clone(), tokens, tls.then(|| secrets.server_tls())),
             serve_web(pages, gateway, readers, tls.then(|| secrets.server_pem())),

@@ -12,8 +12,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-/// Enough for a piece in each of a user's places, but not for each stream of every statement there.
-const CREDIT_IN_STOCKS: usize = 2;
+/// All users' credit together, which they share by the same rule. A lone user's half is enough for a
+/// piece in each of their places, but not for each stream of every statement there.
+const CREDIT_IN_STOCKS: usize = 4;
 
 /// What somebody holds of a stock, which is also counted in every account above it.
 #[derive(Debug)]
@@ -28,6 +29,8 @@ pub(crate) struct Account {
 #[derive(Debug)]
 struct Stock {
     size: usize,
+    /// What has been borrowed beyond it.
+    owed: AtomicUsize,
     /// Makes one step of looking and taking.
     taking: Mutex<()>,
     freed: Notify,
@@ -43,7 +46,8 @@ pub(crate) struct Holding {
 impl Account {
     /// The account of a whole stock.
     pub(super) fn of_stock(size: usize) -> Arc<Self> {
-        Self::new(Arc::new(Stock { size, taking: Mutex::default(), freed: Notify::new() }), None)
+        let (owed, taking, freed) = Default::default();
+        Self::new(Arc::new(Stock { size, owed, taking, freed }), None)
     }
 
     /// A new account within this one.
@@ -92,11 +96,14 @@ impl Account {
         credit
     }
 
-    /// The same, unless the account above has had all its credit.
+    /// The same, unless the account above has had its share of the credit. One that holds nothing
+    /// has never had that.
     pub(super) fn try_borrow(self: &Arc<Self>, amount: usize) -> Option<Holding> {
         let _taking = self.stock.taking.lock();
         let above = self.parent.as_deref().map_or(0, Self::held);
-        (above < CREDIT_IN_STOCKS * self.stock.size).then(|| self.borrow(amount))
+        let is_due =
+            above + above.max(self.stock.owed.load(Relaxed)) < CREDIT_IN_STOCKS * self.stock.size;
+        (above == 0 || is_due).then(|| self.borrow(amount))
     }
 
     /// Waits its turn, and then tries `take` whenever some of the stock is freed.
@@ -122,6 +129,9 @@ impl Holding {
         let before = std::mem::replace(&mut self.amount, amount);
         for account in self.account.line().filter(|of| !self.is_credit || of.parent.is_some()) {
             account.held.fetch_add(amount.wrapping_sub(before), Relaxed);
+        }
+        if self.is_credit {
+            self.account.stock.owed.fetch_add(amount.wrapping_sub(before), Relaxed);
         }
         if amount <= before {
             self.account.stock.freed.notify_waiters();

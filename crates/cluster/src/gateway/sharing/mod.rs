@@ -4,6 +4,7 @@ mod account;
 mod pool;
 mod reading;
 mod rota;
+mod shedding;
 mod streams;
 mod ticket;
 mod window;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_protocol::{Run, Running, User};
+use skyweave_store::budget;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -93,6 +95,12 @@ impl Limits {
         least_request_cost: 100_000,
         least_stored_bytes: 64 << 10,
     };
+
+    /// All that the process may hold. Whoever gives queries more than usual has a larger machine.
+    pub(super) fn budget_bytes(&self) -> usize {
+        let for_queries = |of: &Self| of.answer_memory_bytes + of.working_memory_bytes;
+        budget::USUAL_BYTES + for_queries(self).saturating_sub(for_queries(&Self::default()))
+    }
 }
 
 /// The accounts of a gateway, a user or a query.
@@ -183,7 +191,7 @@ impl Desk {
         ticket
     }
 
-    /// A ticket for only planning `run`. Planning cannot be cancelled, so it is not listed.
+    /// A ticket for only planning `run`. It is not listed, and ends with its call.
     pub(super) fn unlisted_ticket(&self, run: &Run) -> Arc<Ticket> {
         let Share { accounts: of_user, debtor, rota, .. } = &*self.share(&run.user);
         // Each of the run's windows opens an account of its own, and it sends one reply at a time.

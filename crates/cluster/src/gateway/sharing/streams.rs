@@ -48,7 +48,11 @@ impl Streams {
         })
     }
 
+    pub(super) fn held(&self) -> usize {
+        self.accounts.lock().iter().map(|account| account.held()).sum()
+    }
+
     fn holds_any(&self) -> bool {
-        self.accounts.lock().iter().any(|account| account.held() > 0)
+        self.held() > 0
     }
 }

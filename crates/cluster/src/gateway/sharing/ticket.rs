@@ -185,14 +185,24 @@ impl Ticket {
 
     /// Ends the run, and says whether it was still going.
     pub(super) fn cancel(&self) -> Result<bool> {
+        self.end_with(Error::Cancelled(format!("query {} was cancelled", self.id)))
+    }
+
+    /// The same, for any `reason`.
+    pub(super) fn end_with(&self, reason: Error) -> Result<bool> {
         let id = &self.id;
         match &mut self.state.lock().fate {
             Fate::Ended(_) => return Ok(false),
             Fate::Shielded => return Err(invalid!("query {id} is committing; let it finish")),
-            fate => *fate = Fate::Ended(Error::Cancelled(format!("query {id} was cancelled"))),
+            fate => *fate = Fate::Ended(reason),
         }
         self.cancelled.notify_waiters();
         Ok(true)
+    }
+
+    /// The memory that it has been charged for.
+    pub(super) fn held_bytes(&self) -> usize {
+        self.streams.held() + self.accounts.working_memory.held() + self.accounts.plan_memory.held()
     }
 
     pub(super) fn note_reply(&self, reply: &Reply) {

@@ -106,6 +106,17 @@ mod tests {
     }
 
     #[test]
+    fn all_users_together_overdraw_by_a_bounded_amount_and_one_piece_each() {
+        let stock = Account::of_stock(1000);
+        let stall = |runs: &dyn Fn() -> Arc<Streams>| {
+            Vec::from_iter((0..64).flat_map(|_| fill(&Window::new(&runs(), 100))))
+        };
+        let stalled: Vec<_> = (0..12).map(|_| stall(&user(&stock))).collect();
+        assert!(stalled.iter().all(|pieces| !pieces.is_empty()));
+        assert!(stalled.iter().flatten().count() <= 10 + 40 + 12);
+    }
+
+    #[test]
     fn statements_whose_unread_pieces_are_all_the_credit_go_on_one_at_a_time() {
         let stock = Account::of_stock(50);
         let (greedy, other) = (user(&stock), user(&stock));

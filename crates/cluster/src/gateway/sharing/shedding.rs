@@ -1,0 +1,83 @@
+//! Keeping the gateway within its one budget, by ending the largest queries of whoever holds most.
+//!
+//! What is short stops being handed out. But a query that has begun must be given its next piece,
+//! so only ending some brings the memory down again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use skyweave_error::Error;
+use skyweave_protocol::User;
+use skyweave_store::budget;
+
+use super::{Desk, Ticket};
+
+/// The memory of a query that was ended is free again in less time than this.
+const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(50);
+
+/// To end a query that holds less would gain nothing.
+const LEAST_SHED_BYTES: usize = 1 << 20;
+
+impl Desk {
+    pub(crate) async fn keep_within_budget(&self) {
+        loop {
+            tokio::time::sleep(TIME_BETWEEN_LOOKS).await;
+            if budget::is_short() {
+                self.shed(budget::excess_bytes());
+            }
+        }
+    }
+
+    /// Ends queries that together hold at least `bytes`, if there are so many.
+    fn shed(&self, mut bytes: usize) {
+        let mut by_user: BTreeMap<User, Vec<(usize, Arc<Ticket>)>> = BTreeMap::new();
+        for ticket in self.tickets(None) {
+            let held = ticket.held_bytes();
+            if held >= LEAST_SHED_BYTES {
+                by_user.entry(ticket.user.clone()).or_default().push((held, ticket));
+            }
+        }
+        by_user.values_mut().for_each(|queries| queries.sort_by_key(|(held, _)| *held));
+        let total = |queries: &[(usize, _)]| queries.iter().map(|(held, _)| held).sum::<usize>();
+        while bytes > 0
+            && let Some(greediest) = by_user.values_mut().max_by_key(|queries| total(queries))
+            && let Some((held, ticket)) = greediest.pop()
+        {
+            let reason = Error::overloaded(format!(
+                "the gateway is short of memory, and user {} holds most of it; try again, read faster, or send fewer queries at once",
+                ticket.user
+            ));
+            if ticket.end_with(reason) == Ok(true) {
+                metrics::counter!("skyweave_overloads_total").increment(1);
+                bytes = bytes.saturating_sub(held);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skyweave_protocol::{Run, Want};
+    use skyweave_query::{Query, Source};
+    use skyweave_sky::Radius;
+
+    use super::*;
+    use crate::Limits;
+
+    #[test]
+    fn the_largest_queries_of_whoever_holds_most_are_ended_and_no_more_than_it_takes() {
+        let desk = Desk::new(Limits::default());
+        let begin = |(user, mib): (&str, usize)| {
+            let query = Query::all_pairs(Source::Upload(0), Source::Upload(0), Radius::ZERO);
+            let ticket = desk.issue(&Run { user: user.into(), ..Run::new(query, Want::Rows) });
+            (ticket.hold_plan(mib << 20).unwrap(), ticket)
+        };
+        let queries = [("ada", 10), ("ada", 20), ("ada", 15), ("vera", 30), ("bob", 0)].map(begin);
+        let running = || queries.each_ref().map(|(_, ticket)| ticket.describe().is_some());
+        desk.shed(5 << 20);
+        assert_eq!(running(), [true, false, true, true, true]);
+        desk.shed(usize::MAX);
+        assert_eq!(running(), [false, false, false, false, true]);
+    }
+}

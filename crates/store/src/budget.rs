@@ -1,0 +1,98 @@
+//! The one budget for a server's memory.
+//!
+//! Each kind of thing that callers can make a server hold has a stock of its own, which its users
+//! share. No stock knows how full the others are, and each only estimates what its things take. So
+//! the allocator counts what the whole process really holds, and every stock heeds that count.
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// The memory of the machines that the default settings suit.
+pub const USUAL_BYTES: usize = 4 << 30;
+
+/// This much of the budget is kept from queries and loads, and the last part of it from visits too.
+/// That part is for what is on its way already, for what the allocator has yet to give back, and for
+/// the system.
+const KEPT_FROM_QUERIES_BYTES: usize = 1536 << 20;
+const KEPT_FROM_VISITS_BYTES: usize = 1024 << 20;
+
+static BUDGET_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
+
+/// What is held, spread over counters by address, so that threads seldom meet at one.
+static HELD: [Counter; 32] = [const { Counter(AtomicUsize::new(0)) }; 32];
+
+/// Each has a line of the processor's cache to itself.
+#[repr(align(128))]
+struct Counter(AtomicUsize);
+
+/// Gives this process a budget. Without one, it is never short of memory.
+pub fn set(bytes: usize) {
+    BUDGET_BYTES.store(bytes, Relaxed);
+}
+
+/// What the process holds, if its allocator is [`Counted`].
+pub fn held_bytes() -> usize {
+    HELD.iter().map(|counter| counter.0.load(Relaxed)).sum()
+}
+
+/// By how much the process holds more than it may while it still takes on queries and loads.
+pub fn excess_bytes() -> usize {
+    beyond(KEPT_FROM_QUERIES_BYTES)
+}
+
+/// Whether queries and loads must take no more.
+pub fn is_short() -> bool {
+    excess_bytes() > 0
+}
+
+/// Whether visits must take no more either.
+pub fn is_spent() -> bool {
+    beyond(KEPT_FROM_VISITS_BYTES) > 0
+}
+
+fn beyond(kept_bytes: usize) -> usize {
+    (held_bytes() + kept_bytes).saturating_sub(BUDGET_BYTES.load(Relaxed))
+}
+
+/// An allocator whose memory counts against the budget.
+pub struct Counted<Inner>(pub Inner);
+
+fn counter_of(memory: *mut u8) -> &'static AtomicUsize {
+    &HELD[(memory.addr() >> 16) % HELD.len()].0
+}
+
+fn note(memory: *mut u8, bytes: usize) -> *mut u8 {
+    if !memory.is_null() {
+        counter_of(memory).fetch_add(bytes, Relaxed);
+    }
+    memory
+}
+
+#[expect(unsafe_code, reason = "an allocator is an unsafe trait")]
+// SAFETY: each call goes to the inner allocator unchanged, and its result comes back unchanged.
+unsafe impl<Inner: GlobalAlloc> GlobalAlloc for Counted<Inner> {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's promises are those that the inner allocator needs.
+        note(unsafe { self.0.alloc(layout) }, layout.size())
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: as above.
+        note(unsafe { self.0.alloc_zeroed(layout) }, layout.size())
+    }
+
+    unsafe fn dealloc(&self, memory: *mut u8, layout: Layout) {
+        counter_of(memory).fetch_sub(layout.size(), Relaxed);
+        // SAFETY: as above.
+        unsafe { self.0.dealloc(memory, layout) }
+    }
+
+    unsafe fn realloc(&self, memory: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
+        // SAFETY: as above.
+        let moved = unsafe { self.0.realloc(memory, layout, bytes) };
+        if !moved.is_null() {
+            counter_of(memory).fetch_sub(layout.size(), Relaxed);
+        }
+        note(moved, bytes)
+    }
+}

@@ -1,0 +1,15 @@
+# Some hundreds of wide, empty catalogs killed every gateway, and again at each restart
+
+**How it showed.** `catalogs_kill_gateways_for_good` and `catalogs_fill_every_gateway`, each with only the `ingest`
+right.
+
+**Cause.** Every gateway keeps the columns of every catalog in memory. One catalog's were limited, but not their sum.
+
+**Fix.** A gateway refuses to propose a new catalog, load or saved result once all their columns would take over 256
+MiB, or 192 MiB if its own take over 64 KiB (`gateway/headings.rs`). Those that it is still proposing count too. The
+ledger's rules are unchanged, so a cluster that has more already starts, answers and takes batches as before.
+
+**Test.** `test_new_catalogs_are_refused_before_their_columns_fill_the_gateway`.
+
+**Cost.** A new limit, which admits about 30,000 ordinary catalogs. Dropped ones count until their versions expire.
+Gateways that propose at the same moment can pass it by what they have under way.

@@ -1,0 +1,17 @@
+# A match with an uploaded field on the right killed the gateway, or always failed
+
+**How it showed.** `right_upload_kills_gateways`: at a radius over the margin, an upload of 1.3 GB took a gateway past 4
+GiB, and one of 30 million positions was `Unavailable` however often it was tried.
+
+**Cause.** A unit names every segment that its left rows may match, and a request carried all the uploaded ones in one
+message. A coarse cell beside the field named the whole field. So did any cell at a very wide radius, or over a pile.
+
+**Fix.** A request now carries at most 32 MiB of an upload. Units that name more are answered on the gateway, which
+reads the upload in place from its files and fetches the stored segments one at a time (`gateway/carrying.rs`). Dividing
+such a unit would have done for `find="all"` only: a nearest neighbour must see all its candidates.
+
+**Test.** `test_an_upload_that_is_all_within_reach_of_one_cell_is_matched` checks three kinds of match against brute
+force.
+
+**Cost.** Speed: those units use the gateway's cores and not the nodes', and what they fetch counts against the user's
+share of `--working-memory` and `--upload-disk`.

@@ -1,0 +1,72 @@
+"""Whatever several users do at once, a gateway stays within the memory of a small machine."""
+
+import itertools
+import string
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import skyweave
+from tests.local_cluster import Cluster, eventually
+from tests.sharing.crowd import STARS, are_nodes_idle, peak_mib
+
+ONE_NODE = "--gateways=1", "--nodes=1", "--accept-weaker-promise"
+
+
+def test_slow_readers_are_ended_before_they_fill_the_gateway(tmp_path):
+    random = np.random.default_rng(0)
+    places = 40 + np.arange(300) / 1e6
+    images = [random.bytes(100_000) for _ in places]
+    table = pa.table({"id": np.arange(300), "ra": places, "dec": places, "image": images})
+    union = " UNION ALL ".join(["SELECT * FROM cutouts"] * 30)
+
+    def begin(sky):
+        """A reader who has taken one batch, or the reason why there was none."""
+        try:
+            batches = sky.sql(union).batches(timeout=60)
+            next(batches)
+        except skyweave.Unavailable as error:
+            return error
+        return batches
+
+    with Cluster(tmp_path, *ONE_NODE) as cluster, cluster.connect() as sky:
+        sky.ingest("stars", STARS)
+        sky.ingest("cutouts", table)
+        readers = [begin(cluster.connect(f"user{user}")) for user in range(7)]
+        eventually(lambda: are_nodes_idle(cluster))
+        [gateway] = cluster.processes(role="gateway")
+        assert peak_mib(gateway) < 3800
+        assert 0 < len(sky.queries()) < len(readers)
+        assert sky.search("stars").count(timeout=60) == len(STARS)
+        assert sky.ingest("stars", STARS, timeout=60).rows == len(STARS)
+
+
+def test_new_catalogs_are_refused_before_their_columns_fill_the_gateway(tmp_path):
+    names = itertools.islice(itertools.product(string.ascii_letters, repeat=2), 449)
+    notes = {"".join(letters): "x" for letters in names}
+    plain = pa.table({"id": [1], "ra": [1.0], "dec": [1.0]})
+    wide = plain
+    for number in range(132):
+        wide = wide.append_column(pa.field(f"c{number}", pa.int64(), metadata=notes), [[1]])
+
+    def create(number):
+        try:
+            return sky.ingest(f"wide{number}", wide).rows == 1
+        except skyweave.InvalidInput as error:
+            assert "the columns of all catalogs" in str(error)
+            return False
+
+    with skyweave.open(tmp_path) as sky:
+        assert create(0)
+        with ThreadPoolExecutor(8) as pool:
+            assert 10 < sum(pool.map(create, range(1, 60))) < 40
+        # Those that were under way together may have left room for a few more.
+        assert not all(create(number) for number in range(60, 70))
+        assert sky.ingest("wide0", wide).rows == 1
+        assert sky.ingest("plain", plain).rows == 1
+        with pytest.raises(skyweave.InvalidInput, match="the columns of all catalogs"):
+            sky.search("wide0").save("saved")
+        sky.expire(max(sky.drop(catalog.name) for catalog in sky.catalogs()))
+        assert create(0)
