@@ -71,6 +71,12 @@ impl Workers {
         (self.threads == Threads::Pooled).then(|| processor_time() / self.cores as u32)
     }
 
+    /// Tells how much processor time this thread spends from now on. In a simulation, that is none.
+    pub(crate) fn time_this_thread(&self) -> impl Fn() -> Duration + use<> {
+        let began = (self.threads == Threads::Pooled).then(thread_cpu_time);
+        move || began.map_or(Duration::ZERO, |began| thread_cpu_time().saturating_sub(began))
+    }
+
     /// Runs work that mostly waits for the disk, and so need not queue for a core.
     pub async fn blocking<T: Send + 'static>(
         &self,

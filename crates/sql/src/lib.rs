@@ -31,6 +31,6 @@ mod uniqueness;
 mod upload;
 
 pub use context::{Cluster, Context, Memory};
-pub use guard::{check_length, tokens};
+pub use guard::{Checkpoint, check_length, tokens};
 pub use planned::Planned;
 pub use upload::Upload;

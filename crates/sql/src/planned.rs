@@ -27,7 +27,7 @@ use crate::joins::place_joins;
 use crate::kept::{KeptExec, optimise_in_parts};
 use crate::session::session;
 use crate::tables::Tables;
-use crate::{Context, adql, exact, guard, subqueries};
+use crate::{Checkpoint, Context, adql, exact, guard, subqueries};
 
 /// A list of ten thousand ids is no help to whoever reads a plan.
 const LONGEST_LINE_BYTES: usize = 1000;
@@ -45,12 +45,23 @@ pub struct Planned {
 
 impl Planned {
     /// Plans `statement`, without reading a row. This and all that follows can keep a thread busy.
-    pub async fn new(statement: &Statement, context: Arc<Context>, want: Want) -> Result<Self> {
-        let planned = AssertUnwindSafe(Self::plan(statement, context, want)).catch_unwind().await;
+    pub async fn new(
+        statement: &Statement,
+        context: Arc<Context>,
+        want: Want,
+        checkpoint: Checkpoint,
+    ) -> Result<Self> {
+        let planning = Self::plan(statement, context, want, checkpoint);
+        let planned = AssertUnwindSafe(planning).catch_unwind().await;
         planned.map_err(|_| broke())?.map_err(explain)
     }
 
-    async fn plan(statement: &Statement, context: Arc<Context>, want: Want) -> SqlResult<Self> {
+    async fn plan(
+        statement: &Statement,
+        context: Arc<Context>,
+        want: Want,
+        checkpoint: Checkpoint,
+    ) -> SqlResult<Self> {
         let session = session(&context.memory)?;
         context.progress.send_replace(Vec::new());
         let (mut plan, mut schema, is_explain) = analyse(statement, &context, &session)?;
@@ -60,9 +71,10 @@ impl Planned {
                 LogicalPlanBuilder::from(plan).aggregate(None::<Expr>, [count_all()])?.build()?;
         }
         let plan = optimise_in_parts(plan, &|part| {
-            let part = session.optimizer().optimize(part, &session, |_, _| {})?;
+            let part = guard::optimise_within_bounds(part, &session, &checkpoint)?;
             place_joins(exact::finish(part, &session)?, &context)
         })?;
+        checkpoint().map_err(carry)?;
         let mut plan = physical_plan(&plan, &session).await?;
         if is_explain {
             schema = Arc::new(Schema::new(vec![Field::new("plan", DataType::Utf8, true)]));

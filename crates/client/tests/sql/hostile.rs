@@ -98,6 +98,45 @@ fn what_would_take_for_ever_to_plan_is_refused() {
         (nest("(SELECT x + x + x AS x FROM @)", "(SELECT mag AS x FROM a)", 14), "written out"),
         (select(list(70, ", ", |n| format!("sum(mag + {n}) OVER (PARTITION BY id)"))), "use fewer"),
         (list(300, " UNION ", |_| select("id".into())), "tables and SELECTs"),
+        (list(129, " INTERSECT ", |_| "VALUES (1)".into()), "tables and SELECTs"),
+        (
+            format!("SELECT * FROM (VALUES ({})) v", list(40_000, ",", |_| "1".into())),
+            "choose fewer",
+        ),
+        (
+            format!(
+                "WITH t AS (VALUES ({})) SELECT * FROM {}",
+                list(2000, ",", |_| "1".into()),
+                list(30, ", ", |n| format!("t t{n}"))
+            ),
+            "choose fewer",
+        ),
+        (
+            steps(
+                &format!("SELECT {} AS x", nest("coalesce(@, 0)", "(SELECT max(x) FROM %)", 5))
+                    .replace('%', "@"),
+                6,
+            ),
+            "written out",
+        ),
+        (
+            steps(
+                &format!(
+                    "SELECT 1 AS x FROM (SELECT (SELECT count(x) FROM @) AS y) s WHERE {} > 0",
+                    list(30, "+", |_| "y".into())
+                ),
+                6,
+            ),
+            "written out",
+        ),
+        (
+            format!(
+                "SELECT 1 FROM (SELECT id IN ({}) AS y FROM a) s WHERE {}",
+                list(40_000, ",", |n| n.to_string()),
+                list(20, " OR ", |_| format!("({})", list(40, " OR ", |_| "y".into())))
+            ),
+            "written out",
+        ),
     ] {
         assert_refused(&store, &sql, remedy);
     }
@@ -117,6 +156,7 @@ fn what_is_just_within_the_limits_is_answered() {
         (nest("(SELECT x + x AS x FROM @)", "(SELECT mag AS x FROM a)", 10), 500),
         (nest("(SELECT id FROM c WHERE id IN @)", "(SELECT 1)", 15), 1),
         (steps("SELECT 1 AS x FROM @", 25), 500),
+        (steps("SELECT coalesce(x, 0) - (SELECT min(x) FROM @) + 100 AS x FROM @", 3), 500),
         (steps("SELECT coalesce(x, 0) + 1 AS x FROM @", 7), 500),
         (format!("SELECT id FROM a WHERE id IN ({})", list(10_000, ", ", |n| format!("-{n}"))), 1),
         (format!("VALUES {}", list(5000, ", ", |n| format!("({n}, -1.5, 'x')"))), 5000),

@@ -3,14 +3,16 @@
 use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use skyweave_error::{Result, invalid};
+use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Layout, State, Version};
 use skyweave_protocol::{Heading, Prepared, Reply, Rows, Run, Save, Stopwatch, Want};
 use skyweave_query::{Query, Statement, Task};
 use skyweave_sky::Key;
 use skyweave_sql::{Cluster, Context, Memory, Planned, Upload};
+use skyweave_store::budget;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -20,6 +22,12 @@ use super::sharing::{Place, Ticket};
 use super::size::are_small;
 use crate::leases::Lease;
 use crate::workers::relay;
+
+/// In processor time. The largest statements that the guard lets through take a few seconds.
+const LONGEST_PLANNING: Duration = Duration::from_secs(30);
+
+/// A statement that is planned in this time has not taken much memory.
+const USUAL_PLANNING: Duration = Duration::from_millis(200);
 
 /// The gateway, as one statement sees it.
 struct Leaves {
@@ -158,8 +166,30 @@ impl Leaves {
         want: Want,
     ) -> Result<Planned> {
         let lane = self.gateway.workers.lane(false).on_behalf_of(&self.ticket.asker());
-        let statement = statement.clone();
-        lane.compute_aside(async move { Planned::new(&statement, context, want).await }).await
+        let (statement, abandoned) = (statement.clone(), CancellationToken::new());
+        let _when_dropped = abandoned.clone().drop_guard();
+        let workers = self.gateway.workers.clone();
+        let planning = async move {
+            let spent = workers.time_this_thread();
+            let checkpoint = move || {
+                if abandoned.is_cancelled() {
+                    return Err(Error::internal("nobody is waiting for the plan"));
+                }
+                if spent() > LONGEST_PLANNING {
+                    return Err(invalid!(
+                        "the statement takes over {LONGEST_PLANNING:?} to plan; simplify it, or save a part of it first"
+                    ));
+                }
+                if budget::is_short() && spent() > USUAL_PLANNING {
+                    return Err(Error::overloaded(
+                        "the gateway is short of memory to plan in; try again",
+                    ));
+                }
+                Ok(())
+            };
+            Planned::new(&statement, context, want, Arc::new(checkpoint)).await
+        };
+        lane.compute_aside(planning).await
     }
 
     async fn run(

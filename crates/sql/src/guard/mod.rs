@@ -2,20 +2,24 @@
 //! only what it is known to get right.
 //!
 //! The tokens are checked before they are parsed (`text`), the syntax before it is planned (`size`,
-//! `allowed`, `order`), and the plan before it is optimised (`weight`, `types`, `frames`,
-//! `quotients`).
+//! `width`, `allowed`, `order`), and the plan before it is optimised (`weight`, `types`, `frames`,
+//! `quotients`). Whatever gets past all that is stopped while it is optimised (`passes`).
 
 mod allowed;
 mod dialect;
 mod frames;
 mod order;
+mod passes;
 mod quotients;
 mod size;
 mod text;
 mod types;
 mod weight;
+mod width;
 
 pub(crate) use frames::check_frames;
+pub use passes::Checkpoint;
+pub(crate) use passes::optimise_within_bounds;
 pub(crate) use quotients::check_quotients;
 pub(crate) use text::parse;
 pub use text::{check_length, tokens};

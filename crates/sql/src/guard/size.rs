@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 use skyweave_error::{Error, Result, invalid};
 
 use super::weight::planning_bytes;
+use super::width::check_width;
 
 /// Besides the constants in lists. Planning takes time in the square of their number.
 const MOST_EXPRESSIONS: usize = 2000;
@@ -40,7 +41,16 @@ pub(super) fn check_size(statement: &Statement, tables: &[(&str, &SchemaRef)]) -
         Some((bytes, name)) if bytes * walk.relations > MOST_COLUMN_BYTES => Err(invalid!(
             "'{name}' has too many columns for a statement with so many tables and SELECTs; save or upload only the columns that you need"
         )),
-        _ => Ok(()),
+        _ => check_width(statement, tables),
+    }
+}
+
+/// How many `VALUES` there are in `body`, besides those in brackets, which are queries of their own.
+fn lists_in(body: &SetExpr) -> usize {
+    match body {
+        SetExpr::Values(_) => 1,
+        SetExpr::SetOperation { left, right, .. } => lists_in(left) + lists_in(right),
+        _ => 0,
     }
 }
 
@@ -88,7 +98,7 @@ impl Visitor for Walk {
         let is_list = matches!(*query.body, SetExpr::Values(_));
         self.path.push(if is_list { Within::List } else { Within::Other });
         self.relations_before.push(self.relations);
-        self.add_relations(is_list.into())
+        self.add_relations(lists_in(&query.body))
     }
 
     fn post_visit_query(&mut self, query: &Query) -> ControlFlow<Error> {
