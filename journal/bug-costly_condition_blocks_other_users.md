@@ -7,10 +7,10 @@ pairs.
 nearest match cannot be divided by its right rows at all.
 
 **Fix.** One rule covers all long work, on nodes and gateways alike (`cluster/turns.rs`). Work that has kept another
-waiting for a second is set aside: it goes on as an ordinary thread, and its core is given to the next. No user has more
+waiting for a second goes into overtime: it goes on as an ordinary thread, and its core is given to the next. No user has more
 under way than there are cores, so such work holds up only its own user.
 
 **Test.** `work_that_does_not_end_keeps_no_other_user_from_the_core`, and two tests in `turns.rs`.
 
-**Cost.** Others wait up to a second, and then share the processor with what was set aside. That keeps its memory, so at
-most eight are set aside for each core. Nine users who all run such work on one core still make a tenth wait.
+**Cost.** Others wait up to a second, and then share the processor with what is in overtime. That keeps its memory, so at
+most eight are in overtime for each core. Nine users who all run such work on one core still make a tenth wait.

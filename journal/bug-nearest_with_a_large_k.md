@@ -10,7 +10,7 @@ one row's neighbours are too large for a piece, they are handed back as units th
 rows that are taken are kept of each segment's columns. This also replaces the refusal of a long left value with many
 neighbours.
 
-**Test.** `test_the_many_wide_neighbours_of_one_row_come_a_few_at_a_time` and
+**Test.** `the_many_wide_neighbours_of_one_row_come_a_few_at_a_time` and
 `test_many_neighbours_that_are_met_farthest_first_are_found_in_seconds`.
 
 **Cost.** The right columns of a nearest match are copied once more.

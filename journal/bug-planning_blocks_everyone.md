@@ -6,7 +6,7 @@
 kept its turn at a core for as long as it took.
 
 **Fix.** Columns are counted from the syntax, with each `*` written out (`guard/width.rs`). Work that keeps a turn for
-over a second is [set aside](bug-costly_condition_blocks_other_users.md), and the optimiser [stops when its caller
+over a second goes into [overtime](bug-costly_condition_blocks_other_users.md), and the optimiser [stops when its caller
 goes](bug-short_statement_kills_gateway.md).
 
 **Test.** `what_would_take_for_ever_to_plan_is_refused` and `work_that_does_not_end_keeps_no_other_user_from_the_core`.

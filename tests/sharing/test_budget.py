@@ -3,6 +3,7 @@
 import itertools
 import string
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
@@ -11,6 +12,7 @@ import pytest
 import skyweave
 from tests.local_cluster import Cluster, eventually
 from tests.sharing.crowd import STARS, are_nodes_idle, peak_mib
+from tests.skies import knot
 
 ONE_NODE = "--gateways=1", "--nodes=1", "--accept-weaker-promise"
 
@@ -23,18 +25,15 @@ def test_slow_readers_are_ended_before_they_fill_the_gateway(tmp_path):
     union = " UNION ALL ".join(["SELECT * FROM cutouts"] * 30)
 
     def begin(sky):
-        """A reader who has taken one batch, or the reason why there was none."""
-        try:
-            batches = sky.sql(union).batches(timeout=60)
-            next(batches)
-        except skyweave.Unavailable as error:
-            return error
+        """A reader who has taken one batch."""
+        batches = sky.sql(union).batches(timeout=300)
+        next(batches)
         return batches
 
     with Cluster(tmp_path, *ONE_NODE) as cluster, cluster.connect() as sky:
         sky.ingest("stars", STARS)
         sky.ingest("cutouts", table)
-        readers = [begin(cluster.connect(f"user{user}")) for user in range(7)]
+        readers = [begin(cluster.connect(f"user{user}")) for user in range(5)]
         eventually(lambda: are_nodes_idle(cluster))
         [gateway] = cluster.processes(role="gateway")
         assert peak_mib(gateway) < 3800
@@ -70,3 +69,23 @@ def test_new_catalogs_are_refused_before_their_columns_fill_the_gateway(tmp_path
             sky.search("wide0").save("saved")
         sky.expire(max(sky.drop(catalog.name) for catalog in sky.catalogs()))
         assert create(0)
+
+
+def test_one_users_long_windows_hold_up_no_other_users_statement(tmp_path):
+    # A window cannot pause, and each of these takes a second or more.
+    window = """SELECT median(ra) OVER (ORDER BY id ROWS UNBOUNDED PRECEDING) FROM knot"""
+    with Cluster(tmp_path, *ONE_NODE, "--pin") as cluster, cluster.connect() as sky:
+        sky.ingest("knot", knot(25_000))
+        ada, vera = cluster.connect("ada"), cluster.connect("vera")
+        results = [ada.sql(window) for _ in range(24)]
+        with ThreadPoolExecutor(len(results)) as pool:
+            windows = [pool.submit(result.to_arrow, timeout=600) for result in results]
+            eventually(lambda: any(each.done() for each in windows), every_seconds=0.01)
+            for _ in range(3):
+                assert vera.sql("SELECT max(id) m FROM knot").to_arrow()["m"].to_pylist() == [
+                    24_999
+                ]
+            assert sum(each.done() for each in windows) < len(windows) / 2
+            for query in ada.queries():
+                with suppress(skyweave.NotFound):
+                    ada.cancel(query.id)

@@ -170,19 +170,6 @@ def test_a_match_repeats_a_long_value_a_few_times_at_once(sky, find):
     assert sum(len(batch) for batch in pairs.batches()) == 2500
 
 
-def test_the_many_wide_neighbours_of_one_row_come_a_few_at_a_time(cluster, sky):
-    places = 70 + np.arange(400) / 1e5
-    images = pa.chunked_array([pa.array([b"y" * 2_000_000] * 10)] * 40)
-    with cluster.connect() as operator:
-        cutouts = pa.table({"id": np.arange(400), "ra": places, "dec": places, "image": images})
-        operator.ingest("cutouts", cutouts)
-    nearest = sky.match(
-        {"ra": [70.0], "dec": [70.0]}, "cutouts", 60, find="nearest", k=350, columns="right_image"
-    )
-    found = [batch["right_id"].to_pylist() for batch in nearest.batches()]
-    assert sorted(row for batch in found for row in batch) == list(range(350))
-
-
 def test_many_neighbours_that_are_met_farthest_first_are_found_in_seconds(cluster, sky):
     rows, k = 600_000, 65_535
     with cluster.connect() as operator:

@@ -17,7 +17,7 @@ use crate::workers::Threads;
 /// What every turn counts for in a simulation, which may read no real clock.
 const SIMULATED_TURN: Duration = Duration::from_millis(10);
 
-/// Work that keeps another waiting for this long is set aside.
+/// Work that keeps another waiting for this long goes into overtime.
 const LONGEST_TURN: Duration = Duration::from_secs(1);
 
 type Queue = Arc<Mutex<Turns<oneshot::Sender<()>>>>;
@@ -79,7 +79,7 @@ impl Lane {
             if let Ok(called) = timeout(LONGEST_TURN, &mut called).await {
                 return called.map(|()| turn).map_err(Error::internal);
             }
-            self.queue.lock().set_aside(begun);
+            self.queue.lock().begin_overtime(begun);
             call_next(&self.queue);
         }
     }

@@ -4,11 +4,12 @@ use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use skyweave_error::{Error, Result};
 use skyweave_query::{Piece, Segments, Task, Unit};
-use skyweave_store::{Reading, Scratch, ScratchRows, SegmentId, Store, array_bytes};
+use skyweave_store::{Reading, Scratch, ScratchRows, SegmentId, Store, array_bytes, budget};
 use tokio_util::sync::CancellationToken;
 
 use crate::lane::Lane;
@@ -16,6 +17,9 @@ use crate::lane::Lane;
 /// Columns that are not plain numbers are copied out of their files. So much of them is kept for
 /// the next unit or slice that wants them, and beyond that they are read again.
 const MOST_COPIED_BYTES: usize = 128 << 20;
+
+const LOOKS_FOR_MEMORY: usize = 50;
+const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(10);
 
 /// Segments from other nodes, each with the numbers of the columns that were fetched, in order.
 pub(crate) type Fetched = HashMap<SegmentId, (Vec<usize>, Arc<Kept>)>;
@@ -62,7 +66,26 @@ impl Shelf {
         units: Vec<Unit>,
     ) -> Result<Piece> {
         let _when_dropped = self.abandoned.clone().drop_guard();
-        lane.compute(move || self.confirmed(&task, &units)).await
+        let make = move || {
+            if !task.is_receipt() {
+                self.wait_for_memory()?;
+            }
+            self.confirmed(&task, &units)
+        };
+        lane.compute(make).await
+    }
+
+    /// Pieces can be made faster than they are sent. When they have filled the process, the next
+    /// keeps its turn and waits a while for them to leave.
+    fn wait_for_memory(&self) -> Result<()> {
+        for _ in (0..LOOKS_FOR_MEMORY).take_while(|_| budget::is_short()) {
+            self.check_wanted()?;
+            std::thread::sleep(TIME_BETWEEN_LOOKS);
+        }
+        if budget::is_spent() {
+            return Err(Error::overloaded("there is no memory for another piece; try again"));
+        }
+        Ok(())
     }
 
     /// The piece for `units`, if all that it was made from is still sound when it is done.

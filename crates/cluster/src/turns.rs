@@ -3,7 +3,7 @@
 //! This is fair queueing, with jobs for packets. In the long run, busy users get equal time. In the
 //! short run a small job goes before a large one, whoever's they are, and its user pays afterwards.
 //!
-//! Some work cannot be cut into short turns. Once it has kept others waiting, it is **set aside**: it
+//! Some work cannot be cut into short turns. Once it has kept others waiting, it goes into **overtime**: it
 //! goes on as a thread among threads, and its core is given to the next. No user has more under way
 //! than there are cores, so long work holds up only its own user.
 
@@ -19,8 +19,8 @@ const LARGE: Duration = Duration::from_secs(1);
 /// Each time that every core has worked this long, half of what each job has had is forgotten.
 const HALF_LIFE_FOR_JOBS: Duration = Duration::from_secs(16);
 
-/// Work that is set aside still holds its memory, so there is no more than this for each core.
-const MOST_ASIDE_PER_CORE: usize = 8;
+/// Work in overtime still holds its memory, so there is no more than this for each core.
+const MOST_OVERTIME_PER_CORE: usize = 8;
 
 /// Less than this is forgotten altogether.
 const NEGLIGIBLE: Duration = Duration::from_millis(1);
@@ -47,7 +47,7 @@ pub(crate) struct Turns<Bell> {
     begun: u64,
     /// Whose each core is, and how many turns had begun before.
     running: BTreeMap<Place, (User, u64)>,
-    aside: BTreeMap<Place, User>,
+    overtime: BTreeMap<Place, User>,
     last_place: Place,
     waiting: BTreeMap<Asker, BTreeMap<Place, Bell>>,
     /// How much more each user has had than one who comes now.
@@ -61,7 +61,7 @@ impl<Bell> Turns<Bell> {
             cores,
             begun: 0,
             running: BTreeMap::new(),
-            aside: BTreeMap::new(),
+            overtime: BTreeMap::new(),
             last_place: Place(0),
             waiting: BTreeMap::new(),
             leads: BTreeMap::new(),
@@ -82,7 +82,7 @@ impl<Bell> Turns<Bell> {
             return None;
         }
         let mut under_way: BTreeMap<&User, usize> = BTreeMap::new();
-        for user in self.running.values().map(|(user, _)| user).chain(self.aside.values()) {
+        for user in self.running.values().map(|(user, _)| user).chain(self.overtime.values()) {
             *under_way.entry(user).or_default() += 1;
         }
         let may_begin = |asker: &Asker| under_way.get(&asker.user).is_none_or(|&own| own < cores);
@@ -108,10 +108,10 @@ impl<Bell> Turns<Bell> {
     }
 
     /// Frees the cores of whichever of the first `count` turns have not ended.
-    pub(crate) fn set_aside(&mut self, count: u64) {
-        let room = MOST_ASIDE_PER_CORE * self.cores as usize - self.aside.len();
+    pub(crate) fn begin_overtime(&mut self, count: u64) {
+        let room = MOST_OVERTIME_PER_CORE * self.cores as usize - self.overtime.len();
         let overdue = self.running.extract_if(.., |_, (_, before)| *before < count).take(room);
-        self.aside.extend(overdue.map(|(place, (user, _))| (place, user)));
+        self.overtime.extend(overdue.map(|(place, (user, _))| (place, user)));
     }
 
     /// Gives up a place or, if its turn has come, the core on which it has `spent` so long.
@@ -120,7 +120,7 @@ impl<Bell> Turns<Bell> {
             return;
         }
         self.running.remove(&place);
-        self.aside.remove(&place);
+        self.overtime.remove(&place);
         self.jobs.add(asker, spent);
         *self.leads.entry(asker.user.clone()).or_default() += spent;
         if self.running.is_empty() && self.waiting.is_empty() {
@@ -299,28 +299,28 @@ mod tests {
     }
 
     #[test]
-    fn long_work_that_is_set_aside_holds_up_only_its_own_user() {
+    fn long_work_in_overtime_holds_up_only_its_own_user() {
         let mut scene = Scene::new();
         scene.ask("a", 0, 2, 10);
         assert_eq!(scene.turns.call_next(), Some(0));
         scene.ask("b", 0, 2, 10);
-        scene.turns.set_aside(0);
+        scene.turns.begin_overtime(0);
         assert_eq!(scene.serve(9), "");
-        scene.turns.set_aside(1);
+        scene.turns.begin_overtime(1);
         assert_eq!(scene.serve(9), "b0 b0");
         scene.turns.leave(&scene.requests[0].0, scene.requests[0].1, Duration::ZERO);
         assert_eq!(scene.serve(9), "a0");
     }
 
     #[test]
-    fn only_so_much_work_is_set_aside() {
+    fn only_so_much_work_is_begin_overtime() {
         let mut scene = Scene::new();
         (0..100).for_each(|user| scene.ask(&user.to_string(), 0, 1, 10));
         let begun = std::iter::from_fn(|| {
-            scene.turns.set_aside(u64::MAX);
+            scene.turns.begin_overtime(u64::MAX);
             scene.turns.call_next()
         });
-        assert_eq!(begun.count(), MOST_ASIDE_PER_CORE + 1);
+        assert_eq!(begun.count(), MOST_OVERTIME_PER_CORE + 1);
     }
 
     #[test]

@@ -193,13 +193,18 @@ fn aside_runtime() -> Result<&'static Runtime> {
     if let Some((_, runtime)) = aside.filter(|(owner, _)| *owner == process) {
         return Ok(runtime);
     }
+    let runtime = Box::leak(Box::new(runtime_for_statements()?));
+    Ok(aside.insert((process, runtime)).1)
+}
+
+/// New threads, with stacks that are deep enough for any statement.
+pub(crate) fn runtime_for_statements() -> Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
     if Priority::is_divided() {
         builder.on_thread_start(Priority::lower);
     }
     builder.thread_name("aside").thread_stack_size(ASIDE_STACK_BYTES).enable_time();
-    let runtime = Box::leak(Box::new(builder.build().map_err(Error::internal)?));
-    Ok(aside.insert((process, runtime)).1)
+    builder.build().map_err(Error::internal)
 }
 
 /// Starts `work` now, whether or not the result is being polled. Dropping the result stops it.

@@ -11,7 +11,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_cluster::{Gateway, Limits, Settings, StorageNode, Upkeep, Workers};
 use skyweave_ledger::{EmbeddedLog, Ledger, Version};
 use skyweave_protocol::{Connect, Heading, Ingest, Reply, Rows, Run, Save, Service, Want};
-use skyweave_query::{PIECE_BYTES, Query, Question, Source, Statement};
+use skyweave_query::{Find, PIECE_BYTES, Query, Question, Source, Statement};
 use skyweave_sky::{Radius, TilingPolicy};
 use skyweave_store::memory::Memory;
 use skyweave_store::{Scratch, Store};
@@ -216,4 +216,26 @@ async fn missing_ranges_that_no_survey_could_have_found_are_refused() {
     assert_eq!(count(3000, 1 << 46, 1 << 44).await, Ok(()));
     assert!(count(3000, 1 << 46, 1).await.is_err_and(|of| of.contains("finer than the cells")));
     assert!(count(600_000, 0, 0).await.is_err_and(|of| of.contains("over 500000 missing")));
+}
+
+#[tokio::test]
+async fn the_many_wide_neighbours_of_one_row_come_a_few_at_a_time() {
+    let line = |rows: i64| {
+        let degrees = Float64Array::from_iter_values((0..rows).map(|id| 70.0 + id as f64 / 1e5));
+        let (ids, degrees) = (stars(rows).column(0).clone(), Arc::new(degrees) as ArrayRef);
+        RecordBatch::try_from_iter([("id", ids), ("ra", degrees.clone()), ("dec", degrees)])
+            .unwrap()
+    };
+    let (gateway, _folder) = site(noted(line(100), |_| "x".repeat(1 << 20)), HUGE_COST).await;
+    let stored = Source::Catalog("stars".into());
+    let mut query = Query::all_pairs(Source::Upload(0), stored, Radius::USUAL_MARGIN);
+    query.columns = vec!["right_note".into()];
+    query.join.as_mut().unwrap().find = Find::Nearest(90.try_into().unwrap());
+    let pieces = pieces(&gateway, Run::new(query, Want::Rows), vec![sent(line(1))]).await;
+    assert!(pieces.iter().all(|piece| piece.rows as usize <= 3 * (PIECE_BYTES >> 20)));
+    let batches = pieces.iter().flat_map(|piece| &piece.batches);
+    let ids = batches.flat_map(|of| of.column(1).as_primitive::<Int64Type>().values().to_vec());
+    let mut ids: Vec<_> = ids.collect();
+    ids.sort_unstable();
+    assert_eq!(ids, Vec::from_iter(0..90));
 }

@@ -51,8 +51,8 @@ use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 pub use self::orders::DirectRoute;
 use self::overview::Lookout;
 use self::pacing::Pacing;
-use self::sharing::Desk;
 pub use self::sharing::Limits;
+use self::sharing::{Desk, ThreadsByUser};
 use self::stalls::rows_unless_stalled;
 use self::summary::summarise;
 use self::tally::Tally;
@@ -97,6 +97,7 @@ pub struct Gateway {
     batches: [Arc<Semaphore>; 2],
     desk: Desk,
     pacing: Pacing,
+    statement_threads: ThreadsByUser,
     /// What the columns take of the new catalogs that are being proposed.
     proposed_heading_bytes: Arc<AtomicUsize>,
     waits: Waits,
@@ -133,6 +134,7 @@ impl Gateway {
             batches,
             desk,
             pacing: Pacing::default(),
+            statement_threads: ThreadsByUser::default(),
             proposed_heading_bytes: Arc::default(),
             waits,
             lookout,

@@ -8,17 +8,18 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Layout, State, Version};
-use skyweave_protocol::{Heading, Prepared, Reply, Rows, Run, Save, Stopwatch, Want};
+use skyweave_protocol::{Heading, Prepared, Priority, Reply, Rows, Run, Save, Stopwatch, Want};
 use skyweave_query::{Query, Statement, Task};
 use skyweave_sky::Key;
 use skyweave_sql::{Cluster, Context, Memory, Planned, Upload};
 use skyweave_store::budget;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Gateway;
 use super::query::Reading;
-use super::sharing::{Place, Ticket};
+use super::sharing::{Place, Ticket, UserThreads};
 use super::size::are_small;
 use crate::leases::Lease;
 use crate::workers::relay;
@@ -38,6 +39,8 @@ struct Leaves {
     missing: Vec<Range<Key>>,
     /// The runtime that the call came on, which is the one that talks to nodes.
     home: Handle,
+    /// In a server, its user's own. An embedded store has only one user.
+    threads: Option<Arc<UserThreads>>,
     /// A leaf may begin long after the version was pinned.
     _lease: Lease,
 }
@@ -75,14 +78,15 @@ impl Gateway {
         let leaves = self.leaves(&statement, Want::Rows, Vec::new(), ticket).await?;
         let (state, version) = leaves.pinned.clone();
         let context = leaves.clone().context(empty, CancellationToken::new());
+        let planner = leaves.clone();
         let plan = async move {
-            let planned = leaves.plan(&statement, context, Want::Rows).await?;
+            let planned = planner.plan(&statement, context, Want::Rows).await?;
             // A stripe is a partial answer, which lacks the other stripes.
             let may_be_striped = planned.check_may_be_partial(&[]).is_ok();
             let striped = planned.only_task().ok().flatten().filter(|_| may_be_striped);
             Ok((planned.schema().clone(), striped))
         };
-        let (schema, striped) = self.workers.aside(plan).await?;
+        let (schema, striped) = leaves.aside(plan).await?;
         let cuts = striped
             .filter(|_| uploads.is_empty())
             .map(|task| self.cuts_for(&task.binding().query, &state, version));
@@ -127,7 +131,7 @@ impl Gateway {
                 && !are_small(planned.tasks()?.into_iter().map(Arc::new), &state, version);
             Ok((planned, only_task, is_misplaced, Handle::current()))
         };
-        let (planned, only_task, is_misplaced, aside) = self.workers.aside(plan).await?;
+        let (planned, only_task, is_misplaced, aside) = leaves.aside(plan).await?;
         if is_misplaced {
             place = self.desk.readmit(&leaves.ticket, place).await?;
         }
@@ -153,11 +157,22 @@ impl Gateway {
     ) -> Result<Arc<Leaves>> {
         let pinned = self.pin(statement.at).await?;
         let (_lease, home) = (self.roster.lease(&pinned.0), Handle::current());
-        Ok(Arc::new(Leaves { gateway: self.clone(), pinned, ticket, want, missing, home, _lease }))
+        let threads = Priority::is_divided().then(|| self.statement_threads.of(&ticket.user));
+        let (gateway, threads) = (self.clone(), threads.transpose()?);
+        Ok(Arc::new(Leaves { gateway, pinned, ticket, want, missing, home, threads, _lease }))
     }
 }
 
 impl Leaves {
+    /// Runs `work` on the threads that the statement computes on. Dropping this stops it.
+    async fn aside<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let Some(threads) = &self.threads else { return self.gateway.workers.aside(work).await };
+        AbortOnDropHandle::new(threads.handle.spawn(work)).await.map_err(Error::internal)?
+    }
+
     /// Plans `statement` when it is its user's turn for a core, and charges them for the time.
     async fn plan(
         &self,

@@ -6,6 +6,7 @@ mod reading;
 mod rota;
 mod shedding;
 mod streams;
+mod threads;
 mod ticket;
 mod window;
 
@@ -23,6 +24,7 @@ use tokio::time::timeout;
 use self::account::{Account, Holding};
 use self::rota::Rota;
 use self::streams::Debtor;
+pub(super) use self::threads::{ThreadsByUser, UserThreads};
 pub(super) use self::ticket::Ticket;
 pub(super) use self::window::{Room, Window};
 use super::WAIT_FOR_A_TURN;

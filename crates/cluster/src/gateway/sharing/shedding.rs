@@ -19,6 +19,11 @@ const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 /// To end a query that holds less would gain nothing.
 const LEAST_SHED_BYTES: usize = 1 << 20;
 
+/// What a query holds counts so many times over once its reader has kept it waiting for so long. One
+/// that is being read will soon give its memory back, and would only be sent again if it were ended.
+const BLAME_FOR_STALLING: usize = 3;
+const STALL: Duration = Duration::from_millis(500);
+
 impl Desk {
     pub(crate) async fn keep_within_budget(&self) {
         loop {
@@ -34,16 +39,19 @@ impl Desk {
         let mut by_user: BTreeMap<User, Vec<(usize, Arc<Ticket>)>> = BTreeMap::new();
         for ticket in self.tickets(None) {
             let held = ticket.held_bytes();
+            let is_stalled = ticket.reader.waited() > STALL;
             if held >= LEAST_SHED_BYTES {
-                by_user.entry(ticket.user.clone()).or_default().push((held, ticket));
+                let blame = if is_stalled { BLAME_FOR_STALLING * held } else { held };
+                by_user.entry(ticket.user.clone()).or_default().push((blame, ticket));
             }
         }
-        by_user.values_mut().for_each(|queries| queries.sort_by_key(|(held, _)| *held));
-        let total = |queries: &[(usize, _)]| queries.iter().map(|(held, _)| held).sum::<usize>();
+        by_user.values_mut().for_each(|queries| queries.sort_by_key(|(blame, _)| *blame));
+        let total = |queries: &[(usize, _)]| queries.iter().map(|(blame, _)| blame).sum::<usize>();
         while bytes > 0
             && let Some(greediest) = by_user.values_mut().max_by_key(|queries| total(queries))
-            && let Some((held, ticket)) = greediest.pop()
+            && let Some((_, ticket)) = greediest.pop()
         {
+            let held = ticket.held_bytes();
             let reason = Error::overloaded(format!(
                 "the gateway is short of memory, and user {} holds most of it; try again, read faster, or send fewer queries at once",
                 ticket.user
