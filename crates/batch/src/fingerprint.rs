@@ -22,7 +22,7 @@ fn range<T: ArrowPrimitiveType<Native: TryInto<i64>>>(ids: &ArrayRef) -> Option<
     Some(ids.map(|&id| Ids::only(id)).fold(Ids::NONE, Ids::spanning))
 }
 
-fn hash_rows(columns: &[ArrayRef], first_place: u64) -> u64 {
+pub(crate) fn hash_rows(columns: &[ArrayRef], first_place: u64) -> u64 {
     let rows = columns.first().map_or(0, |column| column.len());
     let mut hashes: Vec<u64> = (first_place..).take(rows).collect();
     let mut structures = 0;

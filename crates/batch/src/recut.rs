@@ -14,6 +14,7 @@ use skyweave_ledger::{Layout, Segment, Version, Versions};
 use skyweave_sky::{Cell, Tiling, margin_copies, rows_in};
 use skyweave_store::SegmentId;
 
+use crate::fingerprint::hash_rows;
 use crate::sort;
 
 /// Which segments to make from which.
@@ -39,6 +40,13 @@ pub struct Recut {
     pub home_rows: u32,
     /// Its rows in order of key, margin included.
     pub rows: RecordBatch,
+}
+
+impl Recut {
+    /// A hash of all its values and their order, by which replicas see that they made the same.
+    pub fn checksum(&self) -> u64 {
+        hash_rows(self.rows.columns(), 0)
+    }
 }
 
 impl Recipe {

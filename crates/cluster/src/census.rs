@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Member, Members, NodeId, Nodes, Segment, State, Status};
+use skyweave_ledger::{Doubt, Member, Members, NodeId, Nodes, Segment, State, Status};
 use skyweave_protocol::{Greeting, SegmentList, Stock};
 use skyweave_sky::Cell;
 use skyweave_store::{DiskId, SegmentId, StagingId, Usage};
@@ -39,6 +39,8 @@ pub(crate) struct Finding {
     pub(crate) failing: Option<(Instant, Instant)>,
     /// Of which process and disk stock was last taken, and when.
     stocked: Option<((u64, DiskId), Instant)>,
+    /// Whether the ledger has been told of its present absence.
+    pub(crate) is_written_off: bool,
 }
 
 impl Census {
@@ -64,7 +66,7 @@ impl Census {
                         && finding
                             .stocked
                             .is_some_and(|(of, at)| of == process && at.elapsed() < lasts);
-                    due.extend((!is_known).then_some((node, process)));
+                    due.extend((!is_known).then_some(node));
                 }
                 Err((error, since)) => finding.note_absence(error, since),
             }
@@ -72,18 +74,19 @@ impl Census {
         if due.is_empty() {
             return Ok(None);
         }
-        let (known, nodes) = (state.clone(), due.iter().map(|(node, _)| *node).collect());
+        let (known, nodes) = (state.clone(), due.iter().copied().collect());
         let (mut expected, took) =
             workers.costed_in_background(move || expected(&known, &nodes)).await?;
-        let stock = |&(node, _): &(NodeId, _)| {
+        let stock = |&node: &NodeId| {
             let expected = std::mem::take(&mut expected[node.0 as usize]);
             (expected.bytes(), take_stock(roster, members, node, expected))
         };
         let stocks: Vec<_> = due.iter().map(stock).collect();
-        for ((node, process), stock) in due.into_iter().zip(staggered_by_size(stocks).await) {
+        for (node, stock) in due.into_iter().zip(staggered_by_size(stocks).await) {
             let finding = self.of_mut(node);
             match stock {
-                Ok(Stock { lacking, unmergeable, usage, traffic, .. }) => {
+                Ok(Stock { disk, incarnation, lacking, unmergeable, usage, traffic }) => {
+                    let process = (incarnation, disk);
                     // Errands that failed because it died are not held against it when it is back.
                     finding
                         .failing
@@ -92,6 +95,7 @@ impl Census {
                     (finding.usage, finding.traffic) = (usage, traffic);
                     finding.lacking = lacking.into_iter().collect();
                     finding.unmergeable = unmergeable.into_iter().collect();
+                    finding.is_written_off = false;
                 }
                 Err(error) => finding.note_absence(error, Instant::now()),
             }
@@ -107,6 +111,17 @@ impl Census {
     /// Whether a node that has `segment` has lately failed to merge or divide it.
     pub(crate) fn is_unmergeable(&self, segment: &Segment) -> bool {
         segment.holders.iter().any(|holder| self.of(holder.node).unmergeable.contains(&segment.id))
+    }
+
+    /// Why the ledger should no longer count on what `node` has staged, if there is a new reason.
+    pub(crate) fn doubt(&self, state: &State, node: NodeId) -> Option<Doubt> {
+        match self.of(node) {
+            _ if state.members.status(node) == Status::Left => None,
+            Finding { absence: None, stocked: Some(((incarnation, _), _)), .. } => (!state
+                .knows_start(node, *incarnation))
+            .then_some(Doubt::Started(node, *incarnation)),
+            _ => Some(Doubt::Silent(node)),
+        }
     }
 
     pub(crate) fn of(&self, node: NodeId) -> &Finding {
@@ -186,7 +201,7 @@ pub(crate) fn sighted<'a>(
     }
 }
 
-async fn take_stock(
+pub(crate) async fn take_stock(
     roster: &Roster,
     members: &Members,
     node: NodeId,

@@ -123,14 +123,21 @@ impl Racks {
 
     /// Sorts `batch`, and cuts it by `tiling`.
     pub fn cut(&self, key: &str, batch: RecordBatch, tiling: &Tiling) -> Cargo {
-        let Chart { created, layout, .. } = &self.chart;
+        let Chart { created, cluster, layout, .. } = &self.chart;
         let intake = Intake::new(&batch.schema(), &ColumnNames::default(), Purpose::Append(layout));
         let chunk = Chunk { batches: vec![batch], table: 0, first_row: 0, first_place: 0 };
         let (run, fingerprint) = intake.unwrap().sort(chunk).unwrap();
         let sharing = Sharing::new(&run, tiling, layout.margin, &Scratch::in_memory()).unwrap();
         let all = Cuts::new(vec![sharing], usize::MAX);
         let (catalog, matches) = ("night".into(), vec![("stars".into(), Radius::USUAL_MARGIN)]);
-        let visit = Visit { catalog, created: *created, key: key.into(), matches, fingerprint };
+        let visit = Visit {
+            catalog,
+            created: *created,
+            cluster: *cluster,
+            key: key.into(),
+            matches,
+            fingerprint,
+        };
         let cuts = all.cuts.iter().map(|cut| (cut.cell, cut.home_rows, cut.margin_rows)).collect();
         let segment = |number| without_keys(all.segment(number).unwrap(), layout);
         let segments = (0..all.cuts.len()).map(segment).collect();
@@ -152,6 +159,7 @@ impl Racks {
                 disk,
                 is_first: true,
                 slow: Vec::new(),
+                stored_as: None,
                 rows,
             });
         }

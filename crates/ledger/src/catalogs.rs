@@ -272,6 +272,10 @@ impl Catalogs {
         Self { version: origin.version, by_creation, last_dropped, ..Self::default() }
     }
 
+    pub(crate) fn created_at(&self, version: Version) -> Option<&Catalog> {
+        self.by_creation.get(&version)
+    }
+
     pub(crate) fn segments_mut(&mut self, owner: Version) -> Option<&mut SegmentIndex> {
         if let Some(catalog) = self.by_creation.get_mut(&owner) {
             return Some(&mut catalog.segments);

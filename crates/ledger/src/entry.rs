@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skyweave_sky::{Cell, Radius};
-use skyweave_store::{ClusterId, Epoch};
+use skyweave_store::{ClusterId, Epoch, SegmentId};
 
 use crate::{
-    Beat, Contents, Holders, Ids, Layout, Member, NodeId, Nodes, Segment, SegmentKey, Term, Version,
+    Beat, Contents, Doubt, Holders, Ids, Layout, Member, NodeId, Nodes, Position, Segment,
+    SegmentKey, Term, Version,
 };
 
 /// Something that is proposed.
@@ -38,6 +39,25 @@ pub enum Entry {
     Restore(Contents, Epoch),
     /// The senders of the batches with these versions waited so long for their receipts.
     Waits(Vec<(Version, Duration)>),
+    /// These nodes may have lost what they confirmed before now.
+    Doubt(Vec<Doubt>),
+    /// An entry that names copies, all of which were confirmed after the log had reached this
+    /// position. Those on nodes that have been doubted since do not count. Only logs of format 9
+    /// have such entries without this around them.
+    Since(Position, Box<Entry>),
+}
+
+impl Entry {
+    /// This entry, for copies that were confirmed after the log had reached `position`.
+    #[must_use]
+    pub fn since(self, position: Position) -> Self {
+        Self::Since(position, Box::new(self))
+    }
+
+    /// What it proposes, without saying when its copies were confirmed.
+    pub fn bare(&self) -> &Self {
+        if let Self::Since(_, entry) = self { entry } else { self }
+    }
 }
 
 /// A batch whose segments, margins included, are all safely staged.
@@ -143,6 +163,8 @@ pub enum Decision {
     Assign(Vec<(Cell, Nodes)>, Vec<u64>),
     /// A node that was draining holds nothing any more.
     Release(NodeId),
+    /// The segments that replaced others before this epoch have been seen on a disk, except these.
+    Seen(Epoch, Vec<SegmentId>),
 }
 
 /// A change to the disks that hold a segment.

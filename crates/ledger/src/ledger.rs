@@ -136,6 +136,11 @@ impl Ledger {
 }
 
 impl Entry {
+    /// Its bytes in a log.
+    pub fn encode(&self) -> Result<Vec<u8>> {
+        encode(self)
+    }
+
     /// The entry whose `bytes` a log has at `position`.
     pub fn decode(position: Position, bytes: &[u8]) -> Result<Self> {
         decode(bytes, format_args!("entry {position} of the ledger"))

@@ -86,6 +86,11 @@ impl Members {
         &self.nodes[node.0 as usize].member
     }
 
+    /// Whether a node with this number has ever joined.
+    pub fn contains(&self, node: NodeId) -> bool {
+        (node.0 as usize) < self.nodes.len()
+    }
+
     /// The disk that `node` has now.
     pub fn holder(&self, node: NodeId) -> Holder {
         Holder { node, generation: self.nodes[node.0 as usize].generation }

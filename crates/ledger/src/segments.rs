@@ -64,10 +64,6 @@ impl SegmentIndex {
         self.0.get(&key)
     }
 
-    pub(crate) fn get_mut(&mut self, key: SegmentKey) -> Option<&mut Segment> {
-        self.0.get_mut(&key)
-    }
-
     pub(crate) fn remove(&mut self, key: SegmentKey) -> Option<Segment> {
         self.0.remove(&key)
     }

@@ -8,6 +8,7 @@ use skyweave_error::{Error, Result};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{ClusterId, Epoch, SegmentId};
 
+use crate::proofs::Proofs;
 use crate::{
     Arrival, Calendar, Catalog, Catalogs, Change, Commit, Contents, Decision, Entry, Holders,
     Members, Move, NodeId, Origin, Part, Placement, Position, Replacement, Segment, Status, Target,
@@ -39,6 +40,8 @@ pub struct State {
     pub(crate) restored_from: Option<Origin>,
     /// Copies that no new query reads, but that one which began by then may still be reading.
     retired: Vector<(Epoch, SegmentId, Holders)>,
+    /// Which nodes have been doubted, and which replaced segments are still kept.
+    pub(crate) proofs: Proofs,
 }
 
 /// One process's time as steward.
@@ -110,7 +113,7 @@ impl State {
     pub fn kept_segments(&self) -> impl Iterator<Item = (SegmentId, &Holders)> {
         let live = self.catalogs.segments().map(|(_, segment)| (segment.id, &segment.holders));
         let retired = self.retired.iter().map(|(_, id, holders)| (*id, holders));
-        live.chain(retired)
+        live.chain(retired).chain(self.proofs.kept())
     }
 
     /// Whether `node` is draining and holds nothing, nor can have been given any batch in flight.
@@ -121,16 +124,26 @@ impl State {
             && self.kept().all(|(holder, _)| holder != node)
     }
 
-    /// Whether any copy is being kept only for the sake of queries that may be under way.
+    /// Whether any copy is being kept that no new query will read.
     pub fn has_retired(&self) -> bool {
-        !self.retired.is_empty()
+        !self.retired.is_empty() || self.proofs.kept().next().is_some()
     }
 
     /// Applies the entry at `position`, and gives the first version that shows its effect. If it
     /// is void, this says why, and changes nothing but the position.
     pub fn apply(&mut self, position: Position, entry: Entry) -> Result<Version> {
         self.position = position;
+        self.take(entry, None)
+    }
+
+    /// The copies that `entry` names were confirmed after position `since`, if it says when.
+    fn take(&mut self, entry: Entry, since: Option<Position>) -> Result<Version> {
+        let position = self.position;
         match entry {
+            Entry::Since(since, entry) => return self.take(*entry, Some(since)),
+            Entry::Doubt(doubts) => {
+                doubts.into_iter().for_each(|of| self.proofs.doubt(of, position))
+            }
             Entry::Found(cluster) => self.cluster = self.cluster.or(Some(cluster)),
             Entry::Join(members) => Arc::make_mut(&mut self.members).join(members),
             Entry::Place(cells) => {
@@ -140,9 +153,11 @@ impl State {
                     Arc::make_mut(members).note_open(vacated.iter(), calendar.now);
                 }
             }
-            Entry::Commit(commit) => return self.commit(commit),
+            Entry::Commit(commit) => return self.commit(commit, since.unwrap_or(position)),
             Entry::Change(change, as_of) => return self.change(change, as_of),
-            Entry::Restore(contents, epoch) => return self.restore(contents, epoch),
+            Entry::Restore(contents, epoch) => {
+                return self.restore(contents, epoch, since.unwrap_or(position));
+            }
             Entry::Hold(since) => self.calendar.hold(since),
             Entry::Waits(waits) => {
                 waits.into_iter().for_each(|(version, wait)| self.tonight.note_wait(version, wait));
@@ -151,7 +166,9 @@ impl State {
                 let number = seen.number + 1;
                 self.term = Term { number, steward: Some(name), last_heard: position };
             }
-            Entry::Decide(term, decision) if term == self.term.number => self.decide(decision)?,
+            Entry::Decide(term, decision) if term == self.term.number => {
+                self.decide(decision, since)?
+            }
             Entry::Claim(..) | Entry::Decide(..) => {
                 return Err(Error::Conflict("another process is the steward".into()));
             }
@@ -159,7 +176,7 @@ impl State {
         Ok(self.version())
     }
 
-    fn commit(&mut self, commit: Commit) -> Result<Version> {
+    fn commit(&mut self, commit: Commit, since: Position) -> Result<Version> {
         let Commit { catalog, key, part, segments, as_of, .. } = &commit;
         self.check_attempt(catalog, key, *part, *as_of)?;
         match self.catalogs.earlier(catalog, key, *part)? {
@@ -169,7 +186,7 @@ impl State {
             Some(_) => return Err(conflict(catalog, key)),
             None => self.calendar.admit(commit.epoch)?,
         }
-        self.check_safe(segments)?;
+        self.check_safe(segments, since)?;
         let is_saved = matches!(&commit.target, Target::Like(layout) if layout.is_saved());
         let cells: Vec<Cell> = segments.iter().filter(|_| !is_saved).map(|of| of.cell).collect();
         let name = (part.is_none() && !is_saved).then(|| (catalog.clone(), key.clone()));
@@ -182,11 +199,11 @@ impl State {
         Ok(version)
     }
 
-    fn restore(&mut self, contents: Contents, epoch: Epoch) -> Result<Version> {
+    fn restore(&mut self, contents: Contents, epoch: Epoch, since: Position) -> Result<Version> {
         let origin = contents.origin;
         if self.awaits_restore(origin)? {
             self.calendar.admit(epoch)?;
-            self.check_safe(contents.segments().map(|(_, segment)| segment))?;
+            self.check_safe(contents.segments().map(|(_, segment)| segment), since)?;
             let cut = contents.catalogs.iter().flat_map(Catalog::cut_segments);
             cut.for_each(|segment| self.tiling.refine_to(segment.cell));
             self.calendar.horizon = contents.horizon;
@@ -196,8 +213,12 @@ impl State {
         Ok(origin.version)
     }
 
-    fn check_safe<'a>(&self, staged: impl IntoIterator<Item = &'a Segment>) -> Result<()> {
-        if staged.into_iter().all(|segment| self.members.keep_safe(&segment.holders)) {
+    fn check_safe<'a>(
+        &self,
+        staged: impl IntoIterator<Item = &'a Segment>,
+        since: Position,
+    ) -> Result<()> {
+        if staged.into_iter().all(|segment| self.are_safe(&segment.holders, since)) {
             return Ok(());
         }
         Err(Error::Unavailable(
@@ -228,7 +249,7 @@ impl State {
         Ok(version)
     }
 
-    fn decide(&mut self, decision: Decision) -> Result<()> {
+    fn decide(&mut self, decision: Decision, since: Option<Position>) -> Result<()> {
         match decision {
             Decision::Beat(beat) => {
                 self.term.last_heard = self.position;
@@ -241,16 +262,20 @@ impl State {
             }
             Decision::Move(epoch, moves) => {
                 self.calendar.admit(epoch)?;
-                moves.into_iter().for_each(|moved| self.move_copies(moved));
+                let since = since.unwrap_or(self.position);
+                moves.into_iter().for_each(|moved| self.move_copies(moved, since));
             }
             Decision::Replace(epoch, replacements) => {
                 self.calendar.admit(epoch)?;
-                replacements.into_iter().for_each(|replacement| self.replace(replacement));
+                replacements.into_iter().for_each(|replacement| self.replace(replacement, since));
             }
             Decision::Assign(cells, bytes_on_node) => {
                 let vacated = cells.iter().filter_map(|(cell, _)| self.placement.nodes(*cell));
                 Arc::make_mut(&mut self.members).note_open(vacated.flatten(), self.calendar.now);
                 self.placement.assign(cells, bytes_on_node, &mut self.tiling);
+            }
+            Decision::Seen(before, missing) => {
+                self.proofs.see(before.min(self.calendar.fence), &missing)
             }
             Decision::Release(node) => {
                 if self.may_release(node) {
@@ -261,33 +286,36 @@ impl State {
         Ok(())
     }
 
-    fn move_copies(&mut self, Move { owner, segment, added, removed }: Move) {
+    fn move_copies(&mut self, Move { owner, segment, added, removed }: Move, since: Position) {
         let index = self.catalogs.segments_mut(owner);
-        let Some(Segment { id, holders, .. }) = index.and_then(|index| index.get_mut(segment))
-        else {
-            return;
-        };
-        for holder in added {
-            if !holders.contains(&holder) {
-                holders.push(holder);
+        let Some(mut moved) = index.and_then(|index| index.get(segment)).cloned() else { return };
+        for holder in self.undoubted(&added, since) {
+            if !moved.holders.contains(&holder) {
+                moved.holders.push(holder);
             }
         }
         let (going, staying): (Holders, Holders) =
-            holders.iter().copied().partition(|holder| removed.contains(holder));
-        if !going.is_empty() && self.members.keep_safe(&staying) {
-            *holders = staying;
-            self.retired.push_back((self.calendar.now, *id, going));
+            moved.holders.iter().copied().partition(|holder| removed.contains(holder));
+        if !going.is_empty() && self.are_safe(&staying, since) {
+            moved.holders = staying;
+            self.retired.push_back((self.calendar.now, moved.id, going));
+        }
+        if let Some(index) = self.catalogs.segments_mut(owner) {
+            index.insert(moved);
         }
     }
 
-    fn replace(&mut self, Replacement { owner, old, new }: Replacement) {
+    fn replace(&mut self, Replacement { owner, old, new }: Replacement, since: Option<Position>) {
+        let is_safe = self.check_safe(&new, since.unwrap_or(self.position)).is_ok();
         let Some(index) = self.catalogs.segments_mut(owner) else { return };
-        if old.iter().all(|&key| index.get(key).is_some())
-            && new.iter().all(|segment| self.members.keep_safe(&segment.holders))
-        {
+        if is_safe && old.iter().all(|&key| index.get(key).is_some()) {
             let freed = old.into_iter().filter_map(|key| index.remove(key)).collect();
-            new.into_iter().for_each(|segment| index.insert(segment));
-            self.retire(freed);
+            new.iter().for_each(|segment| index.insert(segment.clone()));
+            match since {
+                Some(_) => self.proofs.replace(self.calendar.now, owner, freed, &new),
+                // An entry of format 9 must still do just what it did when it was written.
+                None => self.retire(freed),
+            }
         }
     }
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use arrow::datatypes::Schema;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Beat, Change, Commit, Decision, Entry, Fingerprint, Holder, Holders, Layout, Member, Move,
-    NodeId, Part, Position, Replacement, Segment, State, Status, Target, Version, Versions,
+    Beat, Change, Commit, Decision, Doubt, Entry, Fingerprint, Holder, Holders, Layout, Member,
+    Move, NodeId, Part, Position, Replacement, Segment, State, Status, Target, Version, Versions,
 };
 use skyweave_sky::{Cell, Radius};
 use skyweave_store::{DiskId, Epoch, SegmentId, StagingId};
@@ -124,6 +124,73 @@ fn a_commit_whose_disk_was_replaced_meanwhile_is_void_until_that_disk_is_back() 
     assert!(matches!(cluster.apply(commit.clone()), Err(Error::Unavailable(_))));
     cluster.apply(Entry::Join(vec![member(1, 1)])).unwrap();
     assert_eq!(cluster.apply(commit), Ok(Version(1)));
+}
+
+#[test]
+fn a_copy_counts_only_if_its_node_has_not_been_doubted_since_it_was_made() {
+    for doubt in [Doubt::Started(NodeId(1), 8), Doubt::Silent(NodeId(1))] {
+        let mut cluster = Cluster::new();
+        cluster.apply(Entry::Doubt(vec![Doubt::Started(NodeId(1), 7)])).unwrap();
+        let (commit, staged) = (Entry::Commit(cluster.staged("a")), cluster.0.position);
+        cluster.apply(Entry::Doubt(vec![doubt])).unwrap();
+        assert!(matches!(cluster.apply(commit.clone().since(staged)), Err(Error::Unavailable(_))));
+        assert_eq!(cluster.apply(commit.since(cluster.0.position)), Ok(Version(1)));
+    }
+}
+
+#[test]
+fn a_start_that_is_recorded_again_and_a_doubt_of_another_node_void_nothing() {
+    let (mut cluster, start) = (Cluster::new(), Doubt::Started(NodeId(1), 7));
+    cluster.apply(Entry::Doubt(vec![start])).unwrap();
+    let commit = Entry::Commit(cluster.staged("a")).since(cluster.0.position);
+    cluster.apply(Entry::Doubt(vec![start, Doubt::Silent(NodeId(4))])).unwrap();
+    assert_eq!(cluster.apply(commit), Ok(Version(1)));
+}
+
+#[test]
+fn neither_a_merge_nor_the_release_of_a_spare_copy_counts_on_a_doubted_node() {
+    let mut cluster = Cluster::new();
+    let old = cluster.commit("a");
+    cluster.decide(Decision::Move(Epoch(0), moving(&old, &[3], &[]))).unwrap();
+    let checked = cluster.0.position;
+    cluster.apply(Entry::Doubt(vec![Doubt::Silent(NodeId(1))])).unwrap();
+    let merge =
+        Replacement { owner: Version(1), old: vec![old.key()], new: vec![segment(&[0, 1, 2])] };
+    for late in [
+        Decision::Move(Epoch(0), moving(&old, &[], &[3])),
+        Decision::Replace(Epoch(0), vec![merge]),
+    ] {
+        cluster.apply(Entry::Decide(1, late).since(checked)).unwrap();
+        let live: Vec<_> =
+            cluster.0.catalogs.segments().map(|(_, of)| (of.id, of.holders.len())).collect();
+        assert_eq!(live, [(old.id, 4)]);
+    }
+}
+
+#[test]
+fn what_was_merged_is_kept_until_the_segment_that_now_has_its_rows_is_seen() {
+    let mut cluster = Cluster::new();
+    let [first, second, third] = [cluster.commit("a"), segment(&[0, 1, 2]), segment(&[0, 1, 2])];
+    for (old, new) in [(&first, &second), (&second, &third)] {
+        let merge = Replacement { owner: Version(1), old: vec![old.key()], new: vec![new.clone()] };
+        let entry = Entry::Decide(1, Decision::Replace(Epoch(0), vec![merge]));
+        cluster.apply(entry.since(cluster.0.position)).unwrap();
+    }
+    cluster.decide(Decision::Seen(Epoch(99), Vec::new())).unwrap();
+    assert_eq!(cluster.0.kept().count(), 9, "a query may still be reading them");
+    cluster.pass_a_lease();
+    assert_eq!(cluster.0.replacements_to_see(), Some(vec![&third]));
+    cluster.decide(Decision::Seen(cluster.0.calendar.fence, vec![third.id])).unwrap();
+    assert_eq!(cluster.0.kept().count(), 9);
+    cluster.decide(Decision::Seen(cluster.0.calendar.fence, Vec::new())).unwrap();
+    assert_eq!((cluster.0.kept().count(), cluster.0.has_retired()), (3, false));
+}
+
+#[test]
+fn a_commit_that_names_a_node_which_never_joined_is_void() {
+    let mut cluster = Cluster::new();
+    let commit = Commit { segments: vec![segment(&[0, 1, 2, 9])], ..cluster.staged("a") };
+    assert!(matches!(cluster.apply(Entry::Commit(commit)), Err(Error::Unavailable(_))));
 }
 
 #[test]

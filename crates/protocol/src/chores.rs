@@ -11,6 +11,8 @@ use crate::Addresses;
 pub struct Stock {
     /// The disk.
     pub disk: DiskId,
+    /// The node's [incarnation](crate::Greeting::incarnation), after this look.
+    pub incarnation: u64,
     /// The expected segments that are not on it, or are known to be damaged.
     pub lacking: Vec<SegmentId>,
     /// The expected segments that it has lately read, and then failed to merge or divide.
@@ -49,6 +51,8 @@ pub struct Made {
     pub margin_rows: u32,
     /// About how large it is.
     pub bytes: u64,
+    /// A hash of its rows.
+    pub checksum: u64,
 }
 
 /// What is garbage on a disk. It stays garbage, so no delay makes this unsafe.

@@ -14,10 +14,10 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Fingerprint, Holder, Layout, Segment, Version};
+use skyweave_ledger::{Fingerprint, Holder, Layout, Position, Segment, Version};
 use skyweave_query::{Task, Unit};
 use skyweave_sky::{Cell, Radius, Tiling};
-use skyweave_store::{DiskId, Epoch, StagingId};
+use skyweave_store::{ClusterId, DiskId, Epoch, StagingId};
 
 use crate::{Acknowledgement, Node, Peer, Sealable, Sealed, Timings};
 
@@ -26,7 +26,10 @@ use crate::{Acknowledgement, Node, Peer, Sealable, Sealed, Timings};
 pub struct Chart {
     /// The version that created the catalog.
     pub created: Version,
-    /// Its columns and margin.
+    /// The cluster that has it. One that is made anew on the same machines has the same seal and
+    /// the same versions, so only this tells them apart.
+    pub cluster: ClusterId,
+    /// The catalog's columns and margin.
     pub layout: Arc<Layout>,
     /// The tiling so far. It is only ever refined, so a stale one is merely coarse.
     pub tiling: Tiling,
@@ -52,6 +55,8 @@ pub struct Visit {
     pub catalog: String,
     /// The version that created the catalog that it was cut for.
     pub created: Version,
+    /// The cluster whose chart it was cut by.
+    pub cluster: ClusterId,
     /// The batch's key.
     pub key: String,
     /// The catalogs to match it with, and at what radius.
@@ -87,6 +92,8 @@ pub struct Brief {
     pub staging: StagingId,
     /// When the attempt began. Once the fence has passed that, the brief is void.
     pub epoch: Epoch,
+    /// How far the ledger was then. Copies on nodes that it has doubted since do not count.
+    pub position: Position,
     /// How many segments there are.
     pub segments: u32,
     /// The catalog's columns.
@@ -115,7 +122,8 @@ impl Brief {
 pub struct Order {
     /// The attempt that it belongs to.
     pub staging: StagingId,
-    /// The segments, which have no holders yet.
+    /// The segments, which have no holders yet. They keep their numbers, but are stored under
+    /// [another name](Delivery::stored_as).
     pub segments: Vec<Segment>,
     /// Nodes that are safe together. The sender may deliver to any one of them.
     pub stops: Vec<Stop>,
@@ -168,6 +176,10 @@ pub struct Delivery {
     pub is_first: bool,
     /// The stops that the sender tried before this one, and found slow.
     pub slow: Vec<DiskId>,
+    /// The staging that a node's copy is to be stored under. The first node makes one up for each
+    /// delivery, whatever the sender says here. So all copies that have one name have the same rows,
+    /// even if the sender delivers the order again with others.
+    pub stored_as: Option<StagingId>,
     /// Each of the order's segments, without its keys, which follow from its positions.
     #[serde(skip)]
     pub rows: Vec<RecordBatch>,
@@ -188,7 +200,9 @@ pub struct Delivered {
 /// A node's word that an order has been carried out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Voucher {
-    /// The order's segments, with their sizes and holders.
+    /// The attempt that the order belongs to.
+    pub staging: StagingId,
+    /// The order's segments, with the names that they are stored under, their sizes and their holders.
     pub segments: Vec<Segment>,
     /// Whether the sender was given all their pairs. If not, it was given none.
     pub is_matched: bool,

@@ -53,6 +53,9 @@ pub trait Node: Ping {
     /// For each segment, whether those columns are on this node's disk and sound right now.
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>>;
 
+    /// The same for whole segments, when an entry of this epoch is to count on the answer.
+    async fn confirm(&self, epoch: Epoch, segments: Vec<SegmentId>) -> Result<Vec<bool>>;
+
     /// How the node's disk is, given the segments that should be on it.
     async fn take_stock(&self, expected: SegmentList) -> Result<Stock>;
 
@@ -95,7 +98,8 @@ pub struct Greeting {
     pub rack: String,
     /// The disk that it has now.
     pub disk: DiskId,
-    /// Changes whenever the process starts, and so may have been given an older disk.
+    /// Changes whenever it may have lost rows that it confirmed: when the process starts, perhaps
+    /// on an older disk, and when it finds that something it staged is gone.
     pub incarnation: u64,
     /// The highest position that it has ever been told of.
     pub highest_position: Position,

@@ -11,6 +11,7 @@ use skyweave_store::{Scratch, Store};
 
 use crate::checkers::Promise;
 use crate::disks::has_lost_power;
+use crate::holdups::Waylaid;
 use crate::process::Process;
 use crate::setup::{CLIENTS, Host};
 use crate::world::{Ambush, World};
@@ -62,7 +63,8 @@ impl Cluster {
                 node.keep_house().boxed()
             }
             Host::Gateway(number) => {
-                let ledger = Ledger::new(Arc::new(etcd::log(world, host)));
+                let log = Waylaid { world: world.clone(), log: etcd::log(world, host) };
+                let ledger = Ledger::new(Arc::new(log));
                 let settings = Settings { name, ..world.setup.settings.clone() };
                 let gateway = Gateway::new(ledger, connect, scratch, Workers::inline(), settings);
                 world.gateways.lock().insert(number, gateway.clone());

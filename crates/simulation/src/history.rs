@@ -187,7 +187,8 @@ impl World {
         let mut history = self.history.lock();
         let before = history.state.clone();
         let is_void = history.state.apply(position, entry.clone()).is_err();
-        let step = Step { entry, is_void, before, after: history.state.clone() };
+        let step =
+            Step { entry: entry.bare().clone(), is_void, before, after: history.state.clone() };
         if let (Entry::Change(Change::Drop(name), as_of), false) = (&step.entry, is_void) {
             history.loads.retain(|whose, load| whose.0 != *name || load.version > *as_of);
         }

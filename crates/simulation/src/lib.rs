@@ -19,6 +19,7 @@ mod disks;
 mod etcd;
 mod faults;
 mod history;
+mod holdups;
 mod links;
 mod network;
 mod process;
@@ -62,6 +63,21 @@ pub enum Bug {
     TrustsOldPairs,
     /// A node vouches for copies that it has not yet passed on.
     VouchesEarly,
+    /// A commit does not say when its copies were made.
+    CommitsLostCopies,
+    /// Nor does a merge.
+    MergesIntoLostCopies,
+}
+
+impl Bug {
+    /// The kind of entry that does not say when its copies were made.
+    fn forgets_when(self) -> Option<holdups::Kind> {
+        match self {
+            Self::CommitsLostCopies => Some(holdups::Kind::Commit),
+            Self::MergesIntoLostCopies => Some(holdups::Kind::Merge),
+            _ => None,
+        }
+    }
 }
 
 /// Runs one seed. With a `filter` such as `info`, it prints what every process logs.

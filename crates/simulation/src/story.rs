@@ -4,10 +4,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+use crate::Bug;
 use crate::checkers::{Promise, collection, durability, healing};
 use crate::cluster::Cluster;
+use crate::disks::Bay;
 use crate::faults::{FAULTS, Fault};
-use crate::setup::{CLIENTS, ETCD_MEMBERS, Host, Scenario};
+use crate::holdups::{Holdup, Kind};
+use crate::setup::{CLIENTS, ETCD_MEMBERS, Host, Scenario, node_called};
 use crate::stars::Stars;
 use crate::workload::Client;
 use crate::world::{Ambush, World};
@@ -22,6 +25,9 @@ const RESTORING_MS: u64 = 5000;
 
 /// Many times what healing takes, so that only a cluster which is stuck runs out of it.
 const TIME_TO_HEAL_MS: u64 = 400_000;
+
+/// How long a holdup waits for its entry, and then for good health after each harm.
+const HOLDUP_PATIENCE_MS: u64 = 25_000;
 
 pub(crate) struct Story {
     world: Arc<World>,
@@ -43,6 +49,11 @@ impl Story {
             Scenario::Blips => story.work_through_blips(working_ms),
             Scenario::Rollback => return story.roll_back(working_ms),
             Scenario::Storm | Scenario::Ruin => {
+                let kind =
+                    world.dice.one_in(12).then(|| world.dice.pick(&[Kind::Commit, Kind::Merge]));
+                if let Some(kind) = world.bug.and_then(Bug::forgets_when).or(kind) {
+                    story.hold_up(kind);
+                }
                 let faults: Vec<_> = FAULTS.into_iter().filter(|_| world.dice.one_in(2)).collect();
                 story.work(working_ms, &faults);
             }
@@ -87,6 +98,45 @@ impl Story {
             world.trace.note("short outages", format_args!("{node} for {down_ms} ms"));
             self.cluster.take_down(node, true, down_ms);
             self.work(down_ms, &[]);
+        }
+    }
+
+    /// See [`holdups`](crate::holdups).
+    fn hold_up(&mut self, kind: Kind) {
+        let world = self.world.clone();
+        self.work(6000, &[]);
+        let copy = |bay: &Bay| bay.disk.after_power_loss(false);
+        let old: Vec<_> = world.disks.lock().bays.iter().map(copy).collect();
+        *world.holdup.lock() = Holdup::Set(kind);
+        self.until(|| *world.holdup.lock() != Holdup::Set(kind), |story| story.work(1, &[]));
+        let holdup = world.holdup.lock().clone();
+        if let Holdup::Holding(holders) = holdup {
+            let what = match kind {
+                Kind::Commit => "commits held up",
+                Kind::Merge => "merges held up",
+            };
+            world.trace.note(what, format_args!("{holders:?}"));
+            for holder in holders {
+                let node = node_called(&world.history.lock().state.members.get(holder.node).name);
+                self.cluster.roll_back_disk(node, &old[node]);
+                self.until(|| world.disks.lock().harmed.is_empty(), Self::ask_after_health);
+            }
+        }
+        *world.holdup.lock() = Holdup::None;
+        self.pass(1000);
+    }
+
+    fn ask_after_health(&mut self) {
+        let ask = |client: Arc<Client>| async move { drop(client.ask_health().await) };
+        self.clients[0].begin(&mut self.cluster, ask);
+        self.pass(1000);
+    }
+
+    /// Takes one `step` after another until something `is_so`, or for as long as a holdup waits.
+    fn until(&mut self, is_so: impl Fn() -> bool, step: impl Fn(&mut Self)) {
+        let end_ms = self.cluster.now_ms() + HOLDUP_PATIENCE_MS;
+        while !is_so() && self.cluster.now_ms() < end_ms && !self.world.trace.has_violation() {
+            step(self);
         }
     }
 

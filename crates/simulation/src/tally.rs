@@ -42,12 +42,20 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         Entry::Decide(_, Decision::Beat(_)) => {
             trace.count("expiries", (after.calendar.horizon > before.calendar.horizon).into());
         }
+        Entry::Doubt(doubts) => trace.note("doubts", format_args!("{doubts:?}")),
+        Entry::Decide(_, Decision::Seen(_, missing)) => {
+            trace.note("replacements seen", missing.len())
+        }
         Entry::Decide(_, decision) => {
             world.history.lock().last_work_ms = trace.now_ms();
             tracing::debug!("{decision:?}");
             on_decision(world, decision, before, after);
         }
-        Entry::Found(_) | Entry::Place(_) | Entry::Restore(..) | Entry::Waits(_) => {}
+        Entry::Found(_)
+        | Entry::Place(_)
+        | Entry::Restore(..)
+        | Entry::Waits(_)
+        | Entry::Since(..) => {}
     }
 }
 
@@ -93,7 +101,7 @@ fn on_decision(world: &World, decision: &Decision, before: &State, after: &State
             world.trace.count("splits for traffic", (cells(after) - cells(before)) / 3);
         }
         Decision::Release(node) => world.trace.note("nodes drained", node.0),
-        Decision::Beat(_) => {}
+        Decision::Beat(_) | Decision::Seen(..) => {}
     }
 }
 

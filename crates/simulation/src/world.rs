@@ -12,6 +12,7 @@ use crate::dice::Dice;
 use crate::disks::Disks;
 use crate::etcd::Etcd;
 use crate::history::History;
+use crate::holdups::Holdup;
 use crate::network::Network;
 use crate::requests::Requests;
 use crate::setup::{FIRST_LARGE_SEED, Host, Setup};
@@ -33,6 +34,7 @@ pub(crate) struct World {
     /// Until when each gateway may be out of touch with the ledger.
     pub(crate) troubled_until_ms: Mutex<Vec<u64>>,
     pub(crate) ambush: Mutex<Ambush>,
+    pub(crate) holdup: Mutex<Holdup>,
     pub(crate) requests: Mutex<Requests>,
     /// The keys of visits that have had orders, and have not been relayed since.
     pub(crate) routed: Mutex<BTreeSet<String>>,
@@ -55,6 +57,7 @@ impl World {
             disks: Mutex::new(Disks::new(setup.nodes, bug)),
             troubled_until_ms: Mutex::new(vec![0; setup.gateways]),
             ambush: Mutex::new(Ambush::None),
+            holdup: Mutex::default(),
             requests: Mutex::default(),
             routed: Mutex::default(),
             network: Mutex::default(),

@@ -82,6 +82,10 @@ const REACHED: &[(&str, u64)] = &[
     ("copies passed to rack mates", 319),
     ("deliveries with too few copies", 550),
     ("visits relayed after a route", 770),
+    ("commits held up", 55),
+    ("merges held up", 33),
+    ("harms that good health has cleared", 165),
+    ("replacements seen", 1595),
 ];
 
 fn outcomes(seeds: Range<u64>, bug: Option<Bug>) -> BTreeMap<u64, Outcome> {
@@ -159,4 +163,14 @@ fn a_gateway_that_trusts_pairs_from_before_a_change_is_caught() {
 #[test]
 fn a_node_that_vouches_before_its_copies_are_made_is_caught() {
     assert_breaks(Bug::VouchesEarly, Promise::Durability, 90, 600);
+}
+
+#[test]
+fn a_commit_that_counts_copies_from_before_a_roll_back_is_caught() {
+    assert_breaks(Bug::CommitsLostCopies, Promise::Durability, 8, 40);
+}
+
+#[test]
+fn a_merge_that_counts_copies_from_before_a_roll_back_is_caught() {
+    assert_breaks(Bug::MergesIntoLostCopies, Promise::Durability, 8, 40);
 }

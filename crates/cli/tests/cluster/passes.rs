@@ -34,9 +34,17 @@ impl Forgery {
         let layout = Intake::new(&schema, &ColumnNames::default(), purpose).unwrap().layout;
         let (catalog, key, fingerprint) = ("optical".into(), "k".into(), Fingerprint::default());
         let brief = Brief {
-            visit: Visit { catalog, created: Version(1), key, matches: Vec::new(), fingerprint },
+            visit: Visit {
+                catalog,
+                created: Version(1),
+                cluster: ClusterId::fresh(),
+                key,
+                matches: Vec::new(),
+                fingerprint,
+            },
             staging: StagingId::fresh(),
             epoch: Epoch(u64::MAX),
+            position: Position(0),
             segments: 0,
             layout,
             planned: Version(1),
@@ -68,6 +76,7 @@ impl Forgery {
             disk: DiskId(fresh_id()),
             is_first: true,
             slow: Vec::new(),
+            stored_as: None,
             rows: Vec::new(),
         }
     }
@@ -139,6 +148,7 @@ async fn served(address: &str, authority_pem: &[u8], pass: Option<&str>) -> Vec<
         ("read", node.read((staging.segment(0), None)).await.err()),
         ("read all", node.read_all(Vec::new()).await.err()),
         ("holds", node.holds(Vec::new()).await.err()),
+        ("confirm", node.confirm(epoch, Vec::new()).await.err()),
         ("take stock", node.take_stock(SegmentList::default()).await.err()),
         ("copy", node.copy(errand(disk)).await.err()),
         ("recut", node.recut(errand(disk)).await.err()),

@@ -35,7 +35,17 @@ impl Round {
             let (brief, order, slow) = (self.brief.clone(), order.clone(), tried.lock().clone());
             let (disk, rows) = (Stop::at(&stops, &peer)?.disk, rows.clone());
             tried.lock().push(disk);
-            peer.far.deliver(Delivery { brief, order, disk, is_first: true, slow, rows }).await
+            peer.far
+                .deliver(Delivery {
+                    brief,
+                    order,
+                    disk,
+                    is_first: true,
+                    slow,
+                    stored_as: None,
+                    rows,
+                })
+                .await
         };
         let peers = peers.into_iter().map(|(_, peer)| peer).collect();
         let delivered = self.hedge.race(peers, rows.iter().map(batch_bytes).sum(), &call).await?;

@@ -92,7 +92,7 @@ impl Courier {
         }
         if let Some(known) = self.charts.get(catalog) {
             match self.stage_by(known, gateways, ingest, rows(), row_count).await {
-                // The catalog may have been dropped, and made anew with other columns.
+                // The catalog or the whole cluster may have been made anew, with other columns.
                 Err(error) if !error.may_pass() => self.charts.forget(catalog),
                 staged => return staged.ok()?,
             }
@@ -121,6 +121,7 @@ impl Courier {
         let visit = Visit {
             catalog: catalog.clone(),
             created: chart.created,
+            cluster: chart.cluster,
             key: key.clone(),
             matches: matches.clone(),
             fingerprint: sorted.fingerprint,

@@ -198,7 +198,7 @@ mod tests {
         let (spill, nobody): (_, Connect) = (Scratch::in_memory(), Arc::new(|_| unreachable!()));
         let node = StorageNode::new("a", "1", store, spill, Workers::inline(), nobody, None);
         let (peer, leases) = (Peer::<dyn Node>::new("a", node), Leases::default());
-        let staging = Staging::new(leases.take(Epoch(1)));
+        let staging = Staging::new(leases.take(Epoch(1)), Default::default());
         drop(ask(&staging, NodeId(0), peer, std::future::pending(), Vec::new(), Patience::BRIEF));
         drop(staging);
         assert_eq!(leases.oldest(), None);

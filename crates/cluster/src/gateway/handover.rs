@@ -9,6 +9,7 @@ use skyweave_sky::Cell;
 
 use super::Gateway;
 use super::commit::{Stored, commit_of};
+use super::staging::Staging;
 
 impl Gateway {
     /// Whatever comes of this, nothing is discarded, for another gateway may commit the same vouchers.
@@ -21,7 +22,14 @@ impl Gateway {
         let brief = direct.seal.open(&handover.brief)?;
         let vouchers = handover.vouchers.iter().map(|voucher| direct.seal.open(voucher));
         let vouchers = vouchers.collect::<Result<Vec<_>>>()?;
-        let Visit { catalog, created, key, matches, fingerprint } = brief.visit.clone();
+        self.enrol().await?;
+        let known = self.roster.ledger.known();
+        if known.cluster != Some(brief.visit.cluster) {
+            return Err(Error::Unavailable(
+                "nothing was applied, for the vouchers are from another cluster; send the rows again".into(),
+            ));
+        }
+        let Visit { catalog, created, key, matches, fingerprint, .. } = brief.visit.clone();
         let Handover { as_of, waited, .. } = handover;
         let ingest = Ingest { catalog, key, matches, part: None, as_of, waited };
         let segments = all_segments(&brief, &vouchers)?;
@@ -29,8 +37,9 @@ impl Gateway {
         let credit = self.grant_credit(&ingest, segments.iter().map(|of| of.bytes)).await?;
         let commit =
             commit_of(&ingest, Target::Existing(created), fingerprint, brief.epoch, segments);
-        self.enrol().await?;
-        let (version, state) = self.roster.propose(&Entry::Commit(commit)).await?;
+        // None of the visit's segments is named after this staging, so its end discards none of them.
+        let staging = Staging::new(self.roster.lease(&known), brief.position);
+        let (version, state) = self.publish(&staging, Entry::Commit(commit)).await?;
         drop(credit);
         arrival.stopwatch.lap("commit");
 
@@ -54,9 +63,10 @@ impl Gateway {
 /// The vouchers' segments, if they are the brief's, each of them once.
 fn all_segments(brief: &Brief, vouchers: &[Voucher]) -> Result<Vec<Segment>> {
     let mut segments: Vec<_> = vouchers.iter().flat_map(|of| of.segments.clone()).collect();
-    segments.sort_unstable_by_key(|segment| segment.id);
-    let expected = (0..brief.segments).map(|number| brief.staging.segment(number));
-    if !segments.iter().map(|segment| segment.id).eq(expected) {
+    segments.sort_unstable_by_key(|segment| segment.id.number);
+    if vouchers.iter().any(|voucher| voucher.staging != brief.staging)
+        || !segments.iter().map(|segment| segment.id.number).eq(0..brief.segments)
+    {
         return Err(invalid!("the vouchers are not those of the visit; send one for each order"));
     }
     Ok(segments)

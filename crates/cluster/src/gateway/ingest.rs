@@ -76,7 +76,7 @@ impl Gateway {
         stopwatch.lap("sort");
         // A slow sender may have taken any time.
         let state = self.roster.ledger.known();
-        let staging = Staging::new(self.roster.lease(&state));
+        let staging = Staging::new(self.roster.lease(&state), state.position);
         let cuts = self.cut(&sorted, &state, &state.tiling).await?;
         let _credit = self.grant_credit(ingest, cuts.cuts.iter().map(|of| of.bytes as u64)).await?;
         let (cuts, state) = self.place_cuts(&sorted, cuts, state).await?;

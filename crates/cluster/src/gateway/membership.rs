@@ -8,9 +8,10 @@ use skyweave_ledger::{Change, Entry, Member, NodeId, State};
 use skyweave_protocol::{Health, Metrics, NodeHealth};
 
 use super::Gateway;
+use crate::{Upkeep, Workers};
 use crate::census::Census;
 use crate::debt::Debt;
-use crate::roster::ROUND;
+use crate::roster::{ROUND, Roster};
 use crate::stagger::staggered;
 
 /// With fewer, some rack has two of the ledger's five members, and one more makes a majority.
@@ -96,15 +97,38 @@ impl Gateway {
         self.check_founded(&state?)?;
         let (roster, workers) = (self.roster.clone(), self.workers.clone());
         let upkeep = self.settings.upkeep;
-        let assessment = self.assessments.join(async move {
-            let (sightings, state) = (roster.sightings(), roster.ledger.known());
-            let mut census = Census::default();
-            census.update(&roster, &workers, &sightings, &state, Duration::ZERO).await?;
-            workers
-                .in_background(move || Ok(health(&state, &census, &Debt::count(&state, &upkeep))))
-                .await
-        });
+        let assessment =
+            self.assessments.join(async move { examine(&roster, &workers, upkeep).await });
         Ok(Health { absent_ledger_members, ..assessment.await? })
+    }
+}
+
+/// Takes a census, which cannot see rows that are staged and not yet committed. So before the
+/// cluster is called healthy, the ledger is told of each node that may have lost such rows, and
+/// whatever was committed before it knew is looked for too.
+async fn examine(roster: &Roster, workers: &Workers, upkeep: Upkeep) -> Result<Health> {
+    let (mut sightings, mut state) = (roster.sightings(), roster.ledger.known());
+    let mut doubted = BTreeSet::new();
+    loop {
+        let mut census = Census::default();
+        census.update(roster, workers, &sightings, &state, Duration::ZERO).await?;
+        let mut doubts = Vec::new();
+        for (node, member) in state.members.iter() {
+            doubts.extend(census.doubt(&state, node).filter(|_| doubted.insert(node)));
+            // Nobody should wait for it a second time.
+            if let Some(((error, _), sighting)) =
+                census.of(node).absence.as_ref().zip(sightings.get_mut(&member.address))
+                && sighting.answer.as_ref().is_ok_and(|greeting| greeting.disk == member.disk)
+            {
+                sighting.answer = Err(error.clone());
+            }
+        }
+        let examined = state.clone();
+        let health = workers.in_background(move || Ok(health(&examined, &census, &Debt::count(&examined, &upkeep)))).await?;
+        if doubts.is_empty() || !health.is_healthy() {
+            return Ok(health);
+        }
+        state = roster.doubt(state, doubts).await?;
     }
 }
 

@@ -14,6 +14,7 @@ mod overview;
 mod pacing;
 mod query;
 mod receipt;
+mod renewal;
 mod restore;
 mod routing;
 mod save;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use skyweave_error::{Result, invalid};
+use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Catalog, Members, NodeId, Nodes, Segment, Snapshot, State};
 use skyweave_protocol::{
     Access, Brief, Chart, MOST_ROWS_OF_A_VISIT, Order, Outline, Patience, Route, Seal, Stop, Visit,
@@ -47,7 +47,8 @@ impl Gateway {
         let address = |node| state.members.get(node).address.clone();
         let nodes = state.members.serving().map(address).collect();
         let access = Access { authority_pem: authority_pem.clone(), pass: seal.pass() };
-        Ok(Some(Chart { created, layout, tiling: state.tiling, nodes, access }))
+        let cluster = state.cluster.ok_or_else(|| Error::internal("the cluster has no name"))?;
+        Ok(Some(Chart { created, cluster, layout, tiling: state.tiling, nodes, access }))
     }
 
     /// A stale state will do: the commit checks the copies again, and what the rows were matched with.
@@ -67,6 +68,9 @@ impl Gateway {
 
     fn route_in(&self, state: &State, outline: Outline, seal: &Seal) -> Result<Route> {
         let Outline { visit, cuts } = outline;
+        if state.cluster != Some(visit.cluster) {
+            return Err(invalid!("the chart is of another cluster; get another"));
+        }
         let catalog = state.catalogs.at(&visit.catalog, state.version())?;
         catalog.check_has_positions()?;
         if catalog.created != visit.created {
@@ -105,6 +109,7 @@ impl Gateway {
             visit,
             staging,
             epoch: state.calendar.now,
+            position: state.position,
             segments: cuts.len() as u32,
             layout: catalog.layout.clone(),
             planned: state.version(),

@@ -38,7 +38,7 @@ impl Gateway {
             self.check_restored(&contents, &state).await?;
             return Ok(contents.origin.version);
         }
-        let staging = Staging::new(self.roster.lease(&state));
+        let staging = Staging::new(self.roster.lease(&state), state.position);
 
         // With names of its own, an attempt that fails can be discarded without harming another.
         let (mut awaited, mut shared) = (Awaited::new(), BTreeMap::new());
@@ -62,7 +62,7 @@ impl Gateway {
         staged.sort_unstable_by_key(|segment| segment.id);
         let contents = contents.map_segments(|number, _| staged[number].clone());
         let entry = Entry::Restore(contents, staging.lease.epoch);
-        let (version, _) = self.publish(&staging, &entry).await?;
+        let (version, _) = self.publish(&staging, entry).await?;
         tracing::info!(version = version.0, "restored");
         Ok(version)
     }

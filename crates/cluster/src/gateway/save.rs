@@ -113,7 +113,7 @@ impl Gateway {
         state.catalogs.check_not_dropped(&save.name, save.as_of)?;
         state.catalogs.check_name(&save.name, true)?;
         let saving = Arc::new(Saving {
-            staging: Staging::new(self.roster.lease(&state)),
+            staging: Staging::new(self.roster.lease(&state), state.position),
             numbers: AtomicU32::default(),
             efforts: Mutex::default(),
             stored: Mutex::default(),
@@ -171,7 +171,7 @@ impl Gateway {
             matches: Vec::new(),
         });
         saving.ticket.shield()?;
-        match self.publish(staging, &commit).await {
+        match self.publish(staging, commit).await {
             Ok((version, _)) => {
                 tracing::info!(
                     name = save.name,

@@ -32,6 +32,8 @@ pub(super) type Group = Vec<(Segment, RecordBatch)>;
 pub(super) struct Staging {
     pub(super) id: StagingId,
     pub(super) lease: Lease,
+    /// The ledger had reached this before any of its copies was confirmed.
+    pub(super) since: Position,
     pub(super) settlement: Arc<Settlement>,
 }
 
@@ -54,11 +56,11 @@ pub(super) enum Fate {
 }
 
 impl Staging {
-    pub(super) fn new(lease: Lease) -> Arc<Self> {
+    pub(super) fn new(lease: Lease, since: Position) -> Arc<Self> {
         let id = StagingId::fresh();
         let settlement =
             Settlement { id, peers: Mutex::default(), fate: Mutex::new(Fate::Garbage) };
-        Arc::new(Self { id, lease, settlement: Arc::new(settlement) })
+        Arc::new(Self { id, lease, since, settlement: Arc::new(settlement) })
     }
 
     /// Notes that `node` may come to have some of it.

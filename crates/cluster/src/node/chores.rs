@@ -126,6 +126,7 @@ impl StorageNode {
 
     pub(super) async fn free_garbage(&self, Sweep { disk, fence, kept }: Sweep) -> Result<()> {
         self.check_disk(disk)?;
+        self.incarnation.forget_before(fence);
         // The next sweep will do whatever this one would have.
         let Ok(mut sweeping) = self.sweeping.clone().try_lock_owned() else { return Ok(()) };
         let (store, workers, visits) =
@@ -203,17 +204,22 @@ impl StorageNode {
         for (number, segments) in by_staging.into_values().enumerate() {
             shares[number % WRITES_AT_ONCE].extend(segments);
         }
-        let write = |share: Vec<(SegmentId, RecordBatch)>| {
-            let bytes = share.iter().map(|(_, rows)| batch_bytes(rows)).sum();
-            self.on_disk(bytes, move |store| store.stage(epoch, &share))
-        };
+        let write = |share| self.write_segments(epoch, share);
         try_join_all(shares.into_iter().map(write)).await.map(drop)
     }
 }
 
-fn describe(&Recut { cell, id, home_rows, ref rows }: &Recut) -> Made {
+fn describe(recut: &Recut) -> Made {
+    let &Recut { cell, id, home_rows, ref rows } = recut;
     let margin_rows = rows.num_rows() as u32 - home_rows;
-    Made { id, cell, home_rows, margin_rows, bytes: batch_bytes(rows) as u64 }
+    Made {
+        id,
+        cell,
+        home_rows,
+        margin_rows,
+        bytes: batch_bytes(rows) as u64,
+        checksum: recut.checksum(),
+    }
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ use skyweave_protocol::{
     Brief, Delivered, Delivery, Hedge, Order, Patience, Stage, Stop, Stopwatch, User, Voucher,
 };
 use skyweave_query::{Task, Unit};
-use skyweave_store::{SegmentId, batch_bytes};
+use skyweave_store::{SegmentId, StagingId, batch_bytes};
 
 use super::StorageNode;
 use crate::peers::NodePeer;
@@ -47,7 +47,7 @@ fn pairs_bytes(matching: &[Matching<'_>]) -> usize {
 }
 
 impl StorageNode {
-    pub(super) async fn take_delivery(&self, delivery: Delivery) -> Result<Delivered> {
+    pub(super) async fn take_delivery(&self, mut delivery: Delivery) -> Result<Delivered> {
         let stopwatch = Mutex::new(Stopwatch::start());
         let seal = self.seal.as_ref().ok_or_else(|| invalid!("this node takes no deliveries"))?;
         let (brief, order) = (seal.open(&delivery.brief)?, seal.open(&delivery.order)?);
@@ -57,6 +57,9 @@ impl StorageNode {
         if brief.epoch.0 < self.fence.load(Relaxed) {
             return Err(Error::Unavailable("the order has expired; get another".into()));
         }
+        let staging =
+            delivery.stored_as.filter(|_| !delivery.is_first).unwrap_or_else(StagingId::fresh);
+        delivery.stored_as = Some(staging);
         let disk = delivery.disk;
         self.check_disk(disk)?;
         let stand_ins = order.stand_ins().filter(|_| !delivery.is_first);
@@ -69,9 +72,13 @@ impl StorageNode {
         let lap = |phase| stopwatch.lock().lap(phase);
         let restored = self.restore_keys(&brief, &order, &delivery).inspect(|_| lap("keys"));
         let store = |rows: &[RecordBatch]| {
-            let (epoch, staging) = (brief.epoch, brief.staging);
             let segments = order.segments.iter().map(|of| of.id.number).zip(rows.to_vec());
-            self.stage_once(Stage { disk, epoch, staging, segments: segments.collect() })
+            self.stage_rows(Stage {
+                disk,
+                epoch: brief.epoch,
+                staging,
+                segments: segments.collect(),
+            })
         };
         if !delivery.is_first {
             return store(&restored.await?).await.map(|()| Delivered::default());
@@ -94,12 +101,17 @@ impl StorageNode {
             }
         };
         let held = |(segment, rows): (&Segment, &RecordBatch)| Segment {
+            id: staging.segment(segment.id.number),
             bytes: batch_bytes(rows) as u64,
             holders: holders.clone(),
             ..segment.clone()
         };
         let segments = order.segments.iter().zip(&rows).map(held).collect();
-        let voucher = seal.close(&Voucher { segments, is_matched: matches.is_some() })?;
+        let voucher = seal.close(&Voucher {
+            staging: brief.staging,
+            segments,
+            is_matched: matches.is_some(),
+        })?;
         let mut timings = stopwatch.into_inner().finish("skyweave_delivery_seconds");
         timings.0.sort_by_key(|(phase, _)| {
             ["keys", "store", "join", "copy"].iter().position(|of| of == phase)

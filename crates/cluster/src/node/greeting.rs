@@ -23,7 +23,8 @@ pub(super) struct Greetings(Arc<Mutex<Option<(Usage, Instant)>>>);
 impl StorageNode {
     /// A greeting must not wait behind writes, for a node that is only busy has not failed.
     pub(super) async fn answer_greeting(&self, hello: Hello) -> Result<Greeting> {
-        let (name, rack, incarnation) = (self.name.clone(), self.rack.clone(), self.incarnation);
+        let (name, rack, incarnation) =
+            (self.name.clone(), self.rack.clone(), self.incarnation.number());
         let mut measured = self.greetings.0.clone().lock_owned().await;
         let (store, now) = (self.store.clone(), Instant::now());
         let greet = move || {

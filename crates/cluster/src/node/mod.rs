@@ -4,6 +4,7 @@ mod chores;
 mod delivery;
 mod fetch;
 mod greeting;
+mod incarnation;
 mod queue;
 mod stocktaking;
 mod strangers;
@@ -27,12 +28,13 @@ use skyweave_protocol::{
 };
 use skyweave_query::{Piece, units_in_a_turn};
 use skyweave_sky::Cell;
-use skyweave_store::{DiskId, Epoch, Scratch, SegmentId, StagingId, Store, batch_bytes, fresh_id};
+use skyweave_store::{DiskId, Epoch, Scratch, SegmentId, StagingId, Store, batch_bytes};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 use self::chores::Unmergeable;
 use self::fetch::Fetcher;
 use self::greeting::Greetings;
+use self::incarnation::Incarnation;
 use self::queue::Queue;
 use self::stocktaking::Stocktaking;
 use self::strangers::Guards;
@@ -58,7 +60,7 @@ const COPIES_OF_PIECES_AT_ONCE: usize = 4;
 pub struct StorageNode {
     name: String,
     rack: String,
-    incarnation: u64,
+    incarnation: Arc<Incarnation>,
     store: Arc<Store>,
     workers: Workers,
     fetcher: Fetcher,
@@ -102,7 +104,7 @@ impl StorageNode {
         Arc::new(Self {
             name: name.to_owned(),
             rack: rack.to_owned(),
-            incarnation: fresh_id().as_u64_pair().1,
+            incarnation: Arc::new(Incarnation::new()),
             store,
             fetcher: Fetcher::new(connect, spill, workers.clone()),
             workers,
@@ -149,18 +151,25 @@ impl StorageNode {
         })
     }
 
-    async fn stage_by(
+    /// Writes segments durably. Every copy that this node makes is written here.
+    async fn write_segments(
         &self,
-        Stage { disk, epoch, staging, segments }: Stage,
-        write: impl FnOnce(&Store, Epoch, &[(SegmentId, RecordBatch)]) -> Result<()> + Send + 'static,
+        epoch: Epoch,
+        segments: Vec<(SegmentId, RecordBatch)>,
     ) -> Result<()> {
+        let bytes = segments.iter().map(|(_, rows)| batch_bytes(rows)).sum();
+        let names: Vec<_> = segments.iter().map(|(id, _)| *id).collect();
+        self.on_disk(bytes, move |store| store.stage(epoch, &segments)).await?;
+        self.incarnation.note_confirmed(epoch, names.into_iter());
+        Ok(())
+    }
+
+    async fn stage_rows(&self, Stage { disk, epoch, staging, segments }: Stage) -> Result<()> {
         self.check_disk(disk)?;
         self.visits.note();
         let rows: usize = segments.iter().map(|(_, rows)| rows.num_rows()).sum();
-        let bytes = segments.iter().map(|(_, rows)| batch_bytes(rows)).sum();
         let named = segments.into_iter().map(|(number, rows)| (staging.segment(number), rows));
-        let segments: Vec<_> = named.collect();
-        self.on_disk(bytes, move |store| write(store, epoch, &segments)).await?;
+        self.write_segments(epoch, named.collect()).await?;
         metrics::counter!("skyweave_rows_staged_total").increment(rows as u64);
         Ok(())
     }
@@ -227,7 +236,7 @@ impl StorageNode {
         };
         piece.stored = Some(Segment::saved(to.segment, Cell::point(unit.left.keys.start), &rows));
         self.saving.turn(&self.visits, bytes).await;
-        self.on_disk(bytes, move |store| store.stage(to.epoch, &[(to.segment, rows)])).await?;
+        self.write_segments(to.epoch, vec![(to.segment, rows)]).await?;
         Ok(piece)
     }
 }
@@ -250,13 +259,16 @@ impl Node for StorageNode {
     }
 
     async fn stage(&self, stage: Stage) -> Result<()> {
-        self.stage_by(stage, Store::stage).await
+        self.stage_rows(stage).await
     }
 
     fn settle(&self, staging: StagingId, position: Option<Position>) {
         match position {
             Some(position) => self.store.note_position(position.0),
-            None => self.store.discard(staging),
+            None => {
+                self.incarnation.forget(staging);
+                self.store.discard(staging);
+            }
         }
     }
 
@@ -304,12 +316,20 @@ impl Node for StorageNode {
         self.on_disk(0, check).await
     }
 
+    async fn confirm(&self, epoch: Epoch, segments: Vec<SegmentId>) -> Result<Vec<bool>> {
+        let held = self.holds(segments.iter().map(|&id| (id, None)).collect()).await?;
+        let sound = segments.into_iter().zip(&held).filter(|(_, is_held)| **is_held);
+        self.incarnation.note_confirmed(epoch, sound.map(|(id, _)| id));
+        Ok(held)
+    }
+
     async fn take_stock(&self, expected: SegmentList) -> Result<Stock> {
         let (traffic, store) = (self.traffic.busiest(), self.store.clone());
-        let unmergeable = self.unmergeable.segments();
+        let (unmergeable, incarnation) = (self.unmergeable.segments(), self.incarnation.clone());
         let look = move |expected: &[SegmentId]| {
-            let (lacking, usage) = store.take_stock(expected);
-            Stock { disk: store.disk(), lacking, unmergeable, usage, traffic }
+            let (lacking, usage) = incarnation.take_stock(&store, expected);
+            let incarnation = incarnation.number();
+            Stock { disk: store.disk(), incarnation, lacking, unmergeable, usage, traffic }
         };
         self.stocktaking.join(&self.workers, expected, look).await
     }

@@ -91,8 +91,9 @@ mod tests {
     use super::*;
 
     fn all_lacking(segments: &[SegmentId]) -> Stock {
-        let (unmergeable, usage, traffic) = Default::default();
-        Stock { disk: DiskId(fresh_id()), lacking: segments.to_vec(), unmergeable, usage, traffic }
+        let (incarnation, unmergeable, usage, traffic) = Default::default();
+        let lacking = segments.to_vec();
+        Stock { disk: DiskId(fresh_id()), incarnation, lacking, unmergeable, usage, traffic }
     }
 
     #[tokio::test]

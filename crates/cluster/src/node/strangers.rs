@@ -1,13 +1,11 @@
 //! What no gateway does for a node when rows come straight from their sender: limiting how many
-//! come at once, and seeing to it that every copy of a segment is the same.
+//! come at once.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use skyweave_error::{Error, Result, invalid};
-use skyweave_protocol::{Delivery, Stage};
+use skyweave_error::{Error, Result};
+use skyweave_protocol::Delivery;
 use skyweave_store::batch_bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -24,18 +22,13 @@ const LEAST_DELIVERED_KIB: usize = 2 << 10;
 /// The rows themselves, and a parcel of them for each of two other nodes.
 const COPIES_IN_MEMORY: usize = 3;
 
-/// With so many, orders that have nothing to do with each other hardly ever share one.
-const LOCKS: usize = 1 << 14;
-
 pub(super) struct Guards {
     free_kib: Arc<Semaphore>,
-    writing: Arc<[Mutex<()>]>,
 }
 
 impl Guards {
     pub(super) fn new() -> Self {
-        let writing = std::iter::repeat_with(Mutex::default).take(LOCKS).collect();
-        Self { free_kib: Arc::new(Semaphore::new(MOST_DELIVERED_KIB)), writing }
+        Self { free_kib: Arc::new(Semaphore::new(MOST_DELIVERED_KIB)) }
     }
 }
 
@@ -55,23 +48,5 @@ impl StorageNode {
         take_turn(&self.guards.free_kib, kib, WAIT_FOR_ROOM).await.map(Some).ok_or_else(|| {
             Error::overloaded(format!("node {} has too many visits; try again", self.name))
         })
-    }
-
-    /// Stores an order's segments, unless other rows are here under their names. An order says
-    /// only how many rows there are, and may be delivered again, even after its commit.
-    pub(super) async fn stage_once(&self, stage: Stage) -> Result<()> {
-        let writing = self.guards.writing.clone();
-        self.stage_by(stage, move |store, epoch, segments| {
-            let first = segments.first().map(|(id, _)| id);
-            let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(first);
-            let _alone = writing[hash as usize % LOCKS].lock();
-            for (id, rows) in segments {
-                if store.copy(*id, None).is_ok_and(|earlier| earlier != rows.columns()) {
-                    return Err(invalid!("the order was delivered with other rows; get another"));
-                }
-            }
-            store.stage(epoch, segments)
-        })
-        .await
     }
 }

@@ -1,5 +1,6 @@
 //! A process's view of its cluster: the ledger, and which nodes answer as whom.
 
+mod doubts;
 mod rounds;
 #[cfg(test)]
 mod tests;
@@ -199,7 +200,7 @@ impl Roster {
         }
     }
 
-    /// Greets every node, and records whichever are new, have moved, or have another disk.
+    /// Greets every node, and records whichever are new, have moved, have restarted, or have another disk.
     pub(crate) async fn call_roll(&self) -> Result<State> {
         self.call_roll_with(None).await
     }
@@ -221,11 +222,11 @@ impl Roster {
             return Err(invalid!("two nodes are called '{name}'; give each a name of its own"));
         }
         let known: BTreeMap<_, _> = state.members.iter().map(|(_, of)| (&of.name, of)).collect();
-        answering.retain(|member| known.get(&member.name) != Some(&member));
-        if answering.is_empty() {
-            return Ok(state);
-        }
-        self.record(&Entry::Join(answering)).await
+        let mut joining = answering.clone();
+        joining.retain(|member| known.get(&member.name) != Some(&member));
+        let state =
+            if joining.is_empty() { state } else { self.record(&Entry::Join(joining)).await? };
+        self.note_starts(state, &answering).await
     }
 
     /// Whether `member` answers to the name of a node that the ledger has elsewhere, and that still

@@ -1,15 +1,16 @@
 //! Freeing what nothing can need any more: garbage on the nodes, and old entries in the ledger.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::TryFutureExt;
 use skyweave_error::Result;
-use skyweave_ledger::{Checkpoint, Holders};
+use skyweave_ledger::{Checkpoint, Decision, Entry, Holders, State};
 use skyweave_protocol::Sweep;
 use tokio::time::{sleep, timeout};
 
 use super::{REST_PER_LISTING, Steward};
-use crate::census::{list_by_node, sighted};
+use crate::census::{list_by_node, sighted, take_stock};
 use crate::stagger::staggered_by_size;
 
 /// A node goes on with a long sweep by itself, and nothing depends on the result.
@@ -17,22 +18,53 @@ const SWEEP_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Steward {
     /// Apart from the rounds, since a sweep names every segment and nothing is in a hurry for it.
-    pub(super) async fn keep_sweeping(&self) {
+    pub(super) async fn keep_sweeping(&self, term: u64) {
         let mut took = Duration::ZERO;
         loop {
             sleep((self.upkeep.collect_after / 2).max(took * REST_PER_LISTING)).await;
-            took = self.sweep().await.unwrap_or_else(|error| {
+            took = self.sweep(term).await.unwrap_or_else(|error| {
                 tracing::warn!(%error, "cannot sweep");
                 Duration::ZERO
             });
         }
     }
 
+    /// Looks on the disks for the segments that have replaced others. Gives a state in which the old
+    /// ones are garbage, wherever the new ones were found.
+    pub(super) async fn see_replacements(&self, term: u64, state: State) -> Result<State> {
+        let (roster, members) = (&self.roster, &state.members);
+        let Some(awaited) = state.replacements_to_see() else { return Ok(state) };
+        let lists =
+            list_by_node(members, awaited.iter().map(|of| (of.id, members.having(&of.holders))));
+        let (sightings, mut looks) = (roster.sightings(), Vec::new());
+        for ((node, member), list) in members.iter().zip(lists) {
+            if list.count() > 0 && sighted(member, members.status(node), &sightings).is_ok() {
+                looks.push((list.bytes(), async move {
+                    let lacking =
+                        take_stock(roster, members, node, list.clone()).await.ok()?.lacking;
+                    Some(&BTreeSet::from_iter(list.iter()) - &BTreeSet::from_iter(lacking))
+                }));
+            }
+        }
+        let seen: BTreeSet<_> =
+            staggered_by_size(looks).await.into_iter().flatten().flatten().collect();
+        let missing: Vec<_> =
+            awaited.iter().map(|of| of.id).filter(|id| !seen.contains(id)).collect();
+        if let Some(first) = missing.first() {
+            let count = missing.len();
+            tracing::warn!(count, %first, "merged segments are on no disk that answers, so their originals are kept");
+        }
+        if !state.frees_any_without(&missing) {
+            return Ok(state);
+        }
+        roster.record(&Entry::Decide(term, Decision::Seen(state.calendar.fence, missing))).await
+    }
+
     /// Says how much processor time it took to list what stays.
-    async fn sweep(&self) -> Result<Duration> {
+    async fn sweep(&self, term: u64) -> Result<Duration> {
         let Steward { roster, workers, .. } = self;
         let sightings = roster.sightings();
-        let state = roster.latest().await?;
+        let state = self.see_replacements(term, roster.latest().await?).await?;
         let (members, fence) = (state.members.clone(), state.calendar.fence);
         let list = move || {
             let nodes = |holders: &Holders| holders.iter().map(|holder| holder.node).collect();

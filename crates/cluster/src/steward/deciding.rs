@@ -23,8 +23,10 @@ impl Shift<'_> {
     }
 
     /// Decides `items`, each of which names some `segments`, in as many entries as that takes.
+    /// The copies that they count on were made or checked after `state` was read.
     pub(super) async fn decide_each<Item>(
         &self,
+        state: &State,
         items: Vec<Item>,
         segments: impl Fn(&Item) -> usize,
         decision: impl Fn(Vec<Item>) -> Decision,
@@ -37,7 +39,8 @@ impl Shift<'_> {
                 some.push(item);
             }
             sleep_until(self.book_entry(named)).await;
-            self.decide(decision(some)).await?;
+            let entry = Entry::Decide(self.term, decision(some)).since(state.position);
+            self.steward.roster.record(&entry).await?;
         }
         Ok(())
     }

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_error::Result;
-use skyweave_ledger::{Decision, Entry, NodeId, State};
+use skyweave_ledger::{Decision, Doubt, Entry, NodeId, State, Status, Version};
 use skyweave_sky::TilingPolicy;
 use tokio::time::{Instant, sleep};
 
@@ -28,7 +28,7 @@ use self::plan::{Mood, Scene, Urgency};
 use self::recutting::Recutting;
 use self::repairing::Repairs;
 use crate::Workers;
-use crate::census::Census;
+use crate::census::{Census, Finding};
 use crate::roster::Roster;
 
 /// Between rounds that found nothing to do.
@@ -222,7 +222,24 @@ impl<'a> Shift<'a> {
         let mut census = self.census.lock().await;
         let took = census.update(roster, workers, &sightings, &state, lasts).await?;
         *self.listing.lock() = took.unwrap_or(listing);
+        self.write_off(&mut census, &state).await?;
         Ok(state)
+    }
+
+    /// Tells the ledger of the nodes that are no longer expected back. What they have committed is
+    /// about to be repaired, and what they have only staged must then not count either.
+    async fn write_off(&self, census: &mut Census, state: &State) -> Result<()> {
+        let Steward { roster, upkeep, .. } = self.steward;
+        let is_gone = |&node: &NodeId| {
+            let Finding { absence, is_written_off, .. } = census.of(node);
+            !is_written_off
+                && state.members.status(node) != Status::Left
+                && absence.as_ref().is_some_and(|(_, since)| since.elapsed() >= upkeep.repair_after)
+        };
+        let gone: Vec<_> = state.members.iter().map(|(node, _)| node).filter(is_gone).collect();
+        roster.doubt(state.clone(), gone.iter().copied().map(Doubt::Silent).collect()).await?;
+        gone.into_iter().for_each(|node| census.of_mut(node).is_written_off = true);
+        Ok(())
     }
 
     /// Works out a plan on a thread that gives way to requests.
@@ -261,6 +278,7 @@ impl Steward {
             }
         }
         let state = shift.decide(Decision::Beat(self.beat(1, 0))).await?;
+        let state = self.see_replacements(term.number, state).await?;
         self.fold().await.map(|()| state)
     }
 }

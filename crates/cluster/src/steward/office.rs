@@ -37,7 +37,7 @@ impl Steward {
                     biased;
                     () = self.keep_beating(term) => tracing::info!(term, "is the steward no longer"),
                     () = self.keep_folding() => {}
-                    () = self.keep_sweeping() => {}
+                    () = self.keep_sweeping(term) => {}
                     () = Shift::new(self, term).work() => {}
                 }
             }

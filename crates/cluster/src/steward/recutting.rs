@@ -88,7 +88,7 @@ impl Shift<'_> {
         let replaced = replacements.iter().map(|of| of.old.len() as u64).sum();
         // A new segment takes about twice the bytes that naming an old one does.
         let size = |of: &Replacement| of.old.len() + 2 * of.new.len();
-        self.decide_each(replacements, size, |some| Decision::Replace(epoch, some)).await?;
+        self.decide_each(state, replacements, size, |some| Decision::Replace(epoch, some)).await?;
         metrics::counter!("skyweave_segments_replaced_total").increment(replaced);
         Ok(count)
     }
@@ -114,17 +114,61 @@ fn replacement(state: &State, rewrite: &Rewrite, made: &[Vec<Made>]) -> Option<R
     let first = made.first().filter(|_| made.len() == nodes.len())?;
     let rows_before: u64 = recipe.old.iter().map(|old| u64::from(old.home_rows)).sum();
     let rows_after: u64 = first.iter().map(|new| u64::from(new.home_rows)).sum();
-    let shape = |made: &Made| (made.id, made.home_rows, made.margin_rows);
+    let shape = |made: &Made| (made.id, made.home_rows, made.margin_rows, made.checksum);
     if made.iter().any(|other| !other.iter().map(shape).eq(first.iter().map(shape)))
         || (recipe.purged.is_empty() && rows_after != rows_before)
     {
         tracing::error!(cell = ?recipe.old[0].cell, "rewritten segments do not tally, and are not used");
         return None;
     }
-    let segment = |&Made { id, cell, home_rows, margin_rows, bytes }: &Made| {
+    let segment = |&Made { id, cell, home_rows, margin_rows, bytes, .. }: &Made| {
         let holders = nodes.iter().map(|&node| state.members.holder(node)).collect();
         Segment { id, cell, versions: recipe.versions(), home_rows, margin_rows, bytes, holders }
     };
     let old = recipe.old.iter().map(Segment::key).collect();
     Some(Replacement { owner: *owner, old, new: first.iter().map(segment).collect() })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, Float64Array, RecordBatch};
+    use arrow::datatypes::Schema;
+    use skyweave_batch::Recut;
+    use skyweave_ledger::{Entry, Layout, Member, Position};
+    use skyweave_sky::Cell;
+    use skyweave_store::{DiskId, SegmentId, fresh_id};
+
+    use super::*;
+
+    #[test]
+    fn replicas_that_made_as_many_rows_but_not_the_same_replace_nothing() {
+        let member = |name: &str| Member {
+            name: name.into(),
+            rack: name.into(),
+            address: name.into(),
+            disk: DiskId(fresh_id()),
+        };
+        let mut state = State::default();
+        state.apply(Position(1), Entry::Join(vec![member("a"), member("b")])).unwrap();
+        let (id, cell) = (SegmentId::LOWEST, Cell::point(0));
+        let rows = |ra: f64| {
+            RecordBatch::try_from_iter([("ra", Arc::new(Float64Array::from(vec![ra])) as ArrayRef)])
+                .unwrap()
+        };
+        let made = |ra| {
+            let checksum = Recut { cell, id, home_rows: 1, rows: rows(ra) }.checksum();
+            vec![Made { id, cell, home_rows: 1, margin_rows: 0, bytes: 8, checksum }]
+        };
+        let (layout, old) = (
+            Arc::new(Layout::saved(Arc::new(Schema::empty()))),
+            vec![Segment::saved(id, cell, &rows(1.0))],
+        );
+        let recipe = Recipe { layout, old, new: vec![(cell, id)], purged: Vec::new() };
+        let rewrite =
+            Rewrite { owner: Version(1), recipe, nodes: [0, 1].map(NodeId).into_iter().collect() };
+        assert!(replacement(&state, &rewrite, &[made(1.0), made(1.0)]).is_some());
+        assert!(replacement(&state, &rewrite, &[made(1.0), made(2.0)]).is_none());
+    }
 }

@@ -138,10 +138,10 @@ impl Shift<'_> {
         }
         let roster = &self.steward.roster;
         let check = |(&node, (bytes, segments)): (&NodeId, &(u64, Vec<&Segment>))| {
-            let (bytes, wanted) = (*bytes, segments.iter().map(|of| (of.id, None)).collect());
+            let (bytes, wanted) = (*bytes, segments.iter().map(|of| of.id).collect());
             async move {
                 let peer = roster.peer(&state.members, node)?;
-                attend(&peer, bytes, peer.far.holds(wanted)).await
+                attend(&peer, bytes, peer.far.confirm(state.calendar.now, wanted)).await
             }
         };
         let calls: Vec<_> = checks.iter().map(check).collect();
@@ -170,6 +170,6 @@ impl Shift<'_> {
     }
 
     async fn decide_moves(&self, state: &State, moves: Vec<Move>) -> Result<()> {
-        self.decide_each(moves, |_| 1, |some| Decision::Move(state.calendar.now, some)).await
+        self.decide_each(state, moves, |_| 1, |some| Decision::Move(state.calendar.now, some)).await
     }
 }

@@ -6,6 +6,7 @@
 mod debt;
 mod doubt;
 mod loads;
+mod merges;
 mod site;
 mod stalls;
 mod wide;

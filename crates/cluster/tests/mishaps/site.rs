@@ -46,12 +46,14 @@ struct UnreliableLog {
 #[async_trait]
 impl Log for UnreliableLog {
     async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
-        if matches!(Entry::decode(Position(0), &entry)?, Entry::Decide(_, Decision::Replace(..))) {
+        if matches!(Entry::decode(Position(0), &entry)?.bare(), Entry::Decide(_, Decision::Replace(..))) {
             self.takes_merges.subscribe().wait_for(|takes| *takes).await.map(drop).unwrap();
         }
         let position = self.log.append(entry.clone()).await?;
-        let publishes =
-            matches!(Entry::decode(position, &entry)?, Entry::Commit(_) | Entry::Restore(..));
+        let publishes = matches!(
+            Entry::decode(position, &entry)?.bare(),
+            Entry::Commit(_) | Entry::Restore(..)
+        );
         let mishap = self.next_mishap.lock().take_if(|_| publishes);
         match mishap {
             Some(Mishap::Panic) => panic!("a planted bug"),

@@ -10,10 +10,12 @@ use skyweave_error::{Error, Result};
 use skyweave_fuzz::racks::{Cargo, Racks, with_nodes_in, with_racks};
 use skyweave_fuzz::site::{ingest, rows, stars};
 use skyweave_ledger::{Change, Version};
-use skyweave_protocol::{Delivery, Handover, Hello, Ingest, Peer, Receipt, Seal, Service, Stop};
+use skyweave_protocol::{
+    Delivery, Handover, Hello, Ingest, Peer, Receipt, Seal, Sealed, Service, Stop, Voucher,
+};
 use skyweave_security::Right;
 use skyweave_sky::{Cell, Position};
-use skyweave_store::Epoch;
+use skyweave_store::{Epoch, SegmentId};
 use skyweave_wire::{connect_as_sender, connect_to_nodes};
 
 fn cargo(racks: &Racks, key: &str) -> Cargo {
@@ -167,29 +169,116 @@ fn no_pairs_stand_with_a_catalog_that_was_made_anew_elsewhere_on_the_sky() {
     });
 }
 
+/// The copies of `segment` that the nodes have, whether or not the ledger knows of them.
+async fn copies(racks: &Racks, segment: SegmentId) -> Vec<Vec<ArrayRef>> {
+    let (connect, mut copies) = (connect_to_nodes(racks.secrets.to_nodes()), Vec::new());
+    for (address, _) in &racks.disks {
+        copies.extend(connect(address).unwrap().read((segment, None)).await);
+    }
+    copies
+}
+
+async fn assert_copies_are_alike(
+    racks: &Racks,
+    vouchers: impl IntoIterator<Item = Sealed<Voucher>>,
+) {
+    for segment in vouchers.into_iter().flat_map(|voucher| voucher.read().unwrap().segments) {
+        let copies = copies(racks, segment.id).await;
+        assert!(copies.len() >= 3 && copies.iter().all(|copy| *copy == copies[0]));
+    }
+}
+
 #[test]
-fn an_order_may_be_delivered_again_but_never_with_other_rows() {
+fn no_delivery_changes_the_rows_of_an_earlier_one_whatever_name_its_sender_asks_for() {
     with_racks(async |racks| {
         let all = deliveries(racks, "a").await;
-        commit(racks, racks.deliver_all(&all).await.unwrap()).await;
+        let handover = racks.deliver_all(&all).await.unwrap();
+        commit(racks, handover.clone()).await;
+        let segment = handover.vouchers[0].read().unwrap().segments[0].id;
+        let before = copies(racks, segment).await;
         for stop in 0..3 {
-            assert_refused(racks.deliver(&renamed(&all[0]), stop).await, "other rows");
-            assert!(racks.deliver(&all[0], stop).await.unwrap().voucher.is_some());
+            let other = Delivery { stored_as: Some(segment.staging), ..renamed(&all[0]) };
+            assert!(racks.deliver(&other, stop).await.unwrap().voucher.is_some());
         }
+        assert_eq!(copies(racks, segment).await, before);
     });
 }
 
 #[test]
-fn rows_that_race_to_different_stops_never_both_get_a_voucher() {
+fn rows_that_race_to_different_stops_never_share_a_name() {
     with_racks(async |racks| {
         for _ in 0..20 {
             let one = deliveries(racks, "a").await.remove(0);
             let other = renamed(&one);
             let (one, other) = tokio::join!(racks.deliver(&one, 0), racks.deliver(&other, 1));
-            assert!(
-                ![one, other].iter().all(|of| of.as_ref().is_ok_and(|of| of.voucher.is_some()))
-            );
+            assert_copies_are_alike(racks, [one, other].map(|of| of.unwrap().voucher.unwrap()))
+                .await;
         }
+    });
+}
+
+#[test]
+fn a_node_that_was_passed_over_cannot_be_given_other_rows_under_the_same_name() {
+    with_nodes_in(&["1", "2", "3", "4", "5"], async |racks| {
+        let honest = deliveries(racks, "a").await.remove(0);
+        let slow = stops(&honest)[1..].iter().map(|stop| stop.disk).collect();
+        let vouched = racks.deliver(&Delivery { slow, ..honest.clone() }, 0).await.unwrap();
+        for stop in 1..3 {
+            let _ = racks.deliver(&renamed(&honest), stop).await;
+        }
+        assert_copies_are_alike(racks, [vouched.voucher.unwrap()]).await;
+    });
+}
+
+/// Deletes a node's files of what `handover` vouches for, and has the cluster found healthy.
+async fn lose_staged_rows(racks: &Racks, handover: &Handover, node: usize) {
+    for segment in handover.vouchers.iter().flat_map(|voucher| voucher.read().unwrap().segments) {
+        let staging = segment.id.staging.to_string();
+        racks.disks[node].1.state().names.retain(|name, _| !name.starts_with(&staging));
+    }
+    assert!(racks.gateway.clone().health().await.unwrap().is_healthy());
+}
+
+#[test]
+fn a_visit_is_refused_if_its_nodes_have_lost_it_one_after_another() {
+    with_racks(async |racks| {
+        let handover = racks.deliver_all(&deliveries(racks, "a").await).await.unwrap();
+        for node in 0..racks.disks.len() {
+            lose_staged_rows(racks, &handover, node).await;
+        }
+        assert_refused(racks.gateway.clone().hand_over(handover).await, "send them again");
+        assert_eq!(batches_of_night(racks).await, 1);
+    });
+}
+
+#[test]
+fn a_copy_that_was_lost_while_it_was_staged_is_made_again_before_the_commit() {
+    with_racks(async |racks| {
+        let handover = racks.deliver_all(&deliveries(racks, "a").await).await.unwrap();
+        lose_staged_rows(racks, &handover, 1).await;
+        commit(racks, handover).await;
+        assert_eq!(racks.gateway.clone().health().await.unwrap().endangered_segments, 0);
+    });
+}
+
+#[test]
+fn a_chart_of_another_cluster_gets_no_route() {
+    let old = with_racks(async |racks| cargo(racks, "a"));
+    with_racks(async |racks| assert_refused(racks.route(&old).await, "another cluster"));
+}
+
+#[test]
+fn vouchers_of_another_cluster_are_refused_though_it_had_the_same_seal() {
+    let old =
+        with_racks(async |racks| racks.deliver_all(&deliveries(racks, "a").await).await.unwrap());
+    with_racks(async |racks| {
+        let seal = Seal::new(racks.secrets.seal_key());
+        let reseal = |voucher: &Sealed<Voucher>| seal.close(&voucher.read().unwrap()).unwrap();
+        let brief = seal.close(&old.brief.read().unwrap()).unwrap();
+        let handover =
+            Handover { brief, vouchers: old.vouchers.iter().map(reseal).collect(), ..old };
+        assert_refused(racks.gateway.clone().hand_over(handover).await, "another cluster");
+        assert_eq!(batches_of_night(racks).await, 1);
     });
 }
 

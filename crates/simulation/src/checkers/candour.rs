@@ -7,6 +7,7 @@ use skyweave_protocol::Health;
 
 use super::Promise;
 use super::durability::can_be_lost;
+use crate::disks::Disks;
 use crate::world::World;
 
 /// What was so when a cluster was asked how it is.
@@ -45,5 +46,10 @@ impl Enquiry {
                 world.trace.violate(Promise::Candour, how);
             }
         }
+        // The cluster has been healthy since any earlier harm, which therefore excuses nothing more.
+        let Disks { harmed, bays, .. } = &mut *disks;
+        let before = harmed.len();
+        harmed.retain(|&node| bays[node].has_rot || bays[node].harms > self.harms[node]);
+        world.trace.count("harms that good health has cleared", before - harmed.len());
     }
 }

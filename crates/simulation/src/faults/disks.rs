@@ -57,6 +57,26 @@ impl Cluster {
         }
     }
 
+    /// A node loses what it has written since its disk was `old`. It comes back at once, or is
+    /// written off first, or does not stop at all.
+    pub(crate) fn roll_back_disk(&mut self, node: usize, old: &Memory) {
+        if !self.harm("disks rolled back under an entry", node) {
+            return;
+        }
+        let repair_ms = self.world.setup.settings.upkeep.repair_after.as_millis() as u64;
+        match self.world.dice.within(0..4) {
+            0 => {
+                let (disk, old) = (self.disk(node), old.state().names.clone());
+                let state = &mut *disk.state();
+                for names in [&mut state.names, &mut state.synced_names] {
+                    names.retain(|name, _| old.contains_key(name) || !name.ends_with(".pack"));
+                }
+            }
+            1 => drop(self.swap(node, old.fork(), repair_ms + 8000)),
+            _ => drop(self.swap(node, old.fork(), 100)),
+        }
+    }
+
     /// A node starts on its bare mount point, and only later gets its disk back.
     pub(super) fn unmount_disk(&mut self, span_ms: u64) {
         let (node, blank) = (self.any_node(), self.world.disks.lock().blank());

@@ -14,7 +14,7 @@ use skyweave_protocol::{
     Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::Piece;
-use skyweave_store::StagingId;
+use skyweave_store::{Epoch, SegmentId, StagingId};
 use tokio::time::sleep;
 
 use crate::disks::has_lost_power;
@@ -145,6 +145,12 @@ impl Node for Link {
 
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>> {
         self.call("holds", segments, |node, all| async move { node.holds(all).await }).await
+    }
+
+    async fn confirm(&self, epoch: Epoch, segments: Vec<SegmentId>) -> Result<Vec<bool>> {
+        let serve =
+            |node: Arc<StorageNode>, (epoch, all)| async move { node.confirm(epoch, all).await };
+        self.call("holds", (epoch, segments), serve).await
     }
 
     async fn take_stock(&self, expected: SegmentList) -> Result<Stock> {

@@ -15,7 +15,7 @@ use skyweave_protocol::{
 };
 use skyweave_query::Piece;
 use skyweave_security::sender_tls;
-use skyweave_store::StagingId;
+use skyweave_store::{Epoch, SegmentId, StagingId};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tonic::transport::ClientTlsConfig;
@@ -150,6 +150,10 @@ impl Node for RemoteNode {
 
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>> {
         self.note(Request::Holds(segments), &[]).await
+    }
+
+    async fn confirm(&self, epoch: Epoch, segments: Vec<SegmentId>) -> Result<Vec<bool>> {
+        self.note(Request::Confirm(epoch, segments), &[]).await
     }
 
     async fn take_stock(&self, expected: SegmentList) -> Result<Stock> {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_batch::Recipe;
 use skyweave_ledger::Segment;
 use skyweave_protocol::{Delivery, Errand, Hello, SegmentList, Sweep, Wanted};
-use skyweave_store::{DiskId, Epoch, StagingId};
+use skyweave_store::{DiskId, Epoch, SegmentId, StagingId};
 
 pub use client::{connect_as_sender, connect_to_nodes};
 pub use server::serve_node;
@@ -42,4 +42,5 @@ enum Request {
     Warm,
     /// The parcel has the carried segments, and the reply is the whole piece.
     Answer(Box<WorkNote>),
+    Confirm(Epoch, Vec<SegmentId>),
 }

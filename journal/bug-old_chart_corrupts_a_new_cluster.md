@@ -1,0 +1,12 @@
+# A sender that outlived its cluster cut visits by the old chart, and the new cluster stored them
+
+**How it showed.** In `old_chart_corrupts_a_new_cluster`, a cluster was made anew on the same machines while a sender stayed connected. Its next visit was stored with
+two columns exchanged, and with the old, narrower margin, so pairs were missed.
+
+**The cause.** A chart was known only by the version that created its catalog, and a new cluster counts its versions from 1 again.
+
+**The fix.** A chart names its cluster, and so does each visit that is cut by it. A gateway gives no route for another cluster's chart. The sender then fetches a new one by itself.
+
+**The test** is `a_chart_of_another_cluster_gets_no_route`.
+
+**The cost.** Charts, outlines and briefs are 17 bytes longer.
