@@ -12,7 +12,12 @@ use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 
 /// The fingerprint of rows that have stored types, of which the first is at `first_place`.
 pub(crate) fn of(columns: &[ArrayRef], id: usize, first_place: u64) -> Fingerprint {
-    let (rows, hash) = (columns[id].len() as u64, hash_rows(columns, first_place));
+    at_places(columns, id, (first_place..).take(columns[id].len()).collect())
+}
+
+/// The same for rows that are at these `places`.
+pub(crate) fn at_places(columns: &[ArrayRef], id: usize, places: Vec<u64>) -> Fingerprint {
+    let (rows, hash) = (places.len() as u64, hash_from(columns, places));
     let ids = range::<Int64Type>(&columns[id]).or_else(|| range::<UInt64Type>(&columns[id]));
     Fingerprint { rows, hash, ids: ids.unwrap_or(Ids::ANY) }
 }
@@ -24,7 +29,11 @@ fn range<T: ArrowPrimitiveType<Native: TryInto<i64>>>(ids: &ArrayRef) -> Option<
 
 pub(crate) fn hash_rows(columns: &[ArrayRef], first_place: u64) -> u64 {
     let rows = columns.first().map_or(0, |column| column.len());
-    let mut hashes: Vec<u64> = (first_place..).take(rows).collect();
+    hash_from(columns, (first_place..).take(rows).collect())
+}
+
+/// The sum of the rows' hashes, each of which begins as one of `hashes`.
+pub(crate) fn hash_from(columns: &[ArrayRef], mut hashes: Vec<u64>) -> u64 {
     let mut structures = 0;
     columns.iter().for_each(|column| mix(column, &mut hashes, &mut structures));
     hashes.into_iter().fold(0, u64::wrapping_add)

@@ -4,6 +4,7 @@
 //! counts choose the tiling, and [`Cuts`] gathers each cell's rows from all the runs. Every step is
 //! a plain function, so that the caller decides what runs where and how much at once.
 
+mod audit;
 mod beneath;
 mod cut;
 mod fingerprint;
@@ -22,6 +23,7 @@ mod types;
 mod units;
 mod unpacked;
 
+pub use audit::Audit;
 pub use beneath::convertible;
 pub use cut::{Cut, Cuts, LARGEST_SEGMENT_BYTES, Sharing};
 pub use frames::{OTHER_FRAME, check_frame};

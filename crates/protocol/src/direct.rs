@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
+use skyweave_batch::Audit;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Fingerprint, Holder, Layout, Position, Segment, Version};
 use skyweave_query::{Task, Unit};
@@ -94,8 +95,8 @@ pub struct Brief {
     pub epoch: Epoch,
     /// How far the ledger was then. Copies on nodes that it has doubted since do not count.
     pub position: Position,
-    /// How many segments there are.
-    pub segments: u32,
+    /// The cell of each segment.
+    pub cells: Vec<Cell>,
     /// The catalog's columns.
     pub layout: Arc<Layout>,
     /// The version of the segments that the orders' units name.
@@ -204,6 +205,9 @@ pub struct Voucher {
     pub staging: StagingId,
     /// The order's segments, with the names that they are stored under, their sizes and their holders.
     pub segments: Vec<Segment>,
+    /// What they add to the check of the visit. The sender can read this, so the
+    /// [secret](crate::Seal::secret) of the segments' own staging has been added to its balance.
+    pub audit: Audit,
     /// Whether the sender was given all their pairs. If not, it was given none.
     pub is_matched: bool,
 }

@@ -8,6 +8,7 @@ use ring::hmac;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
+use skyweave_store::StagingId;
 
 /// A kind of message that travels sealed.
 pub trait Sealable: Serialize + DeserializeOwned {
@@ -42,6 +43,12 @@ impl Seal {
         let bytes = postcard::to_extend(message, vec![Message::KIND]).map_err(Error::internal)?;
         let tag = hmac::sign(&self.0, &bytes).as_ref().try_into().map_err(Error::internal)?;
         Ok(Sealed { bytes: bytes.into(), tag, message: PhantomData })
+    }
+
+    /// A number that belongs to `staging`, and that only those who have this seal can work out.
+    pub fn secret(&self, staging: StagingId) -> u64 {
+        let tag = hmac::sign(&self.0, format!("the secret of {staging}").as_bytes());
+        tag.as_ref().iter().fold(0, |number, &byte| number << 8 | u64::from(byte))
     }
 
     /// The message, if this seal closed it. Nothing is parsed before that is known.

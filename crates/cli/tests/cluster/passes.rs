@@ -45,7 +45,7 @@ impl Forgery {
             staging: StagingId::fresh(),
             epoch: Epoch(u64::MAX),
             position: Position(0),
-            segments: 0,
+            cells: Vec::new(),
             layout,
             planned: Version(1),
             matched: Vec::new(),

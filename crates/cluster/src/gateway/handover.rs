@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use skyweave_batch::Audit;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Entry, Segment, State, Target, Version};
-use skyweave_protocol::{Brief, Handover, Ingest, Remainder, Visit, Voucher};
+use skyweave_ledger::{Entry, Fingerprint, Segment, State, Target, Version};
+use skyweave_protocol::{Brief, Handover, Ingest, Remainder, Seal, Visit, Voucher};
 use skyweave_sky::Cell;
 
 use super::Gateway;
@@ -29,10 +30,11 @@ impl Gateway {
                 "nothing was applied, for the vouchers are from another cluster; send the rows again".into(),
             ));
         }
-        let Visit { catalog, created, key, matches, fingerprint, .. } = brief.visit.clone();
+        let Visit { catalog, created, key, matches, .. } = brief.visit.clone();
         let Handover { as_of, waited, .. } = handover;
         let ingest = Ingest { catalog, key, matches, part: None, as_of, waited };
         let segments = all_segments(&brief, &vouchers)?;
+        let fingerprint = audit(&brief, &vouchers, &direct.seal)?;
         let mut arrival = self.arrive(self.pace(&ingest).await?).await?;
         let credit = self.grant_credit(&ingest, segments.iter().map(|of| of.bytes)).await?;
         let commit =
@@ -65,11 +67,32 @@ fn all_segments(brief: &Brief, vouchers: &[Voucher]) -> Result<Vec<Segment>> {
     let mut segments: Vec<_> = vouchers.iter().flat_map(|of| of.segments.clone()).collect();
     segments.sort_unstable_by_key(|segment| segment.id.number);
     if vouchers.iter().any(|voucher| voucher.staging != brief.staging)
-        || !segments.iter().map(|segment| segment.id.number).eq(0..brief.segments)
+        || !segments.iter().map(|segment| segment.id.number).eq(0..brief.cells.len() as u32)
     {
         return Err(invalid!("the vouchers are not those of the visit; send one for each order"));
     }
     Ok(segments)
+}
+
+/// The visit's fingerprint as the nodes found it, if its rows are those that its sender declared,
+/// and every margin has just the rows that it should.
+fn audit(brief: &Brief, vouchers: &[Voucher], seal: &Seal) -> Result<Fingerprint> {
+    let unmasked = |Voucher { audit, segments, .. }: &Voucher| {
+        let mask = segments.first().map_or(0, |segment| seal.secret(segment.id.staging));
+        Audit { balance: audit.balance.wrapping_sub(mask), ..*audit }
+    };
+    let Audit { fingerprint, balance } =
+        Audit::total(&Vec::from_iter(vouchers.iter().map(unmasked)));
+    if fingerprint != brief.visit.fingerprint
+        || balance != Audit::balance_of(fingerprint.rows, seal.secret(brief.staging))
+    {
+        tracing::warn!(key = brief.visit.key, "a visit was not cut as its sender said");
+        return Err(Error::Unavailable(
+            "nothing was applied, for the visit was not cut as its sender said; send the rows"
+                .into(),
+        ));
+    }
+    Ok(fingerprint)
 }
 
 /// Whether the catalogs that the nodes matched have, at `version`, just what they had for the plan

@@ -110,7 +110,7 @@ impl Gateway {
             staging,
             epoch: state.calendar.now,
             position: state.position,
-            segments: cuts.len() as u32,
+            cells: cuts.iter().map(|&(cell, ..)| cell).collect(),
             layout: catalog.layout.clone(),
             planned: state.version(),
             matched: rights.iter().map(|right| Some((*right)?.layout.clone())).collect(),

@@ -10,13 +10,14 @@ use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use futures::future::{FutureExt, try_join_all};
 use parking_lot::Mutex;
-use skyweave_batch::with_keys;
+use skyweave_batch::{Audit, with_keys};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Holders, Segment};
 use skyweave_protocol::{
     Brief, Delivered, Delivery, Hedge, Order, Patience, Stage, Stop, Stopwatch, User, Voucher,
 };
 use skyweave_query::{Task, Unit};
+use skyweave_sky::Tiling;
 use skyweave_store::{SegmentId, StagingId, batch_bytes};
 
 use super::StorageNode;
@@ -85,14 +86,15 @@ impl StorageNode {
         }
         let done_here = async {
             let rows = restored.await?;
-            let (stored, matches) = tokio::join!(
+            let (stored, matches, audit) = tokio::join!(
                 store(&rows).inspect(|_| lap("store")),
                 self.match_order(matching, &order, &rows).inspect(|_| lap("join")),
+                self.audit(&brief, &order, &rows, seal.secret(brief.staging)),
             );
-            stored.map(|()| (rows, matches))
+            stored.and(audit).map(|audit| (rows, matches, audit))
         };
         let passed_on = self.pass_on(&delivery, &order, here).inspect(|_| lap("copy")).map(Ok);
-        let (holders, (rows, matches)) = tokio::try_join!(passed_on, done_here)?;
+        let (holders, (rows, matches, mut audit)) = tokio::try_join!(passed_on, done_here)?;
         let holders = match holders {
             Ok(holders) => holders,
             Err(error) => {
@@ -107,9 +109,11 @@ impl StorageNode {
             ..segment.clone()
         };
         let segments = order.segments.iter().zip(&rows).map(held).collect();
+        audit.balance = audit.balance.wrapping_add(seal.secret(staging));
         let voucher = seal.close(&Voucher {
             staging: brief.staging,
             segments,
+            audit,
             is_matched: matches.is_some(),
         })?;
         let mut timings = stopwatch.into_inner().finish("skyweave_delivery_seconds");
@@ -129,6 +133,25 @@ impl StorageNode {
         let segments = delivery.rows.clone().into_iter().zip(order.segments.clone());
         let restore = move |(rows, segment)| with_keys(&rows, &layout, &segment);
         self.workers.lane(true).compute(move || segments.map(restore).collect()).await
+    }
+
+    async fn audit(
+        &self,
+        brief: &Brief,
+        order: &Order,
+        rows: &[RecordBatch],
+        key: u64,
+    ) -> Result<Audit> {
+        let (layout, all_cells) = (brief.layout.clone(), brief.cells.clone());
+        let segments: Vec<_> = order.segments.iter().map(|of| of.cell).zip(rows.to_vec()).collect();
+        let audit = move || {
+            let mut tiling = Tiling::default();
+            all_cells.into_iter().for_each(|cell| tiling.refine_to(cell));
+            let each =
+                segments.iter().map(|(cell, rows)| Audit::of(rows, *cell, &layout, &tiling, key));
+            Ok(Audit::total(&each.collect::<Result<Vec<_>>>()?))
+        };
+        self.workers.lane(true).compute(audit).await
     }
 
     /// Has each of the other stops store the rows, or else a spare, or else its rack mate.

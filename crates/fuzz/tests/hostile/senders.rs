@@ -2,14 +2,15 @@
 
 use std::sync::{Arc, mpsc};
 
-use arrow::array::{ArrayRef, Float64Array, RecordBatch, StringArray};
+use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, UInt64Array};
+use arrow::compute::concat_batches;
 use futures::stream::{FuturesUnordered, StreamExt};
 use skyweave_client::{Courier, Doubt, Reach, Session};
 use skyweave_cluster::Workers;
 use skyweave_error::{Error, Result};
 use skyweave_fuzz::racks::{Cargo, Racks, with_nodes_in, with_racks};
 use skyweave_fuzz::site::{ingest, rows, stars};
-use skyweave_ledger::{Change, Version};
+use skyweave_ledger::{Change, Ids, Version};
 use skyweave_protocol::{
     Delivery, Handover, Hello, Ingest, Peer, Receipt, Seal, Sealed, Service, Stop, Voucher,
 };
@@ -227,6 +228,48 @@ fn a_node_that_was_passed_over_cannot_be_given_other_rows_under_the_same_name() 
             let _ = racks.deliver(&renamed(&honest), stop).await;
         }
         assert_copies_are_alike(racks, [vouched.voucher.unwrap()]).await;
+    });
+}
+
+#[test]
+fn a_visit_is_refused_if_its_margins_its_places_or_its_fingerprint_are_false() {
+    with_racks(async |racks| {
+        let honest = cargo(racks, "a");
+        let only_margin = honest.outline.cuts.iter().position(|&(_, home, _)| home == 0).unwrap();
+        let altered = |rows: &RecordBatch, number: usize, column: ArrayRef| {
+            let mut columns = rows.columns().to_vec();
+            columns[number] = column;
+            RecordBatch::try_new(rows.schema(), columns).unwrap()
+        };
+        let [mut left_out, mut doubled, mut moved, mut misnumbered, mut misnamed] =
+            [(); 5].map(|()| honest.clone());
+        left_out.outline.cuts.remove(only_margin);
+        let margin = left_out.segments.remove(only_margin);
+        doubled.outline.cuts[only_margin].2 += 1;
+        doubled.segments[only_margin] =
+            concat_batches(&margin.schema(), [&margin.slice(0, 1), &margin]).unwrap();
+        let ids = Arc::new(Int64Array::from_value(-1, margin.num_rows()));
+        moved.segments[only_margin] = altered(&margin, 0, ids);
+        for rows in &mut misnumbered.segments {
+            let places = Arc::new(UInt64Array::from_value(0, rows.num_rows()));
+            *rows = altered(rows, rows.num_columns() - 1, places);
+        }
+        misnamed.outline.visit.fingerprint.hash ^= 1;
+        for lie in [left_out, doubled, moved, misnumbered, misnamed] {
+            let handover = racks.deliver_all(&racks.route(&lie).await.unwrap()).await.unwrap();
+            assert_refused(
+                racks.gateway.clone().hand_over(handover).await,
+                "not cut as its sender said",
+            );
+        }
+        assert_eq!(batches_of_night(racks).await, 1);
+
+        let mut hidden = honest.clone();
+        hidden.outline.visit.fingerprint.ids = Ids::NONE;
+        commit(racks, racks.deliver_all(&racks.route(&hidden).await.unwrap()).await.unwrap()).await;
+        let catalogs = racks.ledger.latest().await.unwrap().catalogs;
+        let stored = catalogs.get("night").unwrap().batches["a"].fingerprint;
+        assert_eq!(stored.ids, honest.outline.visit.fingerprint.ids);
     });
 }
 

@@ -1,0 +1,83 @@
+//! Checking that a sender has cut its visit honestly, though nobody else sees the visit whole.
+//!
+//! Each node adds a hash for every margin copy that its home rows call for, and subtracts one for
+//! every margin row that it was given. It also adds a hash of each home row's place in the batch.
+//! Over the whole visit the margins cancel and leave the sum for places 0, 1, 2 and so on, unless a
+//! row was left out, invented, altered or misnumbered. The hashes take a key that the sender
+//! does not know, so it cannot make two lies cancel.
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt64Array};
+use arrow::compute::take_arrays;
+use arrow::datatypes::UInt64Type;
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{Fingerprint, Layout};
+use skyweave_sky::{Cell, Tiling, margin_copies, rows_in};
+use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
+
+use crate::fingerprint;
+
+/// What some segments add to the check of their visit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Audit {
+    /// The fingerprint of their home rows.
+    pub fingerprint: Fingerprint,
+    /// Their part of the sum that must come to [`Audit::balance_of`] the visit.
+    pub balance: u64,
+}
+
+impl Audit {
+    /// The audit of a segment of `cell`, in a visit that was cut by `tiling`.
+    pub fn of(
+        rows: &RecordBatch,
+        cell: Cell,
+        layout: &Layout,
+        tiling: &Tiling,
+        key: u64,
+    ) -> Result<Self> {
+        let words = |column: usize| rows.column(column).as_primitive::<UInt64Type>().values();
+        let (keys, places) = (words(layout.key()), words(layout.place()));
+        let (columns, home) = (&rows.columns()[..layout.key()], rows_in(keys, cell.keys()));
+        let hash_copies = |copies: Vec<(Cell, usize)>| {
+            let chosen = UInt64Array::from_iter_values(copies.iter().map(|&(_, row)| row as u64));
+            let seed = |&(to, row): &(Cell, usize)| {
+                hash([to.keys().start, places[row]].map(u64::to_le_bytes).as_flattened(), !key)
+            };
+            let copied = take_arrays(columns, &chosen, None).map_err(Error::internal)?;
+            Ok::<_, Error>(fingerprint::hash_from(&copied, copies.iter().map(seed).collect()))
+        };
+        let owed = margin_copies(&keys[home.clone()], tiling, layout.margin);
+        let owed = hash_copies(owed.into_iter().map(|(to, row)| (to, home.start + row)).collect())?;
+        let given = hash_copies(
+            (0..home.start).chain(home.end..keys.len()).map(|row| (cell, row)).collect(),
+        )?;
+
+        let at_home: Vec<ArrayRef> =
+            columns.iter().map(|of| of.slice(home.start, home.len())).collect();
+        let places = &places[home];
+        Ok(Self {
+            fingerprint: fingerprint::at_places(&at_home, layout.id, places.to_vec()),
+            balance: hash_places(places.iter().copied(), key)
+                .wrapping_add(owed)
+                .wrapping_sub(given),
+        })
+    }
+
+    /// What the balances of an honest visit of so many `rows` add up to.
+    pub fn balance_of(rows: u64, key: u64) -> u64 {
+        hash_places(0..rows, key)
+    }
+
+    /// The audit of all these segments together.
+    pub fn total(parts: &[Self]) -> Self {
+        Self {
+            fingerprint: parts.iter().map(|part| part.fingerprint).sum(),
+            balance: parts.iter().map(|part| part.balance).fold(0, u64::wrapping_add),
+        }
+    }
+}
+
+fn hash_places(places: impl Iterator<Item = u64>, key: u64) -> u64 {
+    let scramble = |place: u64| hash(&hash(&place.to_le_bytes(), key).to_le_bytes(), key);
+    places.map(scramble).fold(0, u64::wrapping_add)
+}
