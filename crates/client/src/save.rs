@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use futures::future::ready;
 use futures::stream::BoxStream;
+use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
@@ -64,9 +64,19 @@ impl Session {
             let mut saved = run(gateway, save.clone()).try_filter_map(|of| ready(Ok(of.saved)));
             let unsaid =
                 || Error::OutcomeUnknown("the gateway did not say that it is saved".into());
-            doubt.attempt_change(async move { saved.try_next().await?.ok_or_else(unsaid) })
+            let saved =
+                doubt.attempt_change(async move { saved.try_next().await?.ok_or_else(unsaid) });
+            // Once the name has been dropped, every further attempt would be refused too.
+            saved.map(|saved| match saved {
+                Err(error) if error.is_outdated() => {
+                    doubt.dispel();
+                    Ok(Err(error))
+                }
+                Err(error) if !error.is_overtaken() => Err(error),
+                last => Ok(last),
+            })
         };
-        self.insist(time_left, attempt).await.inspect(|&version| self.hear_of(version))
+        self.insist(time_left, attempt).await?.inspect(|&version| self.hear_of(version))
     }
 }
 

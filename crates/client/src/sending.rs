@@ -45,7 +45,8 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
         self.is_unread.load(Relaxed)
     }
 
-    pub(crate) async fn attempt(&self, gateway: GatewayPeer) -> Result<Receipt> {
+    /// Makes one attempt. An inner error is one that no further attempt could overcome.
+    pub(crate) async fn attempt(&self, gateway: GatewayPeer) -> Result<Result<Receipt>> {
         let Self { doubt, as_of, .. } = self;
         let gateway = gateway.far.clone();
         if as_of.lock().is_none() {
@@ -66,7 +67,13 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
             doubt.dispel();
         }
         // Attempts that may both land share a version, so that no drop can come between.
-        sent.inspect_err(|_| _ = as_of.lock().take_if(|_| doubt.is_clear()))
+        let Err(error) = sent else { return Ok(sent) };
+        as_of.lock().take_if(|_| doubt.is_clear());
+        if error.is_overtaken() && *as_of.lock() == Some(known) {
+            Ok(Err(error))
+        } else {
+            Err(error)
+        }
     }
 
     async fn relay(&self, gateway: Arc<dyn Service>, ingest: Ingest) -> Result<Receipt> {

@@ -115,8 +115,11 @@ impl Session {
             Some(_) => Persistence::in_all(most_of(time_left).saturating_sub(began.elapsed())),
             None => Persistence::of(LONG_PERSISTENCE),
         };
-        let sent =
-            self.gateways.call(patience, persistence, |gateway| sending.attempt(gateway)).await;
+        let sent = self
+            .gateways
+            .call(patience, persistence, |gateway| sending.attempt(gateway))
+            .await
+            .flatten();
         // Unless a file is what is missing, a matched catalog is, and no attempt can use a later one.
         if matches!(sent, Err(Error::NotFound(_))) && !sending.has_failed_to_read() {
             doubt.dispel();

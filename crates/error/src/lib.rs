@@ -42,6 +42,7 @@ pub enum Error {
 const INTERNAL: &str = "internal error: ";
 const OVERLOADED: &str = "overloaded: ";
 const OUTDATED: &str = "outdated: ";
+const OVERTAKEN: &str = "overtaken: ";
 
 impl Error {
     /// A failure to write under `path`, with the remedy that its cause suggests.
@@ -94,6 +95,17 @@ impl Error {
     /// Whether this came from [`Error::outdated`], so that the batch may be sent with a later version.
     pub fn is_outdated(&self) -> bool {
         matches!(self, Self::Unavailable(message) if message.starts_with(OUTDATED))
+    }
+
+    /// A refusal of every attempt from now on that knows of the same version, though an earlier one
+    /// may have committed.
+    pub fn overtaken(problem: impl Display) -> Self {
+        Self::Unavailable(format!("{OVERTAKEN}{problem}"))
+    }
+
+    /// Whether this came from [`Error::overtaken`], so that to repeat the attempt would be in vain.
+    pub fn is_overtaken(&self) -> bool {
+        matches!(self, Self::Unavailable(message) if message.starts_with(OVERTAKEN))
     }
 
     /// Whether the very same call may succeed later, or elsewhere.

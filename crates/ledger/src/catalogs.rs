@@ -132,17 +132,17 @@ impl Catalogs {
     }
 
     /// Succeeds if rows that were cut with `layout` still have [the right one](Self::layout_to_use).
-    pub fn check_layout(&self, name: &str, key: &str, layout: &Layout) -> Result<()> {
+    fn check_layout(&self, name: &str, key: &str, layout: &Layout) -> Result<()> {
         self.check_name(name, layout.is_saved())?;
         let Some((theirs, _)) = self.layout_to_use(name, key)?.filter(|of| **of.0 != *layout)
         else {
             return Ok(());
         };
         let problem = format!(
-            "catalog '{name}' was begun meanwhile with other columns ({}); send the batch again with those",
+            "catalog '{name}' was begun meanwhile with another margin or other columns ({}); send the batch again with those",
             theirs.column_names()
         );
-        // If only their order or their metadata differ, the very same rows will do next time.
+        // If only the margin, their order or their metadata differ, the very same rows will do next time.
         let will_fit = layout.has_names_and_types_of(theirs);
         Err(if will_fit { Error::Unavailable(problem) } else { Error::InvalidInput(problem) })
     }
@@ -180,11 +180,11 @@ impl Catalogs {
     ///
     /// An attempt at a batch may linger after another has committed it. Without this, it could
     /// bring the batch back after the drop, in a new catalog of the same name.
-    pub fn check_not_dropped(&self, name: &str, as_of: Version) -> Result<()> {
+    pub(crate) fn check_not_dropped(&self, name: &str, as_of: Version) -> Result<()> {
         match self.last_dropped.get(name).filter(|dropped| **dropped > as_of) {
             None => Ok(()),
             Some(dropped) => Err(Error::Unavailable(format!(
-                "catalog '{name}' was dropped at version {dropped}; send the batch again to create it anew"
+                "catalog '{name}' was dropped at version {dropped}; ask again to create it anew"
             ))),
         }
     }
@@ -196,7 +196,7 @@ impl Catalogs {
     pub(crate) fn check_not_given_up(&self, name: &str, key: &str, as_of: Version) -> Result<()> {
         match self.last_given_up.get(&(name.to_owned(), key.to_owned())).filter(|at| **at > as_of) {
             None => Ok(()),
-            Some(at) => Err(Error::Unavailable(format!(
+            Some(at) => Err(Error::overtaken(format!(
                 "load '{key}' of catalog '{name}' was given up at version {at}; send it again to begin it anew"
             ))),
         }
@@ -284,9 +284,10 @@ impl Catalogs {
         Some(&mut self.loads.get_mut(&name)?.segments)
     }
 
-    /// Adds a batch or a part whose key is unused.
-    pub(crate) fn commit(&mut self, commit: Commit) -> Result<Version> {
-        let layout = self.layout_for(&commit)?;
+    /// Adds a batch or a part whose key is unused. Unless it `heeds_loads`, as the entries of
+    /// format 9 did not, it may create a catalog that another key's unfinished load cannot join.
+    pub(crate) fn commit(&mut self, commit: Commit, heeds_loads: bool) -> Result<Version> {
+        let layout = self.layout_for(&commit, heeds_loads)?;
         let Commit { catalog, key, part, fingerprint, segments, matches, as_of, .. } = commit;
         for (matched, _) in matches.iter().filter(|(matched, _)| *matched != catalog) {
             self.check_matchable(matched, as_of)?;
@@ -317,7 +318,7 @@ impl Catalogs {
     }
 
     /// Segments can join a catalog or a load only if they were cut with its very columns.
-    fn layout_for(&self, commit: &Commit) -> Result<Arc<Layout>> {
+    fn layout_for(&self, commit: &Commit, heeds_loads: bool) -> Result<Arc<Layout>> {
         let Commit { catalog: name, key, target, .. } = commit;
         let catalog = self.get(name);
         let layout = match (target, catalog) {
@@ -336,8 +337,7 @@ impl Catalogs {
         if layout.is_saved() && given_up.any(|(_, at)| *at > commit.as_of) {
             return Err(taken(name));
         }
-        // Another key's load makes no entry void. Only gateways give way to one, before they propose.
-        if catalog.is_some() || self.load(name, key).is_some() {
+        if heeds_loads || catalog.is_some() || self.load(name, key).is_some() {
             self.check_layout(name, key, layout)?;
         }
         Ok(layout.clone())
@@ -379,8 +379,13 @@ impl Catalogs {
         let batch = batch.filter(|version| *version <= as_of).ok_or_else(|| {
             Error::NotFound(format!("catalog '{name}' has no batch '{key}'; check the key"))
         })?;
-        if let Some(earlier) = catalog.retracted.get(&batch).copied().or(catalog.dropped) {
+        if let Some(&earlier) = catalog.retracted.get(&batch) {
             return Ok((earlier, Vec::new()));
+        }
+        if let Some(dropped) = catalog.dropped {
+            return Err(Error::NotFound(format!(
+                "batch '{key}' was not retracted, for catalog '{name}' was dropped first, at version {dropped}"
+            )));
         }
         let (created, version) = (catalog.created, self.next_version());
         self.by_creation[&created].retracted.insert(batch, version);

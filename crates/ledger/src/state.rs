@@ -92,7 +92,7 @@ impl State {
         self.catalogs.check_not_dropped(name, as_of).map_err(|refusal| {
             let is_remembered = part.is_none() && self.calendar.horizon <= as_of;
             let is_verdict = is_remembered && !self.catalogs.has_taken(name, key, as_of);
-            if is_verdict { Error::outdated(refusal) } else { refusal }
+            if is_verdict { Error::outdated(refusal) } else { Error::overtaken(refusal) }
         })?;
         self.catalogs.check_not_given_up(name, key, as_of)
     }
@@ -153,7 +153,7 @@ impl State {
                     Arc::make_mut(members).note_open(vacated.iter(), calendar.now);
                 }
             }
-            Entry::Commit(commit) => return self.commit(commit, since.unwrap_or(position)),
+            Entry::Commit(commit) => return self.commit(commit, since),
             Entry::Change(change, as_of) => return self.change(change, as_of),
             Entry::Restore(contents, epoch) => {
                 return self.restore(contents, epoch, since.unwrap_or(position));
@@ -176,7 +176,7 @@ impl State {
         Ok(self.version())
     }
 
-    fn commit(&mut self, commit: Commit, since: Position) -> Result<Version> {
+    fn commit(&mut self, commit: Commit, since: Option<Position>) -> Result<Version> {
         let Commit { catalog, key, part, segments, as_of, .. } = &commit;
         self.check_attempt(catalog, key, *part, *as_of)?;
         match self.catalogs.earlier(catalog, key, *part)? {
@@ -186,12 +186,12 @@ impl State {
             Some(_) => return Err(conflict(catalog, key)),
             None => self.calendar.admit(commit.epoch)?,
         }
-        self.check_safe(segments, since)?;
+        self.check_safe(segments, since.unwrap_or(self.position))?;
         let is_saved = matches!(&commit.target, Target::Like(layout) if layout.is_saved());
         let cells: Vec<Cell> = segments.iter().filter(|_| !is_saved).map(|of| of.cell).collect();
         let name = (part.is_none() && !is_saved).then(|| (catalog.clone(), key.clone()));
         let (rows, at) = (commit.fingerprint.rows, self.calendar.now);
-        let version = self.catalogs.commit(commit)?;
+        let version = self.catalogs.commit(commit, since.is_some())?;
         if let Some((catalog, key)) = name {
             self.tonight.arrive(Arrival { version, catalog, key, rows, at, wait: None });
         }

@@ -207,6 +207,36 @@ fn a_late_attempt_neither_revives_a_dropped_catalog_nor_drops_its_successor() {
 }
 
 #[test]
+fn a_retraction_that_a_drop_has_overtaken_is_told_so_and_is_given_no_version() {
+    let mut cluster = Cluster::new();
+    cluster.commit("a");
+    cluster.commit("b");
+    let retract = |key: &str| {
+        Entry::Change(Change::Retract { catalog: "stars".into(), key: key.into() }, Version(2))
+    };
+    assert_eq!(cluster.apply(retract("a")), Ok(Version(3)));
+    cluster.apply(Entry::Change(Change::Drop("stars".into()), Version(3))).unwrap();
+    assert!(matches!(cluster.apply(retract("b")), Err(Error::NotFound(_))));
+    assert_eq!(cluster.apply(retract("a")), Ok(Version(3)));
+}
+
+#[test]
+fn a_batch_cannot_create_a_catalog_with_another_margin_than_its_unfinished_load_has() {
+    let mut cluster = Cluster::new();
+    let part = |cluster: &Cluster, index| {
+        let commit = Commit { part: Some(Part { index, count: 2 }), ..cluster.staged("load") };
+        Entry::Commit(commit).since(cluster.0.position)
+    };
+    let mut visit = cluster.staged("visit");
+    let Target::Like(layout) = &mut visit.target else { unreachable!() };
+    Arc::make_mut(layout).margin = Radius::ZERO;
+    let visit = Entry::Commit(visit).since(cluster.0.position);
+    cluster.apply(part(&cluster, 0)).unwrap();
+    assert!(matches!(cluster.apply(visit), Err(Error::Unavailable(_))));
+    assert_eq!(cluster.apply(part(&cluster, 1)), Ok(Version(2)));
+}
+
+#[test]
 fn a_drop_is_a_verdict_on_attempts_at_a_key_only_if_none_can_have_got_in_before_it() {
     let mut cluster = Cluster::new();
     cluster.commit("a");

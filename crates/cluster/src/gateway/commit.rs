@@ -38,13 +38,6 @@ impl Gateway {
     /// Proposes a commit. Every follower checks it at its place in the log, where it is void unless
     /// its key is unused, its catalog the same, its staging unfenced and its copies still safe.
     pub(super) async fn commit(&self, staging: &Arc<Staging>, commit: Commit) -> Result<Stored> {
-        // A load may have begun while these rows came, and other columns would now shut it out.
-        if let Target::Like(layout) = &commit.target {
-            let catalogs = self.roster.latest().await?.catalogs;
-            if catalogs.get(&commit.catalog).is_none() {
-                catalogs.check_layout(&commit.catalog, &commit.key, layout)?;
-            }
-        }
         let rows = commit.fingerprint.rows;
         let (version, state) = self.publish(staging, Entry::Commit(commit)).await?;
         Ok(Stored { state, version, rows })

@@ -110,7 +110,7 @@ impl Gateway {
         if let Some(done) = already_saved(&save, &state) {
             return Ok(stream::once(ready(Ok(done))).boxed());
         }
-        state.catalogs.check_not_dropped(&save.name, save.as_of)?;
+        state.check_attempt(&save.name, &save.key, None, save.as_of)?;
         state.catalogs.check_name(&save.name, true)?;
         let saving = Arc::new(Saving {
             staging: Staging::new(self.roster.lease(&state), state.position),

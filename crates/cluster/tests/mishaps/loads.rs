@@ -48,7 +48,7 @@ async fn a_batch_that_began_before_a_load_is_sent_again_so_that_both_have_the_sa
     assert_eq!(site.read("stars").await, Ok(3 * ROWS));
 }
 
-/// This takes two commits that cross on their way to the log, so one is appended here by hand.
+/// Only a commit of format 9 can bring this about, so one is appended here by hand.
 #[tokio::test]
 async fn a_load_that_can_no_longer_join_its_catalog_is_told_a_remedy_that_works() {
     let (site, other) = (Site::new(), Site::new());

@@ -1,19 +1,23 @@
 //! What a sender on the direct route cannot get away with, and what it gets round.
 
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, UInt64Array};
 use arrow::compute::concat_batches;
-use futures::stream::{FuturesUnordered, StreamExt};
+use futures::FutureExt;
+use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use skyweave_client::{Courier, Doubt, Reach, Session};
 use skyweave_cluster::Workers;
 use skyweave_error::{Error, Result};
 use skyweave_fuzz::racks::{Cargo, Racks, with_nodes_in, with_racks};
 use skyweave_fuzz::site::{ingest, rows, stars};
-use skyweave_ledger::{Change, Ids, Version};
+use skyweave_ledger::{Change, Ids, Part, Version};
 use skyweave_protocol::{
-    Delivery, Handover, Hello, Ingest, Peer, Receipt, Seal, Sealed, Service, Stop, Voucher,
+    Delivery, Handover, Hello, Ingest, Peer, Receipt, Rows, Run, Seal, Sealed, Service, Stop,
+    Voucher, Want,
 };
+use skyweave_query::{Query, Source};
 use skyweave_security::Right;
 use skyweave_sky::{Cell, Position};
 use skyweave_store::{Epoch, SegmentId};
@@ -484,5 +488,64 @@ fn a_visit_gets_round_stuck_disks_though_its_order_has_no_other_stand_in() {
         let stuck = seats.find_map(|(stop, mate)| Some([stop, mate?])).unwrap();
         let _jammed = stuck.map(|stop| jam(racks, &stop.address));
         assert!(!is_direct(&send(&session, "b").await));
+    });
+}
+
+/// The outcome of a `call` that has a minute, and must not spend it on attempts that are bound to fail.
+async fn promptly<T>(call: impl AsyncFnOnce(Option<Duration>) -> T) -> T {
+    let call = call(Some(Duration::from_secs(60)));
+    tokio::time::timeout(Duration::from_secs(20), call).await.expect("it is still trying")
+}
+
+#[test]
+fn a_save_whose_name_is_dropped_meanwhile_is_refused_at_once() {
+    with_racks(async |racks| {
+        let (admin, doubt) = (racks.gateway_for(&[Right::Admin]), Doubt::default());
+        let session = session(racks, Arc::new(connect_as_sender));
+        let run = |_, save| {
+            let (admin, search) = (admin.clone(), Query::search(Source::Catalog("stars".into())));
+            let run = Run { save: Some(save), ..Run::new(search, Want::Rows) };
+            let overtaken = async move {
+                admin.clone().change(Change::Drop("night".into()), Version(2)).await?;
+                admin.run(run, Vec::new()).await
+            };
+            stream::once(overtaken).try_flatten().boxed()
+        };
+        let saved =
+            promptly(async |left| session.save("night", "once", &doubt, left, run).await).await;
+        let refusal = doubt.conclude_change(saved.unwrap_err());
+        assert!(
+            matches!(&refusal, Error::Unavailable(why) if why.contains("dropped")),
+            "{refusal}"
+        );
+    });
+}
+
+#[test]
+fn a_part_in_doubt_whose_catalog_is_dropped_is_not_sent_again_in_vain() {
+    with_racks(async |racks| {
+        let (admin, doubt) = (racks.gateway_for(&[Right::Admin]), Doubt::default());
+        let session = session(racks, Arc::new(connect_as_sender));
+        let part = Ingest { part: Some(Part { index: 0, count: 2 }), ..ingest("night", "load") };
+        // Any call that is cut short leaves an attempt in doubt.
+        let cut_short = |_, _| stream::empty().boxed();
+        session.save("other", "once", &doubt, Some(Duration::ZERO), cut_short).await.unwrap_err();
+        let overtaken = || {
+            let (admin, Rows { heading, batches }) = (admin.clone(), rows(stars(40)));
+            let dropped = admin.change(Change::Drop("night".into()), Version(2));
+            Rows {
+                heading,
+                batches: stream::once(dropped.map(|_| batches).boxed()).flatten().boxed(),
+            }
+        };
+        let sent =
+            promptly(async |left| session.send(&part, &doubt, overtaken, Some(40), left).await)
+                .await;
+        let told = session.conclude(part, true, doubt, sent).await;
+        assert!(
+            matches!(&told, Err(Error::OutcomeUnknown(why)) if why.contains("dropped")),
+            "{:?}",
+            told.err()
+        );
     });
 }

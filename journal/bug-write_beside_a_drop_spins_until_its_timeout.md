@@ -1,0 +1,12 @@
+# A save or a part that overlapped a drop of its name was tried in vain until its timeout
+
+**How it showed.** In `write_beside_a_drop_spins_until_its_timeout`, a name was dropped while a save, or a part of a load, was under way. On a healthy cluster, the call failed only when its 40 seconds were nearly gone.
+
+**The cause.** All attempts at a save share the version at which it began, and so do those at a batch while any of them is in doubt. The ledger refuses every attempt from before a drop. The client took that refusal for one that might pass.
+
+**The fix.** The refusal now says that it is final for that version, and the client stops at once. A save is `Unavailable` if the ledger shows that no attempt got in before the drop.
+A part with an attempt in doubt is `OutcomeUnknown`. Either succeeds when it is asked for again. A batch or a part with no attempt in doubt is sent again by itself, as before.
+
+**Tests.** `a_save_whose_name_is_dropped_meanwhile_is_refused_at_once` and `a_part_in_doubt_whose_catalog_is_dropped_is_not_sent_again_in_vain`.
+
+**The cost.** None.
