@@ -76,6 +76,8 @@ def test_each_stored_decimal_is_found_by_its_digits(sky, catalog, column):
         "SELECT bias FROM t UNION SELECT flux FROM t UNION SELECT small FROM t",
         "SELECT coalesce(flux, bias) FROM t UNION ALL BY NAME SELECT coalesce(flux, bias) FROM t",
         "SELECT * FROM (VALUES (CAST(0 AS DECIMAL(4, 2))), (1.5e-17)) v",
+        "SELECT id FROM (SELECT id, coalesce(same, mag) AS m, mag32 + 1 AS k FROM t) a"
+        " WHERE EXISTS (SELECT 1 FROM t WHERE t.same = a.m AND t.mag < a.k)",
     ],
 )
 def test_a_decimal_and_a_float_meet_as_doubles(sky, catalog, text):
@@ -96,6 +98,34 @@ def test_a_decimal_and_a_float_meet_as_doubles(sky, catalog, text):
 )
 def test_a_narrow_decimal_keeps_its_fraction_beside_an_integer(sky, catalog, column, text):
     assert_as_in_duckdb(sky, catalog, text.format(column))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "SELECT 1 / mag, mag32 / 7, mag / mag64 / 3 FROM t",
+        "SELECT avg(mag), avg(mag32) FROM t WHERE id IN (1, 2, 4)",
+        "SELECT avg(mag) OVER (ORDER BY id % 7, id ROWS 6 PRECEDING) FROM t WHERE id < 9",
+        "SELECT id FROM t WHERE jd = CAST(2460000.13582 AS DECIMAL(38, 18))",
+        "SELECT CAST(1.005 AS DECIMAL(5, 2)), CAST(-1.005 AS DECIMAL(5, 2))",
+        "SELECT CAST(.5 AS DECIMAL(2, 1)), CAST(5. AS DECIMAL(2, 1)), CAST(-0.25 AS DECIMAL)",
+    ],
+)
+def test_quotients_means_and_constants_keep_their_digits(sky, catalog, text):
+    assert_as_in_duckdb(sky, catalog, text)
+
+
+def test_a_median_may_lie_between_two_decimals(sky, catalog):
+    found = sky.sql(f"SELECT median(mag) FROM {catalog}").to_arrow()
+    assert found.column(0).to_pylist() == [pytest.approx(17.495)]
+
+
+@pytest.mark.parametrize("kind", ["int64", "uint64"])
+def test_a_float_beside_long_ids_in_a_list_or_a_range_does_not_round_them(sky, kind):
+    tables = {"t": {"k": 2**62 + np.arange(4, dtype=kind)}}
+    for test, rows in [(f"IN (1, {2**62 + 1}, 2.5)", 1), (f"BETWEEN {2**62 + 1} AND 1e19", 3)]:
+        assert sky.sql(f"SELECT k FROM t WHERE k {test}", tables=tables).count() == rows
+        assert sky.sql(f"SELECT k FROM t WHERE k NOT {test}", tables=tables).count() == 4 - rows
 
 
 def test_a_narrow_decimal_that_is_only_selected_keeps_its_type(sky, catalog):

@@ -521,11 +521,11 @@ SELECT id FROM a WHERE mag >= (SELECT min(mag) FROM a) ORDER BY mag, id OFFSET 3
 SELECT count(*), max(id) FROM (SELECT id FROM c ORDER BY -id OFFSET 5) x JOIN c USING (id)
 
 -- The sides of a union are matched by place, whatever their names.
-SELECT id, n FROM a UNION ALL SELECT DISTINCT n, id FROM a UNION ALL SELECT 0, 0.5
-SELECT id FROM (SELECT id, n FROM a UNION ALL SELECT DISTINCT n, id FROM a) UNION ALL SELECT 0
-SELECT id, n FROM a WHERE 1 = 0 UNION ALL SELECT DISTINCT n, id FROM a
-SELECT id, n FROM a WHERE 1 = 0 UNION ALL (SELECT n, id FROM a LIMIT 500)
-SELECT id, n FROM a WHERE 1 = 0 UNION ALL (SELECT n, id FROM a UNION ALL SELECT n, id FROM b)
+SELECT id, -id AS k FROM a UNION ALL SELECT DISTINCT -id AS k, id FROM a UNION ALL SELECT 0, 0.5
+SELECT ra FROM (SELECT ra, dec FROM a UNION ALL SELECT DISTINCT dec, ra FROM a) UNION ALL SELECT 0
+SELECT ra, dec FROM a WHERE 1 = 0 UNION ALL SELECT DISTINCT dec, ra FROM a
+SELECT ra, dec FROM a WHERE 1 = 0 UNION ALL (SELECT dec, ra FROM a LIMIT 500)
+SELECT ra, dec FROM a WHERE 1 = 0 UNION ALL (SELECT dec, ra FROM a UNION ALL SELECT dec, ra FROM b)
 
 -- Each of two subqueries that read alike takes effect.
 SELECT k + 1 AS k FROM (SELECT k + 1 AS k FROM (SELECT DISTINCT id AS k FROM a))
@@ -545,3 +545,13 @@ SELECT id, extract(day FROM coalesce(t - TIMESTAMP '2021-01-01', INTERVAL '1 day
 SELECT id, extract(hour FROM t - TIMESTAMP '2021-01-01'), extract(minute FROM t - TIMESTAMP '2021-01-01') FROM a
 SELECT id, extract(month FROM t - TIMESTAMP '2020-01-01'), extract(epoch FROM t - TIMESTAMP '2021-01-01') FROM a
 SELECT id, floor(abs(extract(second FROM t - TIMESTAMP '2021-01-01'))) FROM a
+
+-- A quotient that only chooses rows is no part of an angle.
+SELECT count(distance(r, 0, 10, 0)) FROM (SELECT max(ra) OVER (PARTITION BY id / 10) AS r FROM a) x
+  -- SELECT count(*) FROM a
+SELECT count(distance(r, 0, 10, 0)) FROM (SELECT CASE WHEN id / 10 = 1 THEN ra END AS r FROM a) x
+  -- SELECT count(*) FROM a WHERE id / 10 = 1
+
+-- Several aggregates, of which some are DISTINCT
+SELECT band, sum(CAST(mag AS DECIMAL(4, 2))), count(DISTINCT n) FROM a GROUP BY band
+SELECT band, stddev(DISTINCT mag), stddev_pop(DISTINCT n), var_samp(DISTINCT n), avg(n) FROM a GROUP BY band

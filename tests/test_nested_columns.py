@@ -147,3 +147,11 @@ def test_a_field_of_a_null_structure_is_null(sky, stored):
     text = f"SELECT avg(fit.mag) AS mean FROM {catalog}"
     assert sky.sql(text).to_arrow().to_pydict() == {"mean": [19]}
     assert sky.search(catalog, where="fit.mag < 19").to_arrow()["id"].to_pylist() == [1]
+
+
+@pytest.mark.parametrize("nest", [lambda x: [1.0, x], lambda x: {"x": x}, lambda x: [{"x": x}]])
+def test_zeros_and_nans_are_equal_inside_a_list_or_a_structure_too(sky, nest):
+    values = pa.array([*map(nest, [0.0, -0.0, np.nan, -np.nan]), None])
+    text = "SELECT count(*) AS n FROM t GROUP BY v ORDER BY n"
+    found = sky.sql(text, tables={"t": pa.table({"v": values})}).to_arrow()
+    assert found["n"].to_pylist() == [1, 2, 2]

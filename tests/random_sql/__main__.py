@@ -11,6 +11,7 @@ import skyweave
 from tests.local_cluster import Cluster
 from tests.random_sql import campaign
 from tests.random_sql.faults import Faults
+from tests.random_sql.richer import RicherWorld
 from tests.random_sql.world import World
 
 
@@ -18,6 +19,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", default="0..1000", help="a half-open range, a statement each")
     parser.add_argument("--world", type=int, default=0, help="the seed of the data and the faults")
+    parser.add_argument("--richer", action="store_true", help="use more types and forms")
     parser.add_argument("--rows-per-cell", type=int, default=100)
     parser.add_argument("--cluster", action="store_true", help="use ten local nodes")
     parser.add_argument("--faults", action="store_true", help="and kill them meanwhile")
@@ -33,7 +35,7 @@ def main():
             sky = stack.enter_context(stack.enter_context(cluster).connect())
         else:
             sky = stack.enter_context(skyweave.open(folder, rows_per_cell=options.rows_per_cell))
-        world = World(sky, options.world)
+        world = (RicherWorld if options.richer else World)(sky, options.world)
         if options.faults:
             faults = stack.enter_context(Faults(cluster, options.world, excess_every=8))
         deadline, seeds = (

@@ -22,7 +22,7 @@ DOCUMENTED = {
     "a partial answer to this statement": "allow_partial",
     "there is no INTERSECT ALL or EXCEPT ALL": "counted set operation",
     "an outer join cannot be NATURAL or have USING": "outer join with USING",
-    "which a UNION or a CASE makes of several types": "nested",
+    "an angle is computed by dividing two integers": "a radius that depends on the row",
 }
 
 
@@ -43,7 +43,13 @@ class Wrong(Exception):
 
 
 def _comparable(row):
-    return tuple("NaN" if value != value else value for value in row)
+    return tuple(map(_comparable_value, row))
+
+
+def _comparable_value(value):
+    if isinstance(value, dict):
+        return _comparable(value.values())
+    return "NaN" if value != value else value
 
 
 def _are_close(one, other):

@@ -11,6 +11,7 @@ import pyarrow as pa
 from tests.brute_force import vectors
 
 _MACROS = """
+SET enable_progress_bar = false;
 SET threads = 1; SET integer_division = true; SET memory_limit = '1GB'; SET temp_directory = '';
 CREATE MACRO known(x) AS nullif(x::DOUBLE, 'NaN'::DOUBLE);
 CREATE MACRO haversine(x) AS pow(sin(radians(x) / 2), 2);

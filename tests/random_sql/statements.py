@@ -5,9 +5,9 @@ import re
 from dataclasses import dataclass
 
 from tests.random_sql.expressions import COMPARISONS, Expressions, Scope, double
-from tests.random_sql.world import COLUMNS, Snapshot
+from tests.random_sql.world import Snapshot
 
-EXACT = ("int", "real", "text", "bool", "wild", "key", "angle", "divisor", "code")
+EXACT = ("int", "real", "text", "bool", "wild", "key", "angle", "divisor", "code", "decimal")
 # What is added to an RA, and what a declination is multiplied by.
 MOVES = [(7.1e-4, 0.999993), (-1.3e-2, 0.999993)]
 
@@ -27,7 +27,7 @@ class Statement:
 
 def generate(draws, world):
     snapshot = draws.pick(world.snapshots[-1], *reversed(world.snapshots))
-    writer = _Writer(draws, world, snapshot)
+    writer = (world.writer or Writer)(draws, world, snapshot)
     depth, prefix = draws.pick(0, 1, 1, 2, 2), ""
     if draws.chance(0.1):
         text, writer.common = writer.select(0, is_placed=True)
@@ -54,7 +54,7 @@ def generate_plain(draws, world):
             return statement
 
 
-class _Writer(Expressions):
+class Writer(Expressions):
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self.numbers, self.common = itertools.count(), None
@@ -82,7 +82,7 @@ class _Writer(Expressions):
             name = name or draws.pick(*[each for each in names if each in self.snapshot.tables])
             self.features.add(f"table: {name}")
             spell = draws.pick(str, str, str.lower, str.upper, '"{}"'.format)
-            columns = [(spell(column), kind) for column, kind in COLUMNS[name].items()]
+            columns = [(spell(column), kind) for column, kind in self.world.columns[name].items()]
             positions = [(spell("ra"), spell("dec"))] * (name != "bands")
             text, scope = spell(name), Scope(columns, positions)
         return f"{text} {alias}", Scope(
@@ -110,6 +110,7 @@ class _Writer(Expressions):
             one, other = self.moved(left), self.moved(right)
             terms = [self.bound(one, other, radius)]
             if draws.chance(0.1):
+                self.features.add("a radius that depends on the row")
                 scale = self.value(draws.pick(left, right), "int", 0)
                 terms.append(f"separation_arcsec({one}, {other}) < {double(1.17)} * {scale}")
             if draws.chance(0.06):

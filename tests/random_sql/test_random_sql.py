@@ -12,6 +12,7 @@ from tests.random_sql.checker import Checker, Wrong, compare
 from tests.random_sql.expressions import double
 from tests.random_sql.faults import Faults
 from tests.random_sql.oracle import Oracle, rows_of
+from tests.random_sql.richer import RicherWorld
 from tests.random_sql.statements import Statement
 from tests.random_sql.world import World
 
@@ -28,6 +29,13 @@ def test_random_statements_give_the_rows_of_brute_force(world):
     assert tally["right"] > 380
     assert tally["right, and not empty"] > 200
     assert tally["right, with count"] and tally["right, with save"]
+
+
+def test_so_they_do_with_decimals_structs_and_names_in_mixed_case(tmp_path):
+    with skyweave.open(tmp_path, rows_per_cell=100) as sky:
+        tally, failures = campaign.run(sky, RicherWorld(sky, seed=0), range(120), patience_s=3)
+    assert not failures
+    assert tally["right"] > 100
 
 
 def test_so_they_do_while_nodes_are_killed(tmp_path):

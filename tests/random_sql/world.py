@@ -37,6 +37,9 @@ class Snapshot:
 class World:
     """Fills a store. Its last snapshot is the latest."""
 
+    # The kinds of its columns, and what writes its statements if it needs a writer of its own.
+    columns, writer = COLUMNS, None
+
     def __init__(self, sky, seed):
         self.random = random = np.random.default_rng(seed)
         self.sky, self.batches, self.snapshots = sky, {name: {} for name in CATALOGS}, []

@@ -12,22 +12,55 @@ use std::mem::take;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRewriter};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::expr::{InSubquery, SetComparison};
+use datafusion::logical_expr::expr::{InList, InSubquery, SetComparison};
 use datafusion::logical_expr::expr_schema::cast_subquery;
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, cast, lit};
+use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, Operator, cast, lit};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 /// `expression` with a cast wherever an operand does not have the type that its operation needs.
 pub fn coerce(expression: Expr, schema: &DFSchema) -> Result<Expr> {
-    let mut rewriter = TypeCoercionRewriter::new(schema);
-    let settle = |operation: Expr| {
-        let mut operation = widen_decimals(operation, schema)?;
-        meet_as_doubles(&mut operation, schema)?;
-        make_room(&mut operation, schema)?;
-        let operation = rewriter.f_up(operation)?.data;
-        keep_type_of_rounding(operation, schema).map(Transformed::yes)
+    expression.transform_up(|operation| settle(operation, schema).map(Transformed::yes)).data()
+}
+
+/// The operands of `operation` are settled already.
+fn settle(operation: Expr, schema: &DFSchema) -> Result<Expr> {
+    if let Some(parts) = exact_apart_from_floats(&operation, schema) {
+        return parts.map_children(|part| settle(part, schema).map(Transformed::yes)).data();
+    }
+    let mut operation = widen_decimals(operation, schema)?;
+    meet_as_doubles(&mut operation, schema)?;
+    make_room(&mut operation, schema)?;
+    let operation = TypeCoercionRewriter::new(schema).f_up(operation)?.data;
+    keep_type_of_rounding(operation, schema)
+}
+
+/// An `IN` or a `BETWEEN` as two tests, if one float in it would round a column of long numbers
+/// for all of its comparisons.
+fn exact_apart_from_floats(test: &Expr, schema: &DFSchema) -> Option<Expr> {
+    let is_float = |value: &Expr| value.get_type(schema).is_ok_and(|of| of.is_floating());
+    let is_long = |value: &Expr| {
+        let is_long = |of| matches!(of, DataType::Int64 | DataType::UInt64) || of.is_decimal();
+        matches!(value, Expr::Column(_)) && value.get_type(schema).is_ok_and(is_long)
     };
-    expression.transform_up(settle).data()
+    match test {
+        Expr::InList(InList { expr, list, negated })
+            if is_long(expr) && list.iter().any(is_float) && !list.iter().all(is_float) =>
+        {
+            let (floats, exact) = list.iter().cloned().partition(is_float);
+            let [one, other] = [exact, floats].map(|list| expr.clone().in_list(list, *negated));
+            Some(if *negated { one.and(other) } else { one.or(other) })
+        }
+        Expr::Between(Between { expr, negated, low, high })
+            if is_long(expr) && is_float(low) != is_float(high) =>
+        {
+            let [value, low, high] = [expr, low, high].map(|it| Expr::clone(it));
+            Some(match negated {
+                true => value.clone().lt(low).or(value.gt(high)),
+                false => value.clone().gt_eq(low).and(value.lt_eq(high)),
+            })
+        }
+        _ => None,
+    }
 }
 
 /// The types that values must first be given to be compared, or to share a column. Each keeps its
@@ -37,10 +70,10 @@ pub fn types_to_meet_in(types: &[DataType]) -> Vec<DataType> {
     // A `uint64` and a signed integer make a decimal.
     let has_decimal = has(DataType::is_decimal)
         || has(|of| *of == DataType::UInt64) && has(DataType::is_signed_integer);
-    let as_doubles = has_decimal && has(DataType::is_floating);
+    let are_doubles = has_decimal && has(DataType::is_floating);
     let are_alike = types.iter().all(|of| *of == types[0]);
     let wanted = |own: &DataType| match widened(own) {
-        _ if as_doubles && unpacked(own).is_numeric() => DataType::Float64,
+        _ if are_doubles && unpacked(own).is_numeric() => DataType::Float64,
         Some(wider) if !are_alike => wider,
         _ => own.clone(),
     };
@@ -83,6 +116,18 @@ fn widened(number: &DataType) -> Option<DataType> {
 fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
     match operation {
         Expr::BinaryExpr(BinaryExpr { op: Operator::And | Operator::Or, .. }) => Ok(()),
+        // A quotient or a mean would have only four more places, so 1 / 17.35 would be 0.0576.
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right })
+            if has_fraction(right, schema)? || has_fraction(left, schema)? =>
+        {
+            as_doubles([&mut **left, right], schema)
+        }
+        Expr::AggregateFunction(call) => {
+            mean_as_double(call.func.name(), &mut call.params.args, schema)
+        }
+        Expr::WindowFunction(call) => {
+            mean_as_double(call.fun.name(), &mut call.params.args, schema)
+        }
         // Arithmetic with a double is right as it is, and asking a long sum for its type is slow.
         Expr::BinaryExpr(BinaryExpr { op, right, .. })
             if op.is_numerical_operators()
@@ -105,12 +150,7 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
         Expr::ScalarFunction(call) => match call.func.name() {
             "coalesce" | "greatest" | "least" | "nullif" | "nanvl" => meet(&mut call.args, schema),
             // These would keep only as many places as their first argument has.
-            "power" | "log" => call.args.iter_mut().try_for_each(|number| {
-                if number.get_type(schema)?.is_decimal() {
-                    *number = cast(take(number), DataType::Float64);
-                }
-                Ok(())
-            }),
+            "power" | "log" => as_doubles(&mut call.args, schema),
             _ => Ok(()),
         },
         Expr::InSubquery(InSubquery { expr, subquery, .. })
@@ -123,6 +163,34 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+/// A decimal with no places may be an id, of which a double could not hold every digit.
+fn has_fraction(number: &Expr, schema: &DFSchema) -> Result<bool> {
+    use DataType::{Decimal128, Decimal256};
+    Ok(matches!(number.get_type(schema)?, Decimal128(_, 1..) | Decimal256(_, 1..)))
+}
+
+fn mean_as_double(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
+    match (function, arguments) {
+        ("avg" | "median", [number]) if has_fraction(number, schema)? => {
+            as_doubles([number], schema)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Casts the decimals among `numbers`.
+fn as_doubles<'a>(
+    numbers: impl IntoIterator<Item = &'a mut Expr>,
+    schema: &DFSchema,
+) -> Result<()> {
+    for number in numbers {
+        if number.get_type(schema)?.is_decimal() {
+            *number = cast(take(number), DataType::Float64);
+        }
+    }
+    Ok(())
 }
 
 fn meet<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {

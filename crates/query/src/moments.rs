@@ -5,9 +5,10 @@
 //! gets a slope. Here all of them share one state and one way to merge it: that of Chan, Golub and
 //! LeVeque, on distances from the first value.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Float64Array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Float64Array, ListArray};
 use arrow::datatypes::{DataType, Field, FieldRef, Float64Type};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::SessionStateDefaults;
@@ -267,7 +268,45 @@ impl Accumulator for Groups {
     }
 }
 
-/// It has the names and the arguments of `theirs`, which also keeps the values of a `DISTINCT`.
+/// The values of a `DISTINCT`, by their bits. Its state is a list of them.
+#[derive(Debug)]
+struct Distinct {
+    statistic: Statistic,
+    values: HashSet<u64>,
+}
+
+impl Accumulator for Distinct {
+    fn update_batch(&mut self, arguments: &[ArrayRef]) -> Result<()> {
+        let values = arguments[0].as_primitive::<Float64Type>().iter().flatten();
+        self.values.extend(values.map(f64::to_bits));
+        Ok(())
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        let mut lists = states[0].as_list::<i32>().iter().flatten();
+        lists.try_for_each(|values| self.update_batch(&[values]))
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        let mut values = Vec::from_iter(self.values.iter().copied());
+        // The order of a set differs from one run to the next, and so would the last bits.
+        values.sort_unstable();
+        let rows = values.into_iter().map(f64::from_bits).map(|it| Moments::of_row(it, it));
+        Ok(rows.reduce(Moments::merge).and_then(|all| self.statistic.of(all)).into())
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        let values = self.values.iter().map(|&bits| Some(f64::from_bits(bits)));
+        let list = ListArray::from_iter_primitive::<Float64Type, _, _>([Some(values)]);
+        Ok(vec![ScalarValue::List(Arc::new(list))])
+    }
+
+    fn size(&self) -> usize {
+        size_of_val(self) + self.values.capacity() * (size_of::<u64>() + 1)
+    }
+}
+
+/// It has the names and the arguments of `theirs`.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Function {
     statistic: Statistic,
@@ -293,7 +332,8 @@ impl AggregateUDFImpl for Function {
 
     fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
         if call.is_distinct {
-            return self.theirs.state_fields(call);
+            let values = DataType::new_list(DataType::Float64, true);
+            return Ok(vec![Arc::new(Field::new(format!("{}[values]", call.name), values, true))]);
         }
         let field = |place| Field::new(format!("{}[{place}]", call.name), DataType::Float64, true);
         Ok((0..self.statistic.width()).map(field).map(Arc::new).collect())
@@ -301,7 +341,7 @@ impl AggregateUDFImpl for Function {
 
     fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         if call.is_distinct {
-            return self.theirs.accumulator(call);
+            return Ok(Box::new(Distinct { statistic: self.statistic, values: HashSet::new() }));
         }
         Ok(Box::new(Groups::new(self.statistic, 1)))
     }

@@ -7,7 +7,9 @@
 use std::fmt::Display;
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, ArrowNativeTypeOp, AsArray, Decimal128Array, Float64Array};
+use arrow::array::{
+    Array, ArrayRef, ArrowNativeTypeOp, AsArray, Decimal128Array, Float64Array, make_array,
+};
 use arrow::compute::kernels::numeric::{add, mul, sub};
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{
@@ -33,7 +35,8 @@ use crate::fields::FIELD;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum NumberFunction {
     /// The same float, but with one NaN, which is above every number, and one zero. An
-    /// interval comes to whole days and a rest, with 30 days to a month.
+    /// interval comes to whole days and a rest, with 30 days to a month. So do those in a
+    /// list or a struct. Any other value stays as it is.
     Canonical,
     /// An integer for a canonical float, such that the two are in the same order.
     Ordinal,
@@ -240,6 +243,12 @@ fn is_integer(value: &Expr, schema: &DFSchema) -> Result<bool> {
 fn has_canonical_form(of: &DataType) -> bool {
     match of {
         DataType::Dictionary(_, values) => has_canonical_form(values),
+        DataType::Struct(fields) => {
+            fields.iter().any(|field| has_canonical_form(field.data_type()))
+        }
+        DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
+            has_canonical_form(item.data_type())
+        }
         _ => of.is_floating() || *of == DataType::Interval(IntervalUnit::MonthDayNano),
     }
 }
@@ -249,7 +258,7 @@ fn is_canonical<Float: ArrowNativeTypeOp>(number: Float) -> bool {
     number.partial_cmp(&number).is_some() & !number.is_eq(Float::ZERO.neg_wrapping())
 }
 
-fn canonical(values: &ArrayRef) -> ArrayRef {
+fn canonical(values: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     fn of<Type: ArrowPrimitiveType>(values: &ArrayRef, nan: Type::Native) -> ArrayRef {
         let numbers = values.as_primitive::<Type>();
         // With no early exit, the loop is vectorised.
@@ -261,7 +270,7 @@ fn canonical(values: &ArrayRef) -> ArrayRef {
             None => nan,
         }))
     }
-    match values.data_type() {
+    Ok(match values.data_type() {
         DataType::Float64 => of::<Float64Type>(values, f64::NAN.abs()),
         DataType::Float32 => of::<Float32Type>(values, f32::NAN.abs()),
         DataType::Float16 => {
@@ -273,10 +282,17 @@ fn canonical(values: &ArrayRef) -> ArrayRef {
         }
         DataType::Dictionary(..) => {
             let dictionary = values.as_any_dictionary();
-            dictionary.with_values(canonical(dictionary.values()))
+            dictionary.with_values(canonical(dictionary.values())?)
+        }
+        nested if has_canonical_form(nested) => {
+            let whole = values.to_data();
+            let parts = whole.child_data().iter();
+            let parts = parts.map(|part| Ok(canonical(&make_array(part.clone()))?.to_data()));
+            let parts = parts.collect::<Result<_, ArrowError>>()?;
+            make_array(whole.into_builder().child_data(parts).build()?)
         }
         _ => values.clone(),
-    }
+    })
 }
 
 fn in_days(
@@ -416,9 +432,9 @@ impl ScalarUDFImpl for Callable {
             Ok(ColumnarValue::Array(map(&arguments[0].to_array(call.number_rows)?)?))
         };
         let result: Result<_> = match self.function {
-            NumberFunction::Canonical => each(&|floats| Ok(canonical(floats))),
+            NumberFunction::Canonical => each(&canonical),
             NumberFunction::Ordinal => each(&|floats| {
-                let doubles = canonical(&cast(floats, &DataType::Float64)?);
+                let doubles = canonical(&cast(floats, &DataType::Float64)?)?;
                 let ordinal = |double: f64| flip(double.to_bits().cast_signed());
                 Ok(Arc::new(doubles.as_primitive::<Float64Type>().unary::<_, Int64Type>(ordinal)))
             }),

@@ -1,5 +1,6 @@
 //! Rules that keep values and their order right where DataFusion's own would not.
 
+mod distinct;
 mod fence;
 mod filters;
 mod keys;
@@ -21,6 +22,7 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::{Optimizer, OptimizerRule};
 
+use distinct::GroupDistinct;
 pub(crate) use fence::fence_off;
 use filters::PushFilters;
 use keys::ExactKeys;
@@ -41,6 +43,9 @@ pub(crate) fn replace_rules(rules: &mut [Arc<dyn OptimizerRule + Send + Sync>]) 
         match rule.name() {
             "simplify_expressions" => *rule = Arc::new(Simplify),
             "push_down_filter" => *rule = Arc::new(PushFilters(rule.clone())),
+            "single_distinct_aggregation_to_group_by" => {
+                *rule = Arc::new(GroupDistinct(rule.clone()))
+            }
             _ => {}
         }
     }

@@ -96,6 +96,12 @@ impl VisitorMut for Rephrasing {
             Expr::Function(Function { over: Some(WindowType::WindowSpec(window)), .. }) => {
                 guard_range_key(window);
             }
+            // The number would be a double on its way, and so gain or lose digits.
+            Expr::Cast { expr, data_type: DataType::Decimal(_) | DataType::Numeric(_), .. } => {
+                if let Some(digits) = plain_digits(expr) {
+                    **expr = Expr::value(Value::SingleQuotedString(digits));
+                }
+            }
             // The length in `VARCHAR(3)` would be passed over.
             Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => {
                 if let DataType::Char(Some(length)) | DataType::Varchar(Some(length)) = data_type
@@ -108,6 +114,21 @@ impl VisitorMut for Rephrasing {
             _ => {}
         }
         Continue(())
+    }
+}
+
+/// The text of `number`, if it is a constant with no exponent.
+fn plain_digits(number: &Expr) -> Option<String> {
+    match number {
+        Expr::Value(constant) => match &constant.value {
+            Value::Number(digits, _) if !digits.contains(['e', 'E']) => Some(digits.clone()),
+            _ => None,
+        },
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } if matches!(**expr, Expr::Value(_)) => {
+            plain_digits(expr).map(|digits| format!("-{digits}"))
+        }
+        Expr::Nested(inner) => plain_digits(inner),
+        _ => None,
     }
 }
 

@@ -4,7 +4,7 @@ use std::mem::take;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
-use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result};
 use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -28,15 +28,38 @@ impl AnalyzerRule for SettleTypes {
     }
 
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        plan.transform_up_with_subqueries(|operator| settle(operator).map(Transformed::yes)).data()
+        settle_all(plan, &DFSchema::empty()).data()
     }
 }
 
-fn settle(mut operator: LogicalPlan) -> Result<LogicalPlan> {
-    let (schema, names) = (merge_schema(&operator.inputs()), NamePreserver::new(&operator));
+/// If `plan` is a subquery, the columns `around` it have been settled.
+fn settle_all(plan: LogicalPlan, around: &DFSchema) -> Result<Transformed<LogicalPlan>> {
+    plan.transform_up(|operator| {
+        let schema = merge_schema(&operator.inputs());
+        let operator = operator.map_subqueries(|subquery| settle_all(subquery, &schema))?;
+        settle(operator.data, &schema, around).map(Transformed::yes)
+    })
+}
+
+/// A column of the outer row has the type that it seemed to have before it was settled.
+fn update_outer_column(mut part: Expr, around: &DFSchema) -> Transformed<Expr> {
+    if let Expr::OuterReferenceColumn(field, column) = &mut part
+        && let Some(place) = around.maybe_index_of_column(column)
+    {
+        *field = around.field(place).clone();
+    }
+    Transformed::yes(part)
+}
+
+fn settle(mut operator: LogicalPlan, schema: &DFSchema, around: &DFSchema) -> Result<LogicalPlan> {
+    let names = NamePreserver::new(&operator);
+    if !around.fields().is_empty() {
+        let update = |whole: Expr| whole.transform_up(|part| Ok(update_outer_column(part, around)));
+        operator = operator.map_expressions(update)?.data;
+    }
     if let LogicalPlan::Filter(filter) = &mut operator {
         let condition = take(&mut filter.predicate);
-        filter.predicate = condition.cast_to(&DataType::Boolean, &schema)?;
+        filter.predicate = condition.cast_to(&DataType::Boolean, schema)?;
     }
     if let LogicalPlan::Values(values) = &operator
         && values.schema.fields().iter().any(|field| field.data_type().is_decimal())
@@ -48,11 +71,11 @@ fn settle(mut operator: LogicalPlan) -> Result<LogicalPlan> {
     }
     let operator = operator.map_expressions(|whole| {
         let name = names.save(&whole);
-        Ok(Transformed::yes(name.restore(coerce(whole, &schema)?)))
+        Ok(Transformed::yes(name.restore(coerce(whole, schema)?)))
     })?;
     match operator.data {
         LogicalPlan::Union(union) => settle_union(union),
-        other => TypeCoercionRewriter::new(&schema).coerce_plan(other)?.recompute_schema(),
+        other => TypeCoercionRewriter::new(schema).coerce_plan(other)?.recompute_schema(),
     }
 }
 

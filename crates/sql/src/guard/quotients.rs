@@ -106,10 +106,11 @@ impl Scope<'_> {
             }
             _ => {}
         }
-        let Origin { is_distance, mut objection } = merge(&operands);
-        if let Some(objection) = merge(angles(value, &operands, is_distance)).objection {
+        let has_distance = operands.iter().any(|operand| operand.is_distance);
+        if let Some(objection) = merge(angles(value, &operands, has_distance)).objection {
             return Err(carry(objection));
         }
+        let Origin { is_distance, mut objection } = merge(ingredients(value, &operands));
         if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }) = value
             && (self.is_integer)(right)
         {
@@ -179,6 +180,23 @@ fn angles<'a>(operation: &Expr, operands: &'a [Origin], has_distance: bool) -> &
             operands
         }
         Expr::Between(_) | Expr::SetComparison(_) if has_distance => operands,
+        _ => &[],
+    }
+}
+
+/// The `operands` that `operation` computes a number from, and does not just test, count or sort by.
+fn ingredients<'a>(operation: &Expr, operands: &'a [Origin]) -> &'a [Origin] {
+    use Expr as E;
+    match operation {
+        E::AggregateFunction(call) if call.func.name() != "count" => {
+            &operands[..call.params.args.len()]
+        }
+        E::WindowFunction(call) if call.fun.name() != "count" => {
+            &operands[..call.params.args.len()]
+        }
+        E::BinaryExpr(BinaryExpr { op, .. }) if op.is_numerical_operators() => operands,
+        E::Alias(_) | E::Cast(_) | E::TryCast(_) | E::Negative(_) | E::Case(_) => operands,
+        E::ScalarFunction(_) | E::ScalarSubquery(_) => operands,
         _ => &[],
     }
 }

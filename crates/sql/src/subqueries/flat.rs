@@ -123,15 +123,13 @@ impl Flat {
 
 /// Succeeds if `outer` has the column, with the type for which the subquery's casts were chosen.
 fn check_outer(column: &Column, assumed: &DataType, outer: &DFSchema) -> Result<()> {
-    match outer.maybe_index_of_column(column).map(|place| outer.field(place).data_type()) {
-        Some(found) if found == assumed => Ok(()),
-        Some(found) => Err(carry(invalid!(
-            "a subquery uses {column}, which a UNION or a CASE makes of several types, or whose operands needed a wider type; CAST them all to one, such as {found}"
-        ))),
-        None => Err(carry(invalid!(
-            "a subquery can use only the rows of the query just around it, and {column} is not in them; write a join"
-        ))),
+    if outer.maybe_index_of_column(column).is_some_and(|at| outer.field(at).data_type() == assumed)
+    {
+        return Ok(());
     }
+    Err(carry(invalid!(
+        "a subquery can use only the rows of the query just around it, and {column} is not in them; write a join"
+    )))
 }
 
 pub(super) fn is_correlated(plan: &LogicalPlan) -> bool {
