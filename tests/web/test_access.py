@@ -1,6 +1,7 @@
 """Who is let in at the HTTP port, and how much they may send."""
 
 import http.client
+import resource
 import socket
 import subprocess
 from contextlib import ExitStack, suppress
@@ -104,19 +105,24 @@ def test_a_refusal_that_leaves_a_body_unread_says_that_the_connection_ends(anony
     assert (response.status, response.will_close) == (404, True)
 
 
-def test_one_address_cannot_take_every_connection(store):
+@pytest.mark.parametrize("addresses", [1, 20])
+def test_no_few_addresses_can_take_every_connection(store, addresses):
+    resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
     with serve(store, "--anonymous-read") as served, ExitStack() as links:
         address = "127.0.0.1", urlsplit(served["http"]).port
 
-        def ask_from(source):
-            link = links.enter_context(socket.create_connection(address, None, (source, 0)))
-            with suppress(ConnectionError):
-                link.sendall(b"HEAD /absent HTTP/1.1\r\nHost: localhost\r\n\r\n")
-            return link
+        def open_from(source):
+            return links.enter_context(socket.create_connection(address, None, (source, 0)))
 
         def is_answered(link):
             with suppress(ConnectionError):
-                return link.recv(1)
+                link.sendall(b"HEAD /absent HTTP/1.1\r\nHost: localhost\r\n\r\n")
+                return link.recv(1000)
 
-        assert not all(map(is_answered, [ask_from("127.0.0.2") for _ in range(600)]))
-        assert is_answered(ask_from("127.0.0.3"))
+        early, crowd = open_from("127.0.0.2"), []
+        for number in range(1100):
+            crowd.append(open_from(f"127.0.1.{1 + number * addresses // 1100}"))
+            is_answered(crowd[-1])
+        assert not all(map(is_answered, crowd))
+        assert is_answered(early)
+        assert is_answered(open_from("127.0.0.3"))

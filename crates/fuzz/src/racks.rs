@@ -18,7 +18,8 @@ use skyweave_sky::{Radius, Tiling, TilingPolicy};
 use skyweave_store::memory::Memory;
 use skyweave_store::{Scratch, Store};
 use skyweave_wire::{
-    RemoteGateway, connect_as_sender, connect_to_nodes, listen, serve_gateway, serve_node,
+    RemoteGateway, connect_as_gateway, connect_as_sender, connect_to_nodes, listen, serve_gateway,
+    serve_node,
 };
 use tempfile::{TempDir, tempdir};
 use tokio::runtime::Builder;
@@ -97,16 +98,17 @@ impl Racks {
             direct: Some(DirectRoute { seal, authority_pem: secrets.nodes_authority_pem() }),
         };
         let log = Arc::new(EmbeddedLog::open(&folder.path().join("ledger.sqlite")).unwrap());
-        let (ledger, nodes) = (Ledger::new(log.clone()), connect_to_nodes(secrets.to_nodes()));
+        let (ledger, nodes) =
+            (Ledger::new(log.clone()), connect_as_gateway(&secrets, "gateway", true));
         let gateway = Gateway::new(ledger, nodes, scratch(), Workers::default(), settings);
         for catalog in ["stars", "night"] {
             gateway.clone().ingest(ingest(catalog, "first"), rows(stars(40))).await.unwrap();
         }
-        let chart = gateway.clone().chart("night".into()).await.unwrap().unwrap();
         let port = listen(any_port).await.unwrap();
         let address = port.local_addr().unwrap().to_string();
         servers.spawn(serve_gateway(port, gateway, secrets.tokens(), None));
         let gateway = reach(&address, &secrets, &[Right::Read, Right::Ingest]);
+        let chart = gateway.clone().chart("night".into()).await.unwrap().unwrap();
         let ledger = Ledger::new(log);
         Self { gateway, chart, disks, secrets, ledger, address, _servers: servers, _folder: folder }
     }

@@ -45,7 +45,7 @@ pub struct Chart {
 pub struct Access {
     /// The authority of the nodes' certificates.
     pub authority_pem: Vec<u8>,
-    /// What to show them.
+    /// What to show them. It is the sender's own, so the port that knows the sender fills it in.
     pub pass: String,
 }
 

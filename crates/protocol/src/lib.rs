@@ -34,8 +34,8 @@ pub use receipt::{Acknowledgement, Matches, Receipt, Sequel};
 pub use running::Running;
 pub use seal::{Seal, Sealable, Sealed};
 pub use service::{
-    CatalogSummary, Heading, Ingest, MOST_ROWS_OF_A_VISIT, Prepared, Reply, Rows, Run, Save,
-    Service, Want,
+    CatalogSummary, Heading, Ingest, MOST_BATCHES, MOST_ROWS_OF_A_VISIT, Prepared, Reply, Rows,
+    Run, Save, Service, Want,
 };
 pub use timings::{Stopwatch, Timings};
 pub use user::User;

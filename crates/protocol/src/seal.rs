@@ -12,7 +12,7 @@ use skyweave_store::StagingId;
 
 /// A kind of message that travels sealed.
 pub trait Sealable: Serialize + DeserializeOwned {
-    /// Keeps one kind from passing for another.
+    /// Keeps one kind from passing for another. Zero is kept for senders' passes.
     const KIND: u8;
 }
 
@@ -28,9 +28,6 @@ pub struct Sealed<Message> {
     tag: [u8; 32],
     message: PhantomData<Message>,
 }
-
-/// The kind of the one message that has no content.
-const PASS: u8 = 0;
 
 impl Seal {
     /// The seal that has this secret key.
@@ -55,18 +52,6 @@ impl Seal {
     pub fn open<Message: Sealable>(&self, sealed: &Sealed<Message>) -> Result<Message> {
         hmac::verify(&self.0, &sealed.bytes, &sealed.tag).map_err(|_| forged())?;
         sealed.read()
-    }
-
-    /// What a sender shows to a node, so that its call is read at all. It gives no other right.
-    pub fn pass(&self) -> String {
-        hmac::sign(&self.0, &[PASS]).as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
-    }
-
-    /// Whether `shown` is the pass. How long this takes tells nothing about it.
-    pub fn is_pass(&self, shown: &str) -> bool {
-        let byte = |at| u8::from_str_radix(shown.get(at..at + 2)?, 16).ok();
-        let tag: Option<Vec<u8>> = (0..shown.len()).step_by(2).map(byte).collect();
-        tag.is_some_and(|tag| hmac::verify(&self.0, &[PASS], &tag).is_ok())
     }
 }
 
@@ -116,13 +101,5 @@ mod tests {
         let altered = Sealed::<Number<1>> { bytes: vec![1, 8].into(), tag, message: PhantomData };
         assert_eq!(altered.read(), Ok(Number(8)));
         assert!(seal.open(&altered).is_err());
-    }
-
-    #[test]
-    fn only_the_whole_pass_of_the_same_key_is_one() {
-        let (seal, other) = (Seal::new(b"ours"), Seal::new(b"theirs").pass());
-        let pass = seal.pass();
-        assert!(seal.is_pass(&pass));
-        assert!(["", "é", &pass[..62], &pass[..63], &other].iter().all(|of| !seal.is_pass(of)));
     }
 }

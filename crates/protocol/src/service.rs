@@ -24,6 +24,9 @@ use crate::{
 /// A batch with more rows than this is a bulk load, for which throughput matters and waits do not.
 pub const MOST_ROWS_OF_A_VISIT: u64 = 1_000_000;
 
+/// How many batches of each priority a gateway works on at once.
+pub const MOST_BATCHES: usize = 256;
+
 /// A gateway, near or far.
 #[async_trait]
 pub trait Service: Ping {

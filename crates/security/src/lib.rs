@@ -1,18 +1,22 @@
-//! Who may talk to whom: a cluster's certificates, and its clients' tokens.
+//! Who may talk to whom: a cluster's certificates, its clients' tokens and passes, and the gate of every port.
 //!
 //! [`create_secrets`] makes one folder, and each process loads its role's part of it.
 //! `docs/security.md` says what that protects, and from whom.
 
 mod create;
 mod exposure;
+mod gate;
 mod layout;
+mod passes;
 mod role;
 mod secrets;
 mod tokens;
 
 pub use create::create_secrets;
 pub use exposure::check_exposure;
+pub use gate::{Gate, Place};
 pub use layout::LEDGER_NAME;
+pub use passes::{PassRules, Passes};
 pub use role::Role;
 pub use secrets::{
     Credentials, GatewaySecrets, LedgerSecrets, NodeSecrets, client_tls, sender_tls,

@@ -1,6 +1,6 @@
 //! Tells a node who is calling it.
 
-use rustls_pki_types::ServerName;
+use rustls_pki_types::{CertificateDer, ServerName};
 use webpki::EndEntityCert;
 
 use crate::layout::{GATEWAY_NAME, NODE_NAME};
@@ -15,10 +15,9 @@ pub enum Role {
 }
 
 impl Role {
-    /// The role in the certificate that the TLS handshake verified, or `None` without one.
-    pub fn of<T>(request: &tonic::Request<T>) -> Option<Self> {
+    /// The role in a chain of certificates that a TLS handshake has verified.
+    pub fn of(chain: &[CertificateDer<'_>]) -> Option<Self> {
         // Only the first certificate is the peer's own: it can append anyone's to its chain.
-        let chain = request.peer_certs()?;
         let certificate = EndEntityCert::try_from(chain.first()?).ok()?;
         let is_named = |name| {
             ServerName::try_from(name)

@@ -1,18 +1,22 @@
 //! Loads one role's part of a secrets folder, and turns it into TLS settings.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fmt, fs};
 
 use rustls_pki_types::pem::PemObject;
 use rustls_pki_types::{CertificateDer, PrivateKeyDer};
 use skyweave_error::{Error, Result, invalid};
-use tonic::transport::{Certificate, ClientTlsConfig, Identity, ServerTlsConfig};
+use tokio_rustls::rustls::crypto::ring;
+use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::{RootCertStore, ServerConfig};
+use tonic::transport::{Certificate, ClientTlsConfig, Identity};
 
-use crate::Tokens;
 use crate::layout::{
     GATEWAY_SEAL_KEY, GATEWAY_TO_CLIENTS, GATEWAY_TO_LEDGER, GATEWAY_TO_NODES, Holder, KEY_BYTES,
     LEDGER, NODE, NODE_NAME, NODE_SEAL_KEY, REVOKED, TOKEN_KEY,
 };
+use crate::{Passes, Tokens};
 
 /// One end of a mutual TLS connection.
 #[derive(Clone)]
@@ -40,6 +44,37 @@ impl Credentials {
 
     fn identity(&self) -> Identity {
         Identity::from_pem(&self.certificate_pem, &self.key_pem)
+    }
+
+    /// For a listener, which verifies the certificates of those callers that have one, if it `asks`.
+    fn server(&self, asks: bool) -> Result<ServerConfig> {
+        let build = || -> Result<_, Box<dyn std::error::Error>> {
+            #[allow(
+                deprecated,
+                reason = "our clients have the same provider, which needs no C++ tools"
+            )]
+            let provider = Arc::new(ring::default_provider());
+            let callers = if asks {
+                let mut roots = RootCertStore::empty();
+                for root in CertificateDer::pem_slice_iter(&self.authority_pem) {
+                    roots.add(root?)?;
+                }
+                WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone())
+                    .allow_unauthenticated()
+                    .build()?
+            } else {
+                WebPkiClientVerifier::no_client_auth()
+            };
+            let chain = CertificateDer::pem_slice_iter(&self.certificate_pem);
+            let key = PrivateKeyDer::from_pem_slice(&self.key_pem)?;
+            Ok(ServerConfig::builder_with_provider(provider)
+                .with_safe_default_protocol_versions()?
+                .with_client_cert_verifier(callers)
+                .with_single_cert(chain.collect::<Result<_, _>>()?, key)?)
+        };
+        build().map_err(|cause| {
+            invalid!("cannot use this server's certificate and key ({cause}); make them again")
+        })
     }
 
     /// Verifies a fixed name and not the address, so that a new machine needs no new certificate.
@@ -91,12 +126,13 @@ impl NodeSecrets {
 
     /// For a listener that knows this cluster's nodes and gateways by their certificates. Senders
     /// have none, so whoever serves it must ask for a [`Role`](crate::Role) or for their pass.
-    pub fn server_tls(&self) -> ServerTlsConfig {
-        let (identity, authority) = (self.credentials.identity(), self.credentials.authority());
-        ServerTlsConfig::new()
-            .identity(identity)
-            .client_ca_root(authority)
-            .client_auth_optional(true)
+    pub fn server_tls(&self) -> Result<ServerConfig> {
+        self.credentials.server(true)
+    }
+
+    /// A checker of senders' passes, which takes none until it has heard from a gateway.
+    pub fn passes(&self) -> Passes {
+        Passes::new(&self.seal_key.0)
     }
 
     /// For calling other nodes. Never log the result: tonic's `Debug` prints its key.
@@ -124,23 +160,19 @@ impl GatewaySecrets {
     /// Reads `gateway/` in the secrets folder `dir`.
     pub fn load(dir: &Path) -> Result<Self> {
         let token_key = Key::load(dir, TOKEN_KEY)?;
+        let seal_key = Key::load(dir, GATEWAY_SEAL_KEY)?;
         Ok(Self {
             to_clients: Credentials::load(dir, GATEWAY_TO_CLIENTS)?,
             to_nodes: Credentials::load(dir, GATEWAY_TO_NODES)?,
             to_ledger: Credentials::load(dir, GATEWAY_TO_LEDGER)?,
-            tokens: Tokens::new(&token_key.0, dir.join(REVOKED)),
-            seal_key: Key::load(dir, GATEWAY_SEAL_KEY)?,
+            tokens: Tokens::new(&token_key.0, &seal_key.0, dir.join(REVOKED)),
+            seal_key,
         })
     }
 
-    /// For the listener that clients call. They show tokens, not certificates.
-    pub fn server_tls(&self) -> ServerTlsConfig {
-        ServerTlsConfig::new().identity(self.to_clients.identity())
-    }
-
-    /// The certificate and the key of [`Self::server_tls`], for an HTTPS listener.
-    pub fn server_pem(&self) -> (Vec<u8>, Vec<u8>) {
-        (self.to_clients.certificate_pem.clone(), self.to_clients.key_pem.clone())
+    /// For the listeners that clients call. They show tokens, not certificates.
+    pub fn server_tls(&self) -> Result<ServerConfig> {
+        self.to_clients.server(false)
     }
 
     /// For calling nodes. Never log the result: tonic's `Debug` prints its key.

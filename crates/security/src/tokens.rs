@@ -4,7 +4,7 @@
 //! HMAC-SHA256 of all that precedes it. Both are in URL-safe base64, whose decoder takes one
 //! spelling only, so a token cannot be altered and stay good.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::{fmt, fs};
@@ -13,6 +13,8 @@ use base64::Engine;
 use base64::engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD as BASE64};
 use ring::hmac;
 use skyweave_error::{Error, Result, invalid};
+
+use crate::passes::{PassKey, PassRules};
 
 const VERSION: &str = "sw1.";
 const LONGEST_USER_BYTES: usize = 128;
@@ -81,12 +83,17 @@ pub fn token_in(authorization: &str) -> Option<String> {
 #[derive(Clone, Debug)]
 pub struct Tokens {
     key: hmac::Key,
+    passes: PassKey,
     revoked: PathBuf,
 }
 
 impl Tokens {
-    pub(crate) fn new(key: &[u8], revoked: PathBuf) -> Self {
-        Self { key: hmac::Key::new(hmac::HMAC_SHA256, key), revoked }
+    pub(crate) fn new(key: &[u8], seal_key: &[u8], revoked: PathBuf) -> Self {
+        Self {
+            key: hmac::Key::new(hmac::HMAC_SHA256, key),
+            passes: PassKey::new(seal_key),
+            revoked,
+        }
     }
 
     /// A token that gives `user` these rights until that name is revoked.
@@ -127,6 +134,20 @@ impl Tokens {
         self.admit(token).map(|(caller, _)| caller)
     }
 
+    /// What `user` shows to nodes.
+    pub fn pass_for(&self, user: &str) -> String {
+        self.passes.pass(&self.passes.alias(user))
+    }
+
+    /// What the `gateway` of this name tells nodes. If it cannot read its list, it vouches for nobody.
+    pub fn pass_rules(&self, gateway: &str, is_direct: bool) -> PassRules {
+        let list = self.list_of_revoked();
+        let is_direct = is_direct && list.is_ok();
+        let revoked =
+            names_in(&list.unwrap_or_default()).map(|user| self.passes.alias(user)).collect();
+        PassRules { gateway: gateway.into(), is_direct, revoked }
+    }
+
     fn admit(&self, token: Option<&str>) -> Result<(Caller, Vec<Right>)> {
         let token = token.filter(|token| !token.is_empty()).ok_or_else(|| {
             Error::Denied(format!("the token is missing; set SKYWEAVE_TOKEN, or {REMEDY}"))
@@ -151,16 +172,30 @@ impl Tokens {
         Some((Caller { user: user.into() }, rights))
     }
 
+    fn is_revoked(&self, user: &str) -> Result<bool> {
+        Ok(names_in(&self.list_of_revoked()?).any(|name| name == user))
+    }
+
     /// Reads the list each time, so that revoking needs no restart. If it is there but cannot be
     /// read, nobody is admitted.
-    fn is_revoked(&self, user: &str) -> Result<bool> {
-        match fs::read_to_string(&self.revoked) {
-            Ok(list) => Ok(list.split_whitespace().any(|name| name == user)),
-            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(false),
+    fn list_of_revoked(&self) -> Result<String> {
+        // UTF-16 without a mark would pass for UTF-8, with a zero beside each letter.
+        let is_text = |list: &String| !list.contains('\0');
+        let list = fs::read_to_string(&self.revoked).and_then(|list| {
+            Some(list).filter(is_text).ok_or_else(|| io::Error::other("it is not UTF-8 text"))
+        });
+        match list {
+            Ok(list) => Ok(list),
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(String::new()),
             Err(cause) => Err(Error::Unavailable(format!(
                 "cannot read the list of revoked users ({cause}); the cluster's operator must \
                  mend gateway/revoked"
             ))),
         }
     }
+}
+
+/// A name is all printable ASCII, so anything else parts two names, even an editor's byte-order mark.
+fn names_in(list: &str) -> impl Iterator<Item = &str> {
+    list.split(|letter: char| !letter.is_ascii_graphic()).filter(|name| !name.is_empty())
 }

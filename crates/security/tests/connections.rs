@@ -2,12 +2,17 @@
 #![cfg(test)]
 
 use std::fs;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
+use futures::TryStreamExt;
+use skyweave_error::Result;
 use skyweave_security::{
     GatewaySecrets, LEDGER_NAME, NodeSecrets, Role, check_exposure, client_tls, create_secrets,
 };
 use tempfile::TempDir;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tonic::Request;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity, Server, ServerTlsConfig};
@@ -58,17 +63,45 @@ enum Outcome {
 }
 use Outcome::{Refused, Served};
 
+/// One of our own listeners, or somebody else's.
+enum Answerer {
+    Ours(ServerConfig),
+    Other(ServerTlsConfig),
+}
+
+impl From<Result<ServerConfig>> for Answerer {
+    fn from(tls: Result<ServerConfig>) -> Self {
+        Self::Ours(tls.unwrap())
+    }
+}
+
+impl From<ServerTlsConfig> for Answerer {
+    fn from(tls: ServerTlsConfig) -> Self {
+        Self::Other(tls)
+    }
+}
+
 /// Makes one call, in plaintext if `client` is `None`, and says what the server made of it.
-async fn call(server: ServerTlsConfig, client: impl Into<Option<ClientTlsConfig>>) -> Outcome {
+async fn call(server: impl Into<Answerer>, client: impl Into<Option<ClientTlsConfig>>) -> Outcome {
     let (sender, roles) = mpsc::channel();
-    let service = InterceptedService::new(health_reporter().1, move |request| {
-        sender.send(Role::of(&request)).unwrap();
+    let service = InterceptedService::new(health_reporter().1, move |request: Request<()>| {
+        sender.send(request.peer_certs().and_then(|chain| Role::of(&chain))).unwrap();
         Ok(request)
     });
     let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
     let address = incoming.local_addr().unwrap();
-    let router = Server::builder().tls_config(server).unwrap().add_service(service);
-    tokio::spawn(router.serve_with_incoming(incoming));
+    match server.into() {
+        Answerer::Ours(mut tls) => {
+            tls.alpn_protocols = vec![b"h2".into()];
+            let tls = TlsAcceptor::from(Arc::new(tls));
+            let incoming = incoming.and_then(move |socket| tls.accept(socket));
+            tokio::spawn(Server::builder().add_service(service).serve_with_incoming(incoming))
+        }
+        Answerer::Other(tls) => {
+            let router = Server::builder().tls_config(tls).unwrap().add_service(service);
+            tokio::spawn(router.serve_with_incoming(incoming))
+        }
+    };
 
     let endpoint = |scheme| Endpoint::from_shared(format!("{scheme}://{address}")).unwrap();
     let endpoint = match client.into() {

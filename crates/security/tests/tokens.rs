@@ -78,6 +78,17 @@ fn revoking_takes_effect_at_once_and_for_that_user_only() {
 }
 
 #[test]
+fn the_first_name_is_revoked_however_an_editor_has_encoded_the_list() {
+    let (dir, tokens) = cluster();
+    let token = tokens.issue("vera", &[Read]).unwrap();
+    let lists: [&[u8]; 3] = [b"\xef\xbb\xbfvera\r\n", b"\xff\xfev\0e\0r\0a\0", b"v\0e\0r\0a\0"];
+    for list in lists {
+        fs::write(dir.path().join("gateway/revoked"), list).unwrap();
+        assert!(tokens.identify(Some(&token)).is_err(), "{list:?}");
+    }
+}
+
+#[test]
 fn an_unreadable_list_of_the_revoked_admits_nobody() {
     let (dir, tokens) = cluster();
     let token = tokens.issue("vera", &[Read]).unwrap();

@@ -14,7 +14,7 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::Layout;
 use skyweave_protocol::{Prepared, Rows, Run, Service, User, Want};
 use skyweave_query::Question;
-use skyweave_security::{Right, token_in};
+use skyweave_security::{Place, Right, token_in};
 use tracing::Instrument;
 
 use crate::origin::{has_fixed_host, header, refuse_other_sites};
@@ -113,6 +113,9 @@ pub(crate) async fn admit(
             _ => tokens.check(token, Right::Read)?.user.as_str().into(),
         },
     };
+    if let Some(place) = request.extensions().get::<Place>().filter(|_| token.is_some()) {
+        place.admit_user(&user)?;
+    }
     let span = tracing::info_span!("request", %user);
     request.extensions_mut().insert(Caller { user, root, site });
     let response = page.run(request).instrument(span).await;

@@ -28,6 +28,7 @@ use skyweave_error::{Error, Result};
 use skyweave_protocol::{Priority, User, stock};
 use skyweave_security::{Tokens, check_exposure};
 use tokio::net::TcpListener;
+use tokio_rustls::rustls::ServerConfig;
 use tokio_util::task::AbortOnDropHandle;
 
 use answer::{Answer, Encoder, Ending};
@@ -54,13 +55,12 @@ struct Site {
     jobs: Arc<tap::Jobs>,
 }
 
-/// Serves `gateway`'s pages for good, on low threads. `tls` is a certificate and its key in PEM;
-/// without them, the listener must be on loopback.
+/// Serves `gateway`'s pages for good, on low threads. Without `tls`, the listener must be on loopback.
 pub async fn serve_web(
     listener: TcpListener,
     gateway: Arc<Gateway>,
     readers: Readers,
-    tls: Option<(Vec<u8>, Vec<u8>)>,
+    tls: Option<ServerConfig>,
 ) -> Result<()> {
     let is_encrypted = tls.is_some();
     check_exposure(listener.local_addr().map_err(Error::internal)?, is_encrypted)?;

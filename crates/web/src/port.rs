@@ -4,32 +4,27 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::body::HttpBody;
 use axum::extract::Request;
 use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
-use axum::serve::Listener;
+use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use skyweave_error::{Error, Result, invalid};
-use socket2::{SockRef, TcpKeepalive};
+use skyweave_error::{Error, Result};
+use skyweave_security::{Gate, Place};
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, copy, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
-use tokio_rustls::rustls::crypto::ring;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
-use crate::stock::Stock;
-
-/// One address gets half of these at most.
+/// For the holders of tokens. Other connections are strangers to the gate, even if reading is open.
 const MOST_CONNECTIONS: usize = 1024;
 
 /// For a handshake, and for the head of each request. So it also ends an idle connection.
@@ -41,34 +36,26 @@ const PARTING_TIMEOUT: Duration = Duration::from_secs(30);
 /// Bounds the head of a request, and what waits for a slow reader.
 const BUFFER_BYTES: usize = 128 << 10;
 
-/// A quiet peer is asked after this long whether it is still there.
-const PROBE_AFTER: Duration = Duration::from_secs(20);
-
-/// One that neither answers nor reads for this long is gone.
-#[cfg(target_os = "linux")]
-const DEAF_TIMEOUT: Duration = Duration::from_mins(10);
-
 /// A socket wakes the runtime that it is registered with, so that is done here, where it is served.
 pub(crate) async fn serve(
     listener: std::net::TcpListener,
     pages: Router,
-    tls: Option<(Vec<u8>, Vec<u8>)>,
+    tls: Option<ServerConfig>,
 ) -> Result<()> {
-    let mut listener = TcpListener::from_std(listener).map_err(Error::internal)?;
-    let tls = tls.map(|(certificate, key)| acceptor(&certificate, &key)).transpose();
-    let tls = tls.map_err(|cause| {
-        invalid!("cannot use the gateway's certificate and key ({cause}); make them again")
-    })?;
-    let (places, mut connections) = (Stock::new(MOST_CONNECTIONS), JoinSet::new());
+    let listener = TcpListener::from_std(listener).map_err(Error::internal)?;
+    let tls = tls.map(|tls| TlsAcceptor::from(Arc::new(tls)));
+    let (gate, mut connections) = (Gate::new(MOST_CONNECTIONS), JoinSet::new());
     loop {
-        let (socket, peer) = Listener::accept(&mut listener).await;
+        let (socket, place) = gate.accept(&listener).await;
         while connections.try_join_next().is_some() {}
-        let mut place = places.open(peer.ip());
-        if place.try_take(1) {
-            let connection = attend(socket, pages.clone(), tls.clone());
-            connections.spawn(async move { drop((connection.await, place)) });
-        }
+        let connection = attend(socket, with_place(&pages, &place), tls.clone());
+        connections.spawn(async move { drop(place.unless_evicted(connection).await) });
     }
+}
+
+/// Whoever checks a request's token can then tell the gate whose connection it is.
+fn with_place(pages: &Router, place: &Place) -> Router {
+    Router::new().fallback_service(pages.clone()).layer(Extension(place.clone()))
 }
 
 /// A refusal may leave a body unread, which ends the connection. A client that is not told so would
@@ -82,22 +69,7 @@ pub(crate) async fn announce_parting(request: Request, pages: Next) -> Response 
     response
 }
 
-fn acceptor(certificate: &[u8], key: &[u8]) -> Result<TlsAcceptor, Box<dyn std::error::Error>> {
-    #[allow(deprecated, reason = "the gRPC port has the same provider, which needs no C++ tools")]
-    let provider = Arc::new(ring::default_provider());
-    let chain = CertificateDer::pem_slice_iter(certificate).collect::<Result<_, _>>()?;
-    let config = ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(chain, PrivateKeyDer::from_pem_slice(key)?)?;
-    Ok(Arc::new(config).into())
-}
-
 async fn attend(mut socket: TcpStream, pages: Router, tls: Option<TlsAcceptor>) -> io::Result<()> {
-    socket.set_nodelay(true)?;
-    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_AFTER))?;
-    #[cfg(target_os = "linux")]
-    SockRef::from(&socket).set_tcp_user_timeout(Some(DEAF_TIMEOUT))?;
     // In HTTP/1.0, which proxies still speak, only a reset tells a broken body from a whole one. This
     // makes the kernel send one however the socket comes to be closed, even if the process is killed.
     SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;

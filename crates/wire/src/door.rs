@@ -1,34 +1,114 @@
-//! One port for two priorities: a connection's first byte says which threads are to serve it.
+//! The one way in at a gateway's or a node's gRPC port.
 //!
-//! A connection is served by the runtime that accepts it, from its handshake on. So the choice must
-//! be made before that, and cannot be a header. A stock gRPC client sends no mark, and is low.
+//! A connection gets a place at the [`Gate`], and a deadline by which to show credentials. Each call
+//! is then identified from its headers, counted against its user, and given a [`Meter`] for what it
+//! sends and an [`Outflow`] for what it is sent. Only then does any of it reach a decoder.
+//!
+//! One port serves two priorities. A connection is served by one runtime from its handshake on, so its
+//! first byte says which. A stock gRPC client sends no mark, and is low.
 
+use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
-use futures::stream::{BoxStream, StreamExt};
+use axum::Router;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::header::AUTHORIZATION;
+use axum::response::Response;
+use hyper::body::Incoming;
+use hyper::server::conn::http2;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use skyweave_error::{Error, Result};
-use skyweave_protocol::Priority;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use skyweave_protocol::{Priority, User};
+use skyweave_security::{Gate, Place, Role, token_in};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tonic::Status;
+use tower::ServiceExt;
 
-use crate::link::Counted;
+use crate::inflow::{Inflow, Meter};
+use crate::link::{
+    CONNECTION_WINDOW_BYTES, Counted, FRAME_BYTES, KEEP_ALIVE_TIMEOUT, STREAM_WINDOW_BYTES,
+};
+use crate::outflow::{Outflow, Outflows};
 
 /// Neither TLS nor HTTP/2 can begin with this.
 const HIGH_MARK: u8 = b'!';
 
-const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(20);
+/// For all users together. A client has three, and one user's half serves 680 clients.
+const MOST_CONNECTIONS: usize = 4096;
 
-/// Accepting fails when files run out, and trying again at once would only spin.
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
+/// A connection that has shown no credentials after this long, or in this many calls, is closed.
+const STRANGER_TIMEOUT: Duration = Duration::from_secs(30);
+const MOST_REFUSALS: usize = 64;
 
-/// The connections of one priority.
-pub(crate) type Incoming = BoxStream<'static, io::Result<Counted>>;
+/// For the last refusals to reach such a connection.
+const PARTING_TIMEOUT: Duration = Duration::from_secs(1);
 
-type Sockets = UnboundedSender<std::net::TcpStream>;
+/// Limits of a connection that has no certificate. Its client holds further calls back.
+const MOST_CALLS_AT_ONCE: u32 = 256;
+const OUTSIDERS_FRAME_BYTES: u32 = 1 << 16;
+
+/// How often the credentials of a call that is still sending are checked again.
+const CHECK_AGAIN_EVERY: Duration = Duration::from_secs(1);
+
+/// Who is calling. Every request that reaches a route has one among its extensions.
+#[derive(Clone)]
+pub(crate) enum Caller {
+    /// One of the cluster's own processes, which is trusted.
+    Member(Role),
+    /// The holder of a token or a pass.
+    Outsider(Outsider),
+}
+
+#[derive(Clone)]
+pub(crate) struct Outsider {
+    pub(crate) user: User,
+    /// The token or the pass.
+    pub(crate) credentials: String,
+    pub(crate) meter: Meter,
+    pub(crate) outflow: Outflow,
+}
+
+/// What good credentials say.
+pub(crate) struct Identity {
+    pub(crate) user: User,
+    pub(crate) is_admin: bool,
+}
+
+type Identify = dyn Fn(Option<&str>) -> Result<Identity> + Send + Sync;
+
+/// How one port serves its callers.
+pub(crate) struct Door {
+    pub(crate) tls: Option<ServerConfig>,
+    pub(crate) keep_alive_every: Duration,
+    pub(crate) identify: Box<Identify>,
+    pub(crate) high: Calls,
+    pub(crate) low: Calls,
+}
+
+/// Where the calls of one priority go, and the memory that they share.
+#[derive(Clone)]
+pub(crate) struct Calls {
+    routes: Router,
+    inflow: Inflow,
+    outflows: Outflows,
+}
+
+impl Calls {
+    pub(crate) fn new(routes: Router, inflow: Inflow) -> Self {
+        Self { routes: routes.with_state(()), inflow, outflows: Outflows::new() }
+    }
+}
 
 pub(crate) async fn connect(address: String, priority: Priority) -> io::Result<TcpStream> {
     let mut socket = TcpStream::connect(address).await?;
@@ -39,44 +119,163 @@ pub(crate) async fn connect(address: String, priority: Priority) -> io::Result<T
     Ok(socket)
 }
 
-/// Runs a `server` for each priority, on its threads and with its connections, until one fails.
-pub(crate) async fn serve<Served>(
-    listener: TcpListener,
-    server: impl Fn(Priority, Incoming) -> Result<Served>,
-) -> Result<()>
-where
-    Served: Future<Output = Result<(), tonic::transport::Error>> + Send + 'static,
-{
-    let mut servers = JoinSet::new();
-    let mut start = |priority: Priority| {
-        let (sender, sockets) = unbounded();
-        servers.spawn_on(server(priority, incoming(sockets))?, &priority.runtime());
-        Ok::<_, Error>(sender)
-    };
-    let (high, low) = (start(Priority::High)?, start(Priority::Low)?);
+/// Serves the port for good.
+pub(crate) async fn serve(listener: TcpListener, mut door: Door) -> Result<()> {
+    let tls = door.tls.take().map(|mut tls| {
+        tls.alpn_protocols = vec![b"h2".into()];
+        TlsAcceptor::from(Arc::new(tls))
+    });
+    let (gate, door) = (Gate::new(MOST_CONNECTIONS), Arc::new(door));
     loop {
-        let accepted = tokio::select! {
-            accepted = listener.accept() => accepted,
-            Some(ended) = servers.join_next() => {
-                return ended.map_err(Error::internal)?.map_err(Error::internal);
+        let (socket, place) = gate.accept(&listener).await;
+        let (door, deadline) = (door.clone(), Instant::now() + STRANGER_TIMEOUT);
+        tokio::spawn(Connection { door, place, deadline }.show_in(socket, tls.clone()));
+    }
+}
+
+struct Connection {
+    door: Arc<Door>,
+    place: Place,
+    /// When it must have shown credentials.
+    deadline: Instant,
+}
+
+impl Connection {
+    /// A socket wakes the runtime that it is registered with, so the one that serves it does that anew.
+    async fn show_in(self, mut socket: TcpStream, tls: Option<TlsAcceptor>) -> Option<()> {
+        let marked = timeout_at(self.deadline, read_mark(&mut socket));
+        let priority = self.place.unless_evicted(marked).await?.ok()?.ok()?;
+        let socket = socket.into_std().ok()?;
+        priority.runtime().spawn(async move {
+            let socket = Counted::new(TcpStream::from_std(socket).ok()?);
+            self.place.unless_evicted(self.shake_hands(socket, tls, priority)).await?.ok()
+        });
+        Some(())
+    }
+
+    async fn shake_hands(
+        &self,
+        socket: Counted,
+        tls: Option<TlsAcceptor>,
+        priority: Priority,
+    ) -> io::Result<()> {
+        let Some(tls) = tls else { return self.converse(socket, None, priority).await };
+        let link = timeout_at(self.deadline, tls.accept(socket)).await??;
+        let role = link.get_ref().1.peer_certificates().and_then(Role::of);
+        self.converse(link, role, priority).await
+    }
+
+    async fn converse(
+        &self,
+        link: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        role: Option<Role>,
+        priority: Priority,
+    ) -> io::Result<()> {
+        let Self { door, place, deadline } = self;
+        if role.is_some() {
+            place.admit_member();
+        }
+        let calls = if priority == Priority::High { &door.high } else { &door.low };
+        let (refusals, too_many) = (AtomicUsize::new(0), Notify::new());
+        // This runs as soon as a call's headers are in, so nothing is kept of one that is refused.
+        let serve = service_fn(|call: Request<Incoming>| {
+            let mut call = call.map(Body::new);
+            let caller = match role {
+                Some(role) => Ok(Caller::Member(role)),
+                None => self.admit(&mut call, calls).map(Caller::Outsider),
+            };
+            if caller.is_err() && refusals.fetch_add(1, Relaxed) == MOST_REFUSALS {
+                too_many.notify_one();
             }
-        };
-        match accepted {
-            Ok((socket, _)) => drop(tokio::spawn(show_in(socket, high.clone(), low.clone()))),
-            Err(_) => sleep(PAUSE_AFTER_FAILURE).await,
+            answer(caller.map(|caller| (caller, call, calls.routes.clone())))
+        });
+        let http = settings(door.keep_alive_every, role.is_some());
+        let mut conversation = pin!(http.serve_connection(TokioIo::new(link), serve));
+        tokio::select! {
+            biased;
+            ended = &mut conversation => return ended.map_err(io::Error::other),
+            _ = timeout_at(*deadline, too_many.notified()) => {}
+        }
+        if place.is_stranger() {
+            conversation.as_mut().graceful_shutdown();
+            if timeout(PARTING_TIMEOUT, &mut conversation).await.is_ok() || place.is_stranger() {
+                return Ok(());
+            }
+        }
+        conversation.await.map_err(io::Error::other)
+    }
+
+    /// Identifies the sender of `call` from its headers, and puts a meter on its body.
+    fn admit(&self, call: &mut Request, calls: &Calls) -> Result<Outsider> {
+        let header = call.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let credentials = header.and_then(token_in).unwrap_or_default();
+        let Identity { user, is_admin } = (self.door.identify)(Some(&credentials))?;
+        self.place.admit_user(&user)?;
+        let (outflow, meter) = (calls.outflows.open(&user)?, calls.inflow.open(&user, is_admin));
+        let revocation = self.door.clone().revocation(credentials.clone());
+        *call.body_mut() = meter.watch(std::mem::take(call.body_mut()), revocation);
+        Ok(Outsider { user, credentials, meter, outflow })
+    }
+}
+
+impl Door {
+    /// Waits until `credentials` are no longer good, and says why.
+    async fn revocation(self: Arc<Self>, credentials: String) -> Error {
+        loop {
+            sleep(CHECK_AGAIN_EVERY).await;
+            if let Err(denial @ Error::Denied(_)) = (self.identify)(Some(&credentials)) {
+                return denial;
+            }
         }
     }
 }
 
-/// A socket wakes the runtime that it is registered with, so the one that serves it does that anew.
-fn incoming(sockets: UnboundedReceiver<std::net::TcpStream>) -> Incoming {
-    sockets.map(|socket| TcpStream::from_std(socket).map(Counted::new)).boxed()
+async fn read_mark(socket: &mut TcpStream) -> io::Result<Priority> {
+    let mut first = [0];
+    socket.peek(&mut first).await?;
+    if first == [HIGH_MARK] {
+        socket.read_u8().await.map(|_| Priority::High)
+    } else {
+        Ok(Priority::Low)
+    }
 }
 
-async fn show_in(mut socket: TcpStream, high: Sockets, low: Sockets) -> io::Result<()> {
-    socket.set_nodelay(true)?;
-    let mut first = [0];
-    timeout(FIRST_BYTE_TIMEOUT, socket.peek(&mut first)).await??;
-    let server = if first == [HIGH_MARK] { socket.read_u8().await.map(|_| high)? } else { low };
-    server.unbounded_send(socket.into_std()?).map_err(io::Error::other)
+fn settings(keep_alive_every: Duration, is_member: bool) -> http2::Builder<TokioExecutor> {
+    let mut http = http2::Builder::new(TokioExecutor::new());
+    http.timer(TokioTimer::new())
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        // Racing and cancelling reset streams all the time, and that is no attack.
+        .max_pending_accept_reset_streams(4096)
+        .keep_alive_interval(keep_alive_every)
+        .keep_alive_timeout(KEEP_ALIVE_TIMEOUT);
+    if is_member {
+        http.max_concurrent_streams(None).max_local_error_reset_streams(None);
+        http.max_frame_size(FRAME_BYTES);
+    } else {
+        http.max_concurrent_streams(MOST_CALLS_AT_ONCE).max_frame_size(OUTSIDERS_FRAME_BYTES);
+    }
+    http
+}
+
+async fn answer(admitted: Result<(Caller, Request, Router)>) -> Result<Response, Infallible> {
+    let (caller, mut call, routes) = match admitted {
+        Ok(admitted) => admitted,
+        Err(refusal) => return Ok(status_of(&refusal).into_http()),
+    };
+    call.extensions_mut().insert(caller.clone());
+    let response = routes.oneshot(call).await?;
+    Ok(match caller {
+        Caller::Member(_) => response,
+        Caller::Outsider(outsider) => response.map(|body| outsider.outflow.watch(body)),
+    })
+}
+
+/// One of the door's own refusals, as gRPC says it.
+pub(crate) fn status_of(refusal: &Error) -> Status {
+    match refusal {
+        Error::Denied(reason) => Status::unauthenticated(reason),
+        Error::Unavailable(reason) => Status::unavailable(reason),
+        other => Status::resource_exhausted(other.to_string()),
+    }
 }

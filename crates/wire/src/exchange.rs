@@ -18,6 +18,8 @@ use skyweave_error::{Error, Result};
 use tonic::transport::Channel;
 use tonic::{Code, Request, Response, Status, Streaming};
 
+use crate::declared::Trust;
+use crate::door::Caller;
 use crate::inflow::Meter;
 use crate::narrow::widened_bytes;
 use crate::parcel::{LARGEST_PARCEL_BYTES, open, or_error, pack};
@@ -40,7 +42,7 @@ pub(crate) struct Inbox {
     parcels: Streaming<FlightData>,
     /// The error for a link that breaks.
     broken: fn(String) -> Error,
-    /// Set on a gateway, whose clients are charged for what they send.
+    /// Set for the holders of tokens and passes, who are charged for what they send.
     meter: Option<Meter>,
 }
 
@@ -48,13 +50,27 @@ impl Inbox {
     pub(crate) async fn parcel<Note: DeserializeOwned>(
         &mut self,
     ) -> Result<(Note, Vec<RecordBatch>)> {
+        let parcel = self.receive().await?;
+        self.open(parcel)
+    }
+
+    /// A parcel's note alone. Whatever rows came with it are never decoded.
+    pub(crate) async fn note<Note: DeserializeOwned>(&mut self) -> Result<Note> {
+        let parcel = self.receive().await?;
+        Ok(self.open(parcel.with_data_body(Vec::new()))?.0)
+    }
+
+    fn open<Note: DeserializeOwned>(&self, parcel: FlightData) -> Result<(Note, Vec<RecordBatch>)> {
+        if let Some(meter) = &self.meter {
+            meter.admit_parcel(parcel.app_metadata.len(), widened_bytes(&parcel.data_body))?;
+        }
+        let is_trusted = self.meter.as_ref().is_none_or(Meter::is_admin);
+        open(parcel, if is_trusted { Trust::Some } else { Trust::None }).map_err(self.broken)?
+    }
+
+    async fn receive(&mut self) -> Result<FlightData> {
         match self.parcels.message().await {
-            Ok(Some(parcel)) => {
-                if let Some(meter) = &self.meter {
-                    meter.admit_widened(widened_bytes(&parcel.data_body))?;
-                }
-                open(parcel).map_err(self.broken)?
-            }
+            Ok(Some(parcel)) => Ok(parcel),
             Ok(None) => Err((self.broken)(format!(
                 "{} stopped in the middle of a call; try again",
                 self.from
@@ -64,10 +80,6 @@ impl Inbox {
                 Err(refusal.unwrap_or_else(|| failure(&self.from, &status, self.broken)))
             }
         }
-    }
-
-    pub(crate) async fn note<Note: DeserializeOwned>(&mut self) -> Result<Note> {
-        Ok(self.parcel().await?.0)
     }
 }
 
@@ -94,14 +106,14 @@ pub(crate) async fn call(
     Ok(Inbox { from: to.to_owned(), parcels: response.into_inner(), broken, meter: None })
 }
 
-/// The token that a caller shows.
-pub(crate) fn bearer<T>(request: &Request<T>) -> Option<&str> {
-    request.metadata().get("authorization")?.to_str().ok()?.strip_prefix("Bearer ")
-}
-
 fn failure(peer: &str, status: &Status, broken: fn(String) -> Error) -> Error {
     if status.code() == Code::Unauthenticated {
         return Error::Denied(status.message().to_owned());
+    }
+    // A port says this only of a call that has changed nothing.
+    let refusal = Error::Unavailable(status.message().to_owned());
+    if refusal.is_overload() {
+        return refusal;
     }
     let causes = std::iter::successors(std::error::Error::source(status), |cause| cause.source());
     let cause = causes.last().map_or_else(|| status.message().to_owned(), ToString::to_string);
@@ -111,13 +123,7 @@ fn failure(peer: &str, status: &Status, broken: fn(String) -> Error) -> Error {
 /// The serving end of exchanges.
 #[async_trait]
 pub(crate) trait Handler: Send + Sync + 'static {
-    /// Who is calling.
-    type Caller: Send;
-
-    /// Identifies the caller, before a byte of its parcels is read.
-    fn admit(&self, request: &Request<Streaming<FlightData>>) -> Result<Self::Caller>;
-
-    async fn handle(&self, caller: Self::Caller, inbox: Inbox) -> Result<Outbox>;
+    async fn handle(&self, caller: Caller, inbox: Inbox) -> Result<Outbox>;
 }
 
 pub(crate) struct Exchanges<H>(Arc<H>);
@@ -148,13 +154,14 @@ impl<H: Handler> FlightService for Exchanges<H> {
         &self,
         request: Request<Streaming<FlightData>>,
     ) -> Reply<Self::DoExchangeStream> {
-        let caller = self.0.admit(&request).map_err(|error| match error {
-            Error::Denied(reason) => Status::unauthenticated(reason),
-            other => Status::unavailable(other.to_string()),
-        })?;
+        let caller: Option<Caller> = request.extensions().get().cloned();
+        let caller = caller.ok_or_else(|| Status::internal("a call was not admitted"))?;
         let inbox = Inbox {
             from: "the caller".into(),
-            meter: request.extensions().get().cloned(),
+            meter: match &caller {
+                Caller::Member(_) => None,
+                Caller::Outsider(outsider) => Some(outsider.meter.clone()),
+            },
             parcels: request.into_inner(),
             broken: Error::Unavailable,
         };

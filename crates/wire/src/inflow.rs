@@ -1,4 +1,4 @@
-//! Limiting the messages that clients send to a gateway, and charging them to their users.
+//! Limiting the messages that the holders of tokens and passes send, and charging them to their users.
 //!
 //! gRPC gathers a whole message before it hands any of it over. But each message begins with its
 //! length, so the bytes of a call are watched as they pass, and one that there is no room for is
@@ -7,23 +7,23 @@
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{Request, State};
-use axum::http::header::AUTHORIZATION;
-use axum::middleware::Next;
-use axum::response::Response;
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::User;
 use skyweave_protocol::stock::{Holding, Stock};
-use skyweave_security::{Right, Tokens};
+use tokio::sync::mpsc::{Sender, channel};
 use tonic::Status;
 
+use crate::door::status_of;
 use crate::link::STREAM_WINDOW_BYTES;
 
 /// Our client sends rows 8 MiB at a time, and the largest coverage map takes 18 MB.
 const LARGEST_MESSAGE_BYTES: usize = 32 << 20;
+
+/// A visit of 128 MiB in one order, with its margins. One that is larger still goes through a gateway.
+const LARGEST_DELIVERY_BYTES: usize = 160 << 20;
 
 /// For the calls of one priority. A user's half is enough for 21 large tables at once.
 const MEMORY_BYTES: usize = 1 << 30;
@@ -32,7 +32,16 @@ const MEMORY_BYTES: usize = 1 << 30;
 const COPIES: usize = 3;
 
 /// A call that has sent no more than this is never refused, so pings and cancellations get through.
-const FREE_BYTES: usize = 64 << 10;
+pub(crate) const FREE_BYTES: usize = 64 << 10;
+
+/// A note's short numbers and strings take about this many times as much once they are decoded.
+const NOTE_GROWTH: usize = 16;
+
+/// The longest notes are coverage maps, which do not grow.
+const LARGEST_NOTE_CHARGE_BYTES: usize = MEMORY_BYTES / 4;
+
+/// So many frames are taken from the link before their reader asks for them.
+const READ_AHEAD_FRAMES: usize = 8;
 
 /// A byte of flags, and then the length.
 const PREFIX_BYTES: usize = 5;
@@ -40,34 +49,25 @@ const PREFIX_BYTES: usize = 5;
 /// The memory for messages that are on their way in.
 #[derive(Clone)]
 pub(crate) struct Inflow {
-    tokens: Tokens,
     memory: Arc<Stock<User>>,
+    largest_bytes: usize,
 }
 
 impl Inflow {
-    pub(crate) fn new(tokens: Tokens) -> Self {
-        Self { tokens, memory: Stock::new(MEMORY_BYTES) }
+    pub(crate) fn of_a_gateway() -> Self {
+        Self { memory: Stock::new(MEMORY_BYTES), largest_bytes: LARGEST_MESSAGE_BYTES }
     }
-}
 
-/// Gives a call its [`Meter`]. One without a good token has none, and is refused unread.
-pub(crate) async fn meter(State(inflow): State<Inflow>, call: Request, next: Next) -> Response {
-    let Inflow { tokens, memory } = inflow;
-    let header = call.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let token = header.and_then(|header| header.strip_prefix("Bearer "));
-    let Ok(bearer) = tokens.identify(token) else { return next.run(call).await };
-    let is_admin = tokens.check(token, Right::Admin).is_ok();
-    let meter = Meter::new(memory.open(bearer.user.as_str().into()), is_admin);
+    pub(crate) fn of_a_node() -> Self {
+        Self { memory: Stock::new(MEMORY_BYTES), largest_bytes: LARGEST_DELIVERY_BYTES }
+    }
 
-    let (mut head, body) = call.into_parts();
-    head.extensions.insert(meter.clone());
-    let mut framing = Framing::default();
-    let watch = move |bytes: Result<Bytes, axum::Error>| {
-        let bytes = bytes.map_err(|cause| Status::from_error(cause.into()))?;
-        let passed = framing.pass(&bytes, |length| meter.admit(length));
-        passed.map(|()| bytes).map_err(|refusal| Status::resource_exhausted(refusal.to_string()))
-    };
-    next.run(Request::from_parts(head, Body::from_stream(body.into_data_stream().map(watch)))).await
+    /// The meter of a new call.
+    pub(crate) fn open(&self, user: &User, is_admin: bool) -> Meter {
+        let (held, largest_bytes) = (self.memory.open(user.clone()), self.largest_bytes);
+        let reading = Reading { held, largest_bytes, is_admin, sent_bytes: 0, refusal: None };
+        Meter(Arc::new(Mutex::new(reading)))
+    }
 }
 
 /// What one call holds. Buffers do not shrink, so it is kept for as long as the call is being read.
@@ -76,15 +76,55 @@ pub(crate) struct Meter(Arc<Mutex<Reading>>);
 
 struct Reading {
     held: Holding<User>,
+    largest_bytes: usize,
     /// A restore sends whole segments, which may be of any size.
     is_admin: bool,
     sent_bytes: usize,
     refusal: Option<Error>,
 }
 
+type Frames = Sender<Result<Bytes, Status>>;
+
 impl Meter {
-    fn new(held: Holding<User>, is_admin: bool) -> Self {
-        Self(Arc::new(Mutex::new(Reading { held, is_admin, sent_bytes: 0, refusal: None })))
+    /// The call's `body`, which is cut off when there is no room for it, or by a `revocation`.
+    ///
+    /// A task of its own reads it, for the link fills whether or not the call's handler is reading.
+    pub(crate) fn watch(
+        &self,
+        body: Body,
+        revocation: impl Future<Output = Error> + Send + 'static,
+    ) -> Body {
+        let (meter, (frames, mut read)) = (self.clone(), channel(READ_AHEAD_FRAMES));
+        tokio::spawn(async move {
+            let refusal = tokio::select! {
+                passed = meter.pass_on(body, &frames) => passed.err()?,
+                denial = revocation => denial,
+                () = frames.closed() => return None,
+            };
+            let status = status_of(&refusal);
+            meter.0.lock().refusal = Some(refusal);
+            frames.send(Err(status)).await.ok()
+        });
+        Body::from_stream(stream::poll_fn(move |context| read.poll_recv(context)))
+    }
+
+    async fn pass_on(&self, body: Body, frames: &Frames) -> Result<()> {
+        let (mut body, mut framing) = (body.into_data_stream(), Framing::default());
+        while let Some(frame) = body.next().await {
+            if let Ok(bytes) = &frame {
+                framing.pass(bytes, |length| self.admit(length))?;
+            }
+            // While this waits, the caller may fill its whole window unseen.
+            if frames.capacity() == 0 {
+                self.0.lock().hold(STREAM_WINDOW_BYTES as usize)?;
+            }
+            let is_broken = frame.is_err();
+            let frame = frame.map_err(|cause| Status::from_error(cause.into()));
+            if frames.send(frame).await.is_err() || is_broken {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Makes room for a message of `bytes`, and for those that may be waiting behind it.
@@ -92,13 +132,20 @@ impl Meter {
         let mut reading = self.0.lock();
         reading.sent_bytes = reading.sent_bytes.saturating_add(bytes);
         let waiting_bytes = reading.sent_bytes.min(STREAM_WINDOW_BYTES as usize);
-        let held = reading.hold(bytes.max(waiting_bytes));
-        held.inspect_err(|refusal| reading.refusal = Some(refusal.clone()))
+        reading.hold_message(bytes.max(waiting_bytes))
     }
 
-    /// Makes room for a message that has come to be widened to `bytes`.
-    pub(crate) fn admit_widened(&self, bytes: usize) -> Result<()> {
-        self.0.lock().hold(bytes)
+    /// Makes room to decode a parcel whose note has `note_bytes`, and whose body has `wide_bytes`.
+    pub(crate) fn admit_parcel(&self, note_bytes: usize, wide_bytes: usize) -> Result<()> {
+        let mut reading = self.0.lock();
+        if note_bytes > FREE_BYTES {
+            reading.hold(note_bytes.saturating_mul(NOTE_GROWTH).min(LARGEST_NOTE_CHARGE_BYTES))?;
+        }
+        reading.hold_message(wide_bytes)
+    }
+
+    pub(crate) fn is_admin(&self) -> bool {
+        self.0.lock().is_admin
     }
 
     /// Why the call was cut off, if this cut it off.
@@ -108,20 +155,25 @@ impl Meter {
 }
 
 impl Reading {
-    fn hold(&mut self, bytes: usize) -> Result<()> {
-        if bytes > LARGEST_MESSAGE_BYTES && !self.is_admin {
+    fn hold_message(&mut self, bytes: usize) -> Result<()> {
+        if bytes > self.largest_bytes && !self.is_admin {
             return Err(invalid!(
                 "a message is too large, at over {} MiB; send smaller batches, or shorten the names and descriptions of the columns",
-                LARGEST_MESSAGE_BYTES >> 20
+                self.largest_bytes >> 20
             ));
         }
-        let more = (COPIES * bytes.min(LARGEST_MESSAGE_BYTES)).saturating_sub(self.held.amount());
-        if bytes <= FREE_BYTES || more == 0 || self.held.try_take(more) {
+        if bytes <= FREE_BYTES { Ok(()) } else { self.hold(COPIES * bytes.min(self.largest_bytes)) }
+    }
+
+    /// Sees to it that the call holds at least `bytes`.
+    fn hold(&mut self, bytes: usize) -> Result<()> {
+        let more = bytes.saturating_sub(self.held.amount());
+        if more == 0 || self.held.try_take(more) {
             return Ok(());
         }
         metrics::counter!("skyweave_overloads_total").increment(1);
         Err(Error::overloaded(
-            "what you are sending fills your share of the gateway's memory; try again, or send fewer tables at once",
+            "what you are sending fills your share of the server's memory; try again, or send fewer tables at once",
         ))
     }
 }
@@ -176,9 +228,9 @@ mod tests {
 
     #[test]
     fn a_user_who_sends_many_tables_leaves_room_for_others_and_for_small_calls() {
-        let memory = Stock::new(MEMORY_BYTES);
+        let inflow = Inflow::of_a_gateway();
         let send = |user: &str, bytes| {
-            let meter = Meter::new(memory.open(user.into()), false);
+            let meter = inflow.open(&user.into(), false);
             (0..20).try_for_each(|_| meter.admit(bytes)).map(|()| meter)
         };
         let flood = Vec::from_iter((0..100).map_while(|_| send("ada", 1 << 20).ok()));
@@ -188,6 +240,6 @@ mod tests {
         drop(flood);
         assert!(send("ada", LARGEST_MESSAGE_BYTES).is_ok());
         assert!(matches!(send("ada", LARGEST_MESSAGE_BYTES + 1), Err(Error::InvalidInput(_))));
-        assert_eq!(Meter::new(memory.open("operator".into()), true).admit(500 << 20), Ok(()));
+        assert_eq!(inflow.open(&"operator".into(), true).admit(500 << 20), Ok(()));
     }
 }

@@ -4,6 +4,7 @@
 //! a failure of the link is an error like any other, and the caller knows what to do about it.
 //! Flight's other methods, on a gateway's port only, are Flight SQL.
 
+mod declared;
 mod door;
 mod exchange;
 mod flight_sql;
@@ -12,8 +13,9 @@ mod inflow;
 mod link;
 mod narrow;
 mod node;
+mod outflow;
 mod parcel;
 
 pub use gateway::{RemoteGateway, serve_gateway};
 pub use link::listen;
-pub use node::{connect_as_sender, connect_to_nodes, serve_node};
+pub use node::{connect_as_gateway, connect_as_sender, connect_to_nodes, serve_node};

@@ -1,7 +1,7 @@
 //! HTTP/2 connections, and the counting of what crosses them.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -15,8 +15,7 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::Priority;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
-use tonic::transport::server::{Connected, TcpConnectInfo};
-use tonic::transport::{Channel, ClientTlsConfig, Endpoint, Server, ServerTlsConfig};
+use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tower::service_fn;
 
 use crate::door;
@@ -25,13 +24,13 @@ use crate::door;
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 
 /// A stream that nobody reads keeps its window, so many must fit before the others starve.
-const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
+pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 
-const FRAME_BYTES: u32 = 1 << 18;
+pub(crate) const FRAME_BYTES: u32 = 1 << 18;
 
 /// These only clear away dead connections, and wait behind data. Failover does not wait for them.
-const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(5);
-const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(20);
+pub(crate) const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(5);
+pub(crate) const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(20);
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -51,6 +50,9 @@ impl Link {
         let bad = |cause: tonic::transport::Error| {
             invalid!("cannot use the address '{address}' ({cause}); write it as host:port")
         };
+        if tls.is_none() {
+            check_is_local(address)?;
+        }
         let scheme = if tls.is_some() { "https" } else { "http" };
         let mut endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))
             .map_err(bad)?
@@ -100,24 +102,27 @@ impl Link {
     }
 }
 
+/// No gateway listens elsewhere without TLS, and the very first call would give its token away.
+fn check_is_local(address: &str) -> Result<()> {
+    let is_local = |found: SocketAddr| {
+        let host = found.ip().to_canonical();
+        host.is_loopback() || host.is_unspecified()
+    };
+    if address.to_socket_addrs().is_ok_and(|mut found| found.all(is_local)) {
+        return Ok(());
+    }
+    Err(invalid!(
+        "{address} is not this machine's loopback, and grpc:// would send your token there in the \
+         clear; write the url with grpc+tls://"
+    ))
+}
+
 /// Starts to accept connections at `address`.
 pub async fn listen(address: SocketAddr) -> Result<TcpListener> {
     let bound = TcpListener::bind(address).await;
     bound.map_err(|cause| {
         Error::Unavailable(format!("cannot listen at {address} ({cause}); choose another address"))
     })
-}
-
-pub(crate) fn server(tls: Option<ServerTlsConfig>) -> Result<Server> {
-    let server = Server::builder()
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .max_frame_size(FRAME_BYTES)
-        // Racing and cancelling reset streams all the time, and that is no attack.
-        .http2_max_pending_accept_reset_streams(Some(4096))
-        .http2_keepalive_interval(Some(KEEP_ALIVE_EVERY))
-        .http2_keepalive_timeout(Some(KEEP_ALIVE_TIMEOUT));
-    tls.into_iter().try_fold(server, Server::tls_config).map_err(Error::internal)
 }
 
 /// A socket whose bytes are counted where it was accepted, so that the counts add up to all the
@@ -144,14 +149,6 @@ impl Drop for Counted {
         if let Some(open) = &self.open {
             open.fetch_sub(1, Relaxed);
         }
-    }
-}
-
-impl Connected for Counted {
-    type ConnectInfo = TcpConnectInfo;
-
-    fn connect_info(&self) -> TcpConnectInfo {
-        self.socket.connect_info()
     }
 }
 

@@ -3,15 +3,16 @@
 use arrow::array::RecordBatch;
 use arrow::buffer::Buffer;
 use arrow::error::ArrowError;
+use arrow::ipc::MetadataVersion;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
-use arrow::ipc::{MetadataVersion, root_as_message};
 use arrow_flight::FlightData;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use skyweave_error::{Error, Result, contain, invalid};
 use skyweave_store::batch_bytes;
 
+use crate::declared::{Declared, Trust};
 use crate::narrow::{Narrower, widen};
 
 /// Far above the largest parcel that is ever made: a group of segments, or a piece of an answer.
@@ -60,7 +61,10 @@ pub(crate) fn or_error(parcel: Result<FlightData>) -> FlightData {
 type Contents<Note> = Result<(Note, Vec<RecordBatch>)>;
 
 /// The contents of a parcel, or why it cannot be read. That is no verdict of its sender's.
-pub(crate) fn open<Note: DeserializeOwned>(parcel: FlightData) -> Result<Contents<Note>, String> {
+pub(crate) fn open<Note: DeserializeOwned>(
+    parcel: FlightData,
+    trust: Trust,
+) -> Result<Contents<Note>, String> {
     let (&protocol, label) =
         parcel.app_metadata.split_first().ok_or_else(|| garbled("it is empty"))?;
     if protocol != PROTOCOL {
@@ -77,15 +81,30 @@ pub(crate) fn open<Note: DeserializeOwned>(parcel: FlightData) -> Result<Content
     }
     let streams = widen(&parcel.data_body, LARGEST_PARCEL_BYTES)
         .ok_or_else(|| garbled("its body is malformed or too large"))?;
-    Ok(Ok((note, contain(|| read_streams(streams)).map_err(garbled)?)))
+    Ok(read_streams(streams, trust).map_err(garbled)?.map(|batches| (note, batches)))
 }
 
-/// The batches of a stranger's Arrow streams. It may panic, so it must be contained.
-pub(crate) fn read_streams(mut streams: Buffer) -> Result<Vec<RecordBatch>, ArrowError> {
-    let mut batches = Vec::new();
+/// The batches of a stranger's Arrow streams, or the refusal of their size, or why they cannot be read.
+pub(crate) fn read_streams(
+    mut streams: Buffer,
+    trust: Trust,
+) -> Result<Result<Vec<RecordBatch>>, String> {
+    let (mut each, mut declared) = (Vec::new(), Declared::default());
     while !streams.is_empty() {
-        let mut stream = streams.slice_with_length(0, checked_length(&streams)?);
-        streams = streams.slice(stream.len());
+        let length = contain(|| declared.add_first(&streams))?;
+        each.push(streams.slice_with_length(0, length));
+        streams = streams.slice(length);
+    }
+    if let Err(refusal) = declared.check(trust) {
+        return Ok(Err(refusal));
+    }
+    contain(|| decode(each)).map(Ok)
+}
+
+/// It may panic, so it must be contained.
+fn decode(streams: Vec<Buffer>) -> Result<Vec<RecordBatch>, ArrowError> {
+    let mut batches = Vec::new();
+    for mut stream in streams {
         let mut decoder = StreamDecoder::new();
         while !stream.is_empty() {
             batches.extend(decoder.decode(&mut stream)?);
@@ -93,38 +112,6 @@ pub(crate) fn read_streams(mut streams: Buffer) -> Result<Vec<RecordBatch>, Arro
         decoder.finish()?;
     }
     Ok(batches)
-}
-
-/// The length of the first stream, if it is safe to decode.
-///
-/// The decoder allocates whatever a compressed buffer declares, copies each buffer that is out of
-/// line even if all are the same bytes, and joins growing dictionaries. `pack` makes none of these.
-fn checked_length(streams: &[u8]) -> Result<usize, ArrowError> {
-    let mut rest = streams;
-    let refuse = |problem: &str| ArrowError::IpcError(problem.into());
-    let mut take = |bytes: usize| rest.split_off(..bytes).ok_or_else(|| refuse("it is cut short"));
-    loop {
-        let &[0xff, 0xff, 0xff, 0xff, a, b, c, d] = take(8)? else {
-            return Err(refuse("a mark is missing"));
-        };
-        let header = take(u32::from_le_bytes([a, b, c, d]) as usize)?;
-        if header.is_empty() {
-            return Ok(streams.len() - rest.len());
-        }
-        let message = root_as_message(header).map_err(|_| refuse("a header is malformed"))?;
-        let (body, dictionary) =
-            (take(message.bodyLength() as usize)?, message.header_as_dictionary_batch());
-        let Some(batch) = message.header_as_record_batch().or_else(|| dictionary?.data()) else {
-            continue;
-        };
-        let lengths = batch.buffers().into_iter().flatten().map(|buffer| buffer.length() as usize);
-        if batch.compression().is_some()
-            || dictionary.is_some_and(|dictionary| dictionary.isDelta())
-            || lengths.fold(0, usize::saturating_add) > body.len()
-        {
-            return Err(refuse("a batch is compressed, or shares its bytes"));
-        }
-    }
 }
 
 fn garbled(cause: impl std::fmt::Display) -> String {
@@ -181,6 +168,6 @@ mod tests {
         ];
         let parts = |whole: RecordBatch| [whole.slice(3, 777), whole.slice(5, 0), whole];
         let batches: Vec<_> = columns.into_iter().map(table).flat_map(parts).collect();
-        assert_eq!(open(pack(&7, &batches).unwrap()), Ok(Ok((7, batches))));
+        assert_eq!(open(pack(&7, &batches).unwrap(), Trust::None), Ok(Ok((7, batches))));
     }
 }

@@ -14,7 +14,7 @@ AWS_ENDPOINT say.
 
 Examples:
   skyweave backup /mnt/vault/sky --store sky
-  skyweave backup s3://vault/sky --url grpc://gateway:7100";
+  skyweave backup s3://vault/sky --url grpc+tls://gateway:7100";
 
 /// Back up the latest version while work goes on, copying only what is not there yet
 #[derive(clap::Args)]

@@ -49,6 +49,8 @@ pub(crate) enum Command {
     Gateway(servers::Gateway),
     Ledger(servers::Ledger),
     #[command(hide = true)]
+    LedgerFront(servers::LedgerFront),
+    #[command(hide = true)]
     LedgerGuard(servers::LedgerGuard),
     Secrets(secrets::Secrets),
     Token(secrets::Token),
@@ -82,6 +84,7 @@ impl Command {
             Self::Node(command) => command.run()?,
             Self::Gateway(command) => command.run()?,
             Self::Ledger(command) => command.run()?,
+            Self::LedgerFront(command) => command.run()?,
             Self::LedgerGuard(command) => command.run()?,
             Self::Secrets(command) => command.run()?,
             Self::Token(command) => command.run()?,

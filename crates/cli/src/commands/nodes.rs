@@ -15,7 +15,7 @@ const LONG_HOLD_UP_SECONDS: u64 = 1200;
 
 /// Show how each node is, and whether all data is fully replicated
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  skyweave health --check --url grpc://gateway:7100")]
+#[command(after_help = "Example:\n  skyweave health --check --url grpc+tls://gateway:7100")]
 pub(crate) struct Health {
     /// Exit with 1 unless the cluster is healthy
     #[arg(long)]
@@ -29,7 +29,7 @@ pub(crate) struct Health {
 
 /// Put a running node in service. The steward then gives it its share
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  skyweave join n401:7101 --url grpc://gateway:7100")]
+#[command(after_help = "Example:\n  skyweave join n401:7101 --url grpc+tls://gateway:7100")]
 pub(crate) struct Join {
     /// Where gateways and other nodes reach it
     #[arg(value_name = "HOST:PORT")]
@@ -40,7 +40,7 @@ pub(crate) struct Join {
 
 /// Empty a node, live or dead. It can be taken away once `health` says that it has left
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  skyweave drain n17 --url grpc://gateway:7100")]
+#[command(after_help = "Example:\n  skyweave drain n17 --url grpc+tls://gateway:7100")]
 pub(crate) struct Drain {
     /// The node's name
     name: String,

@@ -10,7 +10,7 @@ use crate::terminal;
 
 /// List your running queries or, with the admin right, everybody's
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  skyweave queries --url grpc://gateway:7100")]
+#[command(after_help = "Example:\n  skyweave queries --url grpc+tls://gateway:7100")]
 pub(crate) struct Queries {
     /// Print a JSON array instead of a table
     #[arg(long)]
@@ -21,7 +21,7 @@ pub(crate) struct Queries {
 
 /// End a running query
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  skyweave cancel 5f0c2a9d41be --url grpc://gateway:7100")]
+#[command(after_help = "Example:\n  skyweave cancel 5f0c2a9d41be --url grpc+tls://gateway:7100")]
 pub(crate) struct Cancel {
     /// Its id, as `skyweave queries` shows it
     id: String,

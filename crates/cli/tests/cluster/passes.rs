@@ -106,7 +106,7 @@ pub(crate) fn empty_work(catalog: &str, layout: Arc<Layout>) -> Work {
 /// Calls the node at `address` with no pass, with ones that are wrong, and with the right one.
 pub(crate) fn check_passes(site: &Site, address: &str) {
     let load = |folder| GatewaySecrets::load(&site.path(folder)).unwrap();
-    let [ours, theirs] = ["c/secrets", "stranger"].map(|of| Seal::new(load(of).seal_key()).pass());
+    let [ours, theirs] = ["c/secrets", "stranger"].map(|of| load(of).tokens().pass_for("sender"));
     let (authority, token) =
         (load("c/secrets").nodes_authority_pem(), text(&site.cluster, "token"));
     Runtime::new().unwrap().block_on(async {

@@ -106,7 +106,8 @@ fn no_port_serves_a_caller_without_credentials() {
     }
 }
 
-/// Where a process and its descendants listen, which must be only on TCP and only on loopback.
+/// Where a process and its descendants listen, which must be only on TCP and only on loopback,
+/// or else on a Unix socket whose name has been deleted, so that nobody can call it.
 fn listening(pid: u64) -> Vec<String> {
     let entries = |name| {
         fs::read_dir(format!("/proc/{pid}/{name}")).unwrap().flatten().map(|entry| entry.path())
@@ -128,6 +129,11 @@ fn listening(pid: u64) -> Vec<String> {
             if columns[state] == waiting
                 && open.contains(Path::new(&format!("socket:[{}]", columns[inode])))
             {
+                // The name of an abstract socket begins with an @, and cannot be deleted.
+                if table == "unix" && columns[7].starts_with(char::is_alphabetic) {
+                    assert!(!Path::new(&format!("/proc/{pid}/cwd")).join(columns[7]).exists());
+                    continue;
+                }
                 let port = columns[1].strip_prefix("0100007F:").filter(|_| table == "tcp");
                 let port = u16::from_str_radix(port.expect(line), 16).unwrap();
                 addresses.push(format!("127.0.0.1:{port}"));

@@ -112,7 +112,7 @@ impl Gateway {
     pub const SCRATCH_MEMORY_BYTES: usize = 1 << 30;
 
     /// More batches than this would only wait, with their rows in memory.
-    pub const MOST_BATCHES: usize = 256;
+    pub const MOST_BATCHES: usize = skyweave_protocol::MOST_BATCHES;
 
     /// A gateway to the nodes that `connect` reaches. It waits for nothing.
     pub fn new(

@@ -38,7 +38,7 @@ pub struct DirectRoute {
 
 impl Gateway {
     pub(super) async fn draw_chart(&self, catalog: &str) -> Result<Option<Chart>> {
-        let Some(DirectRoute { seal, authority_pem }) = &self.settings.direct else {
+        let Some(DirectRoute { authority_pem, .. }) = &self.settings.direct else {
             return Ok(None);
         };
         let state = self.latest().await?;
@@ -46,7 +46,7 @@ impl Gateway {
         layout.check_has_positions(catalog)?;
         let address = |node| state.members.get(node).address.clone();
         let nodes = state.members.serving().map(address).collect();
-        let access = Access { authority_pem: authority_pem.clone(), pass: seal.pass() };
+        let access = Access { authority_pem: authority_pem.clone(), pass: String::new() };
         let cluster = state.cluster.ok_or_else(|| Error::internal("the cluster has no name"))?;
         Ok(Some(Chart { created, cluster, layout, tiling: state.tiling, nodes, access }))
     }

@@ -1,15 +1,27 @@
 //! Runs the ledger member that its one argument describes in JSON. Tests need it as a process.
 
-use std::process::ExitCode;
+use std::env;
+use std::process::{Command, ExitCode};
 
-use skyweave_error::invalid;
-use skyweave_launcher::ledger_member::LedgerMember;
+use skyweave_error::{Error, Result, invalid};
+use skyweave_launcher::ledger_member::{LedgerMember, front};
 
 fn main() -> ExitCode {
     tracing_subscriber::fmt().with_writer(std::io::stderr).init();
-    let member = serde_json::from_str(&std::env::args().nth(1).unwrap_or_default())
-        .map_err(|cause| invalid!("the argument must describe a ledger member in JSON ({cause})"));
-    let Err(error) = member.and_then(LedgerMember::run);
+    let Err(error) = run() else { return ExitCode::SUCCESS };
     eprintln!("{error}");
     ExitCode::FAILURE
+}
+
+fn run() -> Result<()> {
+    let argument = |number| env::args().nth(number).unwrap_or_default();
+    if argument(1) == "front" {
+        return front(&argument(2));
+    }
+    let member: LedgerMember = serde_json::from_str(&argument(1)).map_err(|cause| {
+        invalid!("the argument must describe a ledger member in JSON ({cause})")
+    })?;
+    let mut front = Command::new(env::current_exe().map_err(Error::internal)?);
+    front.arg("front");
+    match member.run(front)? {}
 }

@@ -2,12 +2,13 @@
 
 use std::env;
 use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use std::path::{Path, PathBuf, absolute};
 use std::process::{Command, Stdio};
 
 use skyweave_error::{Error, Result, invalid};
 
 use super::disk::Disk;
+use super::front::{CLIENT_SOCKET, PEER_SOCKET};
 use super::{LedgerMember, Member, url};
 
 /// We read and write etcd's own files, whose formats it does not promise to keep. Before changing
@@ -110,19 +111,21 @@ fn plain_command(program: &Path) -> Command {
 
 /// The command for this member. Unless it is to [`found`] a ledger, its disk must hold one.
 pub(super) fn command(member: &LedgerMember, me: &Member, disk: &Disk) -> Result<Command> {
-    let mut etcd = plain_command(&find_etcd(member.etcd.as_deref())?);
-    etcd.args(SETTINGS).args(["--name", &me.name]).arg("--data-dir").arg(disk.data());
-    etcd.args(["--listen-client-urls", &url(member.listen)]);
+    // etcd runs in the folder of its sockets.
+    let whole = |path: &Path| absolute(path).map_err(Error::internal);
+    let mut etcd = plain_command(&whole(&find_etcd(member.etcd.as_deref())?)?);
+    etcd.args(SETTINGS).args(["--name", &me.name]).arg("--data-dir").arg(whole(&disk.data())?);
+    etcd.args(["--listen-client-urls", &format!("unixs://{CLIENT_SOCKET}")]);
     etcd.args(["--advertise-client-urls", &url(&me.client_address)]);
-    etcd.args(["--listen-peer-urls", &url(member.peer_listen)]);
+    etcd.args(["--listen-peer-urls", &format!("unixs://{PEER_SOCKET}")]);
     etcd.args(["--initial-advertise-peer-urls", &url(&me.peer_address)]);
     let peer = |other: &Member| format!("{}={}", other.name, url(&other.peer_address));
     let peers: Vec<_> = member.members.iter().map(peer).collect();
     etcd.args(["--initial-cluster", &peers.join(","), "--initial-cluster-state=existing"]);
     for port in ["", "peer-"] {
-        etcd.arg(format!("--{port}trusted-ca-file")).arg(&member.tls.authority);
-        etcd.arg(format!("--{port}cert-file")).arg(&member.tls.certificate);
-        etcd.arg(format!("--{port}key-file")).arg(&member.tls.key);
+        etcd.arg(format!("--{port}trusted-ca-file")).arg(whole(&member.tls.authority)?);
+        etcd.arg(format!("--{port}cert-file")).arg(whole(&member.tls.certificate)?);
+        etcd.arg(format!("--{port}key-file")).arg(whole(&member.tls.key)?);
     }
     Ok(etcd)
 }

@@ -9,6 +9,7 @@ mod catch_up;
 mod census;
 mod disk;
 mod etcd;
+mod front;
 mod guard;
 mod hang_up;
 mod leader;
@@ -31,6 +32,7 @@ use self::census::Census;
 pub use self::census::voters;
 use self::disk::Disk;
 pub use self::etcd::find_etcd;
+pub use self::front::front;
 pub use self::guard::guard;
 pub use self::leader::leader;
 use self::plan::{Plan, Seen, Situation};
@@ -95,8 +97,9 @@ impl From<LedgerSecrets> for TlsFiles {
 impl LedgerMember {
     /// Waits until the member may start, and then replaces this process with etcd.
     ///
+    /// The `front` is a command that hands one more argument to [`front()`].
     /// It blocks, and must not be called from async code.
-    pub fn run(self) -> Result<Infallible> {
+    pub fn run(self, front: Command) -> Result<Infallible> {
         hang_up::ignore();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(Error::internal)?;
@@ -105,6 +108,7 @@ impl LedgerMember {
         runtime.block_on(self.prepare(me, &disk, &mut etcd))?;
         // This frees the peer port. A name look-up that hangs is not worth waiting for.
         runtime.shutdown_background();
+        front::start(&self, front, &mut etcd)?;
         let cause = etcd.exec();
         Err(invalid!("cannot run {} ({cause}); check the path", etcd.get_program().display()))
     }

@@ -7,15 +7,17 @@ use axum::response::Response;
 use skyweave_error::Error;
 use skyweave_protocol::{Run, User, Want};
 use skyweave_query::Question;
-use skyweave_security::{Right, Tokens, token_in};
+use skyweave_security::{Right, Tokens};
 use tokio::time::{Instant, timeout_at};
 use tonic::{Code, Request, Status};
 
 use super::status::status;
+use crate::door::{self, Outsider};
+use crate::outflow::Outflow;
 
 const TIMEOUT: &str = "grpc-timeout";
 
-/// The gRPC server times the call as well, from a little earlier, and would call it cancelled.
+/// The client times the call as well, from a little earlier, and may call it cancelled.
 const HEAD_START: Duration = Duration::from_millis(20);
 
 /// The sender of a request that was admitted.
@@ -23,6 +25,7 @@ const HEAD_START: Duration = Duration::from_millis(20);
 pub(super) struct Caller {
     pub(super) user: User,
     pub(super) token: String,
+    pub(super) outflow: Outflow,
     deadline: Option<Instant>,
 }
 
@@ -57,16 +60,15 @@ impl Caller {
 
 /// Lets a request through with its [`Caller`], if its token has the right to read.
 pub(super) fn admit(tokens: &Tokens, mut request: Request<()>) -> Result<Request<()>, Status> {
-    let header = |name| request.metadata().get(name).and_then(|value| value.to_str().ok());
-    let token = header("authorization").and_then(token_in).unwrap_or_default();
-    let holder = tokens.check(Some(&token), Right::Read).map_err(|error| match error {
-        Error::Denied(why) if tokens.identify(Some(&token)).is_err() => {
-            Status::unauthenticated(why)
-        }
-        other => status(other),
-    })?;
-    let deadline = header(TIMEOUT).and_then(deadline_in);
-    request.extensions_mut().insert(Caller { user: holder.user.as_str().into(), token, deadline });
+    let Some(door::Caller::Outsider(Outsider { user, credentials: token, outflow, .. })) =
+        request.extensions().get().cloned()
+    else {
+        return Err(status(Error::internal("a call was not admitted")));
+    };
+    tokens.check(Some(&token), Right::Read).map_err(status)?;
+    let timeout = request.metadata().get(TIMEOUT).and_then(|value| value.to_str().ok());
+    let deadline = timeout.and_then(deadline_in);
+    request.extensions_mut().insert(Caller { user, token, outflow, deadline });
     Ok(request)
 }
 

@@ -12,6 +12,7 @@ use tonic::Status;
 
 use super::LARGEST_MESSAGE_BYTES;
 use super::status::{malformed, status};
+use crate::declared::Trust;
 use crate::parcel::read_streams;
 
 const MARK: [u8; 4] = [0xff; 4];
@@ -31,7 +32,11 @@ pub(super) async fn receive(
         }
     }
     stream.extend([MARK, [0; 4]].concat());
-    contain(|| read_streams(stream.into())).map_err(malformed).and_then(literals).map_err(status)
+    read_streams(stream.into(), Trust::None)
+        .map_err(malformed)
+        .flatten()
+        .and_then(literals)
+        .map_err(status)
 }
 
 fn literals(mut batches: Vec<RecordBatch>) -> Result<Vec<String>> {

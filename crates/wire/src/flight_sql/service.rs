@@ -77,6 +77,7 @@ impl FlightService for FlightSql {
         let caller = Caller::of(&request)?;
         let table = match command_in(&request.get_ref().ticket)? {
             Command::TicketStatementQuery(ticket) => {
+                caller.outflow.promise().map_err(status)?;
                 statements::run(&self.0, &ticket.statement_handle, &caller).await.map_err(status)?
             }
             command => {

@@ -2,69 +2,73 @@
 
 use std::sync::Arc;
 
-use arrow_flight::FlightData;
 use async_trait::async_trait;
-use axum::middleware::from_fn_with_state;
 use axum::routing::any_service;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Change;
+use skyweave_protocol::stock::{Holding, Stock};
 use skyweave_protocol::{
-    Acknowledgement, Heading, Priority, Receipt, Remainder, Rows, Run, Sequel, Service, User,
+    Acknowledgement, Heading, MOST_BATCHES, Priority, Receipt, Remainder, Rows, Run, Sequel,
+    Service, User,
 };
 use skyweave_security::{Right, Tokens, check_exposure};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
-use tonic::Streaming;
+use tokio_rustls::rustls::ServerConfig;
 use tonic::service::Routes;
-use tonic::transport::ServerTlsConfig;
 use tracing::Instrument;
 
 use super::{Request, receive_series, receive_shipment, send_series, send_shipment};
-use crate::exchange::{self, Handler, Inbox, Outbox, bearer, single};
-use crate::inflow::{self, Inflow};
-use crate::{door, flight_sql, link};
+use crate::door::{self, Caller, Calls, Door, Identity, Outsider};
+use crate::exchange::{self, Handler, Inbox, Outbox, single};
+use crate::flight_sql;
+use crate::inflow::Inflow;
+use crate::link::KEEP_ALIVE_EVERY;
 
-/// Serves `gateway` until the listener fails. Without `tls`, the listener must be on loopback.
+/// Serves `gateway` for good. Without `tls`, the listener must be on loopback.
 pub async fn serve_gateway(
     listener: TcpListener,
     gateway: Arc<dyn Service>,
     tokens: Tokens,
-    tls: Option<ServerTlsConfig>,
+    tls: Option<ServerConfig>,
 ) -> Result<()> {
     check_exposure(listener.local_addr().map_err(Error::internal)?, tls.is_some())?;
-    let serve = |priority, incoming| {
+    let calls = |priority| {
         let flight_sql = match priority {
             Priority::High => Routes::default(),
             Priority::Low => flight_sql::routes(gateway.clone(), tokens.clone()),
         };
-        let port = Port { gateway: gateway.clone(), tokens: tokens.clone(), priority };
-        // Each priority has memory of its own, so that no query can take what visits need.
-        let inflow = from_fn_with_state(Inflow::new(tokens.clone()), inflow::meter);
-        let exchanges = any_service(exchange::service(port)).layer(inflow);
+        // Each priority has stocks of its own, so that no query can take what visits need.
+        let batches = Stock::new(MOST_BATCHES);
+        let port = Port { gateway: gateway.clone(), tokens: tokens.clone(), priority, batches };
+        let exchanges = any_service(exchange::service(port));
         let routes = flight_sql.into_axum_router().route(exchange::PATH, exchanges);
-        Ok(link::server(tls.clone())?.add_routes(routes.into()).serve_with_incoming(incoming))
+        Calls::new(routes, Inflow::of_a_gateway())
     };
-    door::serve(listener, serve).await
+    let (high, low) = (calls(Priority::High), calls(Priority::Low));
+    let identify = Box::new(move |token: Option<&str>| {
+        let user = tokens.identify(token)?.user.as_str().into();
+        Ok(Identity { user, is_admin: tokens.check(token, Right::Admin).is_ok() })
+    });
+    door::serve(listener, Door { tls, keep_alive_every: KEEP_ALIVE_EVERY, identify, high, low })
+        .await
 }
 
 struct Port {
     gateway: Arc<dyn Service>,
     tokens: Tokens,
     priority: Priority,
+    /// Who has the gateway's places for batches.
+    batches: Arc<Stock<User>>,
 }
 
 #[async_trait]
 impl Handler for Port {
-    /// The user's name and token.
-    type Caller = (String, String);
-
-    fn admit(&self, request: &tonic::Request<Streaming<FlightData>>) -> Result<Self::Caller> {
-        let token = bearer(request);
-        Ok((self.tokens.identify(token)?.user, token.unwrap_or_default().to_owned()))
-    }
-
-    async fn handle(&self, (user, token): Self::Caller, mut inbox: Inbox) -> Result<Outbox> {
+    async fn handle(&self, caller: Caller, mut inbox: Inbox) -> Result<Outbox> {
+        let Caller::Outsider(Outsider { user, credentials: token, outflow, .. }) = caller else {
+            return Err(Error::Denied("a gateway takes tokens, and not certificates".into()));
+        };
         let request: Request = inbox.note().await?;
         for &right in rights_for(&request) {
             self.tokens.check(Some(&token), right)?;
@@ -72,12 +76,26 @@ impl Handler for Port {
         if (self.priority, request.priority()) == (Priority::High, Priority::Low) {
             return Err(Error::Denied("this connection is for visits; use another".into()));
         }
-        let served = self
-            .serve(user.as_str().into(), &token, request, Arc::new(Mutex::new(inbox)))
-            .instrument(tracing::info_span!("call", user))
-            .await;
-        served.inspect_err(|error| tracing::info!(user, %error, "refused"))
+        let served = async {
+            let place = self.place_for(&user, &request)?;
+            if has_series(&request) {
+                outflow.promise()?;
+            }
+            let outbox = self.serve(user.clone(), &token, request, Arc::new(Mutex::new(inbox)));
+            // A batch keeps its place until the last of its pairs has been read.
+            Ok(outbox.await?.inspect(move |_| _ = &place).boxed())
+        };
+        let served: Result<_> = served.instrument(tracing::info_span!("call", %user)).await;
+        served.inspect_err(|error| tracing::info!(%user, %error, "refused"))
     }
+}
+
+/// Whether its reply is a long series, or follows a write. Any other can simply be asked for again.
+fn has_series(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Ingest(..) | Request::HandOver(_) | Request::Run(..) | Request::BackUp
+    )
 }
 
 fn rights_for(request: &Request) -> &'static [Right] {
@@ -116,6 +134,19 @@ fn rights_for(request: &Request) -> &'static [Right] {
 }
 
 impl Port {
+    fn place_for(&self, user: &User, request: &Request) -> Result<Holding<User>> {
+        let mut place = self.batches.open(user.clone());
+        let is_batch =
+            matches!(request, Request::Ingest(..) | Request::Route(_) | Request::HandOver(_));
+        if is_batch && !place.try_take(1) {
+            metrics::counter!("skyweave_overloads_total").increment(1);
+            return Err(Error::overloaded(format!(
+                "{user} has too many batches at this gateway; try again, or send fewer at once"
+            )));
+        }
+        Ok(place)
+    }
+
     async fn serve(
         &self,
         user: User,
@@ -144,7 +175,13 @@ impl Port {
             Request::Ingest(ingest, heading) => {
                 send_acknowledgement(readable(gateway.ingest(ingest, rows(heading)).await?))
             }
-            Request::Chart(catalog) => single(&gateway.chart(catalog).await?, &[]),
+            Request::Chart(catalog) => {
+                let mut chart = gateway.chart(catalog).await?;
+                if let Some(chart) = &mut chart {
+                    chart.access.pass = self.tokens.pass_for(&user.to_string());
+                }
+                single(&chart, &[])
+            }
             Request::Route(outline) => single(&gateway.route(outline).await?, &[]),
             Request::HandOver(handover) => {
                 let Remainder { acknowledgement, standing } = gateway.hand_over(handover).await?;

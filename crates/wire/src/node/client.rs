@@ -14,7 +14,7 @@ use skyweave_protocol::{
     SegmentList, Stage, Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::Piece;
-use skyweave_security::sender_tls;
+use skyweave_security::{GatewaySecrets, PassRules, sender_tls};
 use skyweave_store::{Epoch, SegmentId, StagingId};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
@@ -28,19 +28,28 @@ use crate::link::Link;
 /// For calls whose answers nobody waits for.
 const UNAWAITED_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Reaches nodes with a gateway's or a node's credentials.
+type Rules = Arc<dyn Fn() -> PassRules + Send + Sync>;
+
+/// Reaches nodes as the gateway of this `name`, whose greetings say whose passes they are to take.
+pub fn connect_as_gateway(secrets: &GatewaySecrets, name: &str, is_direct: bool) -> Connect {
+    let (tokens, name) = (secrets.tokens(), name.to_owned());
+    connect(secrets.to_nodes(), None, Some(Arc::new(move || tokens.pass_rules(&name, is_direct))))
+}
+
+/// Reaches nodes with a certificate.
 pub fn connect_to_nodes(tls: ClientTlsConfig) -> Connect {
-    connect(tls, None)
+    connect(tls, None, None)
 }
 
 /// Reaches nodes as a sender, who may only deliver.
 pub fn connect_as_sender(access: &Access) -> Connect {
-    connect(sender_tls(&access.authority_pem), Some(access.pass.as_str().into()))
+    connect(sender_tls(&access.authority_pem), Some(access.pass.as_str().into()), None)
 }
 
-fn connect(tls: ClientTlsConfig, pass: Option<Arc<str>>) -> Connect {
+fn connect(tls: ClientTlsConfig, pass: Option<Arc<str>>, rules: Option<Rules>) -> Connect {
     Arc::new(move |address| {
-        Ok(Arc::new(RemoteNode { link: Link::new(address, Some(&tls))?, pass: pass.clone() }))
+        let link = Link::new(address, Some(&tls))?;
+        Ok(Arc::new(RemoteNode { link, pass: pass.clone(), rules: rules.clone() }))
     })
 }
 
@@ -48,6 +57,7 @@ fn connect(tls: ClientTlsConfig, pass: Option<Arc<str>>) -> Connect {
 struct RemoteNode {
     link: Link,
     pass: Option<Arc<str>>,
+    rules: Option<Rules>,
 }
 
 impl RemoteNode {
@@ -57,7 +67,7 @@ impl RemoteNode {
         batches: &[RecordBatch],
     ) -> Result<(Note, Vec<RecordBatch>)> {
         let Link { address, pings, .. } = &self.link;
-        let channel = if matches!(request, Request::Ping | Request::Greet(_) | Request::Metrics) {
+        let channel = if matches!(request, Request::Ping | Request::Greet(..) | Request::Metrics) {
             pings
         } else {
             self.link.data(Priority::current())
@@ -88,7 +98,8 @@ impl Ping for RemoteNode {
 impl Node for RemoteNode {
     async fn greet(&self, hello: Hello) -> Result<Greeting> {
         let was_linked = self.is_linked();
-        let greeting = self.note(Request::Greet(hello), &[]).await?;
+        let rules = self.rules.as_ref().map(|rules| rules());
+        let greeting = self.note(Request::Greet(hello, rules), &[]).await?;
         if !was_linked {
             for priority in [Priority::High, Priority::Low] {
                 let node = self.clone();

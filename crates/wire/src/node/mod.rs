@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 use skyweave_batch::Recipe;
 use skyweave_ledger::Segment;
 use skyweave_protocol::{Delivery, Errand, Hello, SegmentList, Sweep, Wanted};
+use skyweave_security::PassRules;
 use skyweave_store::{DiskId, Epoch, SegmentId, StagingId};
 
-pub use client::{connect_as_sender, connect_to_nodes};
+pub use client::{connect_as_gateway, connect_as_sender, connect_to_nodes};
 pub use server::serve_node;
 use work::WorkNote;
 
@@ -18,7 +19,8 @@ use work::WorkNote;
 #[derive(Serialize, Deserialize)]
 enum Request {
     Ping,
-    Greet(Hello),
+    /// A gateway also says whose passes the node is to take.
+    Greet(Hello, Option<PassRules>),
     /// The parcel has a batch for each number.
     Stage {
         disk: DiskId,

@@ -1,59 +1,54 @@
-//! A node's port. Gateways may ask anything, other nodes may read, and anyone with the pass may deliver.
+//! A node's port. Gateways may ask anything, other nodes may read, and anyone with a pass may deliver.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow_flight::FlightData;
 use async_trait::async_trait;
 use skyweave_error::{Error, Result};
-use skyweave_protocol::{Delivery, Node, Seal, Stage};
-use skyweave_security::{NodeSecrets, Role};
+use skyweave_protocol::{Delivery, Node, Stage};
+use skyweave_security::{NodeSecrets, Passes, Role};
 use skyweave_store::nameless;
 use tokio::net::TcpListener;
-use tonic::Streaming;
+use tonic::service::Routes;
 
 use super::Request;
 use super::work::PieceNote;
-use crate::exchange::{self, Handler, Inbox, Outbox, bearer, single};
-use crate::{door, link};
+use crate::door::{self, Caller, Calls, Door, Identity};
+use crate::exchange::{self, Handler, Inbox, Outbox, single};
+use crate::inflow::Inflow;
 
 const GATEWAYS_ONLY: &str = "a node takes plans and batches from gateways only";
 
 /// Every gateway answers these on three connections to every node, so they are rare.
 const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(60);
 
-/// Serves `node` until the listener fails.
+/// Serves `node` for good.
 pub async fn serve_node(
     listener: TcpListener,
     node: Arc<dyn Node>,
     secrets: &NodeSecrets,
 ) -> Result<()> {
-    door::serve(listener, |_, incoming| {
-        Ok(link::server(Some(secrets.server_tls()))?
-            .http2_keepalive_interval(Some(KEEP_ALIVE_EVERY))
-            .add_service(exchange::service(Port(node.clone(), Seal::new(secrets.seal_key()))))
-            .serve_with_incoming(incoming))
-    })
-    .await
+    let (tls, passes) = (Some(secrets.server_tls()?), secrets.passes());
+    let routes = Routes::new(exchange::service(Port(node, passes.clone()))).into_axum_router();
+    // Only senders are charged, and they have the same memory on either kind of connection.
+    let calls = Calls::new(routes, Inflow::of_a_node());
+    let identify = Box::new(move |pass: Option<&str>| {
+        Ok(Identity { user: passes.check(pass)?.into(), is_admin: false })
+    });
+    let (high, low) = (calls.clone(), calls);
+    door::serve(listener, Door { tls, keep_alive_every: KEEP_ALIVE_EVERY, identify, high, low })
+        .await
 }
 
-struct Port(Arc<dyn Node>, Seal);
+struct Port(Arc<dyn Node>, Passes);
 
 #[async_trait]
 impl Handler for Port {
-    /// None for a sender.
-    type Caller = Option<Role>;
-
-    fn admit(&self, request: &tonic::Request<Streaming<FlightData>>) -> Result<Option<Role>> {
-        match Role::of(request) {
-            None if !bearer(request).is_some_and(|shown| self.1.is_pass(shown)) => {
-                Err(Error::Denied(GATEWAYS_ONLY.into()))
-            }
-            role => Ok(role),
-        }
-    }
-
-    async fn handle(&self, role: Option<Role>, mut inbox: Inbox) -> Result<Outbox> {
+    async fn handle(&self, caller: Caller, mut inbox: Inbox) -> Result<Outbox> {
+        let role = match caller {
+            Caller::Member(role) => Some(role),
+            Caller::Outsider(_) => None,
+        };
         let (request, batches) = inbox.parcel().await?;
         Ok(match request {
             Request::Ping | Request::Warm => single(&(), &[]),
@@ -75,7 +70,10 @@ impl Handler for Port {
                 )
             }
             _ if role != Some(Role::Gateway) => return Err(Error::Denied(GATEWAYS_ONLY.into())),
-            Request::Greet(hello) => single(&self.0.greet(hello).await?, &[]),
+            Request::Greet(hello, rules) => {
+                rules.into_iter().for_each(|rules| self.1.heed(rules));
+                single(&self.0.greet(hello).await?, &[])
+            }
             Request::Stage { numbers, .. } if numbers.len() != batches.len() => {
                 return Err(Error::internal("segments and their numbers do not tally"));
             }

@@ -14,7 +14,7 @@ use skyweave_protocol::Seal;
 use skyweave_security::{Credentials, GatewaySecrets, LEDGER_NAME, check_exposure};
 use skyweave_store::Scratch;
 use skyweave_web::{Readers, serve_web};
-use skyweave_wire::{connect_to_nodes, listen, serve_gateway};
+use skyweave_wire::{connect_as_gateway, listen, serve_gateway};
 
 use super::ServerOptions;
 use crate::arguments::{GatewayOptions, LimitOptions};
@@ -85,16 +85,12 @@ impl Gateway {
             tls: Some(self.etcd.tls(&secrets)?),
         });
         let ledger = Ledger::new(Arc::new(log.await?));
-        let nodes = connect_to_nodes(secrets.to_nodes());
+        let settings = self.settings(&secrets);
+        let nodes = connect_as_gateway(&secrets, &settings.name, settings.direct.is_some());
         let scratch =
             Scratch::new(&self.server.dir, skyweave_cluster::Gateway::SCRATCH_MEMORY_BYTES);
-        let gateway = skyweave_cluster::Gateway::new(
-            ledger,
-            nodes,
-            scratch,
-            Workers::default(),
-            self.settings(&secrets),
-        );
+        let gateway =
+            skyweave_cluster::Gateway::new(ledger, nodes, scratch, Workers::default(), settings);
         let GatewayOptions { tls, anonymous_read, .. } = self.options;
         let tokens = secrets.tokens();
         let readers = Readers { tokens: tokens.clone(), may_be_anonymous: anonymous_read };
@@ -104,9 +100,10 @@ impl Gateway {
         tokio::spawn(gateway.clone().keep_watch());
         tokio::spawn(gateway.clone().report_waits());
         tokio::spawn(gateway.clone().keep_within_budget());
+        let tls_config = tls.then(|| secrets.server_tls()).transpose()?;
         let served = tokio::try_join!(
-            serve_gateway(calls, gateway.clone(), tokens, tls.then(|| secrets.server_tls())),
-            serve_web(pages, gateway, readers, tls.then(|| secrets.server_pem())),
+            serve_gateway(calls, gateway.clone(), tokens, tls_config.clone()),
+            serve_web(pages, gateway, readers, tls_config),
         );
         served.map(drop)
     }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::{self, Command, Stdio};
 
 use skyweave_error::{Error, Result, invalid};
-use skyweave_launcher::ledger_member::{LedgerMember, Member, guard};
+use skyweave_launcher::ledger_member::{LedgerMember, Member, front, guard};
 use skyweave_security::LedgerSecrets;
 
 use super::{LevelFilter, ServerOptions, prepare_process};
@@ -54,7 +54,9 @@ impl Ledger {
         let Self { name, listen, peer_listen, members, found, presume_lost, etcd, server } = self;
         let (dir, tls) = (server.dir, LedgerSecrets::load(&server.secrets)?.into());
         prepare_process(LevelFilter::INFO)?;
-        let mut guard = Command::new(env::current_exe().map_err(Error::internal)?);
+        let program = env::current_exe().map_err(Error::internal)?;
+        let (mut front, mut guard) = (Command::new(&program), Command::new(&program));
+        front.arg("ledger-front");
         guard.arg("ledger-guard").arg(&dir).arg(process::id().to_string());
         guard.stdin(Stdio::null()).stdout(Stdio::null()).spawn().map_err(Error::internal)?;
         let presumed_lost = presume_lost;
@@ -69,7 +71,19 @@ impl Ledger {
             found,
             presumed_lost,
         };
-        match member.run()? {}
+        match member.run(front)? {}
+    }
+}
+
+/// Hold the ports of a member of the ledger, and check its callers. The member starts this itself
+#[derive(clap::Args)]
+pub(crate) struct LedgerFront {
+    orders: String,
+}
+
+impl LedgerFront {
+    pub(crate) fn run(self) -> Result<()> {
+        prepare_process(LevelFilter::INFO).and_then(|()| front(&self.orders))
     }
 }
 

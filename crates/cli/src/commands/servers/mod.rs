@@ -9,7 +9,8 @@ use std::fs::{File, TryLockError};
 use std::path::PathBuf;
 use std::{io, thread};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::fs::{Mode, chmod};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 use skyweave_cluster::telemetry;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::Priority;
@@ -17,7 +18,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
 pub(super) use self::gateway::Gateway;
-pub(super) use self::ledger::{Ledger, LedgerGuard};
+pub(super) use self::ledger::{Ledger, LedgerFront, LedgerGuard};
 pub(super) use self::node::Node;
 pub(super) use self::serve::Serve;
 
@@ -48,7 +49,12 @@ impl ServerOptions {
     }
 
     fn lock_folder(&self) -> Result<File> {
+        // Rows are only for the holders of tokens, and not for whoever can log in to this machine.
+        umask(Mode::RWXG | Mode::RWXO);
         skyweave_store::create_folder(&self.dir)?;
+        if let Err(cause) = chmod(&self.dir, Mode::RWXU) {
+            tracing::warn!(%cause, "cannot close this process's folder to the machine's other users");
+        }
         // The folder itself is locked, since a file in it could be deleted from under its holder.
         let folder = File::open(&self.dir).map_err(|cause| Error::writing(&self.dir, &cause))?;
         match folder.try_lock() {

@@ -77,9 +77,10 @@ impl Serve {
         let readers = Readers { tokens: tokens.clone(), may_be_anonymous: self.anonymous_read };
         tokio::spawn(gateway.clone().report_waits());
         tokio::spawn(gateway.clone().keep_within_budget());
+        let tls_config = tls.then(|| secrets.server_tls()).transpose()?;
         let served = tokio::try_join!(
-            serve_gateway(calls, gateway.clone(), tokens, tls.then(|| secrets.server_tls())),
-            serve_web(pages, gateway, readers, tls.then(|| secrets.server_pem())),
+            serve_gateway(calls, gateway.clone(), tokens, tls_config.clone()),
+            serve_web(pages, gateway, readers, tls_config),
         );
         served.map(drop)
     }

@@ -1,0 +1,190 @@
+//! The front: a small process that holds a member's two ports, and lets only verified callers reach etcd.
+//!
+//! etcd cannot be left to check certificates itself. The Go library that it was built with crashes on
+//! a chain that anybody can make (CVE-2024-24783), and it waits for a handshake for ever. So etcd listens
+//! on Unix sockets that only the front can reach, and the front passes bytes to and fro.
+//!
+//! The front is the member's child, so that the member's own process can be etcd itself. The two hold
+//! the ends of a **lifeline** as their standard input, and when either ends, so does the other. A member
+//! therefore runs only while its ports are held, which is how a second start finds out about the first.
+
+use std::fs::{self, Permissions};
+use std::io::{self, Read};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixStream as Lifeline;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_security::{Gate, LEDGER_NAME, Place};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional_with_sizes};
+use tokio::net::{TcpListener, TcpStream, UnixStream};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::server::Acceptor;
+use tokio_rustls::{LazyConfigAcceptor, client, server};
+
+use super::tls::Credentials;
+use super::{LedgerMember, hang_up};
+
+/// etcd makes its sockets in its working folder, and wants their names to look like addresses.
+pub(super) const CLIENT_SOCKET: &str = "clients:0";
+pub(super) const PEER_SOCKET: &str = "peers:0";
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+const BUFFER_BYTES: usize = 64 << 10;
+const HTTP_2: &[u8] = b"h2";
+
+/// What the member tells its front.
+#[derive(Serialize, Deserialize)]
+struct Orders {
+    member: LedgerMember,
+    sockets: PathBuf,
+}
+
+/// Starts the `front`, waits until it has the ports, and ties `etcd` to it.
+pub(super) fn start(member: &LedgerMember, mut front: Command, etcd: &mut Command) -> Result<()> {
+    let failure = |cause: io::Error| {
+        Error::Unavailable(format!("cannot open the member's ports ({cause}); try again"))
+    };
+    let mut private = tempfile::Builder::new();
+    private.prefix("skyweave-ledger-").permissions(Permissions::from_mode(0o700));
+    let sockets = private.tempdir().map_err(failure)?;
+    let orders = Orders { member: member.clone(), sockets: sockets.path().into() };
+    let (mut ours, theirs) = Lifeline::pair().map_err(failure)?;
+    front.arg(serde_json::to_string(&orders).map_err(Error::internal)?);
+    let spawned = front.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).spawn();
+    // The command has a copy of the other end, which would hide the front's death.
+    drop(front);
+    let mut front = spawned.map_err(failure)?;
+    ours.read_exact(&mut [0]).map_err(failure)?;
+    hang_up::die_when_closed(&ours).map_err(failure)?;
+    if front.try_wait().map_err(failure)?.is_some() {
+        return Err(failure(io::ErrorKind::UnexpectedEof.into()));
+    }
+    etcd.stdin(OwnedFd::from(ours)).current_dir(sockets.keep());
+    Ok(())
+}
+
+/// Is the front of the member that started this process with these `orders`, until that ends.
+pub fn front(orders: &str) -> Result<()> {
+    hang_up::ignore_requests_to_end();
+    let Orders { member, sockets } = serde_json::from_str(orders)
+        .map_err(|cause| invalid!("only a member of the ledger can start its front ({cause})"))?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let served = runtime.map_err(Error::internal)?.block_on(serve(&member, &sockets));
+    let _ = fs::remove_dir_all(&sockets);
+    served
+}
+
+async fn serve(member: &LedgerMember, sockets: &Path) -> Result<()> {
+    let credentials = Credentials::read(&member.tls)?;
+    let mut found = Vec::new();
+    for (address, name) in [(member.listen, CLIENT_SOCKET), (member.peer_listen, PEER_SOCKET)] {
+        let listener = TcpListener::bind(address).await.map_err(|cause| {
+            Error::Unavailable(format!("cannot listen at {address} ({cause}); try again"))
+        })?;
+        let port = Arc::new(Port { credentials: credentials.clone(), etcd: OnceLock::new() });
+        tokio::spawn(port.clone().serve(listener));
+        found.push((port, sockets.join(name)));
+    }
+    let sockets = sockets.to_owned();
+    tokio::spawn(async move {
+        for (port, path) in found {
+            let socket = Socket::wait_for(&path).await;
+            port.etcd.get_or_init(|| socket);
+        }
+        if cfg!(target_os = "linux") {
+            let _ = fs::remove_dir_all(sockets);
+        }
+    });
+    let held = async {
+        let lifeline = Lifeline::from(io::stdin().as_fd().try_clone_to_owned()?);
+        lifeline.set_nonblocking(true)?;
+        let mut lifeline = UnixStream::from_std(lifeline)?;
+        lifeline.write_u8(0).await?;
+        lifeline.read(&mut [0]).await
+    };
+    held.await.map(drop).map_err(Error::internal)
+}
+
+/// One of etcd's sockets. On Linux it is held open, so that its name can be deleted: then nobody
+/// else can find it, and nothing is left behind when the member is killed.
+struct Socket {
+    path: PathBuf,
+    _held: Option<OwnedFd>,
+}
+
+impl Socket {
+    async fn wait_for(path: &Path) -> Self {
+        loop {
+            match Self::open(path) {
+                Ok(socket) => return socket,
+                Err(_) => sleep(LOOK_EVERY).await,
+            }
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn open(path: &Path) -> io::Result<Self> {
+        use rustix::fs::{Mode, OFlags, open};
+        use std::os::fd::AsRawFd;
+
+        let held = open(path, OFlags::PATH, Mode::empty())?;
+        Ok(Self { path: format!("/proc/self/fd/{}", held.as_raw_fd()).into(), _held: Some(held) })
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn open(path: &Path) -> io::Result<Self> {
+        path.metadata().map(|_| Self { path: path.into(), _held: None })
+    }
+}
+
+struct Port {
+    credentials: Credentials,
+    /// Empty until etcd listens.
+    etcd: OnceLock<Socket>,
+}
+
+impl Port {
+    async fn serve(self: Arc<Self>, listener: TcpListener) {
+        let gate = Gate::new(0);
+        loop {
+            let (caller, place) = gate.accept(&listener).await;
+            tokio::spawn(self.clone().relay(caller, place));
+        }
+    }
+
+    async fn relay(self: Arc<Self>, caller: TcpStream, place: Place) -> Option<()> {
+        let verified = timeout(HANDSHAKE_TIMEOUT, self.shake_hands(caller));
+        let (mut caller, mut etcd) = place.unless_evicted(verified).await?.ok()?.ok()?;
+        place.admit_member();
+        let relayed =
+            copy_bidirectional_with_sizes(&mut caller, &mut etcd, BUFFER_BYTES, BUFFER_BYTES);
+        relayed.await.ok().map(drop)
+    }
+
+    /// The front shakes hands with etcd first, in its own name. So a caller never gets a connection
+    /// to a member that is paused or not ready, and knows for sure that it has sent nothing.
+    async fn shake_hands(
+        &self,
+        caller: TcpStream,
+    ) -> io::Result<(server::TlsStream<TcpStream>, client::TlsStream<UnixStream>)> {
+        let socket = self.etcd.get().ok_or(io::ErrorKind::NotConnected)?;
+        let greeting = LazyConfigAcceptor::new(Acceptor::default(), caller).await?;
+        let offered = greeting.client_hello().alpn().into_iter().flatten();
+        let offered = Vec::from_iter(offered.filter(|name| *name == HTTP_2).take(1).map(Vec::from));
+        let Credentials { acceptor, connector, .. } = &self.credentials;
+        let name = LEDGER_NAME.try_into().map_err(io::Error::other)?;
+        let link = UnixStream::connect(&socket.path).await?;
+        let etcd = connector.with_alpn(offered).connect(name, link).await?;
+        let mut config = ServerConfig::clone(acceptor.config());
+        config.alpn_protocols.extend(etcd.get_ref().1.alpn_protocol().map(Vec::from));
+        Ok((greeting.into_stream(config.into()).await?, etcd))
+    }
+}

@@ -1,0 +1,12 @@
+# One reader's unfinished messages of Flight SQL could fill a gateway
+
+**How it showed.** `flight_sql_messages_uncharged` begins 1,500 messages of 4 MB, and ends none.
+
+**The cause.** The meter was on the route of our own protocol only.
+
+**The fix.** The door puts a meter on every call, before it is routed. The meter also charges a call whose handler is
+not reading for what may pile up in the link.
+
+**The test.** `test_unfinished_messages_of_flight_sql_do_not_fill_a_gateway` in `tests/sharing/test_gate.py`.
+
+**The cost.** Each call of a client has one more task on the server.

@@ -1,0 +1,19 @@
+# Connections that sent one byte took all of a server's files, for ever
+
+**How it showed.** `stalled_handshakes_never_end` and `idle_connections_take_all_files` open connections to the gRPC
+ports and fall silent. Nodes could then store nothing. At the HTTP port, a dozen addresses could take every connection.
+
+**The cause.** Only the first byte had a deadline, and nothing counted connections to the gRPC ports. The HTTP port
+refused newcomers once it was full.
+
+**The fix.** Every port now has the gate in `security/gate.rs`. A connection is a stranger until it shows credentials,
+and at a gRPC port it has 30 s for that. When there are too many strangers, the address with the most loses its oldest.
+Afterwards a connection counts against its user, so sharing an address costs nothing.
+
+**The test.** `test_silent_strangers_cannot_take_a_servers_files`,
+`test_a_connection_that_shows_no_credentials_is_closed_in_time` and `test_three_hundred_users_may_call_from_one_address`
+in `tests/sharing/test_gate.py`, and `test_no_few_addresses_can_take_every_connection` in `tests/web/test_access.py`.
+The last replaces a test that expected one address's 513th connection to be refused.
+
+**The cost.** New limits, listed in docs/security.md: 1,024 strangers and 4,096 users' connections at a port. Anonymous
+readers stay strangers, so a flood from their own address can end their downloads.
