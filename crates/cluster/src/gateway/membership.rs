@@ -8,11 +8,11 @@ use skyweave_ledger::{Change, Entry, Member, NodeId, State};
 use skyweave_protocol::{Health, Metrics, NodeHealth};
 
 use super::Gateway;
-use crate::{Upkeep, Workers};
 use crate::census::Census;
 use crate::debt::Debt;
 use crate::roster::{ROUND, Roster};
 use crate::stagger::staggered;
+use crate::{Upkeep, Workers};
 
 /// With fewer, some rack has two of the ledger's five members, and one more makes a majority.
 const RACKS_FOR_THE_FULL_PROMISE: usize = 5;
@@ -124,7 +124,9 @@ async fn examine(roster: &Roster, workers: &Workers, upkeep: Upkeep) -> Result<H
             }
         }
         let examined = state.clone();
-        let health = workers.in_background(move || Ok(health(&examined, &census, &Debt::count(&examined, &upkeep)))).await?;
+        let health = workers
+            .in_background(move || Ok(health(&examined, &census, &Debt::count(&examined, &upkeep))))
+            .await?;
         if doubts.is_empty() || !health.is_healthy() {
             return Ok(health);
         }

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_error::Result;
-use skyweave_ledger::{Decision, Doubt, Entry, NodeId, State, Status, Version};
+use skyweave_ledger::{Decision, Doubt, Entry, NodeId, State, Status};
 use skyweave_sky::TilingPolicy;
 use tokio::time::{Instant, sleep};
 

@@ -46,7 +46,10 @@ struct UnreliableLog {
 #[async_trait]
 impl Log for UnreliableLog {
     async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
-        if matches!(Entry::decode(Position(0), &entry)?.bare(), Entry::Decide(_, Decision::Replace(..))) {
+        if matches!(
+            Entry::decode(Position(0), &entry)?.bare(),
+            Entry::Decide(_, Decision::Replace(..))
+        ) {
             self.takes_merges.subscribe().wait_for(|takes| *takes).await.map(drop).unwrap();
         }
         let position = self.log.append(entry.clone()).await?;
