@@ -1,4 +1,4 @@
-"""A catalog keeps its margin, and the tiling its splits, when a store is opened with another margin."""
+"""A catalog keeps its margin, and the tiling its splits, whatever margin a store is opened with."""
 
 import numpy as np
 
