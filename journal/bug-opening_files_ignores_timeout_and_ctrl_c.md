@@ -1,14 +1,16 @@
-# A call heeds neither its timeout nor Ctrl-C while it opens its files
+# A call heeded neither its timeout nor Ctrl-C while it opened its files
 
-**This bug is open.** No fix has been tried yet. It breaks P57 of [the promises](../docs/promises.md).
+**How it showed.** In `opening_files_ignores_timeout_and_ctrl_c`, an ingest of a large folder of CSV files with `timeout=1` was still
+running after 12 s, in Python and on the command line. So was an ingest from an S3 that never answered. In Python, Ctrl-C stopped neither.
 
-**How it shows.** The script `opening_files_ignores_timeout_and_ctrl_c` showed it. An ingest of a large folder of CSV
-files with `timeout=1` was still running after 12 s, in Python and on the command line. So was an ingest from an S3 that
-never answered. In Python, Ctrl-C stopped neither.
+**Cause.** The files were listed, and a CSV was read through to find its types, before the part of the call that watches the timeout and signals.
 
-**The likely cause.** The files are listed, and a CSV is read through to find its types, before the part of the call
-that watches the timeout and signals begins (`python/native/src/table.rs` and `crates/cli/src/commands/ingest.rs`).
+**Fix.** Python and the commands open every table through `open_table`, in `crates/client/src/opening.rs`. It does the work on another
+thread, and watches the call meanwhile. If the call stops, the files are marked as abandoned, and that thread ends at its next read.
+A request to a bucket that is under way is left to time out by itself. An ingest with a key that stops here raises `OutcomeUnknown`,
+because an earlier call may have used the key.
 
-**Until it is fixed.** Kill the process. It has stored nothing by then.
+**Tests.** `tests/cluster/test_stopping_calls.py` stops the survey of CSV and the wait for a silent bucket in both ways, and checks that the survey's
+thread ends. It also takes every public call through its timeout and through Ctrl-C, against a gateway that is frozen.
 
-**Its test** is [`opening_files_ignores_timeout_and_ctrl_c.py`](../tests/known_issues/opening_files_ignores_timeout_and_ctrl_c.py), which is expected to fail.
+**Cost.** One more thread is started for each table that is given as a path.

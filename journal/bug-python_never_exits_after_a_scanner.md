@@ -1,13 +1,14 @@
-# Python never exits after a pyarrow scanner has read only part of a result
+# Python never exited after a pyarrow scanner had read only part of a result
 
-**This bug is open.** No fix has been tried yet. It breaks P57 of [the promises](../docs/promises.md).
+**How it showed.** In `python_never_exits_after_a_scanner`, a program gave a `Result` to `pyarrow.dataset.Scanner.from_batches`, and read
+only its first three rows. It ran its last line, and then never exited.
 
-**How it shows.** The script `python_never_exits_after_a_scanner` showed it. A program gave a `Result` to
-`pyarrow.dataset.Scanner.from_batches`, and read only its first three rows. It ran its last line, and then never exited.
+**Cause.** pyarrow's thread that reads ahead counts as a daemon thread. At exit, `python/skyweave/_exiting.py` parks such threads for
+ever, so that Python does not kill them inside native code. pyarrow then waited for this one to end.
 
-**The likely cause.** pyarrow's thread that reads ahead counts as a daemon thread. At exit,
-`python/skyweave/_exiting.py` parks such threads for ever, and pyarrow then waits for this one to end.
+**Fix.** A thread that Python did not start is not parked. Its stream ends with `Cancelled` instead, so it returns to its library while
+the interpreter is still whole. A stream also looks for that between its batches.
 
-**Until it is fixed.** Take the first rows from `Result.batches()`, or with `LIMIT` in SQL.
+**Test.** The two cases with a scanner in `test_python_exits_cleanly_with_work_unfinished`, in `tests/embedded/test_processes.py`.
 
-**Its test** is [`python_never_exits_after_a_scanner.py`](../tests/known_issues/python_never_exits_after_a_scanner.py), which is expected to fail.
+**Cost.** None.

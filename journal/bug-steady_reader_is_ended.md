@@ -1,14 +1,17 @@
-# A slow but steady reader is ended as if it were idle
+# A slow but steady reader was ended as if it were idle
 
-**This bug is open.** No fix has been tried yet. It breaks P26, P82 and P107 of [the promises](../docs/promises.md).
+**How it showed.** In `steady_reader_is_ended`, a reader took four or six batches in each `--end-idle-after`, and still got `Unavailable`
+for having kept the gateway waiting. With the default of 600 s, that is a reader who spends 100 to 150 s on each batch.
 
-**How it shows.** The script `steady_reader_is_ended` showed it. A reader took four or six batches in each
-`--end-idle-after`, and still got `Unavailable` for having kept the gateway waiting. With the default of 600 s, that is
-a reader who spends 100 to 150 s on each batch.
+**Cause.** The gateway learned that its reader was alive only when HTTP/2's window opened again, and that takes several batches. An answer that
+comes in stripes from several gateways takes several batches from each.
 
-**The likely cause.** The gateway learns that its reader is alive only when HTTP/2's window opens again, and that takes
-several batches.
+**Fix.** When its reader takes a batch, the client says so to the gateways that send the answer, at most twice a second
+(`crates/client/src/pulse.rs`). A gateway counts a run as idle only from the last such word. A reader who stops sends none, and is ended as before.
 
-**Until it is fixed.** Write the answer to a file first, or raise `--end-idle-after`.
+A Flight SQL driver or an HTTP client cannot be made to send that word, and no server can see what a client does with bytes that it has
+already received. They count as reading whenever they take more from the network, as [sharing.md](../docs/sharing.md#stopping-work) now says.
 
-**Its test** is [`steady_reader_is_ended.py`](../tests/known_issues/steady_reader_is_ended.py), which is expected to fail.
+**Test.** `test_a_reader_who_is_slow_but_keeps_going_is_not_ended`, in `tests/sharing/test_stopping.py`.
+
+**Cost.** The protocol has one more request, which is a few bytes long.

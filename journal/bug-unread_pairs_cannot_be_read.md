@@ -1,15 +1,15 @@
-# The pairs of a very large receipt cannot always be read afterwards
+# The pairs of a very large receipt could not always be read afterwards
 
-**This bug is open.** No fix has been tried yet. It breaks P10, P32 and P108 of [the promises](../docs/promises.md).
+**How it showed.** In `unread_pairs_cannot_be_read`, a receipt had 13 million pairs, which are too many to come with it. Reading
+`receipt.matches` after the store's `with` block raised `OutcomeUnknown`. When the same key was sent again with a catalog that had been
+created later, reading that catalog's pairs raised too, though a small receipt gives no pairs for such a catalog.
 
-**How it shows.** The script `unread_pairs_cannot_be_read` showed it. A receipt had 13 million pairs, which are too many
-to come with it. Reading `receipt.matches` after the store's `with` block raised `OutcomeUnknown`, though results that
-are already made should go on working. When the same key was sent again with a catalog that had been created later,
-reading that catalog's pairs raised too. A small receipt gives no pairs for such a catalog.
+**Cause.** Those pairs are read by a new query. A closed store refuses any new query. And a receipt and a query each had their own rule for
+which catalog a name means.
 
-**The likely cause.** `Sky._receipt`, in `python/skyweave/sky.py`, asks a new question when the pairs are first wanted.
-A closed store refuses any new question, and a match refuses a catalog that did not exist at the batch's version.
+**Fix.** A receipt with unread pairs keeps its connection, as a result does. A query that names a batch finds its catalogs by the receipt's
+own rule, `catalog_for_batch`. That also mends `sky.match(..., batch=key)` and `skyweave ingest`.
 
-**Until it is fixed.** Read the pairs before you close the store, or open it again and use `sky.match(..., batch=key)`.
+**Test.** `test_unread_pairs_can_be_read_after_closing_and_with_a_catalog_that_came_later`, in `tests/cluster/test_receipts.py`.
 
-**Its test** is [`unread_pairs_cannot_be_read.py`](../tests/known_issues/unread_pairs_cannot_be_read.py), which is expected to fail.
+**Cost.** None.

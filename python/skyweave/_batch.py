@@ -6,7 +6,7 @@ from contextlib import contextmanager
 
 from skyweave import _arguments
 from skyweave._arguments import integer, radius_arcsec, text, wrong
-from skyweave.errors import Error, OutcomeUnknown
+from skyweave.errors import Error, OutcomeUnknown, Unavailable
 
 
 def matches(match: object, radius: object) -> list[tuple[str, float]]:
@@ -51,3 +51,14 @@ def spare_key(given: str | None) -> Iterator[str]:
         doubt.__cause__ = interrupt.__cause__ or interrupt.__context__
         vars(interrupt).setdefault("key", key)
         raise interrupt from doubt
+
+
+@contextmanager
+def before_sending(key: str | None) -> Iterator[None]:
+    """`Unavailable` says that a batch is not stored, but an earlier call may have used its key."""
+    try:
+        yield
+    except Unavailable as error:
+        if key is None:
+            raise
+        raise OutcomeUnknown(f"key '{key}' may have been used ({error}); send it again") from error

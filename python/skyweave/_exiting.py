@@ -8,6 +8,8 @@ import atexit
 import threading
 import time
 
+from skyweave.errors import Cancelled
+
 _PATIENCE_SECONDS = 1.0
 
 _working: set[threading.Thread] = set()
@@ -27,8 +29,15 @@ def leave() -> None:
 
 
 def rest_if_due() -> None:
-    """Never returns, if this is a daemon thread and the interpreter is exiting."""
-    if has_begun.is_set() and threading.current_thread().daemon:
+    """Never returns, if this is a daemon thread and the interpreter is exiting.
+
+    A thread that a library has started, such as pyarrow's for reading ahead, counts as a daemon
+    too. But the library waits for it at exit, so it is sent back there with an error.
+    """
+    thread = threading.current_thread()
+    if has_begun.is_set() and thread.daemon:
+        if isinstance(thread, threading._DummyThread):
+            raise Cancelled("Python is exiting")
         leave()
         threading.Event().wait()
 

@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from skyweave import _arguments, _astropy, _columns, _native, _nested
 from skyweave._arguments import is_instance
+from skyweave._call import Call
 from skyweave._feeder import Feeder
 from skyweave.errors import Error, InvalidInput
 
@@ -39,13 +40,13 @@ class Names(NamedTuple):
 
 @contextmanager
 def sending(
-    argument: str, table: object, names: Names, known_names: Callable[[], Names] = Names
+    argument: str, table: object, names: Names, call: Call, known_names: Callable[[], Names] = Names
 ) -> Iterator[_native.Table]:
     """`table`, for one call. `known_names` gives those of the catalog that it will join."""
     if isinstance(table, str | os.PathLike):
         is_address = isinstance(table, str) and table.startswith("s3://")
         yield _native.Table.of_path(
-            table if is_address else _arguments.path(argument, table), names
+            table if is_address else _arguments.path(argument, table), names, call
         )
         return
     try:

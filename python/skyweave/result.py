@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 import pyarrow as pa
 
-from skyweave import _arguments, _html, _native
+from skyweave import _arguments, _exiting, _html, _native
 from skyweave._call import Call
 from skyweave.errors import InvalidInput
 
@@ -170,4 +170,6 @@ class Result:
 
     def _stream(self, call: Call) -> Iterator[pa.RecordBatch]:
         with call:
-            yield from self._answer.rows(call)
+            for batch in self._answer.rows(call):
+                yield batch
+                _exiting.rest_if_due()

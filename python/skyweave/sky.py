@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
+from functools import partial
 from typing import TYPE_CHECKING, Any, Literal
 
 from skyweave import _arguments, _batch, _html, _native
@@ -14,7 +15,7 @@ from skyweave._question import Pairing, Question, Statement, version
 from skyweave._sides import Upload, check_distinct, sources
 from skyweave._tables import Names, sending
 from skyweave._unread import UnreadMatches
-from skyweave.errors import Error, InvalidInput, NotFound, OutcomeUnknown, Unavailable
+from skyweave.errors import Error, InvalidInput, NotFound
 from skyweave.records import Catalog, Catalogs, Export, Receipt, RunningQuery
 from skyweave.regions import Region
 from skyweave.result import Result
@@ -94,25 +95,35 @@ class Sky:
         catalog, names = text("catalog", catalog), Names.checked(id, ra, dec)
         key = None if key is None else text("key", key)
         matches, part = _batch.matches(match, radius), None if part is None else _batch.part(part)
+        native = self._open()
         with (
             _batch.spare_key(key) as spare_key,
             Call(f"ingest {catalog}", self._seconds(timeout), self._shows(progress)) as call,
-            sending("table", table, names, lambda: self._names_in(catalog, key, call)) as rows,
+            ExitStack() as stack,
         ):
-            fields = self._open().ingest(rows, catalog, (key, spare_key), matches, part, call)
-            return self._receipt(catalog, fields, timeout)
+            with _batch.before_sending(key):
+                known_names = partial(self._names_in, catalog, call)
+                rows = stack.enter_context(sending("table", table, names, call, known_names))
+            fields = native.ingest(rows, catalog, (key, spare_key), matches, part, call)
+            return self._receipt(native, catalog, fields, timeout)
 
     def receipt(self, catalog: str, key: str, *, timeout: float | None = None) -> Receipt | None:
         """The receipt of a batch. None means "not so far": only resending it settles a doubt."""
+        native = self._open()
         with Call("receipt", self._seconds(timeout), self._progress) as call:
-            fields = self._open().receipt(text("catalog", catalog), text("key", key), call)
-        return None if fields is None else self._receipt(catalog, fields, timeout)
+            fields = native.receipt(text("catalog", catalog), text("key", key), call)
+        return None if fields is None else self._receipt(native, catalog, fields, timeout)
 
-    def _receipt(self, catalog: str, fields: dict[str, Any], timeout: float | None) -> Receipt:
+    def _receipt(
+        self, native: _native.Sky, catalog: str, fields: dict[str, Any], timeout: float | None
+    ) -> Receipt:
+        # Like a result, a receipt goes on working once this has been closed.
+        sky = Sky(native, self._place, self._progress, self._timeout)
+
         def read(right: str) -> pa.Table:
             pairing = Pairing(right, fields["unread"][right], "all", 1, "matched")
             question = Question(catalog, pairing, None, [], [], fields["version"], fields["key"])
-            return self._ask(f"{catalog} x {right}", question, [], False, timeout, None).to_arrow()
+            return sky._ask(f"{catalog} x {right}", question, [], False, timeout, None).to_arrow()
 
         if fields["unread"]:
             fields["matches"] = UnreadMatches(fields["unread"], read)
@@ -416,16 +427,8 @@ class Sky:
     def _shows(self, progress: object) -> bool | None:
         return self._progress if progress is None else flag("progress", progress)
 
-    def _names_in(self, name: str, key: str | None, call: Call) -> Names:
-        try:
-            catalogs = self.catalogs(timeout=call.seconds_left())
-        except Unavailable as error:
-            if key is None:
-                raise
-            raise OutcomeUnknown(
-                f"key '{key}' may have been used ({error}); send it again"
-            ) from error
-        for catalog in catalogs:
+    def _names_in(self, name: str, call: Call) -> Names:
+        for catalog in self.catalogs(timeout=call.seconds_left()):
             if catalog.name == name:
                 return Names(catalog.id, catalog.ra, catalog.dec)
         return Names()
@@ -441,11 +444,12 @@ class Sky:
     ) -> Result:
         allow_partial = flag("allow_partial", allow_partial)
         limits = (label, self._seconds(timeout), self._shows(progress))
+        native = self._open()
         with Call(*limits) as call, ExitStack() as stack:
-            tables = [stack.enter_context(sending(*upload)) for upload in uploads]
+            tables = [stack.enter_context(sending(*upload, call)) for upload in uploads]
             if isinstance(question, Question):
                 check_distinct(uploads, tables)
-            answer = self._open().query(question, tables, allow_partial, call)
+            answer = native.query(question, tables, allow_partial, call)
         pairing = question.pairing if isinstance(question, Question) else None
         radius = pairing.radius_arcsec if pairing else None
         return Result(answer, *limits, radius)

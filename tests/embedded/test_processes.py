@@ -106,6 +106,8 @@ def test_a_child_that_is_forked_while_a_thread_commits_can_use_the_store(tmp_pat
     "last_words",
     [
         "batches = sky.search('stars').batches(); next(batches)",
+        "pyarrow.dataset.Scanner.from_batches(sky.match('stars', 'stars', 3600)).head(3)",
+        "pyarrow.dataset.Scanner.from_batches(sky.search('stars')).head(3)",
         "give_up(itertools.repeat(batch))",
         "give_up(time.sleep(600) for _ in range(1))",
         "in_background(lambda: sky.match('stars', 'stars', 3600).count())",
@@ -115,7 +117,7 @@ def test_a_child_that_is_forked_while_a_thread_commits_can_use_the_store(tmp_pat
 def test_python_exits_cleanly_with_work_unfinished(tmp_path, last_words):
     program = """
         import contextlib, itertools, threading, time
-        import pyarrow as pa
+        import pyarrow as pa, pyarrow.dataset
         from tests.skies import all_sky
 
         sky, [batch] = skyweave.open(arguments[0]), all_sky(1, 200_000).to_batches()

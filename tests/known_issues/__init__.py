@@ -1,7 +1,7 @@
 """The bugs that are still open, each as a script that shows it.
 
-    .venv/bin/python -m tests.known_issues.steady_reader_is_ended    # one of them
-    .venv/bin/python -m pytest tests -m known_issue                  # all of them, side by side
+    .venv/bin/python -m tests.known_issues.lost_machine_stops_a_cold_start    # one of them
+    .venv/bin/python -m pytest tests -m known_issue    # all of them, side by side
 
 A script prints what it saw. It exits with 1 while its bug stands, with 0 once that is fixed, and
 with 2 if it could not set the scene.

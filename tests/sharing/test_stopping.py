@@ -1,9 +1,11 @@
 """However a query is given up, the nodes stop working for it and the gateway forgets it."""
 
+import itertools
 import json
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -12,6 +14,7 @@ import pytest
 import skyweave
 from tests.local_cluster import eventually
 from tests.sharing.crowd import ENDLESS_ARCSEC, are_nodes_idle, crowded, endless, stalled
+from tests.skies import all_sky
 
 COUNTER = f"""
 import signal, sys, time, skyweave
@@ -112,3 +115,18 @@ def test_a_reader_who_reads_nothing_loses_the_place_and_holds_up_no_drain(tmp_pa
         eventually(lambda: cluster.health()["nodes"][5]["status"] == "left")
         with pytest.raises(skyweave.Unavailable, match="after waiting 5s for its client"):
             list(batches)
+
+
+def test_a_reader_who_is_slow_but_keeps_going_is_not_ended(tmp_path):
+    options = "--nodes=5", "--gateways=4", "--rows-per-cell=50000", "--end-idle-after=6"
+    with crowded(tmp_path, *options) as cluster, cluster.connect() as sky:
+        sky.ingest("sky", all_sky(1, 1_000_000))
+        readers = [endless(sky).batches(), sky.match("sky", "sky", 3600).batches()]
+        # In six seconds each takes far less than lies between it and its gateways.
+        for _ in range(8):
+            for batches in readers:
+                next(batches)
+            time.sleep(2)
+        assert len(sky.queries()) == 2
+        for batches in readers:
+            assert len(list(itertools.islice(batches, 100))) == 100

@@ -1,5 +1,6 @@
 //! The lazy answer to a query, which can be read any number of times with the same result.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::Path;
@@ -12,6 +13,7 @@ use futures::stream::{
     self, BoxStream, FuturesUnordered, SelectAll, StreamExt, TryStreamExt, select_all,
 };
 use skyweave_error::{Error, Result};
+use skyweave_formats::write_file_while;
 use skyweave_ledger::Version;
 use skyweave_protocol::{Reply, Run, Want};
 use skyweave_query::Question;
@@ -22,6 +24,7 @@ use crate::call::{SharedProgress, time_left};
 use crate::contiguous::contiguous;
 use crate::gateways::GatewayPeer;
 use crate::input::locate;
+use crate::pulse::Pulse;
 use crate::save::Names;
 use crate::stripes::left_out;
 use crate::{Call, Doubt, Input, Sky};
@@ -118,14 +121,17 @@ impl Answer {
 
     /// The rows, computed only as fast as they are read. Once some have come, a failure is final.
     pub fn rows(&self, call: Call) -> Rows {
-        Rows { flow: Flow::NotBegun, batches: VecDeque::new(), call, answer: self.clone() }
+        let (answer, pulse) = (self.for_one_reading(), Pulse::new());
+        Rows { flow: Flow::NotBegun, batches: VecDeque::new(), call, answer, pulse }
     }
 
     /// Writes the rows to a file of any format, which appears only if it is whole, and counts them.
     /// It refuses to replace a file that the answer is read from.
     pub fn write(&self, path: &Path, call: Call) -> Result<u64> {
         self.uploads.iter().try_for_each(|input| input.table.check_not_overwritten_by(path))?;
-        skyweave_formats::write_file(path, self.schema(), self.rows(call))
+        let rows = RefCell::new(self.rows(call));
+        let batches = std::iter::from_fn(|| rows.borrow_mut().next());
+        write_file_while(path, self.schema(), batches, || rows.borrow_mut().call.check())
     }
 
     /// Stores the rows as a table called `name`, atomically and durably, and gives the first version
@@ -164,7 +170,7 @@ impl Answer {
             })
         };
         let stripes: FuturesUnordered<_> =
-            self.stripes(want, &call.progress).into_iter().map(read).collect();
+            self.for_one_reading().stripes(want, &call.progress).into_iter().map(read).collect();
         let whole = self.sky.0.runtime.wait(&mut call, stripes.try_fold(Reply::default(), add));
         locate(whole, &self.uploads)
     }
@@ -174,7 +180,13 @@ impl Answer {
     /// A reader who has the first rows of one stripe may not ask for more for a long time. So a
     /// stripe that is one of several begins in a task of its own. If it were left waiting while two
     /// gateways race for it, it would hold one of its user's places on each.
-    fn stream(self, deadline: Option<Instant>, progress: SharedProgress, alone: bool) -> Replies {
+    fn stream(
+        self,
+        deadline: Option<Instant>,
+        progress: SharedProgress,
+        pulse: Pulse,
+        alone: bool,
+    ) -> Replies {
         let begin = async move {
             let first = self.sky.0.session.ask_within(time_left(deadline), |gateway| {
                 // Until a reply has rows, nothing has been handed over that forbids beginning again.
@@ -184,6 +196,7 @@ impl Answer {
                 async move { Ok((replies.try_next().await?, gateway, replies)) }
             });
             let (first, gateway, replies) = first.await?;
+            pulse.send_to(gateway.clone());
             let next = |(gateway, mut replies): (GatewayPeer, Replies)| async move {
                 let reply = gateway.watch(replies.try_next()).await?;
                 Ok(reply.map(|reply| (reply, (gateway, replies))))
@@ -202,14 +215,18 @@ impl Answer {
         stream::once(begun).try_flatten().boxed()
     }
 
+    /// The same answer, with an id of its own.
+    fn for_one_reading(&self) -> Self {
+        Self { id: Some(uuid::Uuid::new_v4().as_u64_pair().1), ..self.clone() }
+    }
+
     /// Answers that add up to this one, for as many gateways to send, each with its own progress.
     fn stripes(&self, want: Want, progress: &SharedProgress) -> Vec<(Self, SharedProgress)> {
         if want != Want::Rows || self.cuts.is_empty() {
             return vec![(self.clone(), progress.clone())];
         }
         let gateways = self.sky.0.session.gateways.all().len();
-        let id = Some(uuid::Uuid::new_v4().as_u64_pair().1);
-        let stripe = |missing| (Self { missing, id, ..self.clone() }, progress.stripe());
+        let stripe = |missing| (Self { missing, ..self.clone() }, progress.stripe());
         left_out(&self.cuts, gateways, &self.missing).into_iter().map(stripe).collect()
     }
 
@@ -243,6 +260,7 @@ pub struct Rows {
     batches: VecDeque<RecordBatch>,
     call: Call,
     answer: Answer,
+    pulse: Pulse,
 }
 
 enum Flow {
@@ -258,9 +276,9 @@ impl Rows {
                 let deadline = self.call.deadline;
                 let stripes = self.answer.stripes(Want::Rows, &self.call.progress).into_iter();
                 let alone = stripes.len() == 1;
-                select_all(
-                    stripes.map(|(stripe, progress)| stripe.stream(deadline, progress, alone)),
-                )
+                select_all(stripes.map(|(stripe, progress)| {
+                    stripe.stream(deadline, progress, self.pulse.clone(), alone)
+                }))
             }
             Flow::From(replies) => replies,
             Flow::Over => return Ok(None),
@@ -287,6 +305,9 @@ impl Iterator for Rows {
         if let Err(error) = self.call.check() {
             (self.flow, self.batches) = (Flow::Over, VecDeque::new());
             return Some(Err(error));
+        }
+        if let Some(id) = self.answer.id {
+            self.pulse.beat(id, &self.answer.sky.0.runtime);
         }
         self.batches.pop_front().map(Ok)
     }

@@ -93,7 +93,7 @@ pub struct Call {
 
 impl Call {
     /// How often a watcher is called.
-    pub(crate) const WATCH_EVERY: Duration = Duration::from_millis(100);
+    const WATCH_EVERY: Duration = Duration::from_millis(100);
 
     /// Fails the call if it has not finished `timeout` from now.
     #[must_use]
@@ -113,6 +113,11 @@ impl Call {
 
     pub(crate) fn time_left(&self) -> Option<Duration> {
         time_left(self.deadline)
+    }
+
+    /// How long its thread may wait before it must check again.
+    pub(crate) fn next_wait(&self) -> Duration {
+        self.time_left().map_or(Self::WATCH_EVERY, |left| left.min(Self::WATCH_EVERY))
     }
 
     /// Lets the watcher look, if it is time, and fails if the call should stop.

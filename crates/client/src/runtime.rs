@@ -32,6 +32,13 @@ impl Runtime {
         })
     }
 
+    /// Starts `work` in the background, unless the threads were left behind by a fork.
+    pub(crate) fn start(&self, work: impl Future<Output = ()> + Send + 'static) {
+        if std::process::id() == self.process {
+            self.handle.spawn(work);
+        }
+    }
+
     /// Waits for `work`, unless the call must stop first.
     pub(crate) fn wait<T>(
         &self,
@@ -47,8 +54,7 @@ impl Runtime {
         loop {
             call.check()?;
             // The watcher runs outside the runtime, so that it may make calls of its own.
-            let slice =
-                call.time_left().map_or(Call::WATCH_EVERY, |left| left.min(Call::WATCH_EVERY));
+            let slice = call.next_wait();
             if let Ok(result) =
                 self.handle.block_on(async { tokio::time::timeout(slice, &mut work).await })
             {

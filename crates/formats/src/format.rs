@@ -68,6 +68,7 @@ impl Format {
         path: &Path,
         schema: &SchemaRef,
         batches: impl Iterator<Item = Result<RecordBatch>>,
+        may_go_on: impl Fn() -> Result<()>,
     ) -> Result<()> {
         let failed = |cause| Error::writing(path, &cause);
         let batches = batches.map(|batch| match self {
@@ -78,7 +79,7 @@ impl Format {
             Self::Parquet => parquet::write(out, path, schema, batches),
             Self::Csv => csv::write(out, csv::delimiter_of(path), schema, batches, failed),
             Self::Ecsv => ecsv::write(out, schema, batches, failed),
-            Self::Fits => fits::write(out, schema, batches, failed),
+            Self::Fits => fits::write(out, schema, batches, may_go_on, failed),
             Self::VoTable => votable::write(out, schema, batches, failed),
         };
         if !is_gzipped(path) {

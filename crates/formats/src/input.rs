@@ -6,6 +6,8 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use flate2::read::MultiGzDecoder;
 use skyweave_error::{Error, Result, invalid};
@@ -23,6 +25,8 @@ pub(crate) struct InputFile {
     /// Which extension of a FITS file is meant, if it has several tables.
     extension: Option<usize>,
     place: Place,
+    /// Set once nobody waits for its table to be opened any more.
+    is_abandoned: Arc<AtomicBool>,
 }
 
 #[derive(Clone, Debug)]
@@ -44,13 +48,27 @@ impl InputFile {
             return Err(invalid!("{} is not a regular file; save it as one", path.display()));
         }
         let absolute = std::path::absolute(&path).map_err(|cause| unreadable(&path, &cause))?;
-        let place = Place::Disk { absolute, found };
-        Ok(Self { path, partition: Vec::new(), extension: None, place })
+        Ok(Self::new(path, Place::Disk { absolute, found }))
     }
 
     pub(crate) fn in_bucket(address: String, object: Object) -> Self {
-        let place = Place::Bucket(object);
-        Self { path: address.into(), partition: Vec::new(), extension: None, place }
+        Self::new(address.into(), Place::Bucket(object))
+    }
+
+    fn new(path: PathBuf, place: Place) -> Self {
+        Self { path, partition: Vec::new(), extension: None, place, is_abandoned: Arc::default() }
+    }
+
+    /// The same file, which cannot be read any further once `is_abandoned` is set.
+    pub(crate) fn until(self, is_abandoned: &Arc<AtomicBool>) -> Self {
+        Self { is_abandoned: is_abandoned.clone(), ..self }
+    }
+
+    fn check_wanted(&self) -> Result<()> {
+        if self.is_abandoned.load(Relaxed) {
+            return Err(Error::Cancelled(format!("nobody waits for {self} any more")));
+        }
+        Ok(())
     }
 
     pub(crate) fn in_partition(self, partition: Partition) -> Self {
@@ -89,16 +107,17 @@ impl InputFile {
     fn stored_from(&self, offset: u64) -> Result<Contents> {
         let rest_bytes = self.size_bytes().checked_sub(offset).ok_or_else(|| self.cut_short())?;
         if let Place::Bucket(object) = &self.place {
-            return Ok(Box::new(object.reader(offset)));
+            return Ok(Box::new(WhileWanted(self.clone(), object.reader(offset))));
         }
         let mut file = self.open_parts([])?;
         file.seek(SeekFrom::Start(offset)).map_err(|cause| self.unreadable(&cause))?;
-        Ok(Box::new(file.take(rest_bytes).chain(End(self.clone()))))
+        Ok(Box::new(WhileWanted(self.clone(), file.take(rest_bytes).chain(End(self.clone())))))
     }
 
     /// A file that has at least these `parts` of the stored bytes. For an object it is a sparse
     /// temporary one, so a reader of a few columns fetches no others.
     pub(crate) fn open_parts(&self, parts: impl IntoIterator<Item = Range<u64>>) -> Result<File> {
+        self.check_wanted()?;
         let failed = |cause| self.unreadable(&cause);
         match &self.place {
             Place::Disk { absolute, .. } => {
@@ -169,6 +188,16 @@ impl fmt::Display for InputFile {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.path.display().fmt(formatter)?;
         self.extension.map_or(Ok(()), |number| write!(formatter, "[{number}]"))
+    }
+}
+
+/// A file's stored bytes, which break off when it is abandoned.
+struct WhileWanted<Bytes>(InputFile, Bytes);
+
+impl<Bytes: Read> Read for WhileWanted<Bytes> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.check_wanted().map_err(io::Error::other)?;
+        self.1.read(buffer)
     }
 }
 

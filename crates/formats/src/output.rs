@@ -23,6 +23,17 @@ pub fn write_file(
     schema: SchemaRef,
     batches: impl Iterator<Item = Result<RecordBatch>>,
 ) -> Result<u64> {
+    write_file_while(path, schema, batches, || Ok(()))
+}
+
+/// The same, for a caller who may have to stop. FITS is written only once all of `batches` have
+/// been read, so meanwhile `may_go_on` is asked often, and its error ends the writing.
+pub fn write_file_while(
+    path: &Path,
+    schema: SchemaRef,
+    batches: impl Iterator<Item = Result<RecordBatch>>,
+    may_go_on: impl Fn() -> Result<()>,
+) -> Result<u64> {
     let format = Format::of(path)?;
     let failed = |cause| Error::writing(path, &cause);
     let folder = path.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
@@ -34,7 +45,8 @@ pub fn write_file(
         .tempfile_in(folder)
         .map_err(failed)?;
     let mut rows = 0;
-    format.write(partial.as_file_mut(), path, &schema, counted(&schema, batches, &mut rows))?;
+    let batches = counted(&schema, batches, &mut rows);
+    format.write(partial.as_file_mut(), path, &schema, batches, may_go_on)?;
     partial.as_file().sync_all().map_err(failed)?;
     partial.persist(path).map_err(|refusal| failed(refusal.error))?;
     // Not every file system can sync a folder, and by now the older file cannot be brought back.

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use arrow::array::{RecordBatch, RecordBatchReader};
 use arrow::datatypes::SchemaRef;
@@ -43,14 +44,23 @@ impl Table {
     ///
     /// This reads the headers or footers of files, but the whole of CSV files to find their types.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        Self::open_until(path, &Arc::default())
+    }
+
+    /// The same, but it stops reading and fails once another thread sets `is_abandoned`.
+    pub fn open_until(path: impl AsRef<Path>, is_abandoned: &Arc<AtomicBool>) -> Result<Self> {
+        let watched = |files: Vec<InputFile>| {
+            Vec::from_iter(files.into_iter().map(|file| file.until(is_abandoned)))
+        };
         let hats = HatsCatalog::find(path.as_ref())?;
         let (source, files) = match &hats {
             Some(hats) => {
-                let files = hats.partitions()?;
+                let files = watched(hats.partitions()?);
                 (hats.open(files.clone())?, files)
             }
             None => {
                 let (format, files) = files::find(path.as_ref())?;
+                let files = watched(files);
                 (format.open(files.clone())?, files)
             }
         };

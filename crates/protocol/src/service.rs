@@ -94,6 +94,9 @@ pub trait Service: Ping {
 
     /// Ends one of the queries that [`Service::running`] lists, and says whether it was there.
     async fn cancel(self: Arc<Self>, id: String, whose: Option<User>) -> Result<bool>;
+
+    /// Hears that the client of the run with this [`Run::id`] is reading rows that it has been sent.
+    async fn note_reading(self: Arc<Self>, id: u64, whose: Option<User>) -> Result<()>;
 }
 
 /// A table's columns, and which of them hold ids and positions.

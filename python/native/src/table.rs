@@ -16,7 +16,7 @@ use skyweave_client::{self as client, ColumnNames, Input, Radius};
 use skyweave_formats::mark_frame;
 
 use crate::batch::Batch;
-use crate::call::{guarded, raise};
+use crate::call::{Waiter, guarded, raise};
 
 /// The columns of ids, RA and declination, where the caller named them.
 #[derive(FromPyObject)]
@@ -35,11 +35,9 @@ pub(crate) struct Table(pub(crate) Input);
 #[pymethods]
 impl Table {
     #[staticmethod]
-    fn of_path(python: Python<'_>, path: PathBuf, names: Names) -> PyResult<Self> {
-        python
-            .detach(|| guarded(|| Input::new(client::Table::open(path)?, names.into())))
-            .map(Self)
-            .map_err(raise)
+    fn of_path(python: Python<'_>, path: PathBuf, names: Names, waiter: Waiter) -> PyResult<Self> {
+        let open = || Input::new(client::open_table(path, waiter.call())?, names.into());
+        waiter.wait(python, open).map(Self)
     }
 
     #[staticmethod]

@@ -4,7 +4,7 @@ use std::env;
 use std::path::{Path, PathBuf, absolute};
 
 use skyweave_batch::Purpose;
-use skyweave_client::{Input, Radius, Side, Sky, Source, Table};
+use skyweave_client::{Input, Radius, Side, Sky, Source, open_table};
 use skyweave_error::{Result, invalid};
 use skyweave_formats::Format;
 
@@ -102,7 +102,8 @@ impl SideOptions {
             return Ok(Source::Catalog(name));
         }
         let twin = files.first().filter(|left| is_same_file(&left.path, path));
-        let table = twin.map_or_else(|| Table::open(path), |twin| Ok(twin.input.table.clone()))?;
+        let table = twin
+            .map_or_else(|| open_table(path, watch.call()), |twin| Ok(twin.input.table.clone()))?;
         let input = Input::new(table, self.both.names(own))?;
         let file = InputFile::new(path, input, Purpose::Upload(Radius::USUAL_MARGIN))?;
         let (id, position) = file.columns();

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use arrow::array::RecordBatch;
 use serde_json::{Map, Value, json};
 use skyweave_batch::Purpose;
-use skyweave_client::{Batch, Input, Matches, Part, Radius, Receipt, Table};
+use skyweave_client::{Batch, Input, Matches, Part, Radius, Receipt, open_table};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::write_file;
 
@@ -57,7 +57,8 @@ impl Ingest {
         let watch = self.store.watch();
         let matches = self.matches.iter().map(|text| self.match_of(text));
         let matches = matches.collect::<Result<Vec<_>>>()?;
-        let input = Input::new(Table::open(&self.path)?, self.columns.names([&None; 3]))?;
+        let input =
+            Input::new(open_table(&self.path, watch.call())?, self.columns.names([&None; 3]))?;
         if let Some(folder) = &self.output {
             let mut outputs = matches.iter().map(|(catalog, _)| pairs_file(folder, catalog));
             outputs.try_for_each(|output| input.table.check_not_overwritten_by(&output))?;

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use skyweave_client::{ColumnNames, Input, Statement, Table, Version};
+use skyweave_client::{ColumnNames, Input, Statement, Version, open_table};
 use skyweave_error::{Result, invalid};
 use skyweave_formats::Format;
 
@@ -42,7 +42,7 @@ impl Sql {
         let watch = self.store.watch();
         output.map(Format::of).transpose()?;
         let open = |(name, path): &(String, PathBuf)| {
-            Ok((name.clone(), Input::new(Table::open(path)?, ColumnNames::default())?))
+            Ok((name.clone(), Input::new(open_table(path, watch.call())?, ColumnNames::default())?))
         };
         let (uploads, inputs) = self.tables.iter().map(open).collect::<Result<_>>()?;
         let needs_store = self.tables.is_empty() || self.output.is_saved();

@@ -320,4 +320,9 @@ impl Service for Gateway {
     async fn cancel(self: Arc<Self>, id: String, whose: Option<User>) -> Result<bool> {
         self.desk.cancel(&id, whose.as_ref())
     }
+
+    async fn note_reading(self: Arc<Self>, id: u64, whose: Option<User>) -> Result<()> {
+        self.desk.note_reading(id, whose.as_ref());
+        Ok(())
+    }
 }

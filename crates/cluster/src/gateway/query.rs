@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Gateway;
 use super::dispatch::Job;
+use super::receipt::catalog_for_batch;
 use super::sharing::{Place, Ticket};
 use super::size::are_small;
 use super::sorting::Incoming;
@@ -314,11 +315,24 @@ pub(super) fn snapshot(
     state: &State,
     version: Version,
 ) -> Result<Snapshot> {
-    let catalog = state.catalogs.at(name, version)?;
+    let catalog = catalog_in(&task.binding().query, name, state, version)?;
     Ok(match (&task.binding().query.batch, side) {
         (Some(key), Side::Left) => catalog.only(batch_in(catalog, key)?),
         _ => catalog.having(task.ids(side), version),
     })
+}
+
+/// The catalog that `query` means by `name`. One that names a batch sees what its receipt would.
+fn catalog_in<'a>(
+    query: &Query,
+    name: &str,
+    state: &'a State,
+    version: Version,
+) -> Result<&'a Catalog> {
+    match query.batch {
+        Some(_) => catalog_for_batch(state, name, version),
+        None => state.catalogs.at(name, version),
+    }
 }
 
 fn batch_in<'a>(catalog: &'a Catalog, key: &str) -> Result<&'a Batch> {
@@ -338,7 +352,7 @@ pub(super) fn layouts(
     version: Version,
 ) -> Result<Vec<Arc<Layout>>> {
     let layout = |source: &Source| match source {
-        Source::Catalog(name) => Ok(state.catalogs.at(name, version)?.layout.clone()),
+        Source::Catalog(name) => Ok(catalog_in(query, name, state, version)?.layout.clone()),
         Source::Upload(number) => match intakes.get(*number) {
             Some(intake) => Ok(intake.layout.clone()),
             None => {

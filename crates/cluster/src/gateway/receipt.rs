@@ -127,6 +127,16 @@ fn receipt_of(ingest: &Ingest, stored: &Stored) -> Result<(Receipt, Vec<Plan>)> 
     }
 }
 
+/// The catalog that `name` means to the batch of `version`. A key that is sent again may name one
+/// that came later. That had no rows at the time, so the batch has no pairs with it.
+pub(super) fn catalog_for_batch<'a>(
+    state: &'a State,
+    name: &str,
+    version: Version,
+) -> Result<&'a Catalog> {
+    state.catalogs.at(name, version).or_else(|_| state.catalogs.at(name, state.version()))
+}
+
 fn receipt_for(
     state: &State,
     catalog: &Catalog,
@@ -142,9 +152,7 @@ fn receipt_for(
     }
     let left = catalog.only(batch);
     for &(ref name, radius) in matches {
-        // A key that is sent again may name a catalog that came later. It has no matches with that.
-        let later = |_| state.catalogs.at(name, state.version());
-        let right = state.catalogs.at(name, version).or_else(later)?;
+        let right = catalog_for_batch(state, name, version)?;
         let sides = [catalog, right].map(|of| (&of.name[..], &of.layout));
         let task = Arc::new(Task::of_receipt(sides[0], sides[1], radius, version)?);
         let schema = task.schema().clone();

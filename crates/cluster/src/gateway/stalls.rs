@@ -48,6 +48,7 @@ pub(super) fn rows_unless_stalled(Rows { heading, batches }: Rows, idle: Duratio
 #[derive(Default)]
 pub(super) struct ReaderWatch {
     awaited_since: Mutex<Option<Instant>>,
+    last_heard: Mutex<Option<Instant>>,
     reader: AtomicWaker,
 }
 
@@ -75,6 +76,16 @@ impl ReaderWatch {
     /// For how long it has been waiting. That is zero while the reader is waiting for the stream.
     pub(super) fn waited(&self) -> Duration {
         self.awaited_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// Notes that the reader says that it is still working through the items that it has.
+    pub(super) fn hear(&self) {
+        *self.last_heard.lock() = Some(Instant::now());
+    }
+
+    /// For how long it has been waiting without word from its reader.
+    pub(super) fn idle(&self) -> Duration {
+        self.waited().min(self.last_heard.lock().map_or(Duration::MAX, |at| at.elapsed()))
     }
 }
 

@@ -37,6 +37,7 @@ pub(crate) fn write(
     out: impl Write,
     schema: &SchemaRef,
     batches: impl Iterator<Item = Result<RecordBatch>>,
+    may_go_on: impl Fn() -> Result<()>,
     failed: impl Fn(io::Error) -> Error,
 ) -> Result<()> {
     if schema.fields().len() > MOST_COLUMNS {
@@ -53,9 +54,9 @@ pub(crate) fn write(
     columns.iter_mut().try_for_each(Column::settle)?;
     let packed_batches = |positions: Vec<usize>| {
         let all = Selection { columns: (0..columns.len()).collect(), schema: schema.clone() };
-        let columns = &columns;
+        let (columns, may_go_on) = (&columns, &may_go_on);
         Ok::<_, Error>(kept.read(all)?.map(move |batch| {
-            let batch = batch?;
+            let batch = may_go_on().and(batch)?;
             let packed = positions.iter().map(|&at| columns[at].stored(batch.column(at)));
             Ok::<_, Error>((batch.num_rows(), packed.collect::<Result<Vec<_>>>()?))
         }))

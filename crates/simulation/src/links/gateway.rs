@@ -250,4 +250,8 @@ impl Service for Link {
     async fn cancel(self: Arc<Self>, id: String, whose: Option<User>) -> Result<bool> {
         self.call(|gateway| gateway.cancel(id, whose)).await
     }
+
+    async fn note_reading(self: Arc<Self>, id: u64, whose: Option<User>) -> Result<()> {
+        self.call(move |gateway| gateway.note_reading(id, whose)).await
+    }
 }

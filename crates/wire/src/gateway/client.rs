@@ -168,4 +168,8 @@ impl Service for RemoteGateway {
     async fn cancel(self: Arc<Self>, id: String, _: Option<User>) -> Result<bool> {
         self.ask(Request::Cancel(id), Vec::new()).await?.note().await
     }
+
+    async fn note_reading(self: Arc<Self>, id: u64, _: Option<User>) -> Result<()> {
+        self.ask(Request::Reading(id), Vec::new()).await?.note().await
+    }
 }

@@ -45,6 +45,7 @@ enum Request {
     Route(Outline),
     HandOver(Handover),
     Rehearse(Change),
+    Reading(u64),
 }
 
 impl Request {
@@ -62,6 +63,7 @@ impl Request {
             | Self::Change(..)
             | Self::Running
             | Self::Cancel(_)
+            | Self::Reading(_)
             | Self::Join(_) => Priority::High,
             _ => Priority::Low,
         }

@@ -123,6 +123,7 @@ fn rights_for(request: &Request) -> &'static [Right] {
         | Request::Run(..)
         | Request::Running
         | Request::Cancel(_)
+        | Request::Reading(_)
         | Request::Metrics { .. } => &[Right::Read],
         Request::Health
         | Request::Rehearse(_)
@@ -209,6 +210,7 @@ impl Port {
             }
             Request::Running => single(&gateway.running(whose()).await?, &[]),
             Request::Cancel(id) => single(&gateway.cancel(id, whose()).await?, &[]),
+            Request::Reading(id) => single(&gateway.note_reading(id, whose()).await?, &[]),
             Request::Run(run, headings) => {
                 let run = Run { user, ..run };
                 let replies = gateway.run(run, headings.into_iter().map(rows).collect()).await?;

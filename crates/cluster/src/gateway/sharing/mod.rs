@@ -248,6 +248,13 @@ impl Desk {
         stripes.try_fold(false, |was_any, ticket| Ok(ticket.cancel()? || was_any))
     }
 
+    /// Notes that the client of the run with this id is still reading.
+    pub(super) fn note_reading(&self, id: u64, whose: Option<&User>) {
+        let id = Ticket::listed_id(id);
+        let stripes = self.tickets(whose).into_iter().filter(|ticket| ticket.id == id);
+        stripes.for_each(|ticket| ticket.reader.hear());
+    }
+
     /// Brings the gauges up to date.
     pub(super) fn measure(&self) {
         metrics::gauge!("skyweave_queries_running").set(self.places.held() as f64);

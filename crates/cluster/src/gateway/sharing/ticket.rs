@@ -61,12 +61,17 @@ impl Ticket {
     ) -> Arc<Self> {
         Arc::new(Self {
             user: run.user.clone(),
-            id: format!("{:012x}", run.id.unwrap_or(fresh_id().as_u64_pair().1) % (1 << 48)),
+            id: Self::listed_id(run.id.unwrap_or(fresh_id().as_u64_pair().1)),
             rota,
             question: run.summary(),
             time_allowed: run.time_left.unwrap_or(Duration::MAX),
             ..Self::blank(accounts, debtor, limits)
         })
+    }
+
+    /// A run's id as its user sees it.
+    pub(super) fn listed_id(id: u64) -> String {
+        format!("{:012x}", id % (1 << 48))
     }
 
     /// A ticket that is nobody's, and has no deadline.
@@ -160,7 +165,7 @@ impl Ticket {
     fn check(&self) -> Result<Duration> {
         let mut state = self.state.lock();
         let idle = self.limits.idle;
-        let patience_left = idle.saturating_sub(self.reader.waited());
+        let patience_left = idle.saturating_sub(self.reader.idle());
         let reason = match (&state.fate, self.time_left(), patience_left) {
             (Fate::Ended(reason), ..) => return Err(reason.clone()),
             (Fate::Shielded, _, Duration::ZERO) => Error::OutcomeUnknown(format!(
