@@ -9,7 +9,7 @@ from pathlib import Path
 
 import numpy as np
 
-from tests.audit import checker, report
+from tests.audit import checker, report, thirty_machines
 from tests.audit.chores import BACK_UPS, EXPIRIES
 from tests.audit.console import Console
 from tests.audit.faults import FAULTS
@@ -48,6 +48,14 @@ def watch_and_check(options):
     times = options.seconds, options.healing_seconds
     kind = options.within_promise, options.direct
     sys.exit(judge(options.out, watch(console, options.out, options.seed, *times, *kind)))
+
+
+def play_thirty_machines(options):
+    options.out.mkdir(parents=True)
+    with tempfile.TemporaryDirectory(dir=options.work) as work:
+        failures = thirty_machines.play(Path(work), options.out, options.seed, options.skyweave)
+    print(*failures, f"{len(failures)} failures", sep="\n")
+    sys.exit(bool(failures))
 
 
 def check_again(options):
@@ -93,6 +101,11 @@ def main():
         action="store_true",
         help="no more than a rack and a node will be down, so patient calls must all succeed",
     )
+
+    purpose = "the audit of 30 small machines, in about half an hour on this one; needs root"
+    mode = add_mode("thirty", purpose, act=play_thirty_machines)
+    mode.add_argument("--work", type=Path, help="where to make the machines' disks")
+    mode.add_argument("--out", type=Path, required=True, help="a new folder for records and logs")
 
     purpose = "the record that a watch kept: exits with 1 if a promise broke, or 3 if incomplete"
     mode = modes.add_parser("check", help=purpose, description=purpose)

@@ -72,6 +72,10 @@ class Deployment:
         return ",".join(each["address"] for each in known)
 
     def _start(self, process):
+        with (self.folder / "logs" / f"{process['name']}.log").open("ab") as log:
+            return subprocess.Popen(self._line(process), stdout=log, stderr=log)
+
+    def _line(self, process):
         name, role = process["name"], process["role"]
         members = [
             f"--member={each['name']}={each['address']},{each['host']}:{PEER_PORT}"
@@ -86,6 +90,4 @@ class Deployment:
         }[role]
         options += [f"--listen={process['address']}", f"--secrets={self.folder / 'secrets'}"]
         options += [f"--dir={self.folder / 'data' / name}"]
-        with (self.folder / "logs" / f"{name}.log").open("ab") as log:
-            line = self.network.line(name, self.binary, role, *options)
-            return subprocess.Popen(line, stdout=log, stderr=log)
+        return self.network.line(name, self.binary, role, *options)
