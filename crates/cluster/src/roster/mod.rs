@@ -216,12 +216,16 @@ impl Roster {
         answering.retain(|member| {
             Some(&member.name) == joining.as_ref() || !self.is_stray(&state.members, member)
         });
+        let known: BTreeMap<_, _> = state.members.iter().map(|(_, of)| (&of.name, of)).collect();
         let mut names = BTreeSet::new();
-        if let Some(twice) = answering.iter().find(|member| !names.insert(&member.name)) {
-            let name = &twice.name;
+        let all = answering.iter().map(|member| member.name.clone());
+        let twice: BTreeSet<_> = all.filter(|name| !names.insert(name.clone())).collect();
+        let is_new = |name: &&String| Some(*name) == joining.as_ref() || !known.contains_key(name);
+        if let Some(name) = twice.iter().find(is_new) {
             return Err(invalid!("two nodes are called '{name}'; give each a name of its own"));
         }
-        let known: BTreeMap<_, _> = state.members.iter().map(|(_, of)| (&of.name, of)).collect();
+        // Of two that claim the name of a node that is silent, neither is believed.
+        answering.retain(|member| !twice.contains(&member.name));
         let mut joining = answering.clone();
         joining.retain(|member| known.get(&member.name) != Some(&member));
         let state =

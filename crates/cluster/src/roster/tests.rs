@@ -88,3 +88,13 @@ async fn a_node_at_the_address_of_one_that_has_left_is_greeted() {
     restarted.call_roll().await.unwrap();
     assert_eq!(restarted.sightings()["d"].answer.as_ref().unwrap().name, "a");
 }
+
+#[tokio::test(start_paused = true)]
+async fn two_machines_that_claim_the_name_of_a_silent_node_stop_no_gateway() {
+    let machines = Machines::founded().await;
+    machines.at.lock().remove("a");
+    machines.install("a", "b");
+    machines.install("a", "c");
+    assert_eq!(machines.address_of_the_first().await, "a");
+    assert!(matches!(machines.join("b").await, Err(Error::InvalidInput(_))));
+}
