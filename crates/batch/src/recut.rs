@@ -12,10 +12,15 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Layout, Segment, Version, Versions};
 use skyweave_sky::{Cell, Tiling, margin_copies, rows_in};
-use skyweave_store::SegmentId;
+use skyweave_store::{SegmentId, array_bytes};
 
 use crate::fingerprint::hash_rows;
 use crate::sort;
+
+/// Merges are budgeted by the sizes in the ledger. But earlier builds counted a flag in a list as an
+/// eighth of what it counts for now, and a null in a list as nothing.
+const MOST_BYTES_PER_RECORDED_BYTE: u64 = 8;
+const MOST_UNRECORDED_BYTES: u64 = 32 << 20;
 
 /// Which segments to make from which.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,6 +62,7 @@ impl Recipe {
 
     /// The new segments that have any rows, given every column of each old one.
     pub fn follow(&self, old: &[Vec<ArrayRef>]) -> Result<Vec<Recut>> {
+        self.check_size(old)?;
         let columns = self.gather(old)?;
         let words = |column: usize| columns[column].as_primitive::<UInt64Type>().values();
         let (keys, versions) = (words(self.layout.key()), words(self.layout.version()));
@@ -91,6 +97,17 @@ impl Recipe {
         Ok(recuts)
     }
 
+    fn check_size(&self, old: &[Vec<ArrayRef>]) -> Result<()> {
+        let recorded: u64 = self.old.iter().map(|segment| segment.bytes).sum();
+        let found: u64 = old.iter().flatten().map(|column| array_bytes(column) as u64).sum();
+        if found > MOST_BYTES_PER_RECORDED_BYTE * recorded + MOST_UNRECORDED_BYTES {
+            return Err(Error::Unavailable(format!(
+                "segments that were taken for {recorded} bytes have {found}, and are left as they are"
+            )));
+        }
+        Ok(())
+    }
+
     /// The old segments end to end, with a column of versions whether or not they had one.
     fn gather(&self, old: &[Vec<ArrayRef>]) -> Result<Vec<ArrayRef>> {
         let last = self.layout.version();
@@ -111,5 +128,33 @@ impl Recipe {
             concat(&pieces).map_err(Error::internal)
         };
         (0..=last).map(column).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{FixedSizeListArray, NullArray};
+    use arrow::datatypes::{DataType, Field, Schema};
+    use skyweave_sky::Radius;
+    use skyweave_store::{StagingId, nameless};
+
+    use super::*;
+
+    #[test]
+    fn a_segment_that_is_far_larger_than_the_ledger_says_is_not_merged() {
+        const ROWS: usize = 100;
+        const ITEMS: usize = 1_000_000;
+        let item = Arc::new(Field::new_list_field(DataType::Null, true));
+        let nulls = Arc::new(NullArray::new(ROWS * ITEMS));
+        let lists = Arc::new(FixedSizeListArray::new(item, ITEMS as i32, nulls, None)) as ArrayRef;
+        let words = Arc::new(UInt64Array::from_value(0, ROWS)) as ArrayRef;
+        let schema = Arc::new(Schema::new(vec![Field::new("x", lists.data_type().clone(), true)]));
+        let layout = Arc::new(Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::ZERO });
+        let columns = vec![lists, words.clone(), words];
+        let (cell, id) = (Cell::point(0), StagingId::fresh().segment(0));
+        let segment = Segment::saved(id, cell, &nameless(columns.clone()).unwrap());
+        let old = vec![Segment { bytes: 16 * ROWS as u64, ..segment }];
+        let recipe = Recipe { layout, old, new: vec![(cell, id)], purged: Vec::new() };
+        assert!(recipe.follow(&[columns]).is_err());
     }
 }

@@ -17,7 +17,7 @@ pub fn array_bytes(array: &dyn Array) -> usize {
         DataType::BinaryView => views_bytes + array.as_binary_view().total_buffer_bytes_used(),
         DataType::Dictionary(..) => array_bytes(array.as_any_dictionary().keys()),
         DataType::Struct(_) => array.as_struct().columns().iter().map(|c| array_bytes(c)).sum(),
-        DataType::FixedSizeList(..) => array_bytes(array.as_fixed_size_list().values()),
+        DataType::FixedSizeList(..) => items_bytes(array.as_fixed_size_list().values()),
         DataType::List(_) => {
             let list = array.as_list::<i32>();
             list_bytes(list.offsets(), list.values())
@@ -36,16 +36,20 @@ pub fn array_bytes(array: &dyn Array) -> usize {
 
 fn list_bytes(offsets: &[impl ArrowNativeType], values: &dyn Array) -> usize {
     let (start, end) = (offsets[0].as_usize(), offsets[offsets.len() - 1].as_usize());
-    // Items such as nulls take no bytes. Each counts as a bit all the same, so that lists which are
-    // small enough to be joined never have more items than an offset can count.
-    size_of_val(offsets) + array_bytes(&values.slice(start, end - start)).max((end - start) / 8)
+    size_of_val(offsets) + items_bytes(&values.slice(start, end - start))
+}
+
+/// Items such as nulls take no bytes. Each counts as one all the same, for reordering the lists
+/// takes an index for each, and joining them an offset that can count them all.
+fn items_bytes(items: &dyn Array) -> usize {
+    array_bytes(items).max(items.len())
 }
 
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::{ListArray, NullArray};
+    use arrow::array::{FixedSizeListArray, ListArray, NullArray};
     use arrow::buffer::OffsetBuffer;
     use arrow::datatypes::Field;
 
@@ -55,7 +59,8 @@ mod tests {
     fn a_list_of_items_that_take_no_bytes_is_not_taken_for_a_small_one() {
         let (item, count) = (Arc::new(Field::new_list_field(DataType::Null, true)), 600_000_000);
         let nulls = Arc::new(NullArray::new(count));
+        let fixed = FixedSizeListArray::new(item.clone(), count as i32, nulls.clone(), None);
         let list = ListArray::new(item, OffsetBuffer::from_lengths([count]), nulls, None);
-        assert!(array_bytes(&list) >= count / 8);
+        assert!(array_bytes(&fixed) >= count && array_bytes(&list) >= count);
     }
 }
