@@ -22,6 +22,10 @@ const QUERY_PERSISTENCE: Duration = Duration::from_secs(3);
 /// timeout or, if it has none, for this long.
 const LONG_PERSISTENCE: Duration = Duration::from_secs(30);
 
+/// One attempt at a bulk load may take longer than that. And its parts are taken only as fast as
+/// they are merged, so each of many loaders may have a long wait for its turn.
+const LOAD_PERSISTENCE: Duration = Duration::from_hours(1);
+
 /// An ingest that has failed, even by timing out, may take this long more to look up its key.
 const LAST_LOOK: Duration = Duration::from_millis(500);
 
@@ -111,8 +115,12 @@ impl Session {
             _ => Patience::LONG,
         };
         let sending = Sending::new(ingest, doubt, rows, staged, as_of, began);
+        let is_load = ingest.part.is_some() || row_count > Some(MOST_ROWS_OF_A_VISIT);
         let persistence = match time_left {
             Some(_) => Persistence::in_all(most_of(time_left).saturating_sub(began.elapsed())),
+            None if is_load => {
+                Persistence { after_a_fault: Some(LONG_PERSISTENCE), in_all: LOAD_PERSISTENCE }
+            }
             None => Persistence::of(LONG_PERSISTENCE),
         };
         let sent = self
@@ -192,4 +200,50 @@ impl Session {
 /// The last round ends just before the timeout, so that the error can say what went wrong.
 fn most_of(time_left: Option<Duration>) -> Duration {
     time_left.map_or(LONG_PERSISTENCE, |left| left.mul_f64(0.9))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
+    use futures::{StreamExt, stream};
+    use skyweave_ledger::Part;
+    use skyweave_protocol::Heading;
+    use skyweave_sky::TilingPolicy;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_part_that_is_refused_after_a_long_upload_is_sent_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let (gateway, _lock) = opened.unwrap();
+        let session = Session::with(vec![Peer::<dyn Service>::new("only", gateway)]);
+        let degrees = Arc::new(Float64Array::from(vec![1.0])) as ArrayRef;
+        let ids = Arc::new(Int64Array::from(vec![1])) as ArrayRef;
+        let star = [("id", ids), ("ra", degrees.clone()), ("dec", degrees)];
+        let star = RecordBatch::try_from_iter(star).unwrap();
+
+        let has_been_refused = Arc::new(AtomicBool::new(false));
+        let rows = || {
+            let heading = Heading { schema: star.schema(), names: Default::default() };
+            let (star, has_been_refused) = (star.clone(), has_been_refused.clone());
+            let batch = async move {
+                if has_been_refused.swap(true, Relaxed) {
+                    return Ok(star);
+                }
+                tokio::time::pause();
+                tokio::time::advance(2 * LONG_PERSISTENCE).await;
+                tokio::time::resume();
+                Err(Error::overloaded("merging is behind"))
+            };
+            Rows { heading, batches: stream::once(batch).boxed() }
+        };
+        let (catalog, key, part) = ("stars".into(), "load".into(), Part { index: 0, count: 1 });
+        let (matches, as_of, waited) = Default::default();
+        let ingest = Ingest { catalog, key, matches, part: Some(part), as_of, waited };
+        let sent = session.send(&ingest, &Doubt::default(), rows, Some(1), None).await;
+        assert_eq!(sent.map(|receipt| receipt.rows), Ok(1));
+    }
 }
