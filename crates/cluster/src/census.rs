@@ -20,6 +20,9 @@ const STOCK_TIMEOUT: Duration = Duration::from_secs(5);
 /// It does look at each file, beside the visits, and may first wait for another asker's look.
 const STOCK_TIMEOUT_PER_SEGMENT: Duration = Duration::from_micros(100);
 
+/// Replicas that disagree on a merge will most likely do so again, so it is not tried for this long.
+const SET_ASIDE_FOR: Duration = Duration::from_secs(600);
+
 /// What is known of each node.
 #[derive(Clone, Default)]
 pub(crate) struct Census(Vec<Finding>);
@@ -33,6 +36,8 @@ pub(crate) struct Finding {
     pub(crate) lacking: BTreeSet<SegmentId>,
     /// Segments that it has lately failed to merge or divide.
     pub(crate) unmergeable: BTreeSet<SegmentId>,
+    /// Those of them that it rewrote, but not as the other nodes did, and when.
+    set_aside: BTreeMap<SegmentId, Instant>,
     pub(crate) usage: Usage,
     pub(crate) traffic: Vec<(Cell, u64)>,
     /// When it began to fail the steward's errands, and when it last did, unless it has done one since.
@@ -94,7 +99,9 @@ impl Census {
                     (finding.absence, finding.stocked) = (None, Some((process, Instant::now())));
                     (finding.usage, finding.traffic) = (usage, traffic);
                     finding.lacking = lacking.into_iter().collect();
-                    finding.unmergeable = unmergeable.into_iter().collect();
+                    finding.set_aside.retain(|_, at| at.elapsed() < SET_ASIDE_FOR);
+                    finding.unmergeable = finding.set_aside.keys().copied().collect();
+                    finding.unmergeable.extend(unmergeable);
                     finding.is_written_off = false;
                 }
                 Err(error) => finding.note_absence(error, Instant::now()),
@@ -111,6 +118,18 @@ impl Census {
     /// Whether a node that has `segment` has lately failed to merge or divide it.
     pub(crate) fn is_unmergeable(&self, segment: &Segment) -> bool {
         segment.holders.iter().any(|holder| self.of(holder.node).unmergeable.contains(&segment.id))
+    }
+
+    /// Takes segments that were not rewritten alike by all their nodes to be unmergeable for a
+    /// while, so that the rest of their cell is merged.
+    pub(crate) fn set_aside(&mut self, segments: &[Segment]) {
+        for Segment { id, holders, .. } in segments {
+            for holder in holders {
+                let finding = self.of_mut(holder.node);
+                finding.unmergeable.insert(*id);
+                finding.set_aside.insert(*id, Instant::now());
+            }
+        }
     }
 
     /// Why the ledger should no longer count on what `node` has staged, if there is a new reason.

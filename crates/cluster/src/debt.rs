@@ -8,6 +8,9 @@
 //!   steward pays this debt. Senders are slowed when it grows, and refused when it is at its limit.
 //! - *Scattered* segments are the rest, which no merge can remove. Each catalog leaves one in every
 //!   cell that it touches, until it has been dropped and has expired.
+//!
+//! A catalog that owes little is never refused for what others owe, so many such catalogs could
+//! take the first account past its limit. Whatever is past it therefore uses up the second too.
 
 use std::collections::BTreeMap;
 
@@ -43,6 +46,8 @@ pub(crate) struct Debt {
     by_name: BTreeMap<String, Account>,
     total: Account,
     scattered: usize,
+    /// How many names have unmerged segments.
+    debtors: usize,
     most_unmerged: usize,
     most_scattered: usize,
 }
@@ -62,6 +67,8 @@ pub(crate) struct Standing {
     /// How much of its limit is used: 0 for none, and 1 or more for all.
     usage: f64,
     scattered: usize,
+    /// The unmerged segments of all names that are past the limit, and those not yet counted.
+    excess: usize,
     most_scattered: usize,
 }
 
@@ -98,6 +105,7 @@ impl Debt {
                 debt.by_name.entry(name.to_owned()).or_default().add(account);
             }
         }
+        debt.debtors = debt.by_name.values().filter(|own| own.unmerged > 0).count();
         debt
     }
 
@@ -115,6 +123,12 @@ impl Debt {
         self.by_name.iter().filter(move |(_, own)| is_slowed(own)).map(|(name, _)| name.as_str())
     }
 
+    /// Whether the segments of `name`, or of a dropped catalog, must be merged as soon as they can be.
+    pub(crate) fn is_pressing(&self, name: Option<&str>) -> bool {
+        let own = name.and_then(|name| self.by_name.get(name)).copied().unwrap_or_default();
+        self.load(own, self.total.unmerged) > SLOWED_FROM
+    }
+
     /// How `name` stands in a `later` state, without counting again. Whatever has been committed
     /// since the count, or is `arriving`, is taken to be small and to be owed in both accounts.
     pub(crate) fn standing(&self, later: &State, name: &str, arriving: Arriving) -> Standing {
@@ -127,18 +141,24 @@ impl Debt {
         let own = Account { unmerged: counted.unmerged_at(own), ..counted };
         Standing {
             usage: self.usage(own, self.total.unmerged_at(all)),
-            scattered: self.scattered + all.saturating_sub(self.total.segments),
+            scattered: self.scattered,
+            excess: self.total.unmerged.saturating_sub(self.most_unmerged)
+                + all.saturating_sub(self.total.segments),
             most_scattered: self.most_scattered,
         }
     }
 
-    /// A name may owe as much as is left free, so one that floods the cluster leaves half to the rest.
+    /// Whatever the others owe, a name may have its equal share of half the limit.
     fn usage(&self, own: Account, all_unmerged: usize) -> f64 {
-        if own.unmerged == 0 {
-            return 0.0;
-        }
+        let share = self.most_unmerged as f64 / (2 * (self.debtors + 1)) as f64;
+        let of_its_share = (own.unmerged as f64 / share).max(own.of_a_cells_limit());
+        self.load(own, all_unmerged).min(of_its_share)
+    }
+
+    /// A name may owe as much as is left free, so one that floods the cluster leaves half to the rest.
+    fn load(&self, own: Account, all_unmerged: usize) -> f64 {
         let of_the_whole = (own.unmerged + all_unmerged) as f64 / self.most_unmerged as f64;
-        of_the_whole.max(own.most_in_a_cell as f64 / MOST_UNMERGED_IN_A_CELL as f64)
+        of_the_whole.max(own.of_a_cells_limit())
     }
 }
 
@@ -147,6 +167,10 @@ impl Account {
         self.segments += other.segments;
         self.unmerged += other.unmerged;
         self.most_in_a_cell = self.most_in_a_cell.max(other.most_in_a_cell);
+    }
+
+    fn of_a_cells_limit(self) -> f64 {
+        self.most_in_a_cell as f64 / MOST_UNMERGED_IN_A_CELL as f64
     }
 
     /// About how many are unmerged, now that there are so many `segments`.
@@ -168,6 +192,11 @@ impl Standing {
 
     /// Whether a batch may bring so many `small` segments, none of which may ever be merged.
     pub(crate) fn has_room_for(self, small: usize) -> bool {
+        Self { scattered: self.scattered + self.excess, ..self }.will_have_room_for(small)
+    }
+
+    /// The same, if only the segments count that no merge can remove.
+    pub(crate) fn will_have_room_for(self, small: usize) -> bool {
         let is_compact = small <= MOST_SEGMENTS_OF_A_COMPACT_BATCH;
         let most = if is_compact { MOST_SCATTERED_OF_ANY_KIND } else { self.most_scattered };
         small == 0 || self.scattered < most

@@ -144,15 +144,16 @@ fn is_key_used(state: &State, Ingest { catalog, key, part, .. }: &Ingest) -> boo
 }
 
 fn refusal(standing: Standing, name: &str, small: usize) -> Option<Error> {
-    if standing.is_at_its_limit() {
-        return Some(Error::overloaded(format!(
-            "the batches of '{name}' come faster than their segments are merged; try again, or send fewer and larger batches"
-        )));
-    }
-    (!standing.has_room_for(small)).then(|| {
-        Error::overloaded(format!(
+    // Like a full disk, and unlike an overload, this does not pass by itself.
+    if !standing.will_have_room_for(small) {
+        return Some(Error::Unavailable(format!(
             "the cluster has too many small segments that cannot be merged, and this batch would add {small}; \
              drop the small catalogs that are not needed, and then expire the versions that still have them"
+        )));
+    }
+    (standing.is_at_its_limit() || !standing.has_room_for(small)).then(|| {
+        Error::overloaded(format!(
+            "the batches of '{name}' come faster than segments are merged; try again, or send fewer and larger batches"
         ))
     })
 }

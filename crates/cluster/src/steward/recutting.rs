@@ -81,9 +81,16 @@ impl Shift<'_> {
                 .zip(outcomes)
                 .for_each(|(&number, outcome)| made[number].extend(outcome));
         }
-        let agreed =
-            rewrites.iter().zip(&made).filter_map(|(of, made)| replacement(state, of, made));
-        let replacements: Vec<_> = agreed.collect();
+        let mut replacements = Vec::new();
+        for (rewrite, made) in rewrites.iter().zip(&made) {
+            match replacement(state, rewrite, made) {
+                Some(agreed) => replacements.push(agreed),
+                None if made.len() == rewrite.nodes.len() => {
+                    self.census.lock().await.set_aside(&rewrite.recipe.old);
+                }
+                None => {}
+            }
+        }
         let (count, epoch) = (replacements.len(), state.calendar.now);
         let replaced = replacements.iter().map(|of| of.old.len() as u64).sum();
         // A new segment takes about twice the bytes that naming an old one does.

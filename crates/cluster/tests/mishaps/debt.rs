@@ -157,8 +157,10 @@ async fn dropped_catalogs_refuse_only_scattered_batches_and_only_until_they_expi
         latest = change(Change::Drop(name.into())).await;
     }
     assert!(until(&site, |_| true).await.scattered_segments > 2000);
+    sleep(Duration::from_secs(1)).await;
     let refusal = send(&site, "third", 0, scattered(1200)).await.unwrap_err();
-    assert!(refusal.is_overload() && refusal.to_string().contains("expire"), "{refusal}");
+    assert!(refusal.may_pass() && !refusal.is_overload(), "{refusal}");
+    assert!(refusal.to_string().contains("expire"), "{refusal}");
     send(&site, "stars", 0, stars()).await.unwrap();
 
     change(Change::Expire(latest)).await;
@@ -203,4 +205,71 @@ async fn a_merge_that_panics_stops_no_other_and_shows_in_health() {
     }
     until(&site, |health| (health.segments, health.unmergeable_segments) == (5, 4)).await;
     assert_eq!(site.read("stars").await, Ok(10 * ROWS));
+}
+
+/// Sends a batch once the gateway has counted the last, and says whether it was taken.
+async fn send_after_a_count(site: &Site, catalog: &str, key: usize, rows: Rows) -> bool {
+    sleep(Duration::from_secs(2)).await;
+    let outcome = send(site, catalog, key, rows).await;
+    assert!(matches!(outcome, Ok(_) | Err(Error::Unavailable(_))));
+    outcome.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn catalogs_of_four_batches_each_cannot_pass_between_the_two_limits() {
+    const ROWS: u32 = 1200;
+    let adjust = |settings: &mut Settings| {
+        settings.tiling.shallowest_order = 4;
+        (settings.upkeep.most_unmerged, settings.upkeep.most_scattered) = (1000, 4000);
+    };
+    let site = site(1, adjust).await;
+    site.take_merges(false);
+    // Three batches are scattered segments, and the fourth makes unmerged ones of them all.
+    for name in ["first", "second", "third"] {
+        for key in 0..4 {
+            send_after_a_count(&site, name, key, scattered(ROWS)).await;
+        }
+    }
+    let segments = site.gateway().health().await.unwrap().segments;
+    assert!((4000..1000 + 4000 + 2 * u64::from(ROWS)).contains(&segments), "{segments}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_catalog_that_owes_little_goes_on_in_a_cluster_that_is_far_past_its_limit() {
+    let adjust = |settings: &mut Settings| {
+        (settings.tiling.shallowest_order, settings.upkeep.most_unmerged) = (2, MOST_UNMERGED);
+    };
+    let site = site(1, adjust).await;
+    site.take_merges(false);
+    for key in 0..4 {
+        assert!(send_after_a_count(&site, "flood", key, scattered(200)).await);
+    }
+    assert!(!send_after_a_count(&site, "flood", 4, scattered(200)).await);
+    for key in 0..10 {
+        assert!(send_after_a_count(&site, "stars", key, stars()).await, "{key}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_differ_do_not_keep_the_rest_of_their_cell_from_being_merged() {
+    let site = Site::of(3, |_| {});
+    send(&site, "stars", 0, stars()).await.unwrap();
+    let state = site.state().await;
+    let stars_catalog = state.catalogs.get("stars").unwrap();
+    let like = stars_catalog.segments.iter().next().unwrap();
+    let odd = Segment { id: StagingId::fresh().segment(0), ..like.clone() };
+    for ((_, store), id) in site.disks.iter().zip(0..) {
+        let mut columns = store.read(like.id, &[0, 1, 2, 3, 4]).unwrap().arrays;
+        columns[0] = Arc::new(Int64Array::from(vec![id; ROWS as usize]));
+        store.stage(state.calendar.now, &[(odd.id, nameless(columns).unwrap())]).unwrap();
+    }
+    site.create_by_hand(stars_catalog, vec![odd]).await;
+
+    tokio::spawn(site.gateway().keep_watch());
+    for key in 1..60 {
+        send(&site, "stars", key, stars()).await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+    }
+    let segments = site.gateway().health().await.unwrap().segments;
+    assert!(segments < 30, "{segments}");
 }

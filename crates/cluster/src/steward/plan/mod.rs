@@ -10,7 +10,7 @@ mod tests;
 
 use std::time::Duration;
 
-use skyweave_ledger::{NodeId, Nodes, Placement, State, Status};
+use skyweave_ledger::{NodeId, Nodes, Placement, Segment, State, Status};
 use skyweave_sky::{Cell, TilingPolicy};
 use tokio::time::Instant;
 
@@ -66,6 +66,12 @@ impl Scene {
         }
         let failing = self.census.of(node).failing;
         self.has_failed(node) && failing.is_some_and(|(first, _)| self.now - first < patience)
+    }
+
+    /// Whether `segment` can be merged or divided. One that cannot must hold nothing else up.
+    fn can_rewrite(&self, segment: &Segment) -> bool {
+        !self.census.is_unmergeable(segment)
+            && !self.census.sources(&self.state.members, segment).is_empty()
     }
 
     /// Where a segment of `cell` should be, given the nodes that can be `counted` on to have it:

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use skyweave_ledger::{Decision, NodeId, Nodes, Status};
+use skyweave_ledger::{Decision, NodeId, Nodes, Segment, Status};
 use skyweave_sky::Cell;
 
 use super::Scene;
@@ -29,11 +29,13 @@ pub(in crate::steward) fn rearrange(scene: &Scene, mood: Mood) -> Vec<Decision> 
     let is_known = !state.placement.is_loading_since(state.calendar.fence);
     if is_known && !members.serving().any(|node| scene.is_awaited(node)) {
         let mut segments = state.catalogs.iter().flat_map(|catalog| catalog.segments.iter());
+        let awaits_division =
+            |segment: &Segment| state.tiling.is_split(segment.cell) && scene.can_rewrite(segment);
         if mood == Mood::Behind {
             // No cell is scattered, for its parent's undivided rows would count as its traffic.
             board.share_out_the_undivided();
             even_out(&mut board);
-        } else if mood == Mood::Calm && segments.all(|of| !state.tiling.is_split(of.cell)) {
+        } else if mood == Mood::Calm && !segments.any(awaits_division) {
             scatter_the_busy(&mut board);
             even_out(&mut board);
         }

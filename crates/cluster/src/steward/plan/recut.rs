@@ -1,7 +1,5 @@
 //! Which segments to merge, and which to divide among the children of a cell that has split.
 
-use std::collections::BTreeSet;
-
 use skyweave_batch::Recipe;
 use skyweave_ledger::{NodeId, Nodes, Owner, Segment, State, Version};
 use skyweave_sky::{Cell, Tiling};
@@ -90,10 +88,9 @@ struct Share {
 pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId) -> Rewrites {
     let state = &scene.state;
     let debt = Debt::count(state, &scene.upkeep);
-    let slowed: BTreeSet<_> = debt.slowed().collect();
-    let is_slowed = |owner: Owner<'_>| owner.name.is_some_and(|name| slowed.contains(name));
+    let is_pressing = |owner: Owner<'_>| debt.is_pressing(owner.name);
     let mut candidates = Vec::new();
-    for of_cell in by_cell(state, |segment| !scene.census.is_unmergeable(segment)) {
+    for of_cell in by_cell(state, |segment| scene.can_rewrite(segment)) {
         let OfCell { owner, ref segments, .. } = of_cell;
         let is_live = owner.catalog.is_some_and(|catalog| catalog.dropped.is_none());
         if scope.divides && is_live && state.tiling.is_split(segments[0].cell) {
@@ -104,7 +101,7 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
         // An unfinished load is always about to get more rows.
         let is_settled = owner.catalog.is_some()
             && segments.iter().all(|segment| segment.versions.newest <= scope.settled);
-        let enough = if is_settled || is_slowed(owner) { FEWEST_MERGED } else { MOST_UNMERGED };
+        let enough = if is_settled || is_pressing(owner) { FEWEST_MERGED } else { MOST_UNMERGED };
         let old = of_cell.mergeable();
         if old.len() >= enough.min(of_cell.most_merged()) {
             candidates.push((false, old.to_vec(), of_cell));
@@ -128,7 +125,7 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
         if state.placement.nodes(old[0].cell).is_some_and(|own| own.iter().any(is_full)) {
             continue;
         }
-        let nodes = nodes_for(scene, &old, is_slowed(owner));
+        let nodes = nodes_for(scene, &old, is_pressing(owner));
         let Some(nodes) = nodes.filter(|of| !of.iter().any(is_full)) else { continue };
         let cell = old[0].cell;
         let cells =
@@ -241,14 +238,12 @@ fn parts(tiling: &Tiling, cell: Cell, orders: u8) -> Vec<Cell> {
     cell.children().flat_map(|child| parts(tiling, child, orders - 1)).collect()
 }
 
-/// Where `old` are to be rewritten, unless that had better wait for a node to come back. The
-/// merges of a catalog whose senders are slowed wait for no node: stand-ins do them.
-fn nodes_for(scene: &Scene, old: &[&Segment], is_slowed: bool) -> Option<Nodes> {
+/// Where `old` are to be rewritten, unless that had better wait for a node to come back. A
+/// merge that `is_pressing`, because senders are slowed, waits for no node: stand-ins do it.
+fn nodes_for(scene: &Scene, old: &[&Segment], is_pressing: bool) -> Option<Nodes> {
     let (members, cell) = (&scene.state.members, old[0].cell);
-    let is_awaited = |&node: &_| !is_slowed && scene.is_awaited(node);
-    if scene.state.placement.nodes(cell).is_some_and(|own| own.iter().any(is_awaited))
-        || old.iter().any(|segment| scene.census.sources(members, segment).is_empty())
-    {
+    let is_awaited = |&node: &_| !is_pressing && scene.is_awaited(node);
+    if scene.state.placement.nodes(cell).is_some_and(|own| own.iter().any(is_awaited)) {
         return None;
     }
     let mut having = scene.census.sources(members, old.last()?);

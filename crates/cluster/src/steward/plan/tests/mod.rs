@@ -323,3 +323,26 @@ fn a_node_is_given_only_as_many_columns_to_merge_as_fit_in_its_memory() {
         assert!(arrays * 600 < 300 << 20, "{arrays}");
     }
 }
+
+#[test]
+fn a_segment_that_has_no_copy_left_does_not_keep_the_rest_of_its_cell_from_being_merged() {
+    let mut scene = Scene::of_ten_nodes();
+    (0..5).for_each(|_| scene.commit([cell(7)].into_iter(), 100));
+    let lost = scene.state.kept().next().unwrap().1;
+    (0..10).for_each(|node| _ = scene.census.of_mut(NodeId(node)).lacking.insert(lost));
+    let old = &rewrites(&scene, 5)[0].recipe.old;
+    assert!(old.len() == 4 && old.iter().all(|segment| segment.id != lost));
+}
+
+#[test]
+fn a_segment_that_cannot_be_divided_does_not_keep_cells_from_moving_to_new_nodes() {
+    let mut scene = Scene::of_ten_nodes();
+    scene.commit([cell(7)].into_iter(), 100);
+    let (node, odd) = scene.state.kept().next().unwrap();
+    scene.state.tiling.refine_to(cell(7).children().next().unwrap());
+    scene.commit((8..192).map(cell), 1_000_000);
+    scene.join(0..5);
+    assert!(rearrange(&scene, Mood::Calm).is_empty());
+    scene.census.of_mut(node).unmergeable.insert(odd);
+    assert!(!rearrange(&scene, Mood::Calm).is_empty());
+}
