@@ -1,19 +1,14 @@
-"""What the scripts share: their exit codes, made-up rows, and a cluster whose disks can fail."""
+"""What the scripts share: their exit codes, made-up rows, and a way to report a call."""
 
-import os
-import subprocess
 import sys
 import tempfile
 import time
 import traceback
-from contextlib import contextmanager
 from pathlib import Path
-from unittest import mock
 
 import numpy as np
 
 import skyweave
-from tests.local_cluster import Cluster
 
 FIXED, STANDS, NO_SCENE = 0, 1, 2
 
@@ -48,27 +43,3 @@ def fails(what, call):
     outcome = repr(error) if error else "done"
     print(f"{what}, after {time.monotonic() - began:.1f} s: {outcome}\n", end="", flush=True)
     return error is not None
-
-
-@contextmanager
-def cluster_with_faulty_disks(folder, *options):
-    """A cluster whose nodes and gateways heed `disk_fault`."""
-    source, library = Path(__file__).with_name("faulty_disk.c"), folder / "faulty_disk.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
-    with (
-        mock.patch.dict(os.environ, LD_PRELOAD=str(library)),
-        Cluster(folder / "cluster", *options) as cluster,
-    ):
-        yield cluster
-
-
-@contextmanager
-def disk_fault(cluster, name, fault):
-    """Gives the disk of one process one of the faults that `faulty_disk.c` lists."""
-    [process] = cluster.processes(name=name)
-    marker = Path(f"{process['dir']}.{fault}")
-    marker.touch()
-    try:
-        yield
-    finally:
-        marker.unlink()

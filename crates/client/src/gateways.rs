@@ -4,12 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::join_all;
 use skyweave_error::{Result, invalid};
 use skyweave_protocol::{Patience, Peer, Service, race};
 use skyweave_store::fresh_id;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
+
+/// `health` says nothing of a gateway that is down, and waits only this long to find that out.
+const WAIT_FOR_NEWS_OF_A_DISK: Duration = Duration::from_secs(1);
 
 /// Each overload doubles the pause, this many times at most, so that a flood does not spin.
 const MOST_DOUBLINGS: u32 = 3;
@@ -54,7 +58,7 @@ impl Gateways {
         }
     }
 
-    /// The least busy first, by turns, and those that have been silent last.
+    /// The least busy first, by turns, and those that are silent or ailing last.
     pub(crate) fn in_order(&self) -> Vec<GatewayPeer> {
         let mut order = self.all().to_vec();
         if let Self::Remote(all, turn) = self {
@@ -63,6 +67,16 @@ impl Gateways {
         order.sort_by_cached_key(|gateway| (gateway.is_suspect(Patience::SHORT), gateway.calls()));
         order.iter().filter(|gateway| gateway.is_suspect(Patience::SHORT)).for_each(Peer::probe);
         order
+    }
+
+    /// What is wrong with the disks of those that answer. No gateway knows of the others.
+    pub(crate) async fn faulty_disks(&self) -> Vec<String> {
+        let faults = self.all().iter().map(|gateway| async move {
+            let condition =
+                timeout(WAIT_FOR_NEWS_OF_A_DISK, gateway.far.ping()).await.ok()?.ok()?;
+            Some(format!("gateway {}: {}", gateway.address(), condition.fault()?))
+        });
+        join_all(faults).await.into_iter().flatten().collect()
     }
 
     /// Makes a repeatable call on the least busy gateway, and on others while it fails in a way that

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use skyweave_cluster::{StoreLock, Workers};
 use skyweave_error::{Error, Result, invalid};
@@ -161,8 +162,12 @@ impl Sky {
 
     /// Which nodes answer, and whether every segment is safe. It fails until batches can be taken.
     pub fn health(&self, mut call: Call) -> Result<Health> {
-        let health = self.ask(&mut call, |gateway| gateway.far.clone().health())?;
-        self.0.session.hear_of(health.version);
+        let session = &self.0.session;
+        let assessed = session.ask_within(call.time_left(), |of| of.far.clone().health());
+        let both = async { tokio::try_join!(assessed, session.gateways.faulty_disks().map(Ok)) };
+        let (mut health, faulty_disks) = self.0.runtime.wait(&mut call, both)?;
+        health.faulty_disks.extend(faulty_disks);
+        session.hear_of(health.version);
         Ok(health)
     }
 

@@ -11,6 +11,9 @@ pub struct Health {
     pub nodes: Vec<NodeHealth>,
     /// The addresses of the ledger's members that are not serving.
     pub absent_ledger_members: Vec<String>,
+    /// Each node or gateway whose disk refuses writes or stands still, with what is wrong. A gateway
+    /// lists the nodes, and the client adds the gateways that it knows.
+    pub faulty_disks: Vec<String>,
     /// The gateway that is the steward, or last was.
     pub steward: Option<String>,
     /// The latest version.
@@ -38,10 +41,12 @@ pub struct Health {
 }
 
 impl Health {
-    /// Whether all data is fully replicated, on disks that have been checked since they came back.
+    /// Whether all data is fully replicated, on disks that have been checked since they came back,
+    /// and no server that answers has a faulty disk.
     pub fn is_healthy(&self) -> bool {
         self.endangered_segments == 0
             && self.absent_ledger_members.is_empty()
+            && self.faulty_disks.is_empty()
             && self.nodes.iter().all(|node| node.usage.unchecked_bytes == 0)
     }
 }

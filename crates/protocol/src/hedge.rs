@@ -59,9 +59,9 @@ impl Hedge {
         let all_silent = async {
             // One after another, so that those who have not been called are not pinged for nothing.
             for peer in &peers {
-                let known =
-                    if is_suspect(peer) { Patience::SHORT.silence } else { self.give_up_after };
-                peer.overdue(Patience { silence: known, ..Patience::SHORT }).await;
+                let is_known = peer.is_silent(Patience::SHORT);
+                let silence = if is_known { Patience::SHORT.silence } else { self.give_up_after };
+                peer.falls_silent(silence).await;
             }
         };
         tokio::select! {
@@ -97,6 +97,7 @@ impl Hedge {
 mod tests {
     use async_trait::async_trait;
     use futures::future::join_all;
+    use skyweave_store::DiskCondition;
     use tokio::time::sleep;
 
     use super::*;
@@ -108,8 +109,8 @@ mod tests {
 
     #[async_trait]
     impl Ping for Taking {
-        async fn ping(&self) -> Result<()> {
-            if self.0 == FOR_EVER { std::future::pending().await } else { Ok(()) }
+        async fn ping(&self) -> Result<DiskCondition> {
+            if self.0 == FOR_EVER { std::future::pending().await } else { Ok(DiskCondition::Sound) }
         }
     }
 

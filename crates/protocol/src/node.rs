@@ -11,7 +11,7 @@ use skyweave_batch::Recipe;
 use skyweave_error::Result;
 use skyweave_ledger::{NodeId, Position, Segment};
 use skyweave_query::{Piece, Task, Unit};
-use skyweave_store::{ClusterId, DiskId, Epoch, SegmentId, StagingId, Usage};
+use skyweave_store::{ClusterId, DiskCondition, DiskId, Epoch, SegmentId, StagingId, Usage};
 
 use crate::{Delivered, Delivery, Errand, Made, Ping, SegmentList, Stock, Sweep, User};
 
@@ -28,7 +28,7 @@ pub trait Node: Ping {
 
     /// Opens every link that a visit would use, so that none has to wait for that.
     async fn warm(&self) -> Result<()> {
-        self.ping().await
+        self.ping().await.map(drop)
     }
 
     /// Carries out an order of the [direct route](crate::Chart), for a sender or another node.
@@ -105,6 +105,8 @@ pub struct Greeting {
     pub highest_position: Position,
     /// How full its disk was a few seconds ago at most.
     pub usage: Usage,
+    /// How its disk is. A node whose disk is dead refuses to be greeted.
+    pub condition: DiskCondition,
 }
 
 /// Segments to store.

@@ -2,14 +2,19 @@
 //!
 //! A long call proves nothing: it may just be a lot of work. So while a call waits, its peer is
 //! pinged, and only silence to that counts. Being wrong either way costs time and nothing else.
+//!
+//! But answering a ping is not progress, for the peer's disk may be stuck. So each answer says how
+//! that disk is. A peer whose disk is not sound is *ailing*: others are asked before it, and as well
+//! as it. A call to it is given up only once the disk is dead, for a slow disk may be the best there is.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::stream::{FuturesUnordered, StreamExt};
 use skyweave_error::{Error, Result};
+use skyweave_store::DiskCondition;
 use tokio::time::{sleep, timeout};
 
 use crate::Priority;
@@ -21,6 +26,13 @@ const TICK: Duration = Duration::from_millis(100);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A peer is asked about its disk this often while a call waits for it, or while it is ailing.
+const ASK_OF_DISK_EVERY: Duration = Duration::from_secs(1);
+
+/// A peer that was known to be ailing was called for want of a better. When all share one slow
+/// disk, asking the others at once would only slow it further.
+const PATIENCE_WITH_THE_AILING: Duration = Duration::from_secs(5);
 
 /// When a call is no longer worth waiting for alone, and another peer is asked as well.
 #[derive(Clone, Copy, Debug)]
@@ -59,8 +71,8 @@ impl Patience {
 /// Something that can be asked whether it is there.
 #[async_trait]
 pub trait Ping: Send + Sync + 'static {
-    /// Succeeds if it answers at all. This must not queue behind other calls.
-    async fn ping(&self) -> Result<()>;
+    /// How its disk is, if it answers at all. This must not wait for other calls, or for the disk.
+    async fn ping(&self) -> Result<DiskCondition>;
 }
 
 /// A node or a gateway, as seen from here.
@@ -75,6 +87,9 @@ pub struct Peer<Far: ?Sized> {
     /// The longest silence that has been seen since its last reply.
     silence_ms: AtomicU64,
     is_being_probed: AtomicBool,
+    /// Whether it last said that its disk is not sound, and whether that it is dead.
+    is_ailing: AtomicBool,
+    has_dead_disk: AtomicBool,
 }
 
 impl<Far: Ping + ?Sized> Peer<Far> {
@@ -89,11 +104,18 @@ impl<Far: Ping + ?Sized> Peer<Far> {
             calls,
             silence_ms,
             is_being_probed,
+            is_ailing: AtomicBool::default(),
+            has_dead_disk: AtomicBool::default(),
         })
     }
 
-    /// Whether it has been silent for longer than `patience` allows, and has not answered since.
+    /// Whether others should be asked first, because it is silent or ailing.
     pub fn is_suspect(&self, patience: Patience) -> bool {
+        self.is_silent(patience) || self.is_ailing.load(Relaxed)
+    }
+
+    /// Whether it has been silent for longer than `patience` allows, and has not answered since.
+    pub(crate) fn is_silent(&self, patience: Patience) -> bool {
         Duration::from_millis(self.silence_ms.load(Relaxed)) >= patience.silence
     }
 
@@ -118,13 +140,16 @@ impl<Far: Ping + ?Sized> Peer<Far> {
         result
     }
 
-    /// The result of a call to this peer, or an error once the peer has long been silent.
+    /// The result of a call to this peer, or an error once it has long been silent or its disk is dead.
     pub async fn watch<T>(self: &Arc<Self>, call: impl Future<Output = Result<T>>) -> Result<T> {
         let _counted = Counted::new(&self.calls);
         let result = tokio::select! {
             biased;
             result = call => result,
             () = self.silent_for(GIVE_UP_AFTER) => Err(self.silence()),
+            () = self.wait_for_news(&self.has_dead_disk, GIVE_UP_AFTER) => {
+                Err(Error::Unavailable(format!("the disk of {} stands still", self.address)))
+            }
         };
         match &result {
             Ok(_) => {
@@ -138,10 +163,29 @@ impl<Far: Ping + ?Sized> Peer<Far> {
 
     /// Ends when `patience` does.
     pub async fn overdue(self: &Arc<Self>, patience: Patience) {
+        let was_ailing = self.is_ailing.load(Relaxed);
+        let if_ailing = if was_ailing { PATIENCE_WITH_THE_AILING } else { patience.silence };
         tokio::select! {
             biased;
             () = self.stuck_for(patience) => {}
-            () = self.silent_for(patience.silence) => self.note_silence(patience.silence),
+            () = self.falls_silent(patience.silence) => {}
+            () = self.wait_for_news(&self.is_ailing, if_ailing) => {}
+        }
+    }
+
+    /// Ends when it has been silent for so long, and is then suspect.
+    pub(crate) async fn falls_silent(self: &Arc<Self>, silence: Duration) {
+        self.silent_for(silence).await;
+        self.note_silence(silence);
+    }
+
+    /// Ends once `news` of its disk is true, but not `before` so long. It pings even a peer that
+    /// finishes other calls, for those may not need the part of the disk that is stuck.
+    async fn wait_for_news(self: &Arc<Self>, news: &AtomicBool, before: Duration) {
+        sleep(before).await;
+        while !news.load(Relaxed) {
+            sleep(ASK_OF_DISK_EVERY).await;
+            self.probe();
         }
     }
 
@@ -175,9 +219,34 @@ impl<Far: Ping + ?Sized> Peer<Far> {
             let peer = self.clone();
             // Visits judge the peer by this ping too, so it must not wait behind queries.
             Priority::High.runtime().spawn(async move {
-                let _ = peer.check(peer.far.ping()).await;
+                if let Ok(condition) = peer.check(peer.far.ping()).await {
+                    peer.note_disk(&condition);
+                }
                 peer.is_being_probed.store(false, Relaxed);
             });
+        }
+    }
+
+    /// Takes note of what it has said of its disk.
+    pub fn note_disk(self: &Arc<Self>, condition: &DiskCondition) {
+        let is_ailing = *condition != DiskCondition::Sound;
+        self.has_dead_disk.store(matches!(condition, DiskCondition::Dead(_)), Relaxed);
+        if !self.is_ailing.swap(is_ailing, Relaxed) && is_ailing {
+            tracing::warn!(
+                peer = self.address,
+                fault = condition.fault(),
+                "has a slow or faulty disk"
+            );
+            Priority::High.runtime().spawn(Self::await_recovery(Arc::downgrade(self)));
+        }
+    }
+
+    /// Few calls go to a peer that is ailing, so only pings can tell that it is well again.
+    async fn await_recovery(peer: Weak<Self>) {
+        loop {
+            sleep(ASK_OF_DISK_EVERY).await;
+            let Some(peer) = peer.upgrade().filter(|of| of.is_ailing.load(Relaxed)) else { return };
+            peer.probe();
         }
     }
 
@@ -287,9 +356,68 @@ mod tests {
 
     #[async_trait]
     impl Ping for Answering {
-        async fn ping(&self) -> Result<()> {
-            Ok(())
+        async fn ping(&self) -> Result<DiskCondition> {
+            Ok(DiskCondition::Sound)
         }
+    }
+
+    struct WithDisk(std::sync::Mutex<DiskCondition>);
+
+    #[async_trait]
+    impl Ping for WithDisk {
+        async fn ping(&self) -> Result<DiskCondition> {
+            Ok(self.0.lock().unwrap().clone())
+        }
+    }
+
+    fn with_disk(name: &str, condition: DiskCondition) -> Arc<Peer<WithDisk>> {
+        Peer::new(name, Arc::new(WithDisk(condition.into())))
+    }
+
+    /// Who wins a race, and in which second, if each takes as many seconds as its name says.
+    /// The first finishes other calls all the while.
+    async fn winner(peers: &[Arc<Peer<WithDisk>>]) -> (Result<String>, u64) {
+        let call = |peer: Arc<Peer<WithDisk>>| async move {
+            sleep(Duration::from_secs(peer.address().parse().unwrap())).await;
+            Ok(peer.address().to_owned())
+        };
+        let (began, other_calls) = (Instant::now(), async {
+            loop {
+                peers[0].watch(async { Ok(()) }).await.unwrap();
+                sleep(TICK / 2).await;
+            }
+        });
+        tokio::select! {
+            won = race(peers.to_vec(), Patience::BRIEF, call) => (won, began.elapsed().as_secs()),
+            () = other_calls => unreachable!(),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_ailing_peer_is_raced_though_it_finishes_other_calls_and_is_suspect_until_it_recovers()
+     {
+        let peers = [with_disk("999", DiskCondition::Slow), with_disk("0", DiskCondition::Sound)];
+        assert_eq!(winner(&peers).await, (Ok("0".into()), 2));
+        assert!(peers[0].is_suspect(Patience::LONG));
+        *peers[0].far.0.lock().unwrap() = DiskCondition::Sound;
+        sleep(2 * ASK_OF_DISK_EVERY).await;
+        assert!(!peers[0].is_suspect(Patience::SHORT));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_only_peer_is_waited_for_unless_its_disk_is_dead() {
+        for ailment in [DiskCondition::Slow, DiskCondition::Faulty(String::new())] {
+            assert_eq!(winner(&[with_disk("999", ailment)]).await, (Ok("999".into()), 999));
+        }
+        let dead = winner(&[with_disk("999", DiskCondition::Dead(String::new()))]).await;
+        assert!(matches!(dead, (Err(Error::Unavailable(_)), ..10)), "{dead:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn peers_that_are_all_known_to_be_slow_are_not_all_asked_at_once() {
+        let peers = ["4", "0"].map(|name| with_disk(name, DiskCondition::Slow));
+        peers.iter().for_each(|peer| peer.note_disk(&DiskCondition::Slow));
+        assert_eq!(winner(&peers).await, (Ok("4".into()), 4));
     }
 
     /// When a call is overdue, if its peer finishes another each second for so many.

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use skyweave_error::{Error, Result};
 use uuid::Uuid;
 
+use crate::watchdog::{using, writing};
 use crate::{Disk, DiskFile, Mapping, Space, Stamp};
 
 pub(crate) struct Folder {
@@ -21,13 +22,13 @@ impl Folder {
         let path = self.path.join(name);
         let open =
             || File::options().read(true).write(true).create(true).truncate(false).open(&path);
-        match open() {
+        writing(|| match open() {
             // A node outlives the loss of its folder. A shared one went with its ledger.
             Err(cause) if cause.kind() == ErrorKind::NotFound && !self.is_shared => {
                 create_durably(&self.path).and_then(|()| open())
             }
             opened => opened,
-        }
+        })
     }
 }
 
@@ -37,20 +38,20 @@ impl Disk for Folder {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        match fs::read_dir(&self.path) {
+        using(|| match fs::read_dir(&self.path) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Vec::new()),
             entries => {
                 entries?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
             }
-        }
+        })
     }
 
     fn stamp(&self, name: &str) -> io::Result<Stamp> {
-        fs::metadata(self.path.join(name)).map(stamp)
+        using(|| fs::metadata(self.path.join(name))).map(stamp)
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
-        Ok(Box::new(File::open(self.path.join(name))?))
+        Ok(Box::new(using(|| File::open(self.path.join(name)))?))
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
@@ -58,21 +59,22 @@ impl Disk for Folder {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        writing(|| fs::remove_file(self.path.join(name)))
     }
 
     fn sync_folder(&self) -> io::Result<()> {
-        File::open(&self.path)?.sync_all()
+        writing(|| File::open(&self.path)?.sync_all())
     }
 
-    /// One call does it, however many files there are.
+    /// One call does it, however many files there are. It is not watched, for it also waits for all
+    /// that other programs have written, which may rightly take minutes.
     #[cfg(target_os = "linux")]
     fn sync_everything(&self) -> io::Result<()> {
         Ok(rustix::fs::syncfs(File::open(&self.path)?)?)
     }
 
     fn space(&self) -> io::Result<Space> {
-        let device = rustix::fs::statvfs(&self.path)?;
+        let device = using(|| rustix::fs::statvfs(&self.path))?;
         Ok(Space {
             total_bytes: device.f_blocks.saturating_mul(device.f_frsize),
             free_bytes: device.f_bavail.saturating_mul(device.f_frsize),
@@ -108,11 +110,11 @@ impl Drop for Locked {
 
 impl DiskFile for File {
     fn stamp(&self) -> io::Result<Stamp> {
-        self.metadata().map(stamp)
+        using(|| self.metadata()).map(stamp)
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
+        using(|| self.read_exact_at(buffer, offset))
     }
 
     #[cfg(target_os = "linux")]
@@ -129,7 +131,7 @@ impl DiskFile for File {
         let blocks = &mut memory[start..][..length];
         let read = fcntl_setfl(self, OFlags::DIRECT)
             .map_err(io::Error::from)
-            .and_then(|()| FileExt::read_at(self, blocks, offset - lead as u64));
+            .and_then(|()| using(|| FileExt::read_at(self, blocks, offset - lead as u64)));
         fcntl_setfl(self, OFlags::empty())?;
         match read {
             Ok(bytes) if bytes >= wanted.end => {
@@ -138,7 +140,7 @@ impl DiskFile for File {
             }
             Err(cause) if cause.kind() != ErrorKind::InvalidInput => Err(cause),
             // The read was short, or this file system has no direct reads.
-            _ => self.read_exact_at(buffer, offset),
+            _ => using(|| self.read_exact_at(buffer, offset)),
         }
     }
 
@@ -147,11 +149,11 @@ impl DiskFile for File {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        writing(|| self.write_all_at(bytes, offset))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        writing(|| self.sync_data())
     }
 }
 
@@ -168,7 +170,7 @@ pub fn create_folder(folder: &Path) -> Result<()> {
     })
 }
 
-fn create_durably(folder: &Path) -> io::Result<()> {
+pub(crate) fn create_durably(folder: &Path) -> io::Result<()> {
     let folder = std::path::absolute(folder)?;
     let new: Vec<_> = folder.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
     fs::create_dir_all(&folder)?;

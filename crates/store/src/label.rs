@@ -8,6 +8,7 @@ use std::io;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
 
+use crate::watchdog::unwritable;
 use crate::{ClusterId, Disk, DiskId};
 
 const DISK: &str = "disk-";
@@ -102,7 +103,7 @@ fn establish(disk: &dyn Disk, kind: &str, proposed: &str) -> Result<String> {
         // A name that is found may be the work of a process that died before it synced.
         disk.sync_folder().map(|()| names)
     };
-    let names = find_or_make().map_err(|cause| Error::writing(disk.path(), &cause))?;
+    let names = find_or_make().map_err(|cause| unwritable(disk.path(), &cause))?;
     let [name] = <[String; 1]>::try_from(names).map_err(|names| {
         invalid!(
             "{} mixes the files of several disks, labelled {names:?}; restore one of them alone",

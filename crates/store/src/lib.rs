@@ -24,6 +24,7 @@ mod size;
 mod spill;
 mod store;
 mod sweep;
+mod watchdog;
 
 pub use column::{detach, nameless};
 pub use disk::{Disk, DiskFile, Space, Stamp};
@@ -37,3 +38,4 @@ pub use size::{array_bytes, batch_bytes};
 pub use spill::ScratchRows;
 pub use store::{Store, Usage};
 pub use sweep::Progress;
+pub use watchdog::{DiskCondition, watch_own_disk};

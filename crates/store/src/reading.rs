@@ -12,6 +12,7 @@ use crate::column::Column;
 use crate::pack::{Pack, damaged};
 use crate::packs::{Contents, PackName, Packs};
 use crate::reader::Reader;
+use crate::watchdog::using;
 use crate::{Mapping, SegmentId, Store, Usage};
 
 /// One listing can miss both a pack that another process is rewriting and its successor.
@@ -53,7 +54,8 @@ impl Source {
     }
 
     fn each<T>(&self, read: impl Fn(&Column, &Mapping) -> io::Result<T>) -> io::Result<Vec<T>> {
-        self.columns().map(|column| read(column, &self.pack.file)).collect()
+        // A mapped file waits for the disk when its bytes are touched.
+        self.columns().map(|column| using(|| read(column, &self.pack.file))).collect()
     }
 
     fn confirm(&self) -> io::Result<()> {

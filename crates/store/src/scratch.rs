@@ -1,17 +1,19 @@
 //! Room for rows that are needed for a while: memory up to a budget, and then the disk.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::RecordBatch;
 use parking_lot::Mutex;
-use skyweave_error::{Error, Result};
+use skyweave_error::Result;
 
+use crate::folder::create_durably;
 use crate::spill::{Place, Spill};
-use crate::{ScratchRows, batch_bytes, budget};
+use crate::watchdog::{is_server, unwritable, writing};
+use crate::{DiskCondition, ScratchRows, batch_bytes, budget};
 
 /// Whatever holds some memory or disk in a caller's name, until it is dropped.
 pub type Charge = Box<dyn Send + Sync>;
@@ -92,9 +94,21 @@ impl Scratch {
             }
             self.charges.lock().push(quota.disk(bytes)?);
         }
-        tempfile::tempfile_in(&self.space.folder)
+        DiskCondition::now().unless_dead()?;
+        writing(|| self.new_file())
             .and_then(|file| self.spill(&file, &rows))
-            .map_err(|cause| Error::writing(&self.space.folder, &cause))
+            .map_err(|cause| unwritable(&self.space.folder, &cause))
+    }
+
+    fn new_file(&self) -> io::Result<File> {
+        let folder = &self.space.folder;
+        match tempfile::tempfile_in(folder) {
+            // A server outlives the loss of its folder. An embedded store's went with its ledger.
+            Err(cause) if cause.kind() == ErrorKind::NotFound && is_server() => {
+                create_durably(folder).and_then(|()| tempfile::tempfile_in(folder))
+            }
+            made => made,
+        }
     }
 
     /// Whether this share has any file, and so anything to confirm.
@@ -127,6 +141,7 @@ mod tests {
 
     use arrow::array::{ArrayRef, Int64Array, ListArray, StringArray};
     use arrow::datatypes::Int32Type;
+    use skyweave_error::Error;
 
     use super::*;
     use crate::nameless;

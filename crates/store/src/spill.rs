@@ -12,6 +12,7 @@ use arrow::datatypes::SchemaRef;
 use skyweave_error::{Error, Result};
 
 use crate::column::{Column, with_own_nulls, write_stream};
+use crate::watchdog::{using, writing};
 use crate::{Mapping, array_bytes, batch_bytes, detach};
 
 /// A column that cannot be used in place is written in blocks of about this size, so that reading a
@@ -164,11 +165,11 @@ struct Counted<'a>(BufWriter<&'a File>, u64);
 
 impl Write for Counted<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes).inspect(|written| self.1 += *written as u64)
+        writing(|| self.0.write(bytes)).inspect(|written| self.1 += *written as u64)
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.0.flush()
+        writing(|| self.0.flush())
     }
 }
 
@@ -201,7 +202,7 @@ impl Spill {
 
     /// Succeeds if everything that can be used in place still has the bytes that were written.
     pub(crate) fn confirm(&self) -> Result<()> {
-        let confirm = |column: &Blocks| column.blocks[0].confirm(&self.file);
+        let confirm = |column: &Blocks| using(|| column.blocks[0].confirm(&self.file));
         self.columns.iter().try_for_each(confirm).map_err(|cause| self.unreadable(&cause))
     }
 
@@ -214,7 +215,7 @@ impl Spill {
         let Blocks { rows_per_block, blocks, .. } = &self.columns[column];
         let first = (rows.start / rows_per_block).min(blocks.len() - 1);
         let end = rows.end.div_ceil(*rows_per_block).max(first + 1);
-        let copies = blocks[first..end].iter().map(|block| block.copy(&self.file));
+        let copies = blocks[first..end].iter().map(|block| using(|| block.copy(&self.file)));
         let copies: Vec<_> =
             copies.collect::<io::Result<_>>().map_err(|cause| self.unreadable(&cause))?;
         let copied = blocks[first].bytes.start..blocks[end - 1].bytes.end;

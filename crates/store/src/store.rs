@@ -14,6 +14,7 @@ use crate::folder::Folder;
 use crate::label::{Label, owner_of};
 use crate::packs::Packs;
 use crate::scrub::Scrub;
+use crate::watchdog::unwritable;
 use crate::{
     ClusterId, Disk, DiskId, Epoch, SegmentId, Space, StagingId, batch_bytes, create_folder,
 };
@@ -92,7 +93,7 @@ impl Store {
     /// No sweep with a fence at or before `epoch` touches them.
     pub fn stage(&self, epoch: Epoch, segments: &[(SegmentId, RecordBatch)]) -> Result<()> {
         let disk = &*self.packs.disk;
-        let failed = |path: &Path, cause| match Error::writing(path, &cause) {
+        let failed = |path: &Path, cause| match unwritable(path, &cause) {
             // The path is not the caller's to mend.
             Error::InvalidInput(message) => Error::Unavailable(message),
             other => other,

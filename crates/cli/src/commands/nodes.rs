@@ -55,6 +55,7 @@ impl Health {
             "healthy": health.is_healthy(),
             "steward": health.steward,
             "absent_ledger_members": health.absent_ledger_members,
+            "faulty_disks": health.faulty_disks,
             "version": health.version,
             "oldest_version": health.oldest_version,
             "unfinished_loads": health.unfinished_loads,

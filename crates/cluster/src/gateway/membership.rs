@@ -8,9 +8,9 @@ use skyweave_ledger::{Change, Entry, Member, NodeId, State};
 use skyweave_protocol::{Health, Metrics, NodeHealth};
 
 use super::Gateway;
-use crate::census::Census;
+use crate::census::{Census, sighted};
 use crate::debt::Debt;
-use crate::roster::{ROUND, Roster};
+use crate::roster::{ROUND, Roster, Sightings};
 use crate::stagger::staggered;
 use crate::{Upkeep, Workers};
 
@@ -94,13 +94,23 @@ impl Gateway {
     pub(super) async fn assess(&self) -> Result<Health> {
         let (state, absent_ledger_members) =
             tokio::join!(self.roster.call_roll(), self.roster.ledger.absent_members());
-        self.check_founded(&state?)?;
+        let state = state?;
+        self.check_founded(&state)?;
+        let faulty_disks = faulty_disks(&state, &self.roster.sightings());
         let (roster, workers) = (self.roster.clone(), self.workers.clone());
         let upkeep = self.settings.upkeep;
         let assessment =
             self.assessments.join(async move { examine(&roster, &workers, upkeep).await });
-        Ok(Health { absent_ledger_members, ..assessment.await? })
+        Ok(Health { absent_ledger_members, faulty_disks, ..assessment.await? })
     }
+}
+
+fn faulty_disks(State { members, .. }: &State, sightings: &Sightings) -> Vec<String> {
+    let fault = |(node, member): (NodeId, &Member)| {
+        let greeting = sighted(member, members.status(node), sightings).ok()?;
+        Some(format!("node {}: {}", member.name, greeting.condition.fault()?))
+    };
+    members.iter().filter_map(fault).collect()
 }
 
 /// Takes a census, which cannot see rows that are staged and not yet committed. So before the
@@ -146,6 +156,7 @@ fn health(state: &State, census: &Census, debt: &Debt) -> Health {
     let mut health = Health {
         nodes: members.iter().map(node_health).collect(),
         absent_ledger_members: Vec::new(),
+        faulty_disks: Vec::new(),
         steward: state.term.steward.clone(),
         version: state.version(),
         oldest_version: state.calendar.horizon,

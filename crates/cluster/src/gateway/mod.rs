@@ -46,7 +46,7 @@ use skyweave_protocol::{
 };
 use skyweave_query::Question;
 use skyweave_sky::TilingPolicy;
-use skyweave_store::{Scratch, SegmentId, budget};
+use skyweave_store::{DiskCondition, Scratch, SegmentId, budget};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
 pub use self::orders::DirectRoute;
@@ -192,8 +192,8 @@ impl Gateway {
 
 #[async_trait]
 impl Ping for Gateway {
-    async fn ping(&self) -> Result<()> {
-        Ok(())
+    async fn ping(&self) -> Result<DiskCondition> {
+        Ok(DiskCondition::now())
     }
 }
 

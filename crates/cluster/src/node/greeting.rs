@@ -7,7 +7,7 @@ use std::time::Duration;
 use skyweave_error::Result;
 use skyweave_ledger::Position;
 use skyweave_protocol::{Greeting, Hello};
-use skyweave_store::Usage;
+use skyweave_store::{DiskCondition, Usage};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -23,6 +23,7 @@ pub(super) struct Greetings(Arc<Mutex<Option<(Usage, Instant)>>>);
 impl StorageNode {
     /// A greeting must not wait behind writes, for a node that is only busy has not failed.
     pub(super) async fn answer_greeting(&self, hello: Hello) -> Result<Greeting> {
+        let condition = DiskCondition::now().unless_dead()?;
         let (name, rack, incarnation) =
             (self.name.clone(), self.rack.clone(), self.incarnation.number());
         let mut measured = self.greetings.0.clone().lock_owned().await;
@@ -33,7 +34,8 @@ impl StorageNode {
             let highest_position = Position(store.highest_position());
             measured.take_if(|(_, at)| now - *at >= USAGE_LASTS);
             let (usage, _) = *measured.get_or_insert_with(|| (store.usage(), now));
-            Ok(Greeting { name, rack, disk: store.disk(), incarnation, highest_position, usage })
+            let disk = store.disk();
+            Ok(Greeting { name, rack, disk, incarnation, highest_position, usage, condition })
         };
         let greeting = self.workers.blocking(greet).await?;
         self.fence.fetch_max(hello.fence.0, Relaxed);

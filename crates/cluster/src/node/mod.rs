@@ -28,7 +28,9 @@ use skyweave_protocol::{
 };
 use skyweave_query::{Piece, units_in_a_turn};
 use skyweave_sky::Cell;
-use skyweave_store::{DiskId, Epoch, Scratch, SegmentId, StagingId, Store, batch_bytes};
+use skyweave_store::{
+    DiskCondition, DiskId, Epoch, Scratch, SegmentId, StagingId, Store, batch_bytes,
+};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 use self::chores::Unmergeable;
@@ -243,8 +245,8 @@ impl StorageNode {
 
 #[async_trait]
 impl Ping for StorageNode {
-    async fn ping(&self) -> Result<()> {
-        Ok(())
+    async fn ping(&self) -> Result<DiskCondition> {
+        Ok(DiskCondition::now())
     }
 }
 

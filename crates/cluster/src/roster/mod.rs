@@ -301,7 +301,8 @@ impl Roster {
         let greeted = async {
             let peer = self.peers.get(address)?;
             // A link may first report a failure from before its node came back.
-            peer.check(peer.far.greet(hello).or_else(|_| peer.far.greet(hello))).await
+            let answer = peer.check(peer.far.greet(hello).or_else(|_| peer.far.greet(hello))).await;
+            answer.inspect(|greeting| peer.note_disk(&greeting.condition))
         };
         let answer = greeted.await;
         if let Ok(greeting) = &answer {

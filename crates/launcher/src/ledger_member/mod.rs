@@ -5,6 +5,7 @@
 //! running never uses its disk: it takes a copy of theirs (`catch_up.rs`). Only when there is no
 //! quorum do disks count, and then all the members compare theirs first (`plan.rs`).
 
+mod absence;
 mod catch_up;
 mod census;
 mod disk;
@@ -21,12 +22,13 @@ use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_security::LedgerSecrets;
 
+use self::absence::Absence;
 use self::catch_up::Others;
 use self::census::Census;
 pub use self::census::voters;
@@ -64,6 +66,9 @@ pub struct LedgerMember {
     /// Members that a cold start is not to wait for. Their disks then count as lost, and if more
     /// than a minority are lost or old, acknowledged writes may be too.
     pub presumed_lost: Vec<String>,
+    /// If it is set, a member that alone has been absent for this long is presumed lost too. A cold
+    /// start then needs no person, but is safe only if at most one other disk is old, damaged or empty.
+    pub presume_lost_after: Option<Duration>,
 }
 
 /// A member, as others reach it.
@@ -119,10 +124,13 @@ impl LedgerMember {
         let others = Others::connect(self, me, &credentials).await?;
         let census = Census::open(self, me, &credentials, disk).await?;
         let mut last_reason = String::new();
+        let mut absence = Absence::new(self.presume_lost_after);
         loop {
             census.retry_disk(me, disk)?;
             let members = &census.take().await?;
-            let Self { name, found, presumed_lost, .. } = self;
+            let Self { name, found, .. } = self;
+            let overdue = absence.overdue(members, Instant::now());
+            let presumed_lost = &[&self.presumed_lost, overdue.as_slice()].concat();
             let awaited = match (Situation { name, may_found: *found, presumed_lost, members })
                 .plan()
             {
@@ -138,6 +146,9 @@ impl LedgerMember {
                 // It remembers how far this log once went, and etcd dies if told that it is shorter.
                 Plan::Resume if others.have_a_leader().await => "the leader to step down".into(),
                 Plan::Resume => {
+                    if let Some(lost) = overdue {
+                        self.warn(&format!("presuming {lost} lost, by --presume-lost-after"));
+                    }
                     self.say("no quorum is running; starting from this disk, one of the newest");
                     return Ok(());
                 }

@@ -156,6 +156,22 @@ async fn three_say_whom_they_await_and_start_cold_once_told_that_those_are_lost(
 }
 
 #[tokio::test]
+async fn with_the_standing_setting_four_start_cold_by_themselves_though_one_has_an_old_disk() {
+    let mut members = Members::founded().await;
+    let roll_back = members.back_up(1);
+    members.kill(&[0]);
+    members.append().await;
+    members.kill(&ALL);
+    roll_back();
+    for settings in &mut members.settings {
+        settings.presume_lost_after = Some(std::time::Duration::from_secs(1));
+    }
+    members.start(&[1, 2, 3, 4], false);
+    members.until_voting(&[1, 2, 3, 4]).await;
+    members.check().await;
+}
+
+#[tokio::test]
 async fn a_stale_member_can_be_the_third_of_a_cold_quorum() {
     let mut members = Members::founded().await;
     members.kill(&[4]);

@@ -66,6 +66,7 @@ impl Members {
             etcd: Some(find_etcd(None).unwrap()),
             found: false,
             presumed_lost: Vec::new(),
+            presume_lost_after: None,
         });
         let Credentials { authority_pem, certificate_pem, key_pem } =
             GatewaySecrets::load(&secrets).unwrap().ledger();

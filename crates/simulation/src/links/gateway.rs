@@ -14,7 +14,7 @@ use skyweave_protocol::{
     Outline, Peer, Ping, Prepared, Receipt, Remainder, Reply, Route, Rows, Run, Running, Service,
     Shipment, User, Want,
 };
-use skyweave_store::SegmentId;
+use skyweave_store::{DiskCondition, SegmentId};
 use tokio::time::Instant;
 
 use crate::checkers::collection::{Planned, Reader};
@@ -133,7 +133,7 @@ fn postdate(world: &World, handover: Handover) -> Result<Handover> {
 
 #[async_trait]
 impl Ping for Link {
-    async fn ping(&self) -> Result<()> {
+    async fn ping(&self) -> Result<DiskCondition> {
         self.call(|gateway| async move { gateway.ping().await }).await
     }
 }

@@ -14,7 +14,7 @@ use skyweave_protocol::{
     Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::Piece;
-use skyweave_store::{Epoch, SegmentId, StagingId};
+use skyweave_store::{DiskCondition, Epoch, SegmentId, StagingId};
 use tokio::time::sleep;
 
 use crate::disks::has_lost_power;
@@ -76,7 +76,7 @@ impl Link {
 
 #[async_trait]
 impl Ping for Link {
-    async fn ping(&self) -> Result<()> {
+    async fn ping(&self) -> Result<DiskCondition> {
         self.call("ping", (), |node, ()| async move { node.ping().await }).await
     }
 }

@@ -11,7 +11,7 @@ use skyweave_protocol::{
     Ping, Prepared, Receipt, Remainder, Reply, Route, Rows, Run, Running, Sequel, Service,
     Shipment, User,
 };
-use skyweave_store::SegmentId;
+use skyweave_store::{DiskCondition, SegmentId};
 use tokio::sync::Mutex;
 use tonic::transport::ClientTlsConfig;
 
@@ -72,9 +72,9 @@ async fn receive_acknowledgement(mut inbox: Inbox) -> Result<Acknowledgement> {
 
 #[async_trait]
 impl Ping for RemoteGateway {
-    async fn ping(&self) -> Result<()> {
+    async fn ping(&self) -> Result<DiskCondition> {
         match async { self.ask(Request::Ping, Vec::new()).await?.note().await }.await {
-            Err(Error::Denied(_)) => Ok(()),
+            Err(Error::Denied(_)) => Ok(DiskCondition::Sound),
             answered => answered,
         }
     }

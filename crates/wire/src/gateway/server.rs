@@ -172,7 +172,7 @@ impl Port {
             Acknowledgement::alone(Receipt { matches: Vec::new(), ..sent.receipt })
         };
         Ok(match request {
-            Request::Ping => single(&(), &[]),
+            Request::Ping => single(&gateway.ping().await?, &[]),
             Request::Ingest(ingest, heading) => {
                 send_acknowledgement(readable(gateway.ingest(ingest, rows(heading)).await?))
             }

@@ -15,7 +15,7 @@ use skyweave_protocol::{
 };
 use skyweave_query::Piece;
 use skyweave_security::{GatewaySecrets, PassRules, sender_tls};
-use skyweave_store::{Epoch, SegmentId, StagingId};
+use skyweave_store::{DiskCondition, Epoch, SegmentId, StagingId};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tonic::transport::ClientTlsConfig;
@@ -89,7 +89,7 @@ impl RemoteNode {
 
 #[async_trait]
 impl Ping for RemoteNode {
-    async fn ping(&self) -> Result<()> {
+    async fn ping(&self) -> Result<DiskCondition> {
         self.note(Request::Ping, &[]).await
     }
 }

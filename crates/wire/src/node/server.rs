@@ -51,7 +51,8 @@ impl Handler for Port {
         };
         let (request, batches) = inbox.parcel().await?;
         Ok(match request {
-            Request::Ping | Request::Warm => single(&(), &[]),
+            Request::Ping => single(&self.0.ping().await?, &[]),
+            Request::Warm => single(&(), &[]),
             Request::Deliver(Delivery { is_first: false, .. }) if role.is_none() => {
                 return Err(Error::Denied("only a node may pass a delivery on".into()));
             }

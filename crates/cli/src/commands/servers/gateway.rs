@@ -12,7 +12,7 @@ use skyweave_error::{Result, invalid};
 use skyweave_ledger::{EtcdAccess, EtcdLog, EtcdTls, Ledger};
 use skyweave_protocol::Seal;
 use skyweave_security::{Credentials, GatewaySecrets, LEDGER_NAME, check_exposure};
-use skyweave_store::Scratch;
+use skyweave_store::{Scratch, watch_own_disk};
 use skyweave_web::{Readers, serve_web};
 use skyweave_wire::{connect_as_gateway, listen, serve_gateway};
 
@@ -87,6 +87,7 @@ impl Gateway {
         let ledger = Ledger::new(Arc::new(log.await?));
         let settings = self.settings(&secrets);
         let nodes = connect_as_gateway(&secrets, &settings.name, settings.direct.is_some());
+        watch_own_disk(&self.server.dir)?;
         let scratch =
             Scratch::new(&self.server.dir, skyweave_cluster::Gateway::SCRATCH_MEMORY_BYTES);
         let gateway =

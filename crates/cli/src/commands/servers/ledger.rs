@@ -4,12 +4,14 @@ use std::env;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{self, Command, Stdio};
+use std::time::Duration;
 
 use skyweave_error::{Error, Result, invalid};
 use skyweave_launcher::ledger_member::{LedgerMember, Member, front, guard};
 use skyweave_security::LedgerSecrets;
 
 use super::{LevelFilter, ServerOptions, prepare_process};
+use crate::arguments::values;
 
 const EXAMPLES: &str = "\
 Give every member the same list of members. Five, in five racks, survive a rack and one more.
@@ -42,6 +44,11 @@ pub(crate) struct Ledger {
     /// acknowledged write, because other disks are old or empty, it is lost. Do not leave this on
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     presume_lost: Vec<String>,
+    /// With no quorum running, start without a member that alone has been absent this long. That
+    /// needs no person, but an acknowledged write can be lost if two other disks are old or empty
+    /// [default: wait for ever]
+    #[arg(long, value_name = "SECONDS", value_parser = values::seconds)]
+    presume_lost_after: Option<Duration>,
     /// The etcd to run [default: SKYWEAVE_ETCD, or the one beside this program or on PATH]
     #[arg(long, value_name = "PATH")]
     etcd: Option<PathBuf>,
@@ -51,7 +58,7 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     pub(crate) fn run(self) -> Result<()> {
-        let Self { name, listen, peer_listen, members, found, presume_lost, etcd, server } = self;
+        let Self { name, listen, peer_listen, members, found, etcd, server, .. } = self;
         let (dir, tls) = (server.dir, LedgerSecrets::load(&server.secrets)?.into());
         prepare_process(LevelFilter::INFO)?;
         let program = env::current_exe().map_err(Error::internal)?;
@@ -59,7 +66,6 @@ impl Ledger {
         front.arg("ledger-front");
         guard.arg("ledger-guard").arg(&dir).arg(process::id().to_string());
         guard.stdin(Stdio::null()).stdout(Stdio::null()).spawn().map_err(Error::internal)?;
-        let presumed_lost = presume_lost;
         let member = LedgerMember {
             name,
             dir,
@@ -69,7 +75,8 @@ impl Ledger {
             tls,
             etcd,
             found,
-            presumed_lost,
+            presumed_lost: self.presume_lost,
+            presume_lost_after: self.presume_lost_after,
         };
         match member.run(front)? {}
     }

@@ -7,7 +7,7 @@ use skyweave_cluster::{StorageNode, Workers};
 use skyweave_error::Result;
 use skyweave_protocol::Seal;
 use skyweave_security::NodeSecrets;
-use skyweave_store::{Scratch, Store, budget};
+use skyweave_store::{Scratch, Store, budget, watch_own_disk};
 use skyweave_wire::{connect_to_nodes, listen, serve_node};
 
 use super::ServerOptions;
@@ -44,6 +44,7 @@ impl Node {
             let (folder, peers) =
                 (server.dir.join("segments"), connect_to_nodes(secrets.to_nodes()));
             let (store, spill) = (Arc::new(Store::open(&folder, false)?), Scratch::new(&folder, 0));
+            watch_own_disk(&folder)?;
             let seal = Some(Seal::new(secrets.seal_key()));
             let workers = Workers::default();
             budget::set(budget::USUAL_BYTES + BYTES_PER_FURTHER_CORE * (workers.cores() - 1));

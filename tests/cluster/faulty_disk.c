@@ -2,9 +2,12 @@
  * The marker is named as the server's --dir is, with one of these endings:
  *
  *   .read-only    opening a file for writing fails, as after `mount -o remount,ro`
+ *   .slow-syncs   each sync takes four seconds more
  *   .stuck-syncs  syncs wait
  *   .stuck-reads  opening a pack for reading waits
  *   .stuck        syncs wait, and so does opening, examining or deleting any file
+ *
+ * A thread that waits sleeps, as on a real disk, until the marker's lock is let go.
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -13,6 +16,7 @@
 #include <stdarg.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -25,14 +29,28 @@ __attribute__((constructor)) static void find_folder(int count, char **words) {
         if (!strcmp(words[at], "--dir")) snprintf(folder, sizeof folder, "%s", words[at + 1]);
 }
 
-static int has(const char *fault) {
+static int open_marker(const char *fault) {
     char marker[sizeof folder + 32];
     snprintf(marker, sizeof marker, "%s.%s", folder, fault);
-    return *folder && !access(marker, F_OK);
+    return *folder ? openat(AT_FDCWD, marker, O_RDONLY | O_CLOEXEC) : -1;
+}
+
+static int has(const char *fault) {
+    int marker = open_marker(fault);
+    return marker >= 0 && !close(marker);
 }
 
 static void wait_out(const char *fault) {
-    while (has(fault)) usleep(50000);
+    int marker = open_marker(fault);
+    if (marker < 0) return;
+    while (flock(marker, LOCK_SH) && errno == EINTR) {}
+    close(marker);
+}
+
+static void before_sync(void) {
+    wait_out("stuck");
+    wait_out("stuck-syncs");
+    if (has("slow-syncs")) sleep(4);
 }
 
 /* Rust probes for statx with a null path, though the header says that none is ever null. */
@@ -58,14 +76,12 @@ int open64(const char *path, int flags, ...) {
 }
 
 int fsync(int file) {
-    wait_out("stuck");
-    wait_out("stuck-syncs");
+    before_sync();
     return REAL(fsync)(file);
 }
 
 int fdatasync(int file) {
-    wait_out("stuck");
-    wait_out("stuck-syncs");
+    before_sync();
     return REAL(fdatasync)(file);
 }
 

@@ -1,0 +1,284 @@
+//! Noticing that a server's own disk has failed or stands still.
+//!
+//! A process whose disk is stuck still answers pings, and the thread that is stuck cannot say so.
+//! So every use of the disk passes through this module, and another thread looks twice a second at
+//! those that have not ended. The server gives the [`DiskCondition`] with each answer to a ping.
+//!
+//! Time is counted in looks, and only while the thread is asleep. So a process that was paused, or
+//! a thread that is waiting for a busy core, is not taken for a bad disk.
+//!
+//! Only a server has a watchdog. Anywhere else, all of this does nothing.
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+use std::{fs, thread};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+/// How long one use of the disk must have waited for each [`DiskCondition`].
+const SLOW_AFTER: Duration = Duration::from_secs(2);
+const FAULTY_AFTER: Duration = Duration::from_secs(10);
+const DEAD_AFTER: Duration = Duration::from_secs(60);
+
+/// A gateway may not need its disk for hours, so a file that has no name is made this often.
+const TRY_EVERY: Duration = Duration::from_secs(2);
+
+/// A write that failed counts for longer than it takes to try again.
+const FAILURE_LASTS: Duration = Duration::from_secs(5);
+
+static WATCHDOG: OnceLock<Watchdog> = OnceLock::new();
+
+thread_local! {
+    static ACTIVITY: Option<Arc<Activity>> = WATCHDOG.get().map(Watchdog::follow_this_thread);
+}
+
+/// How a server's own disk is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskCondition {
+    /// Nothing is known against it. A full disk is sound.
+    #[default]
+    Sound,
+    /// Something has waited seconds for it. Callers ask other servers first, or as well.
+    Slow,
+    /// It refuses writes, or has stood still for a while. Callers do the same, and `health` says why.
+    Faulty(String),
+    /// It has stood still for so long that the server counts as down.
+    Dead(String),
+}
+
+impl DiskCondition {
+    /// That of this process's disk. Asking never waits for the disk.
+    pub fn now() -> Self {
+        WATCHDOG.get().map(|watchdog| watchdog.condition.lock().clone()).unwrap_or_default()
+    }
+
+    /// What an operator should be told, if anything.
+    pub fn fault(&self) -> Option<&str> {
+        match self {
+            Self::Sound | Self::Slow => None,
+            Self::Faulty(fault) | Self::Dead(fault) => Some(fault),
+        }
+    }
+
+    /// The same condition, unless the disk is dead.
+    pub fn unless_dead(self) -> Result<Self> {
+        match self {
+            Self::Dead(fault) => Err(Error::Unavailable(fault)),
+            alive => Ok(alive),
+        }
+    }
+}
+
+/// Makes this process a server whose own disk is `folder`, and watches that for as long as it lives.
+pub fn watch_own_disk(folder: &Path) -> Result<()> {
+    let watchdog = WATCHDOG.get_or_init(|| Watchdog::of(folder));
+    let repeat = |name: &str, pause, step: fn(&Watchdog)| {
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            loop {
+                step(watchdog);
+                thread::sleep(pause);
+            }
+        });
+        thread.map(drop).map_err(Error::internal)
+    };
+    repeat("watchdog", LOOK_EVERY, Watchdog::look)?;
+    repeat("disk-trial", TRY_EVERY, |of| drop(writing(|| tempfile::tempfile_in(&of.folder))))
+}
+
+/// Does something that may have to wait for the disk. Another call inside it counts as progress.
+pub(crate) fn using<T>(act: impl FnOnce() -> T) -> T {
+    // A thread that is ending has lost its activity, and goes unwatched.
+    let activity = ACTIVITY.try_with(Option::clone).ok().flatten();
+    let _under_way = activity.as_deref().map(Activity::begin);
+    act()
+}
+
+/// The same for a write, whose failure may show that the disk is faulty.
+pub(crate) fn writing<T>(act: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    using(act).inspect_err(|cause| WATCHDOG.get().iter().for_each(|of| of.note_failure(cause)))
+}
+
+/// The error for a write under `path` that failed. A server's disk is not its caller's to mend,
+/// and another server may do better. The folder of an embedded store is its caller's own.
+pub(crate) fn unwritable(path: &Path, cause: &io::Error) -> Error {
+    match Error::writing(path, cause) {
+        Error::Denied(_) | Error::InvalidInput(_) if is_server() => Error::Unavailable(format!(
+            "a server cannot write {} ({cause}); try again, and check its disk",
+            path.display()
+        )),
+        error => error,
+    }
+}
+
+pub(crate) fn is_server() -> bool {
+    WATCHDOG.get().is_some()
+}
+
+struct Watchdog {
+    folder: PathBuf,
+    threads: Mutex<Vec<Weak<Activity>>>,
+    /// Why a write last failed, and for how much longer that counts.
+    failure: Mutex<Option<(String, Duration)>>,
+    condition: Mutex<DiskCondition>,
+}
+
+impl Watchdog {
+    fn of(folder: &Path) -> Self {
+        let (threads, failure, condition) = Default::default();
+        Self { folder: folder.to_owned(), threads, failure, condition }
+    }
+
+    fn follow_this_thread(&self) -> Arc<Activity> {
+        let own = fs::read_link("/proc/thread-self").ok();
+        let status_file = own.map(|own| Path::new("/proc").join(own).join("stat"));
+        let activity = Arc::new(Activity { status_file, ..Activity::default() });
+        self.threads.lock().push(Arc::downgrade(&activity));
+        activity
+    }
+
+    fn note_failure(&self, cause: &io::Error) {
+        if matches!(cause.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied)
+            || cause.raw_os_error() == Some(libc::EIO)
+        {
+            *self.failure.lock() = Some((cause.to_string(), FAILURE_LASTS));
+        }
+    }
+
+    fn look(&self) {
+        let (waited, folder) = (self.longest_wait(), self.folder.display());
+        let failure = self.failure.lock().as_mut().and_then(|(cause, left)| {
+            *left = left.checked_sub(LOOK_EVERY)?;
+            Some(format!("cannot write {folder} ({cause}); check the disk"))
+        });
+        let stuck =
+            || format!("{folder} has stood still for {} s; check the disk", waited.as_secs());
+        *self.condition.lock() = match failure {
+            _ if waited >= DEAD_AFTER => DiskCondition::Dead(stuck()),
+            _ if waited >= FAULTY_AFTER => DiskCondition::Faulty(stuck()),
+            Some(fault) => DiskCondition::Faulty(fault),
+            None if waited >= SLOW_AFTER => DiskCondition::Slow,
+            None => DiskCondition::Sound,
+        };
+    }
+
+    fn longest_wait(&self) -> Duration {
+        let threads: Vec<_> = {
+            let mut threads = self.threads.lock();
+            threads.retain(|activity| activity.strong_count() > 0);
+            threads.iter().filter_map(Weak::upgrade).collect()
+        };
+        threads.iter().map(|activity| activity.look()).max().unwrap_or_default()
+    }
+}
+
+/// What one thread is doing with the disk. That thread takes no lock to say so.
+#[derive(Default)]
+struct Activity {
+    uses_under_way: AtomicU32,
+    /// How many times a use has begun or ended.
+    steps: AtomicU64,
+    /// The steps at the last look, and how long the thread has been asleep since they changed.
+    last_seen: Mutex<(u64, Duration)>,
+    /// Where Linux says whether the thread is asleep.
+    status_file: Option<PathBuf>,
+}
+
+impl Activity {
+    fn begin(&self) -> UnderWay<'_> {
+        self.steps.fetch_add(1, Relaxed);
+        self.uses_under_way.fetch_add(1, Relaxed);
+        UnderWay(self)
+    }
+
+    /// How long it has waited for the disk without getting any further.
+    fn look(&self) -> Duration {
+        let (steps, (last_steps, waited)) = (self.steps.load(Relaxed), &mut *self.last_seen.lock());
+        if steps != *last_steps || self.uses_under_way.load(Relaxed) == 0 {
+            (*last_steps, *waited) = (steps, Duration::ZERO);
+        } else if !self.wants_a_core() {
+            *waited += LOOK_EVERY;
+        }
+        *waited
+    }
+
+    fn wants_a_core(&self) -> bool {
+        let status = self.status_file.as_ref().and_then(|file| fs::read_to_string(file).ok());
+        status.is_some_and(|of| of.rsplit_once(") ").is_some_and(|(_, of)| of.starts_with('R')))
+    }
+}
+
+struct UnderWay<'a>(&'a Activity);
+
+impl Drop for UnderWay<'_> {
+    fn drop(&mut self) {
+        self.0.uses_under_way.fetch_sub(1, Relaxed);
+        self.0.steps.fetch_add(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::DiskCondition::{Dead, Faulty, Slow, Sound};
+    use super::*;
+
+    /// A watchdog, and a thread that is always asleep.
+    fn scene() -> (Watchdog, Arc<Activity>) {
+        let (watchdog, activity) = (Watchdog::of(Path::new("disk")), Arc::default());
+        watchdog.threads.lock().push(Arc::downgrade(&activity));
+        (watchdog, activity)
+    }
+
+    fn after_seconds(watchdog: &Watchdog, seconds: u32) -> DiskCondition {
+        (0..2 * seconds).for_each(|_| watchdog.look());
+        watchdog.condition.lock().clone()
+    }
+
+    #[test]
+    fn a_use_that_does_not_end_makes_the_disk_slow_then_faulty_then_dead() {
+        let (watchdog, activity) = scene();
+        assert_eq!(after_seconds(&watchdog, 100), Sound);
+        let stuck = activity.begin();
+        assert_eq!(after_seconds(&watchdog, 1), Sound);
+        assert_eq!(after_seconds(&watchdog, 8), Slow);
+        assert!(matches!(after_seconds(&watchdog, 50), Faulty(_)));
+        assert!(matches!(after_seconds(&watchdog, 2), Dead(_)));
+        drop(stuck);
+        assert_eq!(after_seconds(&watchdog, 1), Sound);
+    }
+
+    #[test]
+    fn a_disk_that_is_always_in_use_is_sound_while_it_gets_on() {
+        let (watchdog, activity) = scene();
+        let _long = activity.begin();
+        for _ in 0..100 {
+            let _short = activity.begin();
+            assert_eq!(after_seconds(&watchdog, 1), Sound);
+        }
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_thread_that_is_not_asleep_is_not_waiting_for_the_disk() {
+        let watchdog = Watchdog::of(Path::new("disk"));
+        let activity = watchdog.follow_this_thread();
+        let _computing = activity.begin();
+        assert_eq!(after_seconds(&watchdog, 100), Sound);
+    }
+
+    #[test]
+    fn a_refused_write_is_a_fault_for_a_while_unless_the_disk_is_only_full() {
+        let (watchdog, _) = scene();
+        watchdog.note_failure(&ErrorKind::StorageFull.into());
+        assert_eq!(after_seconds(&watchdog, 1), Sound);
+        watchdog.note_failure(&ErrorKind::ReadOnlyFilesystem.into());
+        assert!(matches!(after_seconds(&watchdog, 4), Faulty(_)));
+        assert_eq!(after_seconds(&watchdog, 2), Sound);
+    }
+}
