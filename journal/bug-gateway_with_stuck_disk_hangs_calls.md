@@ -1,16 +1,19 @@
-# One gateway's stuck disk makes other users' calls time out
+# One gateway's stuck disk made calls time out, though other gateways were sound
 
-**This bug is open.** No fix has been tried yet. It breaks P60 and P63 of [the promises](../docs/promises.md).
+**How it showed.** In `gateway_with_stuck_disk_hangs_calls.py`, one gateway of five had a scratch disk that stood still. Once an
+upload had spilled to that disk, other users' tiny statements that reached the same gateway hung until their timeout, and `health`
+passed. `stuck_disk_hangs_calls.py` showed the same for uploads of ten rows, and for a save beside a stuck node.
+That broke P60 and P63 of [the promises](../docs/promises.md).
 
-**How it shows.** The script `gateway_with_stuck_disk_hangs_calls` showed it. One gateway of five had a scratch disk
-that stood still. Once an upload had spilled to that disk, other users' tiny statements that reached the same gateway
-hung until their timeout. `health` said that the cluster was healthy. A second script, `stuck_disk_hangs_calls`, showed
-the same for uploads of ten rows.
+**The cause.** An upload is written to disk during its turn on a core, so a write that hung kept that turn. And a client never
+left a gateway that still answered pings.
 
-**The likely cause.** An upload is written to disk during its turn on a core (`crates/cluster/src/gateway/sorting.rs`),
-so a write that hangs keeps the core from everybody else. Clients never leave a gateway that still answers pings
-(`crates/protocol/src/peer.rs`).
+**The fix.** A gateway's answer to a ping now says how its disk is, by [the same rule as a node's](bug-save_waits_for_one_stuck_disk.md).
+The client makes the call on another gateway as well, and sends later ones elsewhere. No gateway knows of the others, so the client's `health` pings
+each one in its URL. Once the disk has stood still for a minute, the gateway refuses at once any call that would have to spill.
 
-**Until it is fixed.** Stop the gateway whose disk is stuck. Calls then go to the others.
+**The test.** `test_uploads_leave_a_gateway_whose_disk_is_stuck`, in `tests/cluster/test_faulty_disks.py`, times out on `5aa71dc`.
+Both scripts pass.
 
-**Its test** is [`gateway_with_stuck_disk_hangs_calls.py`](../tests/known_issues/gateway_with_stuck_disk_hangs_calls.py), which is expected to fail.
+**The cost.** An upload may be sent twice. `health` takes a second if one of its gateways is silent, and says nothing of a gateway
+that does not answer within that second. A Flight SQL driver or an HTTP client knows only one gateway, so a call of theirs that is already stuck there stays so until its timeout.

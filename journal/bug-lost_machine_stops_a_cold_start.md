@@ -1,16 +1,37 @@
 # With one member of the ledger gone, a loss of power leaves the cluster down until a person acts
 
-**This bug is open.** No fix has been tried yet. It breaks P65 of [the promises](../docs/promises.md).
+**This bug is open,** because no fix can keep P24. It breaks P65 of [the promises](../docs/promises.md). A site can choose otherwise, with a setting that is off by default.
 
-**How it shows.** The script `lost_machine_stops_a_cold_start` showed it. One of the ledger's five members was gone for
-good. Then the power failed, or two other members restarted together. The cluster stayed down, though four members ran
-on sound disks. Nothing was lost: it answered again as soon as an empty replacement was started.
+**How it shows.** In `lost_machine_stops_a_cold_start.py`, one of the ledger's five members is gone for good. Then the power fails, or two
+other members restart together. The cluster stays down, though four members run on sound disks. Nothing is lost: it answers again as soon as
+an empty replacement is started.
 
-**The likely cause.** A cold start waits for all five members on purpose. An old disk looks like a good one, so if two
-of the four were old, the absent member might hold the last copy of a write. Resuming with four would weaken the promise
-that no entry is lost (P24), so a fix must not do that by default.
+**The cause.** A cold start waits for all five members on purpose. P24 says that no acknowledged write is lost while at most two of the five disks are old,
+and P61 that three members are enough to acknowledge one. Call the members a to e, and take two stories.
 
-**Until it is fixed.** Start a replacement on an empty folder, or use `--presume-lost`, as [the page on
-clusters](../docs/cluster.md#when-members-of-the-ledger-return) says.
+1. e stops answering. Then the power fails. a, b, c and d return on sound disks, and e never does.
+2. e stops answering, but it is only paused. Later a and b are cut off, e wakes, and c, d and e acknowledge a write. The power fails. c and d return on disks
+   from just before that write, and e is slow to boot.
 
-**Its test** is [`lost_machine_stops_a_cold_start.py`](../tests/known_issues/lost_machine_stops_a_cold_start.py), which is expected to fail.
+In both stories a, b, c and d hold the very same bytes, and e is silent. So whatever they do in the first, they do in the second. If they start, they lose a write
+that e holds, with only two disks old. Waiting longer does not help, for e can be slower than any wait.
+
+**Can the nodes be the missing witness?** Each remembers the highest position of the ledger that it has been told of. They cannot, for three reasons.
+
+- They are told after the commit, without anybody waiting for that, and they do not sync it. The last write before a loss of power is just the one that they may not know.
+- That could be changed, at the price of another round of syncs before every acknowledgement. But then the nodes' disks would have to be believed, and P24 asks nothing of them.
+  In the second story, let the nodes that were told be on the machines of c, d and e, or on other disks that were put back with them. The two stories are the same again.
+  More witnesses make that less likely, which is a different promise.
+- Today they can only stop the gateways afterwards (P25). By then the four have a leader, and e replaces its disk with their copy when it returns.
+
+**Other ways.** If a write needed four members, four disks would be enough, but the ledger would stop when a rack and a machine are down.
+The four could vote e out while they still have a quorum, and then a write on three of four would survive two old disks. That would help when the machine was lost well before the
+power, and not when it is lost with the power or just before, as in the script. It would also mean changing etcd's members with nobody watching. It has not been built.
+
+**The setting.** With `skyweave ledger --presume-lost-after SECONDS` on every member, one that has been the only absent member for that long is presumed lost, and the others start.
+It counts as one of P24's two disks, so such a start survives one more old, damaged or empty disk, and not two. Two absent members are never presumed lost without a person:
+`crates/launcher/src/ledger_member/absence.rs` says why one is safe even if the members disagree on who it is. Without the setting, start a replacement on an empty folder, or use
+`--presume-lost`, as [the page on clusters](../docs/cluster.md#when-members-of-the-ledger-return) says.
+
+**The tests.** [`lost_machine_stops_a_cold_start.py`](../tests/known_issues/lost_machine_stops_a_cold_start.py) shows the default, and is expected to fail.
+`with_the_standing_setting_four_start_cold_by_themselves_though_one_has_an_old_disk`, in `crates/launcher/tests/ledger_members/main.rs`, shows the setting.
