@@ -2,7 +2,7 @@
 //!
 //! DataFusion's own function gives whatever lies under a null struct, which is usually zero.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use arrow::compute::{is_null, nullif};
 use arrow::datatypes::{DataType, FieldRef};
@@ -12,10 +12,11 @@ use datafusion::logical_expr::{
     ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
     Volatility,
 };
+use skyweave_store::Lazy;
 
 /// It takes the place of DataFusion's `get_field`, and has its arguments.
-pub(crate) static FIELD: LazyLock<Arc<ScalarUDF>> =
-    LazyLock::new(|| Arc::new(Field(Signature::any(2, Volatility::Immutable)).into()));
+pub(crate) static FIELD: Lazy<Arc<ScalarUDF>> =
+    Lazy::new(|| Arc::new(Field(Signature::any(2, Volatility::Immutable)).into()));
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Field(Signature);

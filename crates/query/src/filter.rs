@@ -1,6 +1,6 @@
 //! Conditions in SQL, compiled by DataFusion into a test for each side's rows.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -12,12 +12,13 @@ use datafusion::prelude::{Expr, SessionConfig};
 use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr as Sql, ExprWithAlias};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Layout;
+use skyweave_store::Lazy;
 
 use crate::pace::Cost;
 use crate::{Condition, Output, Segments, Side, Test, coerce, exactly, explain, grammar};
 
 /// Column names such as `Gmag` keep their case.
-static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
+static SESSION: Lazy<SessionState> = Lazy::new(|| {
     let mut config = SessionConfig::new();
     config.options_mut().sql_parser.enable_ident_normalization = false;
     SessionStateBuilder::new().with_config(config).with_default_features().build()

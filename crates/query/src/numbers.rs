@@ -5,7 +5,7 @@
 //! interval, for Arrow puts one day above any number of hours.
 
 use std::fmt::Display;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, ArrowNativeTypeOp, AsArray, Decimal128Array, Float64Array, make_array,
@@ -27,6 +27,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::physical_expr_common::datum::apply;
 use skyweave_error::invalid;
+use skyweave_store::Lazy;
 
 use crate::carry;
 use crate::fields::FIELD;
@@ -68,7 +69,7 @@ pub const WIDE_KEY: DataType = DataType::Decimal256(76, 38);
 
 const UTC: &str = "+00:00";
 
-static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 11]> = LazyLock::new(|| {
+static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 11]> = Lazy::new(|| {
     use NumberFunction as F;
     let named = [
         (F::Canonical, "canonical"),

@@ -4,7 +4,7 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::task::Poll;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
@@ -30,6 +30,7 @@ use futures::executor::block_on;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, contain};
+use skyweave_store::Lazy;
 use skyweave_store::batch_bytes;
 
 use crate::fields::FIELD;
@@ -49,7 +50,7 @@ const WORKING_BYTES: usize = 128 << 20;
 /// It is also given half as many past this many slices' worth of computing, a second or two.
 const MOST_PAUSES: usize = 128;
 
-static CONTEXT: LazyLock<Arc<TaskContext>> = LazyLock::new(|| {
+static CONTEXT: Lazy<Arc<TaskContext>> = Lazy::new(|| {
     let scalars = SessionStateDefaults::default_scalar_functions();
     let scalars = scalars.into_iter().chain(SkyFunction::all()).chain(NumberFunction::all());
     let scalars = scalars.chain([FIELD.clone()]);

@@ -1,6 +1,6 @@
 //! What the names in a statement stand for: its tables, and the functions that it may call.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::catalog::TableProvider;
@@ -13,6 +13,7 @@ use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPl
 use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
 use skyweave_error::invalid;
 use skyweave_query::{NumberFunction, SkyFunction, aggregates, carry};
+use skyweave_store::Lazy;
 
 use crate::Context;
 use crate::cells::Scan;
@@ -42,7 +43,7 @@ struct Functions {
     relations: [Arc<dyn RelationPlanner>; 1],
 }
 
-static FUNCTIONS: LazyLock<Functions> = LazyLock::new(|| {
+static FUNCTIONS: Lazy<Functions> = Lazy::new(|| {
     let (mut scalars, mut aggregates) = (Defaults::default_scalar_functions(), aggregates());
     scalars.retain(|function| SCALARS.split(' ').any(|name| name == function.name()));
     scalars

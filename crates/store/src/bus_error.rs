@@ -14,6 +14,8 @@ use std::{io, mem, ptr};
 
 use memmap2::Mmap;
 
+use crate::NoFork;
+
 /// Linux allows a process 65,530 mappings, unless it has been told otherwise.
 const MOST_MAPPINGS: usize = 1 << 16;
 
@@ -54,7 +56,10 @@ pub(crate) struct Guarded {
 
 impl Guarded {
     pub(crate) fn new(mapping: Mmap) -> io::Result<Self> {
-        EARLIER_ACTION.get_or_init(install_handler);
+        if EARLIER_ACTION.get().is_none() {
+            let _no_fork = NoFork::begin();
+            EARLIER_ACTION.get_or_init(install_handler);
+        }
         let start = mapping.as_ptr().addr();
         let slot = (0..MOST_MAPPINGS)
             .map(|_| &SLOTS[NEXT_SLOT.fetch_add(1, SeqCst) % MOST_MAPPINGS])

@@ -5,6 +5,9 @@
 
 #![expect(unsafe_code, reason = "there is no safe way to hear of a fork")]
 
+use std::cell::Cell;
+use std::ops::Deref;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread::sleep;
@@ -65,5 +68,77 @@ extern "C" fn in_child() {
 fn wait_for_none(count: &AtomicUsize) {
     while count.load(SeqCst) > 0 {
         sleep(MOMENT);
+    }
+}
+
+/// A static value that is made when it is first used, like a `LazyLock`. A child that was forked
+/// while one of those was being made would wait for it for ever.
+pub struct Lazy<T> {
+    value: OnceLock<T>,
+    make: fn() -> T,
+}
+
+/// Counts this thread as making a [`Lazy`], even if that ends in a panic.
+struct Making {
+    _no_fork: NoFork,
+}
+
+thread_local!(static IS_MAKING: Cell<bool> = const { Cell::new(false) });
+
+impl Drop for Making {
+    fn drop(&mut self) {
+        IS_MAKING.set(false);
+    }
+}
+
+impl<T> Lazy<T> {
+    /// `make` may use other such values, but must take no [`NoFork`] of its own.
+    pub const fn new(make: fn() -> T) -> Self {
+        Self { value: OnceLock::new(), make }
+    }
+}
+
+impl<T> Deref for Lazy<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        let is_outermost = self.value.get().is_none() && !IS_MAKING.replace(true);
+        let _making = is_outermost.then(|| Making { _no_fork: NoFork::begin() });
+        self.value.get_or_init(self.make)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::ErrorKind;
+    use std::os::unix::process::CommandExt;
+    use std::process::Command;
+
+    use super::*;
+
+    static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
+    static INNER: Lazy<u8> = Lazy::new(|| 7);
+    static OUTER: Lazy<u8> = Lazy::new(|| {
+        HAS_BEGUN.store(true, SeqCst);
+        while FORKS.load(SeqCst) == 0 {
+            sleep(MOMENT);
+        }
+        sleep(Duration::from_millis(100));
+        *INNER
+    });
+
+    #[test]
+    fn a_child_that_is_forked_while_a_value_is_being_made_finds_it_made() {
+        drop(NoFork::begin());
+        let maker = std::thread::spawn(|| *OUTER);
+        while !HAS_BEGUN.load(SeqCst) {
+            sleep(MOMENT);
+        }
+        let look = || OUTER.value.get().map(drop).ok_or(ErrorKind::Deadlock.into());
+        let mut child = Command::new("true");
+        // SAFETY: the child only reads an atomic before it becomes another program.
+        unsafe { child.pre_exec(look) };
+        assert!(child.status().is_ok(), "the child found the value half made");
+        assert_eq!(maker.join().unwrap(), 7);
     }
 }

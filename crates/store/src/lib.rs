@@ -29,7 +29,7 @@ mod watchdog;
 pub use column::{detach, nameless};
 pub use disk::{Disk, DiskFile, Space, Stamp};
 pub use folder::create_folder;
-pub use fork::NoFork;
+pub use fork::{Lazy, NoFork};
 pub use id::{ClusterId, DiskId, Epoch, SegmentId, StagingId, draw_ids_from, fresh_id};
 pub use mapping::Mapping;
 pub use reading::Reading;
