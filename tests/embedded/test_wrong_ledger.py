@@ -91,6 +91,22 @@ def test_the_ledger_of_a_copy_that_has_gone_its_own_way_deletes_nothing(tmp_path
     assert packs <= set(ours.glob("segments/*.pack"))
 
 
+def test_the_ledger_of_a_copy_that_has_only_taken_rows_away_is_refused(tmp_path):
+    """It is further on than ours, and names no segment that is not here."""
+    ours, copy = tmp_path / "ours", tmp_path / "copy"
+    with skyweave.open(ours) as sky:
+        for seed, key in enumerate("abcde"):
+            sky.ingest("stars", all_sky(seed, 100), key=key)
+    shutil.copytree(ours, copy)
+    fill(ours, 1)
+    with skyweave.open(copy) as sky:
+        for key in "abcd":
+            sky.retract("stars", key)
+    assert_refused_and_unharmed(
+        ours, lambda ledger: shutil.copy(copy / "ledger.sqlite", ledger), "gone its own way"
+    )
+
+
 def test_a_checkpoint_under_the_wrong_position_is_refused(tmp_path):
     with skyweave.open(tmp_path) as sky:
         sky.ingest("stars", STAR)

@@ -112,6 +112,7 @@ impl EmbeddedLog {
 
     /// The same log, whose every entry `store` is told of. If the file ever ends before an entry
     /// that the store has heard of, because it is an old copy or is damaged, the log refuses all use.
+    /// So it does if it is found, when first read, to have another entry in the place of the last.
     #[must_use]
     pub fn witnessed_by(self, store: Arc<Store>) -> Self {
         Self { store: Some(store), ..self }
@@ -201,7 +202,16 @@ impl Log for EmbeddedLog {
         let (path, store) = (self.path.clone(), self.store.clone());
         let synced = self.synced.load(Ordering::Relaxed);
         let pinned = self.with(move |connection| {
-            let witnessed = store.map_or(0, |store| store.highest_position());
+            let witnessed = store.as_ref().map_or(0, |store| store.highest_position());
+            let noted = store.filter(|_| synced == 0).and_then(|store| store.noted_entry());
+            if let Some((position, hash)) = noted
+                && hash_of_entry(connection, position)?.is_some_and(|found| found != hash)
+            {
+                return Ok(Err(Error::Unavailable(format!(
+                    "the segments were not stored under {}, whose entry {position} is not the one that they have seen; it is damaged, or another store's, or that of a copy which has gone its own way, so put back the ledger that belongs with them",
+                    path.display()
+                ))));
+            }
             let head = "SELECT coalesce(max(position), 0) FROM log";
             let head = connection.prepare_cached(head)?.query_row([], position_in)?;
             let sync = || if head.0 > synced { sync_journal(&path) } else { Ok(()) };
@@ -262,12 +272,19 @@ fn insert_entry(
     check_witnessed(path, Position(position.0 - 1), witnessed).map_err(WriteError::Refused)?;
     match transaction.commit() {
         Ok(()) => {
-            store.inspect(|store| store.note_position(position.0));
+            store.inspect(|store| store.note_entry(position.0, xxh3_64(entry)));
             Ok(position)
         }
         Err(cause) if is_rolled_back(&cause) => Err(refused(cause)),
         Err(cause) => Err(WriteError::InDoubt(unavailable(path, &cause))),
     }
+}
+
+/// The hash of the entry at `position`, if the log has one there.
+fn hash_of_entry(connection: &Connection, position: u64) -> rusqlite::Result<Option<u64>> {
+    let hash = |row: &Row| Ok(xxh3_64(&row.get::<_, Vec<u8>>(0)?));
+    let entry = "SELECT entry FROM log WHERE position = ?";
+    connection.query_row(entry, [position as i64], hash).optional()
 }
 
 fn check_witnessed(path: &Path, head: Position, witnessed: u64) -> Result<()> {

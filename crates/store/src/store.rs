@@ -22,7 +22,9 @@ use crate::{
 /// Freeing part of a pack takes room for the rest, so staging leaves a 32nd of a disk, up to this.
 const MOST_RESERVE_BYTES: u64 = 256 << 20;
 
+/// It has a sealed position. That of an embedded store goes on with a sealed entry.
 const POSITION_FILE: &str = "highest-position";
+const ENTRY_OFFSET: u64 = 16;
 
 /// The segments on one disk.
 pub struct Store {
@@ -171,20 +173,42 @@ impl Store {
     /// Remembers that the ledger has reached `position`. This is a last defence, so it is not synced.
     pub fn note_position(&self, position: u64) {
         let _alone = self.noting_position.lock();
-        if position > self.stored_position().unwrap_or(0)
-            && self.confirm_label().is_ok()
-            && let Ok(file) = self.packs.disk.create(POSITION_FILE)
-            && self.confirm_label().is_ok()
-        {
-            let _ = file.write_at(seal(position).as_flattened(), 0);
+        if position > self.stored_position().unwrap_or(0) {
+            self.write_sealed(&[position], 0);
         }
     }
 
+    /// The same, and also that the ledger's entry there has this `hash`.
+    pub fn note_entry(&self, position: u64, hash: u64) {
+        self.note_position(position);
+        self.write_sealed(&[position, hash], ENTRY_OFFSET);
+    }
+
+    /// The position and the hash of the entry that was noted last. A ledger that has another entry
+    /// there is that of a copy of the store.
+    pub fn noted_entry(&self) -> Option<(u64, u64)> {
+        self.read_sealed(ENTRY_OFFSET).map(|[position, hash]| (position, hash))
+    }
+
     fn stored_position(&self) -> Option<u64> {
-        let mut words = [[0; 8]; 2];
-        self.packs.disk.open(POSITION_FILE).ok()?.read_at(words.as_flattened_mut(), 0).ok()?;
+        self.read_sealed(0).map(|[position]| position)
+    }
+
+    fn write_sealed(&self, numbers: &[u64], offset: u64) {
+        if self.confirm_label().is_ok()
+            && let Ok(file) = self.packs.disk.create(POSITION_FILE)
+            && self.confirm_label().is_ok()
+        {
+            let _ = file.write_at(&seal(numbers), offset);
+        }
+    }
+
+    fn read_sealed<const COUNT: usize>(&self, offset: u64) -> Option<[u64; COUNT]> {
+        let mut bytes = seal(&[0; COUNT]);
+        self.packs.disk.open(POSITION_FILE).ok()?.read_at(&mut bytes, offset).ok()?;
         self.confirm_label().ok()?;
-        Some(u64::from_le_bytes(words[0])).filter(|&position| seal(position) == words)
+        let numbers = std::array::from_fn(|word| u64::from_le_bytes(bytes.as_chunks().0[word]));
+        (seal(&numbers) == bytes).then_some(numbers)
     }
 
     /// As [`Store::note_position`], but this outlasts a loss of power, or else fails.
@@ -210,9 +234,11 @@ fn reserve_bytes(space: Space) -> u64 {
     (space.total_bytes / 32).min(MOST_RESERVE_BYTES)
 }
 
-/// A position and its checksum.
-fn seal(position: u64) -> [[u8; 8]; 2] {
-    [position, crc32fast::hash(&position.to_le_bytes()).into()].map(u64::to_le_bytes)
+/// Some numbers and their checksum, in eight bytes each.
+fn seal(numbers: &[u64]) -> Vec<u8> {
+    let mut bytes = Vec::from_iter(numbers.iter().flat_map(|number| number.to_le_bytes()));
+    bytes.extend(u64::from(crc32fast::hash(&bytes)).to_le_bytes());
+    bytes
 }
 
 fn unlisted(disk: &dyn Disk, cause: &io::Error) -> Error {
