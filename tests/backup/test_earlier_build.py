@@ -1,11 +1,14 @@
 """What an earlier build wrote still opens, with the same answers, keys and receipts.
 
 Commit 5aa71dc made `written-by-5aa71dc.tar.xz`. It has a `store`, opened with `rows_per_cell=1000`
-and filled by `history.live`, and a back-up of that in `vault`.
+and filled by `history.live`, and a back-up of that in `vault`. It also made the store in
+`folded-by-5aa71dc.tar.xz`, by `live_past_a_checkpoint`.
 """
 
 import shutil
+import sqlite3
 import subprocess
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -13,6 +16,8 @@ import pytest
 import skyweave
 from tests.backup import history
 from tests.backup.commands import run
+from tests.embedded.test_wrong_ledger import described
+from tests.skies import all_sky, rows_of
 
 
 @pytest.fixture(scope="module")
@@ -25,8 +30,9 @@ def expected(tmp_path_factory):
 
 @pytest.fixture
 def earlier(tmp_path):
-    archive = Path(__file__).with_name("written-by-5aa71dc.tar.xz")
-    subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)
+    for name in ["written", "folded"]:
+        archive = Path(__file__).with_name(f"{name}-by-5aa71dc.tar.xz")
+        subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)
     return tmp_path
 
 
@@ -63,3 +69,36 @@ def test_its_packs_are_rewritten_so_that_they_say_whose_they_are(earlier):
         for folder in (earlier / "before", segments)
     ]
     assert formats == [{2}, {3}]
+    # That build cannot read such packs, and refuses a folder whose label it does not know.
+    assert [label.name[:7] for label in segments.glob("disk-*")] == ["disk-v3"]
+
+
+def visit(number):
+    return all_sky(number, 5, first_id=10 * number)
+
+
+def live_past_a_checkpoint(store):
+    """Leaves merged segments and a checkpoint, with retractions and parts on both sides of it."""
+    with skyweave.open(store) as sky:
+        for number in range(60):
+            sky.ingest("stars", visit(number), key=str(number))
+        sky.retract("stars", "7")
+        sky.ingest("stars", visit(70), key="load", part=(0, 3))
+        for number in range(4):
+            sky.ingest(f"wide{number}", described(300_000))
+    with skyweave.open(store) as sky:
+        sky.retract("stars", "8")
+        sky.ingest("stars", visit(71), key="load", part=(1, 3))
+
+
+def test_its_checkpoint_is_read(earlier):
+    def answers(store):
+        with skyweave.open(store) as sky:
+            last = sky.ingest("stars", visit(72), key="load", part=(2, 3))
+            repeats = [sky.ingest("stars", visit(number), key=str(number)) for number in range(9)]
+            return last, repeats, [rows_of(sky, "stars", at=at + 1) for at in range(last.version)]
+
+    with closing(sqlite3.connect(earlier / "folded" / "ledger.sqlite")) as ledger:
+        assert ledger.execute("SELECT count(*) FROM checkpoints").fetchall() == [(1,)]
+    live_past_a_checkpoint(earlier / "new")
+    assert answers(earlier / "folded") == answers(earlier / "new")

@@ -3,7 +3,8 @@
 //! Both are the *names* of empty files. A name is made atomically, needs no free block, and is out
 //! of reach of damage to the files' bytes.
 
-use std::io;
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
 
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
@@ -13,28 +14,49 @@ use crate::{ClusterId, Disk, DiskId};
 
 const DISK: &str = "disk-";
 const OWNER: &str = "cluster-";
-/// The layout of the whole folder.
-const FORMAT: &str = "v2-";
+/// How a disk's label begins, which says what layout the whole folder has.
+const FORMAT: &str = "disk-v3-";
+/// The same for a folder that has no signed pack yet. It is read as it is.
+const FORMER_FORMAT: &str = "disk-v2-";
+const LOCK: &str = "label.lock";
 
 pub(crate) struct Label {
     pub(crate) id: DiskId,
     name: String,
+    former_name: String,
     owner: Mutex<Option<String>>,
 }
 
 impl Label {
     /// Reads the disk's label, after giving it one if it is new.
     pub(crate) fn read(disk: &dyn Disk) -> Result<Self> {
-        let fresh = format!("{DISK}{FORMAT}{}", disk.fresh_id().simple());
+        let fresh = format!("{FORMAT}{}", disk.fresh_id().simple());
         let name = establish(disk, DISK, &fresh)?;
-        let id = name[DISK.len()..].strip_prefix(FORMAT).and_then(|id| id.parse().ok());
+        let id = name.strip_prefix(FORMAT).and_then(|id| id.parse().ok());
         let id = id.map(DiskId).ok_or_else(|| {
             invalid!(
-                "{} has a newer or older format than this Skyweave reads: its label is `{name}`, not `{DISK}{FORMAT}...`; use the release that wrote it",
+                "{} has a newer or older format than this Skyweave reads: its label is `{name}`, not `{FORMAT}...`; use the release that wrote it",
                 disk.path().display()
             )
         })?;
-        Ok(Self { id, name, owner: Mutex::default() })
+        let former_name = name.replacen(FORMAT, FORMER_FORMAT, 1);
+        Ok(Self { id, name, former_name, owner: Mutex::default() })
+    }
+
+    /// Makes releases that cannot read signed packs refuse the folder, before it gets the first.
+    pub(crate) fn raise_format(&self, disk: &dyn Disk) -> io::Result<()> {
+        let raise = || {
+            disk.stamp(&self.former_name)?;
+            let _alone = disk.lock(LOCK)?;
+            disk.create(&self.name)?.sync()?;
+            disk.sync_folder()?;
+            disk.remove(&self.former_name)?;
+            disk.sync_folder()
+        };
+        match raise() {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
+            raised => raised,
+        }
     }
 
     pub(crate) fn claim(&self, disk: &dyn Disk, cluster: ClusterId, node: &str) -> Result<()> {
@@ -60,7 +82,11 @@ impl Label {
     /// from one listing, a store never learns of a stranger's files, and so cannot delete them.
     pub(crate) fn list(&self, disk: &dyn Disk) -> io::Result<Vec<String>> {
         let names = disk.list()?;
-        if names.iter().filter(|name| name.starts_with(DISK)).eq([&self.name]) {
+        let owner = self.owner.lock();
+        let is_our_owner = |found: &String| owner.as_ref().is_none_or(|ours| found == ours);
+        if labels_among(&names, DISK).iter().eq([&self.name])
+            && labels_among(&names, OWNER).iter().all(is_our_owner)
+        {
             return Ok(names);
         }
         Err(io::Error::other("it has been emptied, or has become another disk, while it was open"))
@@ -72,6 +98,7 @@ impl Label {
         for (kind, name) in [(DISK, Some(&self.name)), (OWNER, owner.as_ref())] {
             if let Some(name) = name
                 && disk.stamp(name).is_err()
+                && (kind == OWNER || disk.stamp(&self.former_name).is_err())
                 && establish(disk, kind, name)? != *name
             {
                 return Err(Error::Unavailable(format!(
@@ -90,12 +117,21 @@ pub(crate) fn owner_of(disk: &dyn Disk) -> io::Result<Option<ClusterId>> {
     Ok(disk.list()?.iter().find_map(cluster).map(ClusterId))
 }
 
+/// The `names` that begin with `kind`. A label of the former format counts as the one that it will
+/// become, for a process may have been stopped while it had both.
+fn labels_among(names: &[String], kind: &str) -> Vec<String> {
+    let raised = |name: &String| {
+        name.strip_prefix(FORMER_FORMAT).map_or_else(|| name.clone(), |id| format!("{FORMAT}{id}"))
+    };
+    let labels = names.iter().filter(|name| name.starts_with(kind)).map(raised);
+    Vec::from_iter(BTreeSet::from_iter(labels))
+}
+
 /// The one name that begins with `kind`, which is `proposed` if there was none. It is durable.
 fn establish(disk: &dyn Disk, kind: &str, proposed: &str) -> Result<String> {
     let find_or_make = || -> io::Result<Vec<String>> {
-        let _alone = disk.lock("label.lock")?;
-        let mut names = disk.list()?;
-        names.retain(|name| name.starts_with(kind));
+        let _alone = disk.lock(LOCK)?;
+        let mut names = labels_among(&disk.list()?, kind);
         if names.is_empty() {
             disk.create(proposed)?.sync()?;
             names.push(proposed.to_owned());

@@ -8,25 +8,30 @@
 //! checks only the few columns that it needs, however wide the catalog is.
 //!
 //! The directory has the columns' checksums and the segments' numbers, and its own checksum also
-//! covers the staging's id. So a file that has been given another pack's bytes counts as damaged.
-//! Format 2 left that id out. Such packs are still read, and the first sweep rewrites them.
+//! covers the span of segments that the file's name gives. So a file that has been given another
+//! pack's bytes counts as damaged. Format 2 left that span out. Such packs are still read, and the
+//! first sweep rewrites them.
 //!
 //! A pack of a newer format is never deleted, so a flipped bit must not pass for one. Each format
 //! after 2 therefore repeats its number in the last two of the checksum's eight bytes.
 
 use std::io::{self, BufWriter, ErrorKind, Write};
+use std::ops::RangeInclusive;
 
 use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 
 use crate::column::{Column, write_stream};
 use crate::reader::Reader;
-use crate::{DiskFile, Mapping, StagingId, Stamp};
+use crate::{DiskFile, Mapping, SegmentId, Stamp};
 
 const MAGIC: &[u8; 6] = b"SKYWPK";
 const FORMAT: u16 = 3;
 const UNSIGNED_FORMAT: u16 = 2;
 const TRAILER_BYTES: u64 = 24;
+
+/// The segments that could be in a pack, which is how it is signed.
+pub(crate) type Span = RangeInclusive<SegmentId>;
 
 /// The error for bytes that were read, and are not what was written.
 pub(crate) fn damaged(problem: &str) -> io::Error {
@@ -50,7 +55,7 @@ pub(crate) struct Segment {
 
 impl Directory {
     /// Reads the directory of a pack that `signer` must have signed, or else of one of format 2.
-    pub(crate) fn read(reader: &mut Reader, signer: Option<StagingId>) -> io::Result<Self> {
+    pub(crate) fn read(reader: &mut Reader, signer: Option<Span>) -> io::Result<Self> {
         let cut_short = || damaged("it is cut short");
         let end = reader.stamp.bytes.checked_sub(TRAILER_BYTES).ok_or_else(cut_short)?;
         let mut bytes = Vec::new();
@@ -60,7 +65,7 @@ impl Directory {
             return Err(cut_short());
         }
         let format = u16::from_le_bytes([kind[6], kind[7]]);
-        let expected = signer.map_or(UNSIGNED_FORMAT, |_| FORMAT);
+        let expected = if signer.is_some() { FORMAT } else { UNSIGNED_FORMAT };
         if format != expected {
             let is_newer = format > FORMAT && checksum[6..] == kind[6..];
             return Err(io::Error::new(
@@ -82,10 +87,10 @@ impl Directory {
 }
 
 /// The eight bytes that follow the length of a directory which has this checksum by itself.
-fn checksum_word(checksum: u32, signer: Option<StagingId>) -> [u8; 8] {
-    let Some(staging) = signer else { return u64::from(checksum).to_le_bytes() };
+fn checksum_word(checksum: u32, signer: Option<Span>) -> [u8; 8] {
+    let Some(span) = signer else { return u64::from(checksum).to_le_bytes() };
     let mut signed = crc32fast::Hasher::new_with_initial(checksum);
-    signed.update(staging.to_string().as_bytes());
+    signed.update(format!("{} {}", span.start(), span.end()).as_bytes());
     (u64::from(signed.finalize()) | u64::from(FORMAT) << 48).to_le_bytes()
 }
 
@@ -153,11 +158,11 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
-    pub(crate) fn finish(mut self, staging: StagingId) -> io::Result<Directory> {
+    pub(crate) fn finish(mut self, span: Span) -> io::Result<Directory> {
         let directory = postcard::to_stdvec(&self.directory).map_err(io::Error::other)?;
         self.out.write_all(&directory)?;
         self.out.write_all(&(directory.len() as u64).to_le_bytes())?;
-        self.out.write_all(&checksum_word(crc32fast::hash(&directory), Some(staging)))?;
+        self.out.write_all(&checksum_word(crc32fast::hash(&directory), Some(span)))?;
         self.out.write_all(MAGIC)?;
         self.out.write_all(&FORMAT.to_le_bytes())?;
         self.out.flush().map(|()| self.directory)
@@ -174,7 +179,7 @@ pub(crate) struct Pack {
 }
 
 impl Pack {
-    pub(crate) fn open(file: Box<dyn DiskFile>, signer: Option<StagingId>) -> io::Result<Self> {
+    pub(crate) fn open(file: Box<dyn DiskFile>, signer: Option<Span>) -> io::Result<Self> {
         let mut reader = Reader::cached(file)?;
         let directory = Directory::read(&mut reader, signer)?;
         let column_count = directory.0.iter().map(|segment| segment.columns.len() as u64).sum();
@@ -191,7 +196,7 @@ mod tests {
 
     use super::*;
 
-    const STAGING: StagingId = crate::SegmentId::LOWEST.staging;
+    const SPAN: Span = SegmentId::LOWEST..=SegmentId::LOWEST;
 
     fn segments() -> [(u32, RecordBatch); 2] {
         let ids: ArrayRef = Arc::new(Int64Array::from(vec![1, 2, 3]));
@@ -204,7 +209,7 @@ mod tests {
         let (mut file, mut bytes) = (tempfile::tempfile().unwrap(), Vec::new());
         let mut writer = Writer::new(&file);
         segments().iter().try_for_each(|(number, rows)| writer.encode(*number, rows)).unwrap();
-        writer.finish(STAGING).unwrap();
+        writer.finish(SPAN).unwrap();
         file.rewind().and_then(|()| file.read_to_end(&mut bytes)).unwrap();
         bytes
     }
@@ -213,7 +218,7 @@ mod tests {
     fn is_readable(bytes: &[u8]) -> bool {
         let mut file = tempfile::tempfile().unwrap();
         file.write_all(bytes).unwrap();
-        let Ok(pack) = Pack::open(Box::new(file), Some(STAGING)) else { return false };
+        let Ok(pack) = Pack::open(Box::new(file), Some(SPAN)) else { return false };
         assert!(pack.directory.segment(5).is_none());
         let mut is_whole = true;
         for (number, rows) in segments() {

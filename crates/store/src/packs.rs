@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 
 use crate::label::Label;
 use crate::open_packs::OpenPacks;
-use crate::pack::{Directory, Pack, Writer, is_damage};
+use crate::pack::{Directory, Pack, Span, Writer, is_damage};
 use crate::reader::Reader;
 use crate::{Disk, Epoch, SegmentId, StagingId, Stamp};
 
@@ -23,7 +23,7 @@ pub(crate) struct PackName {
     pub(crate) epoch: Epoch,
     /// Tells apart two packs of the same segments.
     salt: u64,
-    /// Whether the pack's checksum covers its staging, as that of format 2 did not.
+    /// Whether the pack's checksum covers its span, as that of format 2 did not.
     is_signed: bool,
 }
 
@@ -32,13 +32,13 @@ const SIGNED: &str = "-signed";
 
 impl PackName {
     /// The segments that could be in the pack.
-    pub(crate) fn span(self) -> RangeInclusive<SegmentId> {
+    pub(crate) fn span(self) -> Span {
         self.staging.segment(self.lowest)..=self.staging.segment(self.highest)
     }
 
-    /// The staging that the pack's bytes must say they belong to, unless it is too old to say.
-    pub(crate) fn signer(self) -> Option<StagingId> {
-        self.is_signed.then_some(self.staging)
+    /// The span that the pack's bytes must say they were written for, unless it is too old to say.
+    pub(crate) fn signer(self) -> Option<Span> {
+        self.is_signed.then(|| self.span())
     }
 
     /// All names of a staging's packs that begin at or before the segment with this `number`.
@@ -263,7 +263,12 @@ impl Packs {
         Ok(pack)
     }
 
-    fn note_directory(&self, name: PackName, stamp: Stamp, read: Result<&Directory, &io::Error>) {
+    pub(crate) fn note_directory(
+        &self,
+        name: PackName,
+        stamp: Stamp,
+        read: Result<&Directory, &io::Error>,
+    ) {
         let contents = match read {
             Ok(directory) => directory.into(),
             Err(cause) if is_damage(cause) || cause.kind() == ErrorKind::Unsupported => {
@@ -346,12 +351,13 @@ impl Drafts<'_> {
         name: PackName,
         fill: impl FnOnce(&mut Writer) -> io::Result<()>,
     ) -> io::Result<()> {
+        self.packs.label.raise_format(&*self.packs.disk)?;
         self.packs.notes.write().insert(name, Notes { is_draft: true, ..Notes::default() });
         let write = || {
             let file = self.packs.disk.create(&name.to_string())?;
             let mut writer = Writer::new(&*file);
             fill(&mut writer)?;
-            let contents = Contents::from(&writer.finish(name.staging)?);
+            let contents = Contents::from(&writer.finish(name.span())?);
             file.sync()?;
             Ok(Notes { stamp: file.stamp()?, contents, ..Notes::default() })
         };

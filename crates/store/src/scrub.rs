@@ -71,7 +71,7 @@ impl Scrub {
                 packs.note(name, |notes| notes.is_being_scrubbed = true);
                 let directory = Directory::read(&mut reader, name.signer())
                     .inspect_err(|_| give_up(packs, name))?;
-                packs.note(name, |notes| notes.contents = Contents::from(&directory));
+                packs.note_directory(name, reader.stamp, Ok(&directory));
                 bytes =
                     reader.stamp.bytes.saturating_sub(directory.0.iter().map(Segment::bytes).sum());
                 Rest { directory, segment: 0, column: 0, is_sound: true }

@@ -195,3 +195,34 @@ fn a_pack_that_is_written_to_during_its_scrub_is_read_again_from_its_start() {
     let (lacking, usage) = real.store.take_stock(&[id(0)]);
     assert_eq!((lacking, usage.unchecked_bytes), (vec![id(0)], 0));
 }
+
+#[test]
+fn a_pack_that_has_the_bytes_of_another_of_its_staging_never_stands_in_for_that() {
+    let real = Real::new();
+    let [ours, theirs] = [0, 1].map(|number| real.pack(1, [number]));
+    fs::copy(theirs, ours).unwrap();
+    sweep(&real.store, 2, 0..2);
+    assert_eq!(readable(&real.store, 0..2), [1]);
+}
+
+#[test]
+fn a_pack_that_was_unreadable_is_unchecked_until_the_scrub_has_reached_its_end() {
+    let real = Real::new();
+    let values: ArrayRef = Arc::new(Int64Array::from_iter_values(0..150_000));
+    let wide = RecordBatch::try_from_iter(vec![("value", values); 10]).unwrap();
+    let before = real.files();
+    real.store.stage(Epoch(1), &[(id(0), wide)]).unwrap();
+    let pack = real.files().difference(&before).next().unwrap().clone();
+    let written = pack.metadata().unwrap().modified().unwrap();
+    // The disk gives a wrong byte for a while, which nothing but a read can notice.
+    for last_byte in [1, 0] {
+        scrub_all(&real.store);
+        overwrite_end(&pack, &[last_byte]);
+        writable(&pack).set_modified(written).unwrap();
+    }
+    assert!(real.store.scrub() < real.store.usage().stored_bytes);
+    assert!(real.store.take_stock(&[id(0)]).1.unchecked_bytes > 0);
+    scrub_all(&real.store);
+    let (lacking, usage) = real.store.take_stock(&[id(0)]);
+    assert_eq!((lacking, usage.unchecked_bytes), (vec![], 0));
+}

@@ -97,7 +97,46 @@ fn a_strangers_files_that_are_copied_among_ours_are_not_swept() {
 fn a_disk_of_a_newer_format_is_refused() {
     let real = Real::new();
     let label = real.files().pop_first().unwrap();
-    fs::rename(&label, label.to_str().unwrap().replace("disk-v2", "disk-v3")).unwrap();
+    fs::rename(&label, label.to_str().unwrap().replace("disk-v3", "disk-v4")).unwrap();
     let refusal = Store::open(real.folder.path(), false).err().unwrap();
     assert!(matches!(refusal, Error::InvalidInput(message) if message.contains("newer")));
+}
+
+/// Machines that were made from one image all have the name that its disk was given.
+#[test]
+fn a_strangers_disk_is_not_swept_though_it_has_the_name_of_ours() {
+    let (real, stranger) = (Real::new(), tempfile::tempdir().unwrap());
+    for file in real.files() {
+        fs::copy(&file, stranger.path().join(file.file_name().unwrap())).unwrap();
+    }
+    real.store.claim(ClusterId::fresh(), "a").unwrap();
+    let theirs = Store::open(stranger.path(), false).unwrap();
+    theirs.claim(ClusterId::fresh(), "a").unwrap();
+    stage(&theirs, 1, [0]).unwrap();
+    fs::remove_dir_all(real.folder.path()).unwrap();
+    fs::rename(stranger.path(), real.folder.path()).unwrap();
+    let before = real.files();
+    assert!(real.store.sweep(Epoch(2), &ids([])).is_err());
+    assert_eq!(real.files(), before);
+}
+
+#[test]
+fn a_disk_of_the_format_before_is_labelled_anew_before_it_takes_a_pack() {
+    for was_cut_off in [false, true] {
+        let real = Real::new();
+        let label = real.files().pop_first().unwrap();
+        let former = PathBuf::from(label.to_str().unwrap().replace("disk-v3", "disk-v2"));
+        assert_ne!(label, former);
+        fs::copy(&label, &former).unwrap();
+        if !was_cut_off {
+            fs::remove_file(&label).unwrap();
+        }
+        let [store, other] = [(); 2].map(|()| real.reopen());
+        store.claim(ClusterId::fresh(), "a").unwrap();
+        assert!(former.exists(), "a disk that takes nothing may be a stranger's");
+        stage(&store, 1, [0]).unwrap();
+        assert!(label.exists() && !former.exists());
+        sweep(&other, 2, [0]);
+        assert_eq!((other.disk(), readable(&other, [0])), (real.store.disk(), vec![0]));
+    }
 }
