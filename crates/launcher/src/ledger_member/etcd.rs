@@ -24,8 +24,9 @@ const SETTINGS: &[&str] = &[
     // The log never reads an old revision, and a deleted checkpoint takes room until it is compacted.
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=15s",
-    // A full database stops the ledger, so this is far above any use. It costs no memory.
-    "--quota-backend-bytes=8589934592",
+    // There is no quota. To pass one raises an alarm, which stops the ledger until a person disarms
+    // it. The only limit is the disk, and `guard.rs` pauses a member just while that is full.
+    "--quota-backend-bytes=-1",
     // This many entries stay in memory, and 5,000 more that no setting can change.
     "--snapshot-count=1000",
     "--max-snapshots=3",

@@ -7,7 +7,7 @@ use std::process::Command;
 use futures::future::join_all;
 use skyweave_ledger::Log;
 
-use crate::members::{ALL, Members, until};
+use crate::members::{ALL, Members, connect, until};
 
 /// Flips a bit in every occurrence of `text`, in the member's newest file with this `ending`.
 fn spoil(members: &Members, member: usize, ending: &str, text: &str) {
@@ -179,4 +179,30 @@ async fn all_start_cold_though_each_has_lost_the_name_of_its_newest_snapshot() {
         members.start(&ALL, false);
         all_are_sound(&mut members).await;
     }
+}
+
+/// Nothing checks a database's note of the last entry that it applied. If that is too low, the member
+/// applies some entries twice, and its revisions run ahead of the others'.
+#[tokio::test]
+async fn a_member_that_starts_cold_and_applies_entries_twice_is_outvoted() {
+    const NOTE: &[u8] = b"consistent_index";
+    let mut members = Members::founded().await;
+    members.kill(&[0, 1]);
+    members.append().await;
+    until_stored(&members, 4, "entry 39;").await;
+    members.kill(&ALL);
+    let path = members.file(4, "db").unwrap();
+    let (bytes, file) = (fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());
+    for at in (NOTE.len()..bytes.len()).filter(|at| bytes[..*at].ends_with(NOTE)) {
+        let index = u64::from_be_bytes(bytes[at..][..8].try_into().unwrap());
+        file.write_all_at(&(index / 2).to_be_bytes(), at as u64).unwrap();
+    }
+    members.start(&ALL, false);
+    members.until_voting(&ALL).await;
+    let damaged_first = Vec::from_iter(members.settings[0].members.iter().rev().cloned());
+    members.log = connect(&damaged_first, &members.tls).await;
+    members.append().await;
+    members.kill(&[4]);
+    members.start(&[4], false);
+    all_are_sound(&mut members).await;
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::members::{Members, until};
+use crate::members::{ALL, Members, TESTED_VERSION, until};
 
 #[tokio::test]
 async fn deleted_values_leave_the_database_and_old_entries_leave_the_log() {
@@ -31,4 +31,31 @@ async fn deleted_values_leave_the_database_and_old_entries_leave_the_log() {
         (client.status().await.unwrap().raft_used_db_size() as u64) < checkpoint_bytes / 4
     })
     .await;
+}
+
+/// A database that outgrows its quota raises an alarm, which refuses every write until it is
+/// disarmed. No member can even restart meanwhile, for that begins with a write.
+#[tokio::test]
+async fn a_database_that_has_been_large_does_not_stop_the_ledger() {
+    let mut members = Members::unstarted().await;
+    // To be quick, this makes any quota a small one, as it does the one that etcd has by default.
+    let script = format!(
+        "case \"$*\" in *--quota-backend-bytes=-*) ;; *) small=--quota-backend-bytes=1000000; esac\n\
+         exec {} \"$@\" $small",
+        members.settings[0].etcd.as_ref().unwrap().display()
+    );
+    for member in ALL {
+        members.replace_etcd(member, TESTED_VERSION, &script);
+    }
+    members.start(&ALL, true);
+    members.until_voting(&ALL).await;
+    let mut client = members.client(0).await;
+    for _ in 0..20 {
+        let _ = client.put("large", vec![7; 1 << 18], None).await;
+    }
+    let _ = client.delete("large", None).await;
+    members.kill(&ALL);
+    members.start(&ALL, false);
+    members.until_voting(&ALL).await;
+    members.check().await;
 }

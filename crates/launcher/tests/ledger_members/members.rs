@@ -98,7 +98,11 @@ impl Members {
     pub(crate) fn replace_etcd(&mut self, member: usize, version: &str, script: &str) -> PathBuf {
         let path = self.settings[member].dir.with_extension("sh");
         let claim = format!("[ \"$1\" = --version ] && echo 'etcd Version: {version}' && exit");
-        fs::write(&path, format!("#!/bin/sh\n{claim}\n{script}\n")).unwrap();
+        // Another process writes it. A fork in another test could inherit a descriptor of ours, and
+        // a file that is open for writing cannot be run.
+        let mut write = Command::new("sh");
+        write.args(["-c", r#"printf '#!/bin/sh\n%s\n%s\n' "$1" "$2" >"$0""#]).arg(&path);
+        assert!(write.args([&claim, script]).status().unwrap().success());
         fs::set_permissions(&path, fs::Permissions::from_mode(0o755)).unwrap();
         self.settings[member].etcd = Some(path.clone());
         path
