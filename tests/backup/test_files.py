@@ -194,6 +194,18 @@ def test_a_restore_is_not_taken_for_a_repeat_once_its_rows_were_taken_away(harm,
     assert "into a new store" in refusal(CONFLICT, tmp_path / "copy", "restore", vault)
 
 
+def test_a_restore_is_not_taken_for_a_repeat_of_one_from_a_copy_of_its_store(store, tmp_path):
+    """Both back-ups are of the same version, of stores with the same name."""
+    shutil.copytree(store, tmp_path / "twin")
+    for seed, name in enumerate(["store", "twin"]):
+        with skyweave.open(tmp_path / name) as sky:
+            sky.ingest("optical", crowds(seed + 2), key="second")
+        run(tmp_path / name, "backup", tmp_path / f"{name}-vault")
+    run(tmp_path / "copy", "restore", tmp_path / "store-vault")
+    message = refusal(CONFLICT, tmp_path / "copy", "restore", tmp_path / "twin-vault")
+    assert "into a new store" in message
+
+
 def test_a_restore_is_not_taken_for_a_repeat_once_its_files_are_lost(vault, tmp_path):
     run(tmp_path / "copy", "restore", vault)
     next((tmp_path / "copy").glob("segments/*.pack")).unlink()

@@ -3,11 +3,15 @@
 //! Each row is hashed with its place as the seed, and the hashes are added up. Fingerprints are
 //! kept in the ledger, so this must never change.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt64Array};
+use arrow::compute::take_arrays;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Int64Type, UInt64Type};
-use skyweave_ledger::{Fingerprint, Ids};
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{Fingerprint, Ids, Layout, Version};
+use skyweave_sky::{Cell, rows_in};
 use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 
 /// The fingerprint of rows that have stored types, of which the first is at `first_place`.
@@ -20,6 +24,28 @@ pub(crate) fn at_places(columns: &[ArrayRef], id: usize, places: Vec<u64>) -> Fi
     let (rows, hash) = (places.len() as u64, hash_from(columns, places));
     let ids = range::<Int64Type>(&columns[id]).or_else(|| range::<UInt64Type>(&columns[id]));
     Fingerprint { rows, hash, ids: ids.unwrap_or(Ids::ANY) }
+}
+
+/// The fingerprint of the home rows of a segment of `cell` that are at these `places` of their batch.
+/// If the segment has rows of several versions, only those of `version` count.
+pub fn stored_fingerprint(
+    rows: &RecordBatch,
+    cell: Cell,
+    layout: &Layout,
+    version: Version,
+    places: Range<u64>,
+) -> Result<Fingerprint> {
+    let words = |column: usize| rows.column(column).as_primitive::<UInt64Type>().values();
+    let versions = (layout.version() < rows.num_columns()).then(|| words(layout.version()));
+    let place_of = words(layout.place());
+    let counts = |&row: &usize| {
+        places.contains(&place_of[row]) && versions.is_none_or(|all| all[row] == version.0)
+    };
+    let chosen = Vec::from_iter(rows_in(words(layout.key()), cell.keys()).filter(counts));
+    let indices = UInt64Array::from_iter_values(chosen.iter().map(|&row| row as u64));
+    let columns = take_arrays(&rows.columns()[..layout.key()], &indices, None);
+    let places = chosen.iter().map(|&row| place_of[row]).collect();
+    Ok(at_places(&columns.map_err(Error::internal)?, layout.id, places))
 }
 
 fn range<T: ArrowPrimitiveType<Native: TryInto<i64>>>(ids: &ArrayRef) -> Option<Ids> {

@@ -26,6 +26,7 @@ mod unpacked;
 pub use audit::Audit;
 pub use beneath::convertible;
 pub use cut::{Cut, Cuts, LARGEST_SEGMENT_BYTES, Sharing};
+pub use fingerprint::stored_fingerprint;
 pub use frames::{OTHER_FRAME, check_frame};
 pub use heading::{check_heading, heading_bytes};
 pub use intake::{Chunk, Intake, Purpose};

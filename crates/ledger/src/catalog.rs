@@ -92,6 +92,17 @@ impl Catalog {
         self.created <= version && self.dropped.is_none_or(|dropped| version < dropped)
     }
 
+    /// Whether it has every batch and every retraction of `earlier`, and any drop.
+    pub(crate) fn began_as(&self, earlier: &Self) -> bool {
+        let has_batch = |(key, theirs): (&String, &Batch)| {
+            let ours = self.batches.get(key).map(|ours| (ours.version, ours.fingerprint));
+            ours == Some((theirs.version, theirs.fingerprint))
+        };
+        (&self.name, self.dropped) == (&earlier.name, earlier.dropped)
+            && earlier.batches.iter().all(has_batch)
+            && earlier.retracted.is_submap(&self.retracted)
+    }
+
     /// Succeeds unless this is a saved result, which cannot be matched or searched by region.
     pub fn check_has_positions(&self) -> Result<()> {
         self.layout.check_has_positions(&self.name)

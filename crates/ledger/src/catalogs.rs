@@ -261,6 +261,17 @@ impl Catalogs {
         }
     }
 
+    /// The segments that have any rows of the batch or the unfinished load with `key`, and their columns.
+    pub fn segments_under(&self, name: &str, key: &str) -> Option<(Arc<Layout>, Vec<Segment>)> {
+        if let Some(load) = self.load(name, key) {
+            return Some((load.layout.clone(), load.segments.iter().cloned().collect()));
+        }
+        let catalog = self.get(name)?;
+        let version = catalog.batches.get(key)?.version;
+        let segments = catalog.segments.iter().filter(|of| of.versions.contains(version));
+        Some((catalog.layout.clone(), segments.cloned().collect()))
+    }
+
     pub(crate) fn contents(&self, cluster: ClusterId, horizon: Version) -> Contents {
         let Self { version, by_creation, last_dropped, .. } = self.clone();
         let catalogs = by_creation.into_iter().map(|(_, catalog)| catalog).collect();

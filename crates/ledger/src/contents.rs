@@ -86,6 +86,15 @@ impl State {
                 "this back-up was restored here earlier, but some of it has since been dropped, retracted or expired; restore it into a new store or cluster".into(),
             ));
         }
+        // A copy of a store's folder has the store's name, and may reach the same version by other steps.
+        let is_here = |theirs: &Catalog| {
+            self.catalogs.created_at(theirs.created).is_some_and(|ours| ours.began_as(theirs))
+        };
+        if !restored.catalogs.iter().all(is_here) {
+            return Err(Error::Conflict(
+                "nothing was restored, for this began as the back-up of another copy of that store; restore it into a new store or cluster".into(),
+            ));
+        }
         Ok(())
     }
 
@@ -93,11 +102,11 @@ impl State {
     ///
     /// A back-up has no unfinished loads, and no record of those that were retracted. So this part
     /// may be of a load that was retracted while its sender went on trying.
-    pub fn check_part_follows_restore(&self, as_of: Version) -> Result<()> {
+    pub(crate) fn check_part_follows_restore(&self, as_of: Version) -> Result<()> {
         match self.restored_from.filter(|origin| origin.version > as_of) {
             None => Ok(()),
-            Some(_) => Err(Error::Unavailable(
-                "a back-up was restored since this part was first sent; send all the parts of its load again".into(),
+            Some(_) => Err(Error::overtaken(
+                "a back-up was restored since this part was first sent; send all the parts of its load again",
             )),
         }
     }

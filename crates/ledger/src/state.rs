@@ -186,6 +186,10 @@ impl State {
             Some(_) => return Err(conflict(catalog, key)),
             None => self.calendar.admit(commit.epoch)?,
         }
+        // An entry of format 9 must still do just what it did when it was written.
+        if part.is_some() && since.is_some() {
+            self.check_part_follows_restore(*as_of)?;
+        }
         self.check_safe(segments, since.unwrap_or(self.position))?;
         let is_saved = matches!(&commit.target, Target::Like(layout) if layout.is_saved());
         let cells: Vec<Cell> = segments.iter().filter(|_| !is_saved).map(|of| of.cell).collect();

@@ -15,7 +15,7 @@ use super::staging::Staging;
 use crate::turns::Asker;
 
 /// The rows of a part take the places from its index times this. No part has a trillion rows.
-const PLACES_PER_PART: u64 = 1 << 40;
+pub(super) const PLACES_PER_PART: u64 = 1 << 40;
 
 const MOST_PARTS: u32 = 1 << 20;
 
@@ -64,7 +64,8 @@ impl Gateway {
         };
         stopwatch.lap("admit");
         if let Some((version, fingerprint)) = earlier {
-            if self.fingerprint(incoming).await? != fingerprint {
+            let sent = self.fingerprint(incoming).await?;
+            if sent != fingerprint && self.stored_as(ingest, sent).await?.is_none() {
                 return Err(conflict(&ingest.catalog, &ingest.key));
             }
             stopwatch.lap("check");
@@ -98,9 +99,6 @@ impl Gateway {
             state.check_attempt(catalog, key, *part, *as_of)?;
             state.catalogs.check_name(catalog, false)?;
             let earlier = state.catalogs.earlier(catalog, key, *part)?;
-            if part.is_some() && earlier.is_none() {
-                state.check_part_follows_restore(*as_of)?;
-            }
             for (name, _) in matches.iter().filter(|(name, _)| name != catalog) {
                 let at = |version| state.catalogs.at(name, version);
                 match earlier {

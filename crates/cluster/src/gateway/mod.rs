@@ -15,6 +15,7 @@ mod pacing;
 mod query;
 mod receipt;
 mod renewal;
+mod repeats;
 mod restore;
 mod routing;
 mod save;

@@ -17,15 +17,15 @@ fn reordered() -> Rows {
 
 /// Sends one of the two parts of a load of "stars".
 async fn send_part(site: &Site, index: u32) -> Result<Receipt> {
-    send_part_as_of(site, index, site.state().await.version()).await
+    send_rows(site, index, site.state().await.version(), stars()).await
 }
 
-async fn send_part_as_of(site: &Site, index: u32, as_of: Version) -> Result<Receipt> {
+async fn send_rows(site: &Site, index: u32, as_of: Version, rows: Rows) -> Result<Receipt> {
     let part = Some(Part { index, count: 2 });
     let (matches, waited) = Default::default();
     let ingest =
         Ingest { catalog: "stars".into(), key: "load".into(), matches, part, as_of, waited };
-    site.gateway().ingest(ingest, stars()).await?.gather().await
+    site.gateway().ingest(ingest, rows).await?.gather().await
 }
 
 #[tokio::test]
@@ -73,16 +73,32 @@ async fn a_late_part_of_a_retracted_load_is_refused_after_a_restore_too() {
     send_part(&site, 0).await.unwrap();
     let retract = Change::Retract { catalog: "stars".into(), key: "load".into() };
     site.gateway().change(retract, site.state().await.version()).await.unwrap();
-    let state = site.state().await;
-    let all = Vec::from_iter(state.catalogs.segments().map(|(_, segment)| Ok(segment.id)));
-    let shipment = site.gateway().back_up(stream::iter(all).boxed()).await.unwrap();
-    restored.gateway().restore(shipment).await.unwrap();
+    restored.gateway().restore(site.back_up().await).await.unwrap();
 
-    let late = send_part_as_of(&restored, 1, first_sent).await;
-    assert!(matches!(late, Err(Error::Unavailable(_))), "{late:?}");
+    let late = send_rows(&restored, 1, first_sent, stars()).await;
+    assert!(late.as_ref().is_err_and(Error::is_overtaken), "{late:?}");
     for index in 0..2 {
         assert_eq!(restored.read("stars").await, Ok(ROWS));
         send_part(&restored, index).await.unwrap();
     }
     assert_eq!(restored.read("stars").await, Ok(3 * ROWS));
+}
+
+#[tokio::test]
+async fn a_part_that_was_admitted_before_a_restore_is_refused_after_it() {
+    let (site, restored) = (Site::with_stars().await, Site::new());
+    let (Rows { heading, batches }, (resume, resumed)) = (stars(), oneshot::channel::<()>());
+    let (admit, admitted) = oneshot::channel();
+    let held_back = stream::once(async move {
+        admit.send(()).unwrap();
+        resumed.await.map(|()| batches).map_err(Error::internal)
+    });
+    let rows = Rows { heading, batches: held_back.try_flatten().boxed() };
+    let restore = async {
+        admitted.await.unwrap();
+        restored.gateway().restore(site.back_up().await).await.unwrap();
+        resume.send(()).unwrap();
+    };
+    let (late, ()) = tokio::join!(send_rows(&restored, 1, Version(0), rows), restore);
+    assert!(late.as_ref().is_err_and(Error::is_overtaken), "{late:?}");
 }

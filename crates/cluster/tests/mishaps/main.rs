@@ -7,6 +7,7 @@ mod debt;
 mod doubt;
 mod loads;
 mod merges;
+mod repeats;
 mod site;
 mod stalls;
 mod wide;

@@ -13,7 +13,9 @@ use skyweave_ledger::{
     Catalog, Checkpoint, Commit, Decision, EmbeddedLog, Entry, Ledger, Log, Position, Segment,
     State, Stretch, Target, WriteError,
 };
-use skyweave_protocol::{Connect, Heading, Ingest, Receipt, Reply, Rows, Run, Save, Service, Want};
+use skyweave_protocol::{
+    Connect, Heading, Ingest, Receipt, Reply, Rows, Run, Save, Service, Shipment, Want,
+};
 use skyweave_query::{Query, Source};
 use skyweave_sky::TilingPolicy;
 use skyweave_store::memory::Memory;
@@ -201,6 +203,13 @@ impl Site {
         let as_of = self.state().await.version();
         let save = Some(Save { name: "copy".into(), key: "once".into(), as_of });
         self.gateway().run(Run { save, ..search("stars") }, Vec::new()).await.unwrap()
+    }
+
+    /// A back-up of the latest version, with all its segments.
+    pub(crate) async fn back_up(&self) -> Shipment {
+        let state = self.state().await;
+        let all = Vec::from_iter(state.catalogs.segments().map(|(_, segment)| Ok(segment.id)));
+        self.gateway().back_up(stream::iter(all).boxed()).await.unwrap()
     }
 
     /// Reads every row of `catalog` from the node's disk, and counts them.
