@@ -25,6 +25,8 @@ pub(crate) struct Sending<'a, Read> {
     as_of: Mutex<Option<Version>>,
     began: Instant,
     is_unread: Arc<AtomicBool>,
+    /// Each attempt has a clone of this until it ends.
+    under_way: Arc<()>,
 }
 
 impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
@@ -37,7 +39,8 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
         began: Instant,
     ) -> Self {
         let (staged, as_of) = (Mutex::new(staged.map(Arc::new)), Mutex::new(as_of));
-        Self { ingest, doubt, rows, staged, as_of, began, is_unread: Arc::default() }
+        let (is_unread, under_way) = Default::default();
+        Self { ingest, doubt, rows, staged, as_of, began, is_unread, under_way }
     }
 
     /// Whether the table itself has given any attempt an error.
@@ -48,7 +51,7 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
     /// Makes one attempt. An inner error is one that no further attempt could overcome.
     pub(crate) async fn attempt(&self, gateway: GatewayPeer) -> Result<Result<Receipt>> {
         let Self { doubt, as_of, .. } = self;
-        let gateway = gateway.far.clone();
+        let (gateway, under_way) = (gateway.far.clone(), self.under_way.clone());
         if as_of.lock().is_none() {
             let latest = gateway.clone().version().await?;
             as_of.lock().get_or_insert(latest);
@@ -69,7 +72,9 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
         // Attempts that may both land share a version, so that no drop can come between.
         let Err(error) = sent else { return Ok(sent) };
         as_of.lock().take_if(|_| doubt.is_clear());
-        if error.is_overtaken() && *as_of.lock() == Some(known) {
+        // The answer to a slower attempt may yet bring a receipt, or clear the way for a later version.
+        let is_last = Arc::strong_count(&under_way) == 2;
+        if error.is_overtaken() && is_last && *as_of.lock() == Some(known) {
             Ok(Err(error))
         } else {
             Err(error)
@@ -100,5 +105,63 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
     async fn gather(&self, acknowledgement: Acknowledgement) -> Result<Receipt> {
         self.doubt.acknowledge(acknowledgement.receipt.clone());
         acknowledgement.gather().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
+    use futures::channel::oneshot;
+    use futures::{FutureExt, stream};
+    use skyweave_ledger::{Change, Part};
+    use skyweave_protocol::{Heading, Peer};
+    use skyweave_sky::TilingPolicy;
+
+    use super::*;
+
+    fn star() -> Rows {
+        let degrees = Arc::new(Float64Array::from(vec![1.0])) as ArrayRef;
+        let id = Arc::new(Int64Array::from(vec![1])) as ArrayRef;
+        let columns = [("id", id), ("ra", degrees.clone()), ("dec", degrees)];
+        let row = RecordBatch::try_from_iter(columns).unwrap();
+        let heading = Heading { schema: row.schema(), names: Default::default() };
+        Rows { heading, batches: stream::iter([Ok(row)]).boxed() }
+    }
+
+    #[tokio::test]
+    async fn a_drop_does_not_end_a_call_while_a_slower_attempt_may_still_be_answered() {
+        let folder = tempfile::tempdir().unwrap();
+        let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let (store, _lock) = opened.unwrap();
+        let gateway = Peer::<dyn Service>::new("only", store.clone());
+        let (matches, part, as_of, waited) = Default::default();
+        let first =
+            Ingest { catalog: "stars".into(), key: "a".into(), matches, part, as_of, waited };
+        let before = store.clone().ingest(first.clone(), star()).await.unwrap().receipt.version;
+
+        // The rows of the first attempt stall once the gateway has begun to read them.
+        let ((began, has_begun), (release, released)) = (oneshot::channel(), oneshot::channel());
+        let stall = Mutex::new(Some(async move {
+            began.send(()).unwrap();
+            released.await.unwrap()
+        }));
+        let rows = || {
+            let (Rows { heading, batches }, stall) = (star(), stall.lock().take());
+            let stalled = futures::future::OptionFuture::from(stall).map(|_: Option<()>| batches);
+            Rows { heading, batches: stalled.flatten_stream().boxed() }
+        };
+        let part = Ingest { key: "load".into(), part: Some(Part { index: 0, count: 2 }), ..first };
+        let doubt = Doubt::default();
+        let sending = Sending::new(&part, &doubt, rows, None, Some(before), Instant::now());
+        let hedge = async {
+            has_begun.await.unwrap();
+            store.clone().change(Change::Drop("stars".into()), before).await.unwrap();
+            let refusal = sending.attempt(gateway.clone()).await.err();
+            release.send(()).unwrap();
+            refusal
+        };
+        let (slow, hedge) = tokio::join!(sending.attempt(gateway.clone()), hedge);
+        assert!([slow.err(), hedge].iter().all(|of| of.as_ref().is_some_and(Error::may_pass)));
+        assert!(sending.attempt(gateway).await.flatten().is_ok());
     }
 }

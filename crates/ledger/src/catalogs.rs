@@ -11,7 +11,7 @@ use skyweave_store::ClusterId;
 use crate::catalog::footprint;
 use crate::{
     Batch, Catalog, Commit, Contents, Fingerprint, Layout, Origin, Part, Segment, SegmentIndex,
-    Target, Version, Versions,
+    SegmentKey, Target, Version, Versions,
 };
 
 /// The catalogs of every version that has not expired, and the loads that are on their way.
@@ -202,10 +202,14 @@ impl Catalogs {
         }
     }
 
-    /// Whether any catalog called `name` that is still remembered has taken `key` after `as_of`.
+    /// Whether an attempt that knew of `as_of` may have put `key` in a catalog that is still remembered.
+    /// None gets in after a drop, so of those called `name`, only the first since then can have it.
     pub(crate) fn has_taken(&self, name: &str, key: &str, as_of: Version) -> bool {
-        let named = self.by_creation.values().filter(|catalog| catalog.name == name);
-        named.filter_map(|catalog| catalog.batches.get(key)).any(|batch| batch.version > as_of)
+        let mut named = self.by_creation.values().filter(|catalog| catalog.name == name);
+        let first = named.find(|catalog| catalog.dropped.is_none_or(|dropped| dropped > as_of));
+        first
+            .and_then(|catalog| catalog.batches.get(key))
+            .is_some_and(|batch| batch.version > as_of)
     }
 
     /// Succeeds if a new batch, whose sender knew of version `as_of`, can be matched with `name`.
@@ -285,6 +289,15 @@ impl Catalogs {
 
     pub(crate) fn created_at(&self, version: Version) -> Option<&Catalog> {
         self.by_creation.get(&version)
+    }
+
+    /// A segment of the catalog or the load that was created at `owner`, if it is still in use.
+    /// Once a load is whole, its segments are those of a catalog that was created at another version.
+    pub(crate) fn find_segment(&self, owner: Version, key: SegmentKey) -> Option<&Segment> {
+        match self.created_at(owner) {
+            Some(catalog) => catalog.segments.get(key),
+            None => self.owners().find_map(|other| other.segments.get(key)),
+        }
     }
 
     pub(crate) fn segments_mut(&mut self, owner: Version) -> Option<&mut SegmentIndex> {

@@ -174,9 +174,9 @@ pub struct Move {
     pub owner: Version,
     /// The segment.
     pub segment: SegmentKey,
-    /// Disks that have confirmed it.
+    /// Disks that have just confirmed it, whether or not they had it before.
     pub added: Holders,
-    /// Disks that may give it up, provided that the rest are safe.
+    /// Disks that may give it up, provided that those which have just confirmed it are safe.
     pub removed: Holders,
 }
 

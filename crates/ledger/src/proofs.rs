@@ -108,7 +108,7 @@ impl State {
         let replaced = &self.proofs.replaced;
         replaced.front().filter(|oldest| oldest.at < self.calendar.fence)?;
         let new = replaced.iter().flat_map(|of| of.new.iter().map(move |&key| (of.owner, key)));
-        let live = |(owner, key)| self.catalogs.created_at(owner)?.segments.get(key);
+        let live = |(owner, key)| self.catalogs.find_segment(owner, key);
         Some(new.filter_map(live).collect())
     }
 

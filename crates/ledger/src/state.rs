@@ -266,7 +266,6 @@ impl State {
             }
             Decision::Move(epoch, moves) => {
                 self.calendar.admit(epoch)?;
-                let since = since.unwrap_or(self.position);
                 moves.into_iter().for_each(|moved| self.move_copies(moved, since));
             }
             Decision::Replace(epoch, replacements) => {
@@ -290,7 +289,12 @@ impl State {
         Ok(())
     }
 
-    fn move_copies(&mut self, Move { owner, segment, added, removed }: Move, since: Position) {
+    fn move_copies(
+        &mut self,
+        Move { owner, segment, added, removed }: Move,
+        since: Option<Position>,
+    ) {
+        let (is_of_format_9, since) = (since.is_none(), since.unwrap_or(self.position));
         let index = self.catalogs.segments_mut(owner);
         let Some(mut moved) = index.and_then(|index| index.get(segment)).cloned() else { return };
         for holder in self.undoubted(&added, since) {
@@ -300,7 +304,10 @@ impl State {
         }
         let (going, staying): (Holders, Holders) =
             moved.holders.iter().copied().partition(|holder| removed.contains(holder));
-        if !going.is_empty() && self.are_safe(&staying, since) {
+        // A silent node stays on the list, but nobody knows whether it still has its copy.
+        let mut confirmed = staying.clone();
+        confirmed.retain(|holder| is_of_format_9 || added.contains(holder));
+        if !going.is_empty() && self.are_safe(&confirmed, since) {
             moved.holders = staying;
             self.retired.push_back((self.calendar.now, moved.id, going));
         }

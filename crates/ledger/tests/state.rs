@@ -157,7 +157,7 @@ fn neither_a_merge_nor_the_release_of_a_spare_copy_counts_on_a_doubted_node() {
     let merge =
         Replacement { owner: Version(1), old: vec![old.key()], new: vec![segment(&[0, 1, 2])] };
     for late in [
-        Decision::Move(Epoch(0), moving(&old, &[], &[3])),
+        Decision::Move(Epoch(0), moving(&old, &[0, 1, 2], &[3])),
         Decision::Replace(Epoch(0), vec![merge]),
     ] {
         cluster.apply(Entry::Decide(1, late).since(checked)).unwrap();
@@ -165,6 +165,22 @@ fn neither_a_merge_nor_the_release_of_a_spare_copy_counts_on_a_doubted_node() {
             cluster.0.catalogs.segments().map(|(_, of)| (of.id, of.holders.len())).collect();
         assert_eq!(live, [(old.id, 4)]);
     }
+}
+
+#[test]
+fn a_spare_copy_goes_only_if_the_copies_that_were_checked_for_that_are_still_safe() {
+    let mut cluster = Cluster::new();
+    let segment = cluster.commit("a");
+    cluster.decide(Decision::Move(Epoch(0), moving(&segment, &[3, 4], &[]))).unwrap();
+    // Node 2 has long been silent, and node 3 stands in for it.
+    cluster.apply(Entry::Doubt(vec![Doubt::Silent(NodeId(2))])).unwrap();
+    let release = Entry::Decide(1, Decision::Move(Epoch(0), moving(&segment, &[0, 1, 3], &[4])));
+    let checked = cluster.0.position;
+    cluster.apply(Entry::Doubt(vec![Doubt::Started(NodeId(3), 7)])).unwrap();
+    cluster.apply(release.clone().since(checked)).unwrap();
+    assert!(!cluster.0.has_retired());
+    cluster.apply(release.since(cluster.0.position)).unwrap();
+    assert!(cluster.0.has_retired());
 }
 
 #[test]
@@ -246,6 +262,8 @@ fn a_drop_is_a_verdict_on_attempts_at_a_key_only_if_none_can_have_got_in_before_
         cluster.0.check_attempt("stars", key, None, Version(1)).unwrap_err().is_outdated()
     };
     assert_eq!(["a", "b", "c"].map(|key| is_verdict(&cluster, key)), [true, false, true]);
+    cluster.commit("c");
+    assert!(is_verdict(&cluster, "c"), "though another sender has used the key since the drop");
     let part = Some(Part { index: 0, count: 2 });
     let refusal = cluster.0.check_attempt("stars", "c", part, Version(1)).unwrap_err();
     assert!(!refusal.is_outdated(), "a load that was dropped leaves no trace of its parts");

@@ -54,7 +54,13 @@ pub trait Node: Ping {
     async fn holds(&self, segments: Vec<Wanted>) -> Result<Vec<bool>>;
 
     /// The same for whole segments, when an entry of this epoch is to count on the answer.
-    async fn confirm(&self, epoch: Epoch, segments: Vec<SegmentId>) -> Result<Vec<bool>>;
+    /// A node that has another `disk` refuses, for it may answer at the address of one that is gone.
+    async fn confirm(
+        &self,
+        disk: DiskId,
+        epoch: Epoch,
+        segments: Vec<SegmentId>,
+    ) -> Result<Vec<bool>>;
 
     /// How the node's disk is, given the segments that should be on it.
     async fn take_stock(&self, expected: SegmentList) -> Result<Stock>;

@@ -81,7 +81,7 @@ fn on_decision(world: &World, decision: &Decision, before: &State, after: &State
                 world
                     .trace
                     .count("copies of saved segments changed", segment.cell.is_point().into());
-                count(match moved.added.first() {
+                count(match moved.added.first().filter(|_| moved.removed.is_empty()) {
                     None => "copies let go",
                     Some(added) if holders.contains(&added.node) => "copies mended in place",
                     Some(added) if is_own(before, segment, added.node) => "copies sent home",

@@ -60,6 +60,9 @@ impl Gateway {
         }
         // Once the rows are out of reach, asking one stand-in after another would be in vain.
         let is_lost = CancellationToken::new();
+        // A visit may have been routed by a gateway that was ahead of this one. A copy of an earlier
+        // epoch than the commit's could be swept while that can still land.
+        let epoch = state.calendar.now;
         let request = |node: NodeId, peer: NodePeer, which: &[usize]| {
             let mut items: Vec<_> = which.iter().map(|&index| staged[index].clone()).collect();
             let holders = items.iter().flat_map(|of| &of.holders);
@@ -67,10 +70,10 @@ impl Gateway {
                 holders.map(|of| (of.node, members.get(of.node).address.clone())).collect();
             addresses.sort();
             addresses.dedup();
-            let (disk, epoch, is_lost) =
-                (members.get(node).disk, staging.lease.epoch, is_lost.clone());
+            let (disk, is_lost) = (members.get(node).disk, is_lost.clone());
             async move {
-                let held = peer.far.confirm(epoch, items.iter().map(|of| of.id).collect()).await?;
+                let held =
+                    peer.far.confirm(disk, epoch, items.iter().map(|of| of.id).collect()).await?;
                 let mut held = held.into_iter();
                 items.retain(|_| held.next() != Some(true));
                 if items.is_empty() {

@@ -318,7 +318,13 @@ impl Node for StorageNode {
         self.on_disk(0, check).await
     }
 
-    async fn confirm(&self, epoch: Epoch, segments: Vec<SegmentId>) -> Result<Vec<bool>> {
+    async fn confirm(
+        &self,
+        disk: DiskId,
+        epoch: Epoch,
+        segments: Vec<SegmentId>,
+    ) -> Result<Vec<bool>> {
+        self.check_disk(disk)?;
         let held = self.holds(segments.iter().map(|&id| (id, None)).collect()).await?;
         let sound = segments.into_iter().zip(&held).filter(|(_, is_held)| **is_held);
         self.incarnation.note_confirmed(epoch, sound.map(|(id, _)| id));

@@ -21,7 +21,10 @@ impl Roster {
     }
 
     /// Records which of the members that were `greeted` just now have started since the ledger last heard.
-    pub(super) async fn note_starts(&self, state: State, greeted: &[Member]) -> Result<State> {
+    ///
+    /// The ledger may take no entry, as when most nodes are still down. Queries and `health` must work
+    /// even then. The next greeting tries again, and `health` never passes until it has been done.
+    pub(super) async fn note_starts(&self, state: State, greeted: &[Member]) -> State {
         let addresses: BTreeSet<_> = greeted.iter().map(|member| &member.address).collect();
         let start = |(node, member): (NodeId, &Member)| {
             let sightings = self.sightings.lock();
@@ -30,6 +33,9 @@ impl Roster {
         };
         let members = state.members.iter().filter(|(_, of)| addresses.contains(&of.address));
         let starts = members.filter_map(start).collect();
-        self.doubt(state, starts).await
+        self.doubt(state.clone(), starts).await.unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot record that a node has restarted");
+            state
+        })
     }
 }

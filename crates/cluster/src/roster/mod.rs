@@ -230,7 +230,7 @@ impl Roster {
         joining.retain(|member| known.get(&member.name) != Some(&member));
         let state =
             if joining.is_empty() { state } else { self.record(&Entry::Join(joining)).await? };
-        self.note_starts(state, &answering).await
+        Ok(self.note_starts(state, &answering).await)
     }
 
     /// Whether `member` answers to the name of a node that the ledger has elsewhere, and that still

@@ -79,8 +79,8 @@ impl Roster {
         let members = self.ledger.known().members;
         if members.iter().all(|(_, known)| *known != member) && !self.is_stray(&members, &member) {
             surprise.notify_one();
-        } else if let Err(error) = self.note_starts(self.ledger.known(), &[member]).await {
-            tracing::warn!(%error, "cannot record that a node has restarted");
+        } else {
+            self.note_starts(self.ledger.known(), &[member]).await;
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Machines that take one another's names and addresses.
+//! Machines that restart, or take one another's names and addresses.
 
 use skyweave_ledger::{Beat, Change, Decision, EmbeddedLog};
 use skyweave_protocol::Node;
@@ -12,6 +12,8 @@ use crate::{StorageNode, Workers};
 /// Four founders, each of which is called what its address is.
 struct Machines {
     at: Arc<Mutex<BTreeMap<String, Arc<StorageNode>>>>,
+    /// The latest disk of each name.
+    disks: Mutex<BTreeMap<String, Memory>>,
     log: Arc<EmbeddedLog>,
     _folder: TempDir,
 }
@@ -22,7 +24,7 @@ impl Machines {
     async fn founded() -> Self {
         let folder = TempDir::new().unwrap();
         let log = Arc::new(EmbeddedLog::open(&folder.path().join("ledger")).unwrap());
-        let machines = Self { at: Arc::default(), log, _folder: folder };
+        let machines = Self { at: Arc::default(), disks: Mutex::default(), log, _folder: folder };
         FOUNDERS.iter().for_each(|name| machines.install(name, name));
         machines.new_roster().call_roll().await.unwrap();
         machines
@@ -30,7 +32,13 @@ impl Machines {
 
     /// Starts a node with an empty disk.
     fn install(&self, name: &str, address: &str) {
-        let store = Arc::new(Store::on(Arc::new(Memory::default())).unwrap());
+        self.disks.lock().insert(name.to_owned(), Memory::default());
+        self.start(name, address);
+    }
+
+    /// Starts a node on the disk that it last had.
+    fn start(&self, name: &str, address: &str) {
+        let store = Arc::new(Store::on(Arc::new(self.disks.lock()[name].clone())).unwrap());
         let (spill, nobody): (_, Connect) = (Scratch::in_memory(), Arc::new(|_| unreachable!()));
         let node = StorageNode::new(name, name, store, spill, Workers::inline(), nobody, None);
         self.at.lock().insert(address.to_owned(), node);
@@ -97,4 +105,20 @@ async fn two_machines_that_claim_the_name_of_a_silent_node_stop_no_gateway() {
     machines.install("a", "c");
     assert_eq!(machines.address_of_the_first().await, "a");
     assert!(matches!(machines.join("b").await, Err(Error::InvalidInput(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_roll_succeeds_though_too_few_nodes_are_back_for_a_start_to_be_recorded() {
+    let machines = Machines::founded().await;
+    let mut down = std::mem::take(&mut *machines.at.lock());
+    down.remove("a");
+    machines.start("a", "a");
+    let roster = machines.new_roster();
+    let knows_start = async || {
+        let state = roster.call_roll().await.unwrap();
+        state.knows_start(NodeId(0), roster.sightings()["a"].answer.as_ref().unwrap().incarnation)
+    };
+    assert!(!knows_start().await);
+    machines.at.lock().extend(down);
+    assert!(knows_start().await);
 }

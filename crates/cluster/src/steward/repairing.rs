@@ -141,7 +141,8 @@ impl Shift<'_> {
             let (bytes, wanted) = (*bytes, segments.iter().map(|of| of.id).collect());
             async move {
                 let peer = roster.peer(&state.members, node)?;
-                attend(&peer, bytes, peer.far.confirm(state.calendar.now, wanted)).await
+                let disk = state.members.get(node).disk;
+                attend(&peer, bytes, peer.far.confirm(disk, state.calendar.now, wanted)).await
             }
         };
         let calls: Vec<_> = checks.iter().map(check).collect();
@@ -162,7 +163,7 @@ impl Shift<'_> {
         let release = |mend: &Mend| Move {
             owner: mend.owner,
             segment: mend.segment.key(),
-            added: Holders::new(),
+            added: mend.wanted.iter().map(|&node| state.members.holder(node)).collect(),
             removed: mend.spare.clone(),
         };
         let moves = releasing.into_values().map(release).collect();

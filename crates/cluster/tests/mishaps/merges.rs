@@ -3,12 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::stream::{self, StreamExt};
+use skyweave_ledger::Part;
+use skyweave_protocol::{Ingest, Rows, Service};
 use tokio::time::sleep;
 
 use crate::site::{ROWS, Site, stars};
 
 /// Many times as long as garbage is kept.
 const A_LONG_WHILE: Duration = Duration::from_secs(120);
+
+/// Enough for a load to be merged before it is whole.
+const PARTS: u32 = 30;
 
 fn packs(site: &Site) -> BTreeMap<String, usize> {
     let mut files = site.disks[0].0.state().names.clone();
@@ -22,19 +28,52 @@ async fn the_originals_of_a_merged_segment_that_is_missing_are_kept_until_it_is_
     for key in ["a", "b", "c", "d"] {
         site.ingest(key, stars()).await.unwrap();
     }
-    let originals = packs(&site);
+    lose_the_merged_segment_for_a_while(&site, async {}).await;
+    assert_eq!(site.read("stars").await, Ok(4 * ROWS));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_merged_parts_of_a_load_are_kept_too_whether_or_not_it_is_whole_by_then() {
+    for is_whole in [false, true] {
+        let site = Site::new();
+        for index in 1..PARTS {
+            send_part(&site, index, stars()).await;
+        }
+        // The last part has no rows, and so adds no file.
+        let no_rows = || Rows { batches: stream::empty().boxed(), ..stars() };
+        let finish = async {
+            if is_whole {
+                send_part(&site, 0, no_rows()).await;
+            }
+        };
+        lose_the_merged_segment_for_a_while(&site, finish).await;
+        send_part(&site, 0, no_rows()).await;
+        assert_eq!(site.read("stars").await, Ok(u64::from(PARTS - 1) * ROWS));
+    }
+}
+
+async fn send_part(site: &Site, index: u32, rows: Rows) {
+    let (part, (matches, as_of, waited)) = (Some(Part { index, count: PARTS }), Default::default());
+    let ingest =
+        Ingest { catalog: "stars".into(), key: "load".into(), matches, part, as_of, waited };
+    site.gateway().ingest(ingest, rows).await.unwrap().gather().await.unwrap();
+}
+
+/// Has a steward merge all the segments, and checks that they stay just as long as the result is gone.
+async fn lose_the_merged_segment_for_a_while(site: &Site, meanwhile: impl Future<Output = ()>) {
+    let originals = packs(site);
     tokio::spawn(site.gateway().keep_watch());
     while !site.state().await.has_retired() {
         sleep(Duration::from_millis(100)).await;
     }
-    let mut merged = packs(&site);
+    let mut merged = packs(site);
     merged.retain(|name, _| !originals.contains_key(name));
     site.disks[0].0.state().names.retain(|name, _| !merged.contains_key(name));
+    meanwhile.await;
     sleep(A_LONG_WHILE).await;
-    assert_eq!(packs(&site), originals);
+    assert_eq!(packs(site), originals);
 
     site.disks[0].0.state().names.extend(merged.clone());
     sleep(A_LONG_WHILE).await;
-    assert_eq!(packs(&site), merged);
-    assert_eq!(site.read("stars").await, Ok(4 * ROWS));
+    assert_eq!(packs(site), merged);
 }

@@ -12,10 +12,10 @@ use skyweave_cluster::Workers;
 use skyweave_error::{Error, Result};
 use skyweave_fuzz::racks::{Cargo, Racks, with_nodes_in, with_racks};
 use skyweave_fuzz::site::{ingest, rows, stars};
-use skyweave_ledger::{Change, Ids, Part, Version};
+use skyweave_ledger::{Beat, Change, Decision, Entry, Ids, Member, Part, Version};
 use skyweave_protocol::{
-    Delivery, Handover, Hello, Ingest, Peer, Receipt, Rows, Run, Seal, Sealed, Service, Stop,
-    Voucher, Want,
+    Brief, Delivery, Handover, Health, Hello, Ingest, Peer, Receipt, Rows, Run, Seal, Sealed,
+    Service, Stop, Sweep, Voucher, Want,
 };
 use skyweave_query::{Query, Source};
 use skyweave_security::Right;
@@ -277,13 +277,17 @@ fn a_visit_is_refused_if_its_margins_its_places_or_its_fingerprint_are_false() {
     });
 }
 
+async fn health(racks: &Racks) -> Health {
+    racks.gateway_for(&[Right::Admin]).health().await.unwrap()
+}
+
 /// Deletes a node's files of what `handover` vouches for, and has the cluster found healthy.
 async fn lose_staged_rows(racks: &Racks, handover: &Handover, node: usize) {
     for segment in handover.vouchers.iter().flat_map(|voucher| voucher.read().unwrap().segments) {
         let staging = segment.id.staging.to_string();
         racks.disks[node].1.state().names.retain(|name, _| !name.starts_with(&staging));
     }
-    assert!(racks.gateway.clone().health().await.unwrap().is_healthy());
+    assert!(health(racks).await.is_healthy());
 }
 
 #[test]
@@ -304,7 +308,50 @@ fn a_copy_that_was_lost_while_it_was_staged_is_made_again_before_the_commit() {
         let handover = racks.deliver_all(&deliveries(racks, "a").await).await.unwrap();
         lose_staged_rows(racks, &handover, 1).await;
         commit(racks, handover).await;
-        assert_eq!(racks.gateway.clone().health().await.unwrap().endangered_segments, 0);
+        assert_eq!(health(racks).await.endangered_segments, 0);
+    });
+}
+
+#[test]
+fn a_copy_that_is_made_again_outlasts_every_sweep_that_its_commit_does() {
+    with_racks(async |racks| {
+        // The visit was routed by another gateway, which had heard of a beat that this one has not.
+        let (seal, epoch) = (Seal::new(racks.secrets.seal_key()), Epoch(5));
+        let mut all = deliveries(racks, "a").await;
+        for Delivery { brief, .. } in &mut all {
+            *brief = seal.close(&Brief { epoch, ..brief.read().unwrap() }).unwrap();
+        }
+        let handover = racks.deliver_all(&all).await.unwrap();
+        lose_staged_rows(racks, &handover, 1).await;
+        let beat = Beat { seconds: epoch.0, lease_seconds: 60, retention_seconds: 60 };
+        let (_, before) =
+            racks.ledger.propose(&Entry::Decide(0, Decision::Beat(beat))).await.unwrap();
+        commit(racks, handover).await;
+
+        // This sweep was planned before the commit landed, and comes late.
+        let connect = connect_to_nodes(racks.secrets.to_nodes());
+        for (_, Member { address, disk, .. }) in before.members.iter() {
+            let kept = before.kept_segments().map(|(segment, _)| segment).collect();
+            connect(address)
+                .unwrap()
+                .sweep(Sweep { disk: *disk, fence: epoch, kept })
+                .await
+                .unwrap();
+        }
+        assert_eq!(health(racks).await.endangered_segments, 0);
+    });
+}
+
+/// It may have been given the address of a node that is gone, and its copy would then count twice.
+#[test]
+fn a_node_confirms_no_copy_for_another_disk() {
+    with_racks(async |racks| {
+        let delivery = deliveries(racks, "a").await.remove(0);
+        let voucher = racks.deliver(&delivery, 0).await.unwrap().voucher.unwrap().read().unwrap();
+        let (stops, segment) = (stops(&delivery), voucher.segments[0].id);
+        let node = connect_to_nodes(racks.secrets.to_nodes())(&stops[0].address).unwrap();
+        assert_eq!(node.confirm(stops[0].disk, Epoch(0), vec![segment]).await, Ok(vec![true]));
+        assert_refused(node.confirm(stops[1].disk, Epoch(0), vec![segment]).await, "another disk");
     });
 }
 

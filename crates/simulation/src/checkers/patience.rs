@@ -14,7 +14,7 @@ pub(crate) fn on_step(world: &World, Step { entry, before, .. }: &Step) {
     else {
         return;
     };
-    let copied = moves.iter().filter(|moved| !moved.added.is_empty());
+    let copied = moves.iter().filter(|moved| moved.removed.is_empty());
     for segment in copied.filter_map(|moved| moved_in(before, moved)) {
         let (own, holders) =
             (before.placement.nodes(segment.cell), before.members.having(&segment.holders));

@@ -14,7 +14,7 @@ use skyweave_protocol::{
     Stock, Sweep, Wanted, Work,
 };
 use skyweave_query::Piece;
-use skyweave_store::{DiskCondition, Epoch, SegmentId, StagingId};
+use skyweave_store::{DiskCondition, DiskId, Epoch, SegmentId, StagingId};
 use tokio::time::sleep;
 
 use crate::disks::has_lost_power;
@@ -147,10 +147,16 @@ impl Node for Link {
         self.call("holds", segments, |node, all| async move { node.holds(all).await }).await
     }
 
-    async fn confirm(&self, epoch: Epoch, segments: Vec<SegmentId>) -> Result<Vec<bool>> {
-        let serve =
-            |node: Arc<StorageNode>, (epoch, all)| async move { node.confirm(epoch, all).await };
-        self.call("holds", (epoch, segments), serve).await
+    async fn confirm(
+        &self,
+        disk: DiskId,
+        epoch: Epoch,
+        segments: Vec<SegmentId>,
+    ) -> Result<Vec<bool>> {
+        let serve = |node: Arc<StorageNode>, (disk, epoch, all)| async move {
+            node.confirm(disk, epoch, all).await
+        };
+        self.call("holds", (disk, epoch, segments), serve).await
     }
 
     async fn take_stock(&self, expected: SegmentList) -> Result<Stock> {

@@ -15,7 +15,7 @@ use skyweave_protocol::{
 };
 use skyweave_query::Piece;
 use skyweave_security::{GatewaySecrets, PassRules, sender_tls};
-use skyweave_store::{DiskCondition, Epoch, SegmentId, StagingId};
+use skyweave_store::{DiskCondition, DiskId, Epoch, SegmentId, StagingId};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tonic::transport::ClientTlsConfig;
@@ -163,8 +163,13 @@ impl Node for RemoteNode {
         self.note(Request::Holds(segments), &[]).await
     }
 
-    async fn confirm(&self, epoch: Epoch, segments: Vec<SegmentId>) -> Result<Vec<bool>> {
-        self.note(Request::Confirm(epoch, segments), &[]).await
+    async fn confirm(
+        &self,
+        disk: DiskId,
+        epoch: Epoch,
+        segments: Vec<SegmentId>,
+    ) -> Result<Vec<bool>> {
+        self.note(Request::Confirm(disk, epoch, segments), &[]).await
     }
 
     async fn take_stock(&self, expected: SegmentList) -> Result<Stock> {

@@ -44,5 +44,5 @@ enum Request {
     Warm,
     /// The parcel has the carried segments, and the reply is the whole piece.
     Answer(Box<WorkNote>),
-    Confirm(Epoch, Vec<SegmentId>),
+    Confirm(DiskId, Epoch, Vec<SegmentId>),
 }

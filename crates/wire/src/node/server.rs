@@ -94,7 +94,9 @@ impl Handler for Port {
                 single(&(), &[])
             }
             Request::Holds(segments) => single(&self.0.holds(segments).await?, &[]),
-            Request::Confirm(epoch, all) => single(&self.0.confirm(epoch, all).await?, &[]),
+            Request::Confirm(disk, epoch, all) => {
+                single(&self.0.confirm(disk, epoch, all).await?, &[])
+            }
             Request::TakeStock(expected) => single(&self.0.take_stock(expected).await?, &[]),
             Request::Copy(errand) => single(&self.0.copy(errand).await?, &[]),
             Request::Recut(errand) => single(&self.0.recut(errand).await?, &[]),
