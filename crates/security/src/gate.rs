@@ -206,7 +206,8 @@ fn most_files() -> usize {
     limit.and_then(|files| files.try_into().ok()).unwrap_or(usize::MAX)
 }
 
-fn tune(socket: &TcpStream) -> io::Result<()> {
+/// Has a connection send at once, and end if its peer has vanished.
+pub fn tune(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     SockRef::from(socket).set_tcp_user_timeout(Some(DEAF_TIMEOUT))?;

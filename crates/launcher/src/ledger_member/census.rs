@@ -14,12 +14,12 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
+use skyweave_security::Gate;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::pki_types::ServerName;
 use uuid::Uuid;
 
 use super::disk::{Contents, Disk, is_disk_fault};
@@ -63,13 +63,12 @@ impl<'a> Census<'a> {
         census.examine(me, disk)?;
         let acceptor = credentials.acceptor.clone();
         tokio::spawn(async move {
+            let gate = Gate::new(0);
             loop {
-                let Ok((caller, _)) = listener.accept().await else {
-                    sleep(POLL).await;
-                    continue;
-                };
+                let (caller, place) = gate.accept(&listener).await;
                 let own = published.borrow().clone();
-                tokio::spawn(timeout(PATIENCE, answer(acceptor.clone(), caller, own)));
+                let answered = timeout(PATIENCE, answer(acceptor.clone(), caller, own));
+                tokio::spawn(async move { place.unless_evicted(answered).await });
             }
         });
         Ok(census)
@@ -202,9 +201,7 @@ async fn ask(credentials: &Credentials, member: &Member) -> Option<Answer> {
 
 async fn request(credentials: &Credentials, member: &Member) -> io::Result<Answer> {
     let address = member.peer_address.as_str();
-    let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
-    let host = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-    let mut peer = credentials.connector.connect(host, TcpStream::connect(address).await?).await?;
+    let mut peer = credentials.greet(address, TcpStream::connect(address).await?).await?;
     peer.write_all(b"GET /members HTTP/1.0\r\n\r\n").await?;
     peer.flush().await?;
     // etcd leaves the connection open for seconds, so the reply is over when it makes sense.

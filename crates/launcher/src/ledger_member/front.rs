@@ -4,12 +4,16 @@
 //! a chain that anybody can make (CVE-2024-24783), and it waits for a handshake for ever. So etcd listens
 //! on Unix sockets that only the front can reach, and the front passes bytes to and fro.
 //!
+//! The same chain would crash an etcd that was shown it by a member that it had called. So the front is
+//! also etcd's proxy for those calls: it answers etcd with the members' own certificate, and checks the
+//! far end's itself. Go never uses a proxy for loopback, so members that call one another there go direct.
+//!
 //! The front is the member's child, so that the member's own process can be etcd itself. The two hold
 //! the ends of a **lifeline** as their standard input, and when either ends, so does the other. A member
 //! therefore runs only while its ports are held, which is how a second start finds out about the first.
 
 use std::fs::{self, Permissions};
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream as Lifeline;
@@ -20,8 +24,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_security::{Gate, LEDGER_NAME, Place};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional_with_sizes};
+use skyweave_security::{Gate, LEDGER_NAME, Place, tune};
+use tokio::io::{
+    AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_bidirectional_with_sizes,
+};
 use tokio::net::{TcpListener, TcpStream, UnixStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::rustls::ServerConfig;
@@ -36,9 +42,15 @@ pub(super) const CLIENT_SOCKET: &str = "clients:0";
 pub(super) const PEER_SOCKET: &str = "peers:0";
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// As long as etcd would wait. The kernel's own tries grow too rare to notice a network that heals.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 const BUFFER_BYTES: usize = 64 << 10;
 const HTTP_2: &[u8] = b"h2";
+
+/// How a call to a proxy begins, which no handshake does.
+const CONNECT: &str = "CONNECT ";
+const LONGEST_CONNECT_BYTES: usize = 1024;
 
 /// What the member tells its front.
 #[derive(Serialize, Deserialize)]
@@ -58,15 +70,20 @@ pub(super) fn start(member: &LedgerMember, mut front: Command, etcd: &mut Comman
     let orders = Orders { member: member.clone(), sockets: sockets.path().into() };
     let (mut ours, theirs) = Lifeline::pair().map_err(failure)?;
     front.arg(serde_json::to_string(&orders).map_err(Error::internal)?);
-    let spawned = front.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).spawn();
+    let spawned = front.stdin(OwnedFd::from(theirs)).stdout(Stdio::piped()).spawn();
     // The command has a copy of the other end, which would hide the front's death.
     drop(front);
-    let mut front = spawned.map_err(failure)?;
-    ours.read_exact(&mut [0]).map_err(failure)?;
+    let mut has_ports =
+        spawned.map_err(failure)?.stdout.ok_or_else(|| Error::internal("no pipe"))?;
+    has_ports.read_exact(&mut [0]).map_err(failure)?;
     hang_up::die_when_closed(&ours).map_err(failure)?;
-    if front.try_wait().map_err(failure)?.is_some() {
+    // It may have been closed just before that.
+    ours.set_nonblocking(true).map_err(failure)?;
+    if ours.read(&mut [0]).is_ok() {
         return Err(failure(io::ErrorKind::UnexpectedEof.into()));
     }
+    etcd.env("HTTPS_PROXY", format!("http://{}", member.peer_listen));
+    etcd.env_remove("NO_PROXY").env_remove("no_proxy");
     etcd.stdin(OwnedFd::from(ours)).current_dir(sockets.keep());
     Ok(())
 }
@@ -99,7 +116,12 @@ async fn serve(member: &LedgerMember, sockets: &Path) -> Result<()> {
             let socket = Socket::wait_for(&path).await;
             port.etcd.get_or_init(|| socket);
         }
-        if cfg!(target_os = "linux") {
+        #[cfg(target_os = "linux")]
+        {
+            use rustix::process::{Signal, set_parent_process_death_signal};
+
+            // With nothing left to tidy up, the front can die with its member, even while paused.
+            let _ = set_parent_process_death_signal(Some(Signal::KILL));
             let _ = fs::remove_dir_all(sockets);
         }
     });
@@ -107,7 +129,8 @@ async fn serve(member: &LedgerMember, sockets: &Path) -> Result<()> {
         let lifeline = Lifeline::from(io::stdin().as_fd().try_clone_to_owned()?);
         lifeline.set_nonblocking(true)?;
         let mut lifeline = UnixStream::from_std(lifeline)?;
-        lifeline.write_u8(0).await?;
+        // The member is told this way, for even a byte on the lifeline that it had read could kill it.
+        io::stdout().write_all(b"\n")?;
         lifeline.read(&mut [0]).await
     };
     held.await.map(drop).map_err(Error::internal)
@@ -161,12 +184,34 @@ impl Port {
     }
 
     async fn relay(self: Arc<Self>, caller: TcpStream, place: Place) -> Option<()> {
-        let verified = timeout(HANDSHAKE_TIMEOUT, self.shake_hands(caller));
-        let (mut caller, mut etcd) = place.unless_evicted(verified).await?.ok()?.ok()?;
-        place.admit_member();
-        let relayed =
-            copy_bidirectional_with_sizes(&mut caller, &mut etcd, BUFFER_BYTES, BUFFER_BYTES);
-        relayed.await.ok().map(drop)
+        let mut first = [0];
+        as_stranger(&place, caller.peek(&mut first)).await?;
+        if CONNECT.as_bytes().starts_with(&first) {
+            join(&place, self.call_out(caller)).await
+        } else {
+            join(&place, self.shake_hands(caller)).await
+        }
+    }
+
+    /// Calls the member that `etcd` asks for. Nothing is done for a caller who has no certificate.
+    async fn call_out(
+        &self,
+        mut etcd: TcpStream,
+    ) -> io::Result<(server::TlsStream<TcpStream>, client::TlsStream<TcpStream>)> {
+        let mut request = Vec::new();
+        while !request.ends_with(b"\r\n\r\n") {
+            if request.len() > LONGEST_CONNECT_BYTES || etcd.read_buf(&mut request).await? == 0 {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+        }
+        let request = String::from_utf8_lossy(&request);
+        let address = request.strip_prefix(CONNECT).and_then(|rest| rest.split(' ').next());
+        let address = address.ok_or(io::ErrorKind::InvalidData)?;
+        etcd.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
+        let etcd = self.credentials.acceptor.accept(etcd).await?;
+        let link = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        tune(&link)?;
+        Ok((etcd, self.credentials.greet(address, link).await?))
     }
 
     /// The front shakes hands with etcd first, in its own name. So a caller never gets a connection
@@ -187,4 +232,23 @@ impl Port {
         config.alpn_protocols.extend(etcd.get_ref().1.alpn_protocol().map(Vec::from));
         Ok((greeting.into_stream(config.into()).await?, etcd))
     }
+}
+
+async fn as_stranger<T>(place: &Place, step: impl Future<Output = io::Result<T>>) -> Option<T> {
+    place.unless_evicted(timeout(HANDSHAKE_TIMEOUT, step)).await?.ok()?.ok()
+}
+
+/// Passes bytes between two ends, once both have been `verified`.
+async fn join<One, Other>(
+    place: &Place,
+    verified: impl Future<Output = io::Result<(One, Other)>>,
+) -> Option<()>
+where
+    One: AsyncRead + AsyncWrite + Unpin,
+    Other: AsyncRead + AsyncWrite + Unpin,
+{
+    let (mut one, mut other) = as_stranger(place, verified).await?;
+    place.admit_member();
+    let relayed = copy_bidirectional_with_sizes(&mut one, &mut other, BUFFER_BYTES, BUFFER_BYTES);
+    relayed.await.ok().map(drop)
 }

@@ -23,7 +23,7 @@ pub(super) fn ignore_requests_to_end() {
 }
 
 /// Has the kernel kill this process when the other end of `lifeline` is closed, even if it has
-/// become etcd or is paused.
+/// become etcd or is paused. Data would kill it too, so none may ever be sent on a lifeline.
 #[cfg(target_os = "linux")]
 #[expect(unsafe_code, reason = "the standard library has no way to ask for a signal")]
 pub(super) fn die_when_closed(lifeline: &UnixStream) -> io::Result<()> {

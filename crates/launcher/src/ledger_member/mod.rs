@@ -87,7 +87,7 @@ pub struct Member {
 pub struct TlsFiles {
     /// The authority that signed every certificate.
     pub authority: PathBuf,
-    /// The certificate, which names this member's hosts.
+    /// The certificate, which names the hosts of all the members.
     pub certificate: PathBuf,
     /// Its private key.
     pub key: PathBuf,

@@ -1,13 +1,16 @@
 //! A member's certificate, in the forms that its clients and its one small server need.
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use etcd_client::{Certificate, Identity, TlsOptions};
 use skyweave_error::{Result, invalid};
+use tokio::net::TcpStream;
+use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -35,6 +38,17 @@ impl Credentials {
                     "cannot use {certificate} with its key and authority ({cause}); make them again"
                 )
             })
+    }
+
+    /// Shakes hands on `link` with whoever answers at `address`, who must be certified for its host.
+    pub(super) async fn greet(
+        &self,
+        address: &str,
+        link: TcpStream,
+    ) -> io::Result<TlsStream<TcpStream>> {
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+        let host = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
+        self.connector.connect(host.map_err(io::Error::other)?, link).await
     }
 
     fn parse(

@@ -43,6 +43,10 @@ impl Members {
         static CLUSTERS: AtomicU8 = AtomicU8::new(2);
         let [.., high, low] = std::process::id().to_be_bytes();
         let host = format!("127.{high}.{low}.{}", CLUSTERS.fetch_add(1, Ordering::Relaxed));
+        Self::unstarted_at(host).await
+    }
+
+    pub(crate) async fn unstarted_at(host: String) -> Self {
         let held = [(); 10].map(|()| TcpListener::bind((&*host, 0)).unwrap());
         let addresses = held.map(|listener| listener.local_addr().unwrap());
 
@@ -157,6 +161,10 @@ impl Members {
         let files = ["wal", "snap"].into_iter().flat_map(|part| fs::read_dir(folder.join(part)));
         let paths = files.flatten().map(|file| file.unwrap().path());
         paths.filter(|path| path.to_str().unwrap().ends_with(ending)).max()
+    }
+
+    pub(crate) fn pid(&self, member: usize) -> u32 {
+        self.processes[member].as_ref().unwrap().id()
     }
 
     pub(crate) fn is_etcd(&self, member: usize) -> bool {

@@ -1,0 +1,112 @@
+//! The process that stands between etcd and the network.
+
+use std::fs;
+use std::io::Read;
+use std::net::{Ipv4Addr, Shutdown};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+
+use rustix::process::{Pid, Signal, kill_process};
+use skyweave_security::{LedgerSecrets, create_secrets};
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::{ServerConfig, crypto};
+
+use crate::members::{ALL, Members, until};
+
+/// A call to this address reaches loopback, but etcd takes it for one to another machine.
+const FAR_HOST: &str = "0.0.0.0";
+
+/// A server whose chain, which anybody can make, ends in a key of no known kind (CVE-2024-24783).
+fn impostor() -> TlsAcceptor {
+    const KNOWN_KIND: &[u8] = b"\x2a\x86\x48\xce\x3d\x02\x01";
+    let folder = TempDir::new().unwrap();
+    create_secrets(folder.path(), &[FAR_HOST.into()]).unwrap();
+    let LedgerSecrets { authority, certificate, key } = LedgerSecrets::load(folder.path()).unwrap();
+    let [own, authority] =
+        [certificate, authority].map(|path| CertificateDer::from_pem_file(path).unwrap());
+    let mut odd = authority.to_vec();
+    let kind = odd.windows(KNOWN_KIND.len()).position(|bytes| bytes == KNOWN_KIND).unwrap();
+    odd[kind + KNOWN_KIND.len() - 1] = 0x7f;
+    #[allow(deprecated, reason = "it is the provider that the members have")]
+    let config = ServerConfig::builder_with_provider(crypto::ring::default_provider().into())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(
+            vec![own, authority, odd.into()],
+            PrivateKeyDer::from_pem_file(key).unwrap(),
+        );
+    Arc::new(config.unwrap()).into()
+}
+
+#[tokio::test]
+async fn whoever_takes_a_members_address_cannot_crash_the_others() {
+    let mut members = Members::unstarted_at(FAR_HOST.into()).await;
+    for settings in &mut members.settings {
+        settings.listen.set_ip(Ipv4Addr::LOCALHOST.into());
+        settings.peer_listen.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
+    members.start(&ALL, true);
+    members.until_voting(&ALL).await;
+    members.append().await;
+    members.kill(&[4]);
+
+    let (address, mut listener) = (members.settings[4].peer_listen, None);
+    until("the port is free", async || {
+        listener = TcpListener::bind(address).await.ok();
+        listener.is_some()
+    })
+    .await;
+    let (impostor, mut calls) = (impostor(), 0);
+    until("the others call the impostor again and again", async || {
+        let (caller, _) = listener.as_ref().unwrap().accept().await.unwrap();
+        assert!(impostor.accept(caller).await.is_err());
+        calls += 1;
+        calls == 50
+    })
+    .await;
+    drop(listener);
+
+    members.start(&[4], false);
+    members.until_voting(&ALL).await;
+    members.kill(&[0, 1]);
+    members.check().await;
+}
+
+#[tokio::test]
+async fn a_member_that_is_killed_while_its_front_is_paused_can_be_started_again() {
+    let mut members = Members::founded().await;
+    let member = members.pid(0);
+    let sockets = format!("/proc/{member}/cwd/peers:0");
+    until("the front has deleted the sockets' names", async || !Path::new(&sockets).exists()).await;
+    let front = fs::read_to_string(format!("/proc/{member}/task/{member}/children")).unwrap();
+    kill_process(Pid::from_raw(front.trim().parse().unwrap()).unwrap(), Signal::STOP).unwrap();
+    members.kill(&[0]);
+    members.start(&[0], false);
+    members.until_voting(&[0]).await;
+    members.check().await;
+}
+
+/// The kernel wakes a reader before it sends the signal for the same byte, and that signal is SIGKILL.
+#[tokio::test]
+async fn the_front_never_writes_on_the_lifeline() {
+    let (members, sockets) = (Members::unstarted().await, TempDir::new().unwrap());
+    let orders = serde_json::json!({"member": members.settings[0], "sockets": sockets.path()});
+    let (mut ours, theirs) = UnixStream::pair().unwrap();
+    ours.shutdown(Shutdown::Write).unwrap();
+    let front = Command::new(env!("CARGO_BIN_EXE_ledger-member"))
+        .args(["front", &orders.to_string()])
+        .stdin(OwnedFd::from(theirs))
+        .stderr(Stdio::inherit())
+        .output()
+        .unwrap();
+    assert!(front.status.success());
+    assert_eq!(ours.read(&mut [0]).unwrap(), 0);
+}
