@@ -5,10 +5,13 @@ import hmac
 import os
 import re
 import resource
+import shutil
+import signal
 import ssl
 import stat
 import struct
 import subprocess
+import time
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -100,6 +103,30 @@ def test_a_stranger_who_reads_no_refusal_is_hung_up_on(cluster, role):
                 link.socket.sendall(b"".join(frame(by_hand.HEADERS, 5, n, again) for n in streams))
 
 
+@pytest.mark.parametrize("has_pass", [False, True])
+def test_frames_of_one_byte_do_not_fill_a_node(tmp_path, has_pass):
+    def crumbs(stream):
+        return frame(by_hand.DATA, 0, stream, b"\0")
+
+    # Memory that other tests have freed would hide what this one takes.
+    with Cluster(tmp_path, *SMALL) as cluster, ExitStack() as stack:
+        assert_serves(cluster)
+        node, shown = one(cluster, "node"), pass_of(cluster, "eve") if has_pass else ""
+        links = [stack.enter_context(link_to_node(cluster, shown)) for _ in range(60)]
+        with growing_less_than(60, node):
+            # While the node is paused, the frames pile up as they would if it were busy.
+            cluster.send([node], signal.SIGSTOP)
+            calls = []
+            for link in links:
+                calls.append(link.begin("DoExchange"))
+                link.socket.sendall(frame(by_hand.DATA, 0, calls[-1], prefix(20_001)))
+                link.socket.sendall(crumbs(calls[-1]) * 20_000)
+                link.socket.sendall(frame(by_hand.DATA, 1, calls[-1], b"\0"))
+            cluster.send([node], signal.SIGCONT)
+            for link, call in zip(links, calls, strict=True):
+                assert bool(link.finish(call)) == has_pass
+
+
 def test_silent_strangers_cannot_take_a_servers_files(cluster):
     with ExitStack() as stack:
         for process in [one(cluster, "node"), one(cluster, "gateway")]:
@@ -162,6 +189,16 @@ def test_a_schema_that_repeats_its_own_bytes_is_not_decoded(cluster):
         assert b"garbled" in link.ask(parcel(protocol, ingest_note("a", bomb)))
         rows = parcel(protocol, MORE_ROWS, bomb + END_OF_STREAM)
         assert b"repeats its own bytes" in link.ask(parcel(protocol, ingest_note("a")), rows)
+
+
+def test_a_pass_does_not_get_a_long_note_or_schema_decoded(cluster):
+    with link_to_node(cluster, pass_of(cluster, "eve")) as link:
+        protocol = link.protocol()
+        assert b"too large, at over 8 MiB" in link.ask(parcel(protocol, PING + bytes(9 * MIB)))
+        # Padding earns a header the right to repeat its own bytes.
+        flat = repeated_column(1000, 64_000)[8:] + bytes(17 * MIB)
+        padded = struct.pack("<iI", -1, len(flat)) + flat + END_OF_STREAM
+        assert b"declares more values" in link.ask(parcel(protocol, PING, padded))
 
 
 def leave_unfinished(links, method, count, length):
@@ -254,6 +291,25 @@ def test_revoking_a_user_voids_their_pass_and_no_other(cluster):
     assert is_taken(cluster, passes[1])
 
 
+def test_gateways_of_one_name_do_not_undo_each_others_revocations(cluster, tmp_path):
+    """On real machines all gateways listen at 0.0.0.0:7100, which is then also their name."""
+    shown, gateway = pass_of(cluster, "half-gone"), one(cluster, "gateway")
+    secrets = shutil.copytree(Path(cluster.folder, "secrets"), tmp_path / "secrets")
+    (secrets / "gateway/revoked").write_text("half-gone")
+    line = [BINARY, "gateway", "--name", gateway["name"], "--dir", tmp_path / "twin"]
+    line += ["--secrets", secrets, "--listen=127.0.0.1:0", "--http=127.0.0.1:0"]
+    line += ["--ledger", one(cluster, "ledger")["address"], "--accept-weaker-promise"]
+    with subprocess.Popen([*line, "--nodes", one(cluster, "node")["address"]]) as twin:
+        try:
+            eventually(lambda: not is_taken(cluster, shown), 60)
+            # Each gateway greets the node every second.
+            deadline = time.monotonic() + 3
+            while time.monotonic() < deadline:
+                assert not is_taken(cluster, shown)
+        finally:
+            twin.kill()
+
+
 def test_no_pass_is_taken_where_gateways_relay_every_visit(cluster, tmp_path):
     def forged(cluster):
         key = Path(cluster.folder, "secrets/node/seal.key").read_bytes()
@@ -344,7 +400,9 @@ def test_a_certificate_whose_key_is_of_no_known_kind_does_not_reach_the_ledger(c
     line = Path(cluster.folder, "cluster.json").read_text()
     peer_address = re.search(rf'{member["address"]}",\s*"second_address":\s*"([^"]+)', line)[1]
     for address in [member["address"], peer_address]:
-        with pytest.raises(ssl.SSLError, match="ALERT"), context.wrap_socket(dial(address)) as link:
+        # In TLS 1.3 the chain has been sent once the caller's handshake is over.
+        refusals = ssl.SSLError, ConnectionError
+        with context.wrap_socket(dial(address)) as link, pytest.raises(refusals):
             link.recv(1)
     assert is_alive(member)
     assert_serves(cluster)

@@ -98,8 +98,7 @@ impl Racks {
             direct: Some(DirectRoute { seal, authority_pem: secrets.nodes_authority_pem() }),
         };
         let log = Arc::new(EmbeddedLog::open(&folder.path().join("ledger.sqlite")).unwrap());
-        let (ledger, nodes) =
-            (Ledger::new(log.clone()), connect_as_gateway(&secrets, "gateway", true));
+        let (ledger, nodes) = (Ledger::new(log.clone()), connect_as_gateway(&secrets, true));
         let gateway = Gateway::new(ledger, nodes, scratch(), Workers::default(), settings);
         for catalog in ["stars", "night"] {
             gateway.clone().ingest(ingest(catalog, "first"), rows(stars(40))).await.unwrap();

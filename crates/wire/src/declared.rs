@@ -23,6 +23,10 @@ const MOST_VIEWED_BYTES: u64 = 1 << 30;
 const BYTES_FOR_AN_ARRAY: u64 = 16;
 const MOST_FREE_ARRAYS: u64 = 1 << 18;
 
+/// An array or a field takes ten times as much once it is decoded, so padding must not buy more of them.
+const MOST_ARRAYS: u64 = 1 << 21;
+const MOST_SCHEMA_BYTES: u64 = 16 << 20;
+
 const VIEW_BYTES: usize = 16;
 
 /// How far the maker of some streams is believed.
@@ -38,6 +42,7 @@ pub(crate) enum Trust {
 #[derive(Default)]
 pub(crate) struct Declared {
     stream_bytes: u64,
+    schema_bytes: u64,
     longest_column: u64,
     values: u64,
     viewed_bytes: u64,
@@ -54,6 +59,8 @@ impl Declared {
                     && self.values <= MOST_VALUES
                     && self.viewed_bytes <= MOST_VIEWED_BYTES
                     && self.arrays <= MOST_FREE_ARRAYS + self.stream_bytes / BYTES_FOR_AN_ARRAY
+                    && self.arrays <= MOST_ARRAYS
+                    && self.schema_bytes <= MOST_SCHEMA_BYTES
             }
         };
         is_modest.then_some(()).ok_or_else(|| {
@@ -86,6 +93,7 @@ impl Declared {
             let message = verified_message(header)?;
             let body = take(message.bodyLength() as usize)?;
             if let Some(schema) = message.header_as_schema() {
+                self.schema_bytes += header.len() as u64;
                 columns = Vec::from_iter(schema.fields().into_iter().flatten());
                 fields = with_descendants(columns.clone());
             }

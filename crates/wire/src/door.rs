@@ -7,18 +7,17 @@
 //! One port serves two priorities. A connection is served by one runtime from its handshake on, so its
 //! first byte says which. A stock gRPC client sends no mark, and is low.
 
-use std::convert::Infallible;
 use std::io;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::Body;
 use axum::extract::Request;
 use axum::http::header::AUTHORIZATION;
-use axum::response::Response;
+use bytes::Bytes;
+use h2::RecvStream;
+use h2::server::SendResponse;
 use hyper::body::Incoming;
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
@@ -35,9 +34,11 @@ use tokio_rustls::rustls::ServerConfig;
 use tonic::Status;
 use tower::ServiceExt;
 
+use crate::conversation::{Conversation, Reader, respond};
 use crate::inflow::{Inflow, Meter};
 use crate::link::{
-    CONNECTION_WINDOW_BYTES, Counted, FRAME_BYTES, KEEP_ALIVE_TIMEOUT, STREAM_WINDOW_BYTES,
+    CONNECTION_WINDOW_BYTES, Counted, FRAME_BYTES, KEEP_ALIVE_TIMEOUT, MOST_EARLY_RESETS,
+    STREAM_WINDOW_BYTES,
 };
 use crate::outflow::{Outflow, Outflows};
 
@@ -53,10 +54,6 @@ const MOST_REFUSALS: usize = 64;
 
 /// For the last refusals to reach such a connection.
 const PARTING_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// Limits of a connection that has no certificate. Its client holds further calls back.
-const MOST_CALLS_AT_ONCE: u32 = 256;
-const OUTSIDERS_FRAME_BYTES: u32 = 1 << 16;
 
 /// How often the credentials of a call that is still sending are checked again.
 const CHECK_AGAIN_EVERY: Duration = Duration::from_secs(1);
@@ -171,50 +168,105 @@ impl Connection {
         role: Option<Role>,
         priority: Priority,
     ) -> io::Result<()> {
-        let Self { door, place, deadline } = self;
-        if role.is_some() {
-            place.admit_member();
+        let calls = if priority == Priority::High { &self.door.high } else { &self.door.low };
+        match role {
+            Some(role) => self.serve_member(link, role, calls).await.map_err(io::Error::other),
+            None => self.serve_outsider(link, calls).await,
         }
-        let calls = if priority == Priority::High { &door.high } else { &door.low };
+    }
+
+    async fn serve_member(
+        &self,
+        link: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        role: Role,
+        calls: &Calls,
+    ) -> hyper::Result<()> {
+        self.place.admit_member();
+        let serve = service_fn(|mut call: Request<Incoming>| {
+            call.extensions_mut().insert(Caller::Member(role));
+            calls.routes.clone().oneshot(call)
+        });
+        http2::Builder::new(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_frame_size(FRAME_BYTES)
+            .max_concurrent_streams(None)
+            .max_pending_accept_reset_streams(MOST_EARLY_RESETS)
+            .max_local_error_reset_streams(None)
+            .keep_alive_interval(self.door.keep_alive_every)
+            .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
+            .serve_connection(TokioIo::new(link), serve)
+            .await
+    }
+
+    async fn serve_outsider(
+        &self,
+        link: impl AsyncRead + AsyncWrite + Unpin,
+        calls: &Calls,
+    ) -> io::Result<()> {
+        let Self { door, place, deadline } = self;
+        let mut conversation =
+            timeout_at(*deadline, Conversation::begin(link, door.keep_alive_every)).await??;
         let (refusals, too_many) = (AtomicUsize::new(0), Notify::new());
         // This runs as soon as a call's headers are in, so nothing is kept of one that is refused.
-        let serve = service_fn(|call: Request<Incoming>| {
-            let mut call = call.map(Body::new);
-            let caller = match role {
-                Some(role) => Ok(Caller::Member(role)),
-                None => self.admit(&mut call, calls).map(Caller::Outsider),
+        let take = |call: Request<RecvStream>, mut responder: SendResponse<Bytes>| {
+            let refusal = match self.admit(&call, calls) {
+                Ok(outsider) => return Some(self.start(outsider, call, responder, calls)),
+                Err(refusal) => refusal,
             };
-            if caller.is_err() && refusals.fetch_add(1, Relaxed) == MOST_REFUSALS {
+            if refusals.fetch_add(1, Relaxed) == MOST_REFUSALS {
                 too_many.notify_one();
             }
-            answer(caller.map(|caller| (caller, call, calls.routes.clone())))
-        });
-        let http = settings(door.keep_alive_every, role.is_some());
-        let mut conversation = pin!(http.serve_connection(TokioIo::new(link), serve));
+            drop(responder.send_response(status_of(&refusal).into_http(), true));
+            None
+        };
         tokio::select! {
             biased;
-            ended = &mut conversation => return ended.map_err(io::Error::other),
+            () = conversation.serve(&take) => return Ok(()),
             _ = timeout_at(*deadline, too_many.notified()) => {}
         }
         if place.is_stranger() {
-            conversation.as_mut().graceful_shutdown();
-            if timeout(PARTING_TIMEOUT, &mut conversation).await.is_ok() || place.is_stranger() {
+            conversation.announce_end();
+            let has_ended = timeout(PARTING_TIMEOUT, conversation.serve(&take)).await.is_ok();
+            if has_ended || place.is_stranger() {
                 return Ok(());
             }
         }
-        conversation.await.map_err(io::Error::other)
+        conversation.serve(&take).await;
+        Ok(())
     }
 
-    /// Identifies the sender of `call` from its headers, and puts a meter on its body.
-    fn admit(&self, call: &mut Request, calls: &Calls) -> Result<Outsider> {
+    /// Identifies the sender of `call` from its headers, and counts the call against them.
+    fn admit(&self, call: &Request<RecvStream>, calls: &Calls) -> Result<Outsider> {
         let header = call.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
         let credentials = header.and_then(token_in).unwrap_or_default();
         let Identity { user, is_admin } = (self.door.identify)(Some(&credentials))?;
         self.place.admit_user(&user)?;
         let (outflow, meter) = (calls.outflows.open(&user)?, calls.inflow.open(&user, is_admin));
-        let revocation = self.door.clone().revocation(credentials.clone());
-        *call.body_mut() = meter.watch(std::mem::take(call.body_mut()), revocation);
         Ok(Outsider { user, credentials, meter, outflow })
+    }
+
+    /// Sends an admitted call to its route, and charges for what goes in and what comes out.
+    fn start(
+        &self,
+        outsider: Outsider,
+        call: Request<RecvStream>,
+        responder: SendResponse<Bytes>,
+        calls: &Calls,
+    ) -> Reader {
+        let revocation = self.door.clone().revocation(outsider.credentials.clone());
+        let (mut head, frames) = call.into_parts();
+        let (body, reader) = outsider.meter.watch(frames, revocation);
+        head.extensions.insert(Caller::Outsider(outsider.clone()));
+        let response = calls.routes.clone().oneshot(Request::from_parts(head, body));
+        tokio::spawn(respond(responder, async move {
+            let Ok(response) = response.await;
+            // The meter is kept until now, for a whole message may still be worked on.
+            drop(outsider.meter);
+            response.map(|body| outsider.outflow.watch(body))
+        }));
+        reader
     }
 }
 
@@ -238,37 +290,6 @@ async fn read_mark(socket: &mut TcpStream) -> io::Result<Priority> {
     } else {
         Ok(Priority::Low)
     }
-}
-
-fn settings(keep_alive_every: Duration, is_member: bool) -> http2::Builder<TokioExecutor> {
-    let mut http = http2::Builder::new(TokioExecutor::new());
-    http.timer(TokioTimer::new())
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        // Racing and cancelling reset streams all the time, and that is no attack.
-        .max_pending_accept_reset_streams(4096)
-        .keep_alive_interval(keep_alive_every)
-        .keep_alive_timeout(KEEP_ALIVE_TIMEOUT);
-    if is_member {
-        http.max_concurrent_streams(None).max_local_error_reset_streams(None);
-        http.max_frame_size(FRAME_BYTES);
-    } else {
-        http.max_concurrent_streams(MOST_CALLS_AT_ONCE).max_frame_size(OUTSIDERS_FRAME_BYTES);
-    }
-    http
-}
-
-async fn answer(admitted: Result<(Caller, Request, Router)>) -> Result<Response, Infallible> {
-    let (caller, mut call, routes) = match admitted {
-        Ok(admitted) => admitted,
-        Err(refusal) => return Ok(status_of(&refusal).into_http()),
-    };
-    call.extensions_mut().insert(caller.clone());
-    let response = routes.oneshot(call).await?;
-    Ok(match caller {
-        Caller::Member(_) => response,
-        Caller::Outsider(outsider) => response.map(|body| outsider.outflow.watch(body)),
-    })
 }
 
 /// One of the door's own refusals, as gRPC says it.

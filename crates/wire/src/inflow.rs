@@ -4,11 +4,13 @@
 //! length, so the bytes of a call are watched as they pass, and one that there is no room for is
 //! refused before it has been gathered.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use axum::body::Body;
 use bytes::Bytes;
-use futures::stream::{self, StreamExt};
+use futures::{FutureExt, stream};
+use h2::RecvStream;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::User;
@@ -16,6 +18,7 @@ use skyweave_protocol::stock::{Holding, Stock};
 use tokio::sync::mpsc::{Sender, channel};
 use tonic::Status;
 
+use crate::conversation::Reader;
 use crate::door::status_of;
 use crate::link::STREAM_WINDOW_BYTES;
 
@@ -24,6 +27,9 @@ const LARGEST_MESSAGE_BYTES: usize = 32 << 20;
 
 /// A visit of 128 MiB in one order, with its margins. One that is larger still goes through a gateway.
 const LARGEST_DELIVERY_BYTES: usize = 160 << 20;
+
+/// A delivery's note is its sealed order. But a node decodes any note before it can refuse it.
+const LARGEST_DELIVERY_NOTE_BYTES: usize = 8 << 20;
 
 /// For the calls of one priority. A user's half is enough for 21 large tables at once.
 const MEMORY_BYTES: usize = 1 << 30;
@@ -40,8 +46,9 @@ const NOTE_GROWTH: usize = 16;
 /// The longest notes are coverage maps, which do not grow.
 const LARGEST_NOTE_CHARGE_BYTES: usize = MEMORY_BYTES / 4;
 
-/// So many frames are taken from the link before their reader asks for them.
-const READ_AHEAD_FRAMES: usize = 8;
+/// Frames are joined into chunks of about this size, and so many of those lie ready for the handler.
+const CHUNK_BYTES: usize = 64 << 10;
+const READY_CHUNKS: usize = 8;
 
 /// A byte of flags, and then the length.
 const PREFIX_BYTES: usize = 5;
@@ -50,22 +57,34 @@ const PREFIX_BYTES: usize = 5;
 #[derive(Clone)]
 pub(crate) struct Inflow {
     memory: Arc<Stock<User>>,
-    largest_bytes: usize,
+    limits: Limits,
+}
+
+#[derive(Clone, Copy)]
+struct Limits {
+    message_bytes: usize,
+    note_bytes: usize,
 }
 
 impl Inflow {
     pub(crate) fn of_a_gateway() -> Self {
-        Self { memory: Stock::new(MEMORY_BYTES), largest_bytes: LARGEST_MESSAGE_BYTES }
+        let limits =
+            Limits { message_bytes: LARGEST_MESSAGE_BYTES, note_bytes: LARGEST_MESSAGE_BYTES };
+        Self { memory: Stock::new(MEMORY_BYTES), limits }
     }
 
     pub(crate) fn of_a_node() -> Self {
-        Self { memory: Stock::new(MEMORY_BYTES), largest_bytes: LARGEST_DELIVERY_BYTES }
+        let limits = Limits {
+            message_bytes: LARGEST_DELIVERY_BYTES,
+            note_bytes: LARGEST_DELIVERY_NOTE_BYTES,
+        };
+        Self { memory: Stock::new(MEMORY_BYTES), limits }
     }
 
     /// The meter of a new call.
     pub(crate) fn open(&self, user: &User, is_admin: bool) -> Meter {
-        let (held, largest_bytes) = (self.memory.open(user.clone()), self.largest_bytes);
-        let reading = Reading { held, largest_bytes, is_admin, sent_bytes: 0, refusal: None };
+        let (held, limits) = (self.memory.open(user.clone()), self.limits);
+        let reading = Reading { held, limits, is_admin, sent_bytes: 0, refusal: None };
         Meter(Arc::new(Mutex::new(reading)))
     }
 }
@@ -76,61 +95,74 @@ pub(crate) struct Meter(Arc<Mutex<Reading>>);
 
 struct Reading {
     held: Holding<User>,
-    largest_bytes: usize,
+    limits: Limits,
     /// A restore sends whole segments, which may be of any size.
     is_admin: bool,
     sent_bytes: usize,
     refusal: Option<Error>,
 }
 
-type Frames = Sender<Result<Bytes, Status>>;
+type Chunks = Sender<Result<Bytes, Status>>;
 
 impl Meter {
-    /// The call's `body`, which is cut off when there is no room for it, or by a `revocation`.
-    ///
-    /// A task of its own reads it, for the link fills whether or not the call's handler is reading.
+    /// The call's body, and the reader that fills it from `frames`. The body is cut off when there
+    /// is no room for it, or by a `revocation`.
     pub(crate) fn watch(
         &self,
-        body: Body,
+        frames: RecvStream,
         revocation: impl Future<Output = Error> + Send + 'static,
-    ) -> Body {
-        let (meter, (frames, mut read)) = (self.clone(), channel(READ_AHEAD_FRAMES));
-        tokio::spawn(async move {
+    ) -> (Body, Reader) {
+        let (meter, (chunks, mut read)) = (self.clone(), channel(READY_CHUNKS));
+        let reader = async move {
             let refusal = tokio::select! {
-                passed = meter.pass_on(body, &frames) => passed.err()?,
+                passed = meter.pass_on(frames, &chunks) => passed.err()?,
                 denial = revocation => denial,
-                () = frames.closed() => return None,
+                () = chunks.closed() => return None,
             };
             let status = status_of(&refusal);
             meter.0.lock().refusal = Some(refusal);
-            frames.send(Err(status)).await.ok()
-        });
-        Body::from_stream(stream::poll_fn(move |context| read.poll_recv(context)))
+            chunks.send(Err(status)).await.ok()
+        };
+        let body = Body::from_stream(stream::poll_fn(move |context| read.poll_recv(context)));
+        (body, reader.map(drop).boxed())
     }
 
-    async fn pass_on(&self, body: Body, frames: &Frames) -> Result<()> {
-        let (mut body, mut framing) = (body.into_data_stream(), Framing::default());
-        while let Some(frame) = body.next().await {
-            if let Ok(bytes) = &frame {
-                framing.pass(bytes, |length| self.admit(length))?;
-            }
-            // While this waits, the caller may fill its whole window unseen.
-            if frames.capacity() == 0 {
-                self.0.lock().hold(STREAM_WINDOW_BYTES as usize)?;
-            }
-            let is_broken = frame.is_err();
-            let frame = frame.map_err(|cause| Status::from_error(cause.into()));
-            if frames.send(frame).await.is_err() || is_broken {
-                break;
+    /// Takes every frame at once, but lets the caller send more only as fast as the handler reads.
+    async fn pass_on(&self, mut frames: RecvStream, chunks: &Chunks) -> Result<()> {
+        let (mut framing, mut waiting) = (Framing::default(), VecDeque::<Vec<u8>>::new());
+        let mut is_open = true;
+        loop {
+            tokio::select! {
+                biased;
+                frame = frames.data(), if is_open => {
+                    let Some(frame) = frame else {
+                        is_open = false;
+                        continue;
+                    };
+                    let bytes = frame.map_err(|cause| {
+                        Error::Unavailable(format!("the link failed ({cause}); try again"))
+                    })?;
+                    framing.pass(&bytes, |length| self.admit(length))?;
+                    match waiting.back_mut() {
+                        Some(last) if last.len() < CHUNK_BYTES => last.extend_from_slice(&bytes),
+                        _ => waiting.push_back(bytes.to_vec()),
+                    }
+                }
+                Ok(room) = chunks.reserve(), if !waiting.is_empty() => {
+                    let chunk = waiting.pop_front().unwrap_or_default();
+                    // This fails only for a call that has been reset.
+                    drop(frames.flow_control().release_capacity(chunk.len()));
+                    room.send(Ok(chunk.into()));
+                }
+                else => return Ok(()),
             }
         }
-        Ok(())
     }
 
     /// Makes room for a message of `bytes`, and for those that may be waiting behind it.
     fn admit(&self, bytes: usize) -> Result<()> {
         let mut reading = self.0.lock();
-        reading.sent_bytes = reading.sent_bytes.saturating_add(bytes);
+        reading.sent_bytes = reading.sent_bytes.saturating_add(PREFIX_BYTES + bytes);
         let waiting_bytes = reading.sent_bytes.min(STREAM_WINDOW_BYTES as usize);
         reading.hold_message(bytes.max(waiting_bytes))
     }
@@ -138,6 +170,7 @@ impl Meter {
     /// Makes room to decode a parcel whose note has `note_bytes`, and whose body has `wide_bytes`.
     pub(crate) fn admit_parcel(&self, note_bytes: usize, wide_bytes: usize) -> Result<()> {
         let mut reading = self.0.lock();
+        reading.check(note_bytes, reading.limits.note_bytes)?;
         if note_bytes > FREE_BYTES {
             reading.hold(note_bytes.saturating_mul(NOTE_GROWTH).min(LARGEST_NOTE_CHARGE_BYTES))?;
         }
@@ -155,14 +188,20 @@ impl Meter {
 }
 
 impl Reading {
-    fn hold_message(&mut self, bytes: usize) -> Result<()> {
-        if bytes > self.largest_bytes && !self.is_admin {
+    fn check(&self, bytes: usize, largest_bytes: usize) -> Result<()> {
+        if bytes > largest_bytes && !self.is_admin {
             return Err(invalid!(
                 "a message is too large, at over {} MiB; send smaller batches, or shorten the names and descriptions of the columns",
-                self.largest_bytes >> 20
+                largest_bytes >> 20
             ));
         }
-        if bytes <= FREE_BYTES { Ok(()) } else { self.hold(COPIES * bytes.min(self.largest_bytes)) }
+        Ok(())
+    }
+
+    fn hold_message(&mut self, bytes: usize) -> Result<()> {
+        let largest_bytes = self.limits.message_bytes;
+        self.check(bytes, largest_bytes)?;
+        if bytes <= FREE_BYTES { Ok(()) } else { self.hold(COPIES * bytes.min(largest_bytes)) }
     }
 
     /// Sees to it that the call holds at least `bytes`.

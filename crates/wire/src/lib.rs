@@ -4,6 +4,7 @@
 //! a failure of the link is an error like any other, and the caller knows what to do about it.
 //! Flight's other methods, on a gateway's port only, are Flight SQL.
 
+mod conversation;
 mod declared;
 mod door;
 mod exchange;

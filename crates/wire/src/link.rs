@@ -28,6 +28,9 @@ pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 
 pub(crate) const FRAME_BYTES: u32 = 1 << 18;
 
+/// Racing and cancelling reset calls before they are served all the time, and that is no attack.
+pub(crate) const MOST_EARLY_RESETS: usize = 4096;
+
 /// These only clear away dead connections, and wait behind data. Failover does not wait for them.
 pub(crate) const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(5);
 pub(crate) const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(20);

@@ -15,7 +15,7 @@ use skyweave_protocol::{
 };
 use skyweave_query::Piece;
 use skyweave_security::{GatewaySecrets, PassRules, sender_tls};
-use skyweave_store::{DiskCondition, DiskId, Epoch, SegmentId, StagingId};
+use skyweave_store::{DiskCondition, DiskId, Epoch, SegmentId, StagingId, fresh_id};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tonic::transport::ClientTlsConfig;
@@ -30,9 +30,10 @@ const UNAWAITED_TIMEOUT: Duration = Duration::from_secs(10);
 
 type Rules = Arc<dyn Fn() -> PassRules + Send + Sync>;
 
-/// Reaches nodes as the gateway of this `name`, whose greetings say whose passes they are to take.
-pub fn connect_as_gateway(secrets: &GatewaySecrets, name: &str, is_direct: bool) -> Connect {
-    let (tokens, name) = (secrets.tokens(), name.to_owned());
+/// Reaches nodes as a gateway, whose greetings say whose passes they are to take.
+pub fn connect_as_gateway(secrets: &GatewaySecrets, is_direct: bool) -> Connect {
+    // Its own name would not do, for all gateways that listen at 0.0.0.0:7100 are called that.
+    let (tokens, name) = (secrets.tokens(), fresh_id().to_string());
     connect(secrets.to_nodes(), None, Some(Arc::new(move || tokens.pass_rules(&name, is_direct))))
 }
 

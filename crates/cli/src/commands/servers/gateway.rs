@@ -86,7 +86,7 @@ impl Gateway {
         });
         let ledger = Ledger::new(Arc::new(log.await?));
         let settings = self.settings(&secrets);
-        let nodes = connect_as_gateway(&secrets, &settings.name, settings.direct.is_some());
+        let nodes = connect_as_gateway(&secrets, settings.direct.is_some());
         watch_own_disk(&self.server.dir)?;
         let scratch =
             Scratch::new(&self.server.dir, skyweave_cluster::Gateway::SCRATCH_MEMORY_BYTES);

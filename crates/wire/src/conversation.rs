@@ -1,0 +1,236 @@
+//! HTTP/2 with a caller who has no certificate.
+//!
+//! The library keeps each frame until it is asked for. A frame of one byte then takes 256, and may
+//! pin the whole buffer that it came in, and no window counts either. So only a few frames are read
+//! at a time, and all of them have been copied out or thrown away before the next are read.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use axum::body::HttpBody;
+use axum::http::Request;
+use axum::response::Response;
+use bytes::Bytes;
+use futures::future::{BoxFuture, FutureExt};
+use futures::stream::{FuturesUnordered, StreamExt};
+use h2::server::{Builder, Connection, SendResponse};
+use h2::{Ping, PingPong, Reason, RecvStream};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::task::coop::unconstrained;
+use tokio::time::{sleep, timeout};
+
+use crate::link::{
+    CONNECTION_WINDOW_BYTES, KEEP_ALIVE_TIMEOUT, MOST_EARLY_RESETS, STREAM_WINDOW_BYTES,
+};
+
+/// A client holds further calls back.
+const MOST_CALLS_AT_ONCE: u32 = 256;
+const LARGEST_FRAME_BYTES: u32 = 64 << 10;
+const LARGEST_HEADERS_BYTES: u32 = 16 << 10;
+
+const FRAMES_AT_A_TIME: usize = 64;
+
+/// A connection begins with fixed words, and each frame with its length and six more bytes.
+const PREFACE_BYTES: usize = 24;
+const FRAME_HEAD_BYTES: usize = 9;
+
+/// Takes one call's frames as they come. It must never leave one waiting.
+pub(crate) type Reader = BoxFuture<'static, ()>;
+
+/// The serving end of one connection.
+pub(crate) struct Conversation<Link> {
+    connection: Connection<Paced<Link>, Bytes>,
+    pace: Arc<Pace>,
+    readers: FuturesUnordered<Reader>,
+    silence: BoxFuture<'static, ()>,
+}
+
+impl<Link: AsyncRead + AsyncWrite + Unpin> Conversation<Link> {
+    pub(crate) async fn begin(link: Link, keep_alive_every: Duration) -> io::Result<Self> {
+        let pace = Arc::new(Pace { frames_left: FRAMES_AT_A_TIME.into(), has_heard: false.into() });
+        let link = Paced { link, pace: pace.clone(), head: Vec::new(), bytes_due: PREFACE_BYTES };
+        let handshake = Builder::new()
+            .initial_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_concurrent_streams(MOST_CALLS_AT_ONCE)
+            .max_frame_size(LARGEST_FRAME_BYTES)
+            .max_header_list_size(LARGEST_HEADERS_BYTES)
+            .max_pending_accept_reset_streams(MOST_EARLY_RESETS)
+            .handshake(link);
+        let mut connection = handshake.await.map_err(io::Error::other)?;
+        let pings = connection.ping_pong().ok_or(io::ErrorKind::Unsupported)?;
+        let silence = until_silent(pings, pace.clone(), keep_alive_every).boxed();
+        Ok(Self { connection, pace, readers: FuturesUnordered::new(), silence })
+    }
+
+    /// Hands each call to `take`, until the connection ends. This may be dropped and called again.
+    pub(crate) async fn serve(
+        &mut self,
+        take: impl Fn(Request<RecvStream>, SendResponse<Bytes>) -> Option<Reader>,
+    ) {
+        poll_fn(|context| {
+            self.pace.frames_left.store(FRAMES_AT_A_TIME, Relaxed);
+            while let Poll::Ready(call) = self.connection.poll_accept(context) {
+                let Some(Ok((call, responder))) = call else { return Poll::Ready(()) };
+                self.readers.extend(take(call, responder));
+            }
+            // The runtime must not cut the readers' turn short, for the next turn reads more.
+            let mut readers = unconstrained(poll_fn(|context| {
+                while ready!(self.readers.poll_next_unpin(context)).is_some() {}
+                Poll::Ready(())
+            }));
+            let _ = readers.poll_unpin(context);
+            self.silence.poll_unpin(context)
+        })
+        .await;
+    }
+
+    /// Tells the caller to begin no more calls.
+    pub(crate) fn announce_end(&mut self) {
+        self.connection.graceful_shutdown();
+    }
+}
+
+/// Waits until the caller has been quiet for a while, and has then left a ping unanswered.
+async fn until_silent(mut pings: PingPong, pace: Arc<Pace>, every: Duration) {
+    loop {
+        sleep(every).await;
+        if !pace.has_heard.swap(false, Relaxed)
+            && !matches!(timeout(KEEP_ALIVE_TIMEOUT, pings.ping(Ping::opaque())).await, Ok(Ok(_)))
+        {
+            return;
+        }
+    }
+}
+
+/// Makes and sends a `response`, as fast as the caller takes it. It is dropped if the caller gives up.
+pub(crate) async fn respond(
+    mut responder: SendResponse<Bytes>,
+    response: impl Future<Output = Response>,
+) -> Option<()> {
+    let (head, mut body) = tokio::select! {
+        biased;
+        _ = poll_fn(|context| responder.poll_reset(context)) => return None,
+        response = response => response.into_parts(),
+    };
+    let is_empty = body.is_end_stream();
+    let mut stream = responder.send_response(Response::from_parts(head, ()), is_empty).ok()?;
+    if is_empty {
+        return Some(());
+    }
+    loop {
+        let frame = tokio::select! {
+            biased;
+            _ = poll_fn(|context| stream.poll_reset(context)) => return None,
+            frame = poll_fn(|context| Pin::new(&mut body).poll_frame(context)) => frame,
+        };
+        let bytes = match frame.map(|frame| frame.map(|frame| frame.into_data())) {
+            Some(Ok(Ok(bytes))) => bytes,
+            Some(Ok(Err(last))) => return stream.send_trailers(last.into_trailers().ok()?).ok(),
+            None => return stream.send_data(Bytes::new(), true).ok(),
+            Some(Err(_)) => {
+                stream.send_reset(Reason::INTERNAL_ERROR);
+                return None;
+            }
+        };
+        // There is room for one more byte once most of the earlier ones have left.
+        stream.reserve_capacity(1);
+        while stream.capacity() == 0 {
+            poll_fn(|context| stream.poll_capacity(context)).await?.ok()?;
+        }
+        stream.send_data(bytes, false).ok()?;
+    }
+}
+
+/// What a conversation and its link tell one another.
+struct Pace {
+    /// How many more frames may begin in this turn.
+    frames_left: AtomicUsize,
+    has_heard: AtomicBool,
+}
+
+/// A link that gives no more frames in one turn than its [`Pace`] allows.
+struct Paced<Link> {
+    link: Link,
+    pace: Arc<Pace>,
+    /// What has come of the next frame's head.
+    head: Vec<u8>,
+    /// What has yet to come of this frame.
+    bytes_due: usize,
+}
+
+impl<Link> Paced<Link> {
+    /// Follows the next `bytes`, and says how many frames they begin.
+    fn count_frames(&mut self, mut bytes: &[u8]) -> usize {
+        let mut frames = 0;
+        loop {
+            let skipped = self.bytes_due.min(bytes.len());
+            self.bytes_due -= skipped;
+            let Some((&byte, rest)) = bytes[skipped..].split_first() else { return frames };
+            bytes = rest;
+            self.head.push(byte);
+            if let Ok([a, b, c, ..]) = <[u8; FRAME_HEAD_BYTES]>::try_from(&self.head[..]) {
+                self.head.clear();
+                self.bytes_due = u32::from_be_bytes([0, a, b, c]) as usize;
+                frames += 1;
+            }
+        }
+    }
+}
+
+impl<Link: AsyncRead + Unpin> AsyncRead for Paced<Link> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let frames_left = self.pace.frames_left.load(Relaxed);
+        if frames_left == 0 {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let most_bytes = buffer.remaining().min(self.bytes_due + frames_left * FRAME_HEAD_BYTES);
+        let mut part = ReadBuf::new(buffer.initialize_unfilled_to(most_bytes));
+        ready!(Pin::new(&mut self.link).poll_read(context, &mut part))?;
+        let (bytes, frames) = (part.filled().len(), self.count_frames(part.filled()));
+        buffer.advance(bytes);
+        self.pace.frames_left.store(frames_left.saturating_sub(frames), Relaxed);
+        self.pace.has_heard.store(true, Relaxed);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<Link: AsyncWrite + Unpin> AsyncWrite for Paced<Link> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.link).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        parts: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.link).poll_write_vectored(context, parts)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.link.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.link).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.link).poll_shutdown(context)
+    }
+}
