@@ -35,3 +35,5 @@ It counts as one of P24's two disks, so such a start survives one more old, dama
 
 **The tests.** [`lost_machine_stops_a_cold_start.py`](../tests/known_issues/lost_machine_stops_a_cold_start.py) shows the default, and is expected to fail.
 `with_the_standing_setting_four_start_cold_by_themselves_though_one_has_an_old_disk`, in `crates/launcher/tests/ledger_members/main.rs`, shows the setting.
+The script that first showed the bug was also run with `--presume-lost-after 10`, and the cluster came back with all its rows in both cases. That script had to be
+adapted first: it took a member's addresses from etcd's `--listen` flags, which now name local sockets.
