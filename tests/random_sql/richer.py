@@ -18,7 +18,7 @@ _COLUMNS["targets"] = {
     name if name in ("ra", "dec") else name.upper(): kind
     for name, kind in _COLUMNS["targets"].items()
 }
-_FIELDS = {"fit.Mag": "real", "fit.n": "int"}
+_FIELDS = {"fit": "struct", "fit.Mag": "real", "fit.n": "int"}
 _OF_ONE = ("var_samp", "var_pop", "stddev", "stddev_pop")
 _OF_TWO = ("corr", "covar_pop", "covar_samp", "regr_slope", "regr_intercept", "regr_r2")
 
@@ -29,6 +29,7 @@ class RicherWriter(Writer):
         table, alias = text.rsplit(" ", 1)
         if table.strip('"').lower() in ("stars", "deep", "visits", "targets"):
             scope += Scope([(f"{alias}.{field}", kind) for field, kind in _FIELDS.items()])
+            self.features.add("a table with a struct")
         return text, scope
 
     def constant(self, kind):
@@ -59,6 +60,8 @@ class RicherWriter(Writer):
         draws = self.draws
         if not draws.chance(0.2):
             return super().condition(scope, depth)
+        if scope.of("struct") and draws.chance(0.1):
+            return f"({draws.pick(*scope.of('struct'))} IS {draws.pick('', 'NOT ')}NULL)"
         value, kind = self.output(scope, depth)
         if kind == "decimal" and draws.chance(0.7):
             self.features.add("a decimal beside another type")
@@ -125,11 +128,12 @@ class RicherWriter(Writer):
         forms += [(f"{name}({decimal})", "decimal") for name in ("sum", "min", "max")]
         forms += [(f"sum(DISTINCT {decimal})", "decimal"), (f"median({whole})", "fuzzy")]
         forms += [(f"{name}({draws.pick(other, *scope.of('date'))})", "fuzzy") for name in _OF_ONE]
-        forms += [(f"{name}({real}, {other})", "statistic") for name in _OF_TWO]
+        first = draws.pick(real, real, *scope.of("date"))
+        forms += [(f"{name}({first}, {other})", "statistic") for name in _OF_TWO]
         forms += [(f"percentile_cont(0.25) WITHIN GROUP (ORDER BY {real})", "fuzzy")]
         forms += [(f"avg({decimal})", "fuzzy"), (f"stddev(DISTINCT {real})", "fuzzy")]
         text, kind = draws.pick(*forms)
-        self.features.add(f"aggregate: {text.partition('(')[0]}")
+        self.features.add(f"{self.grouping} {text.partition('(')[0]}")
         if draws.chance(0.2):
             text += f" FILTER (WHERE {self.condition(scope)})"
         if kind == "statistic":
@@ -156,7 +160,7 @@ class RicherWriter(Writer):
     def limit(self):
         if self.draws.chance(0.3):
             self.features |= {"limit", "OFFSET by itself"}
-            return f" OFFSET {self.draws.pick(1, 30, 200)}"
+            return f" OFFSET {self.draws.pick(1, 10, 60)}"
         return super().limit()
 
 
@@ -165,6 +169,10 @@ class RicherWorld(World):
 
     writer = RicherWriter
     columns = _COLUMNS
+
+    def _ingest(self, name, key, ids, **options):
+        """These statements are about values more than places, and few rows make them quick."""
+        return super()._ingest(name, key, ids[:: 40 if name == "wide" else 3], **options)
 
     def _rows(self, ids, **options):
         table, random = super()._rows(ids, **options), self.random

@@ -57,7 +57,7 @@ def generate_plain(draws, world):
 class Writer(Expressions):
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self.numbers, self.common = itertools.count(), None
+        self.numbers, self.common, self.grouping = itertools.count(), None, None
 
     def name(self, letter):
         return f"{letter}{next(self.numbers)}"
@@ -220,6 +220,7 @@ class Writer(Expressions):
             outputs = list(dict.fromkeys(outputs + [key for key in keys if key]))
             if outputs:
                 suffix = f" GROUP BY {', '.join(str(n + 1) for n in range(len(outputs)))}"
+            self.grouping = "grouped" if outputs else "ungrouped"
             outputs += draws.several(lambda: self.aggregate(scope), 4)
             if draws.chance(0.25):
                 self.features.add("having")
@@ -306,7 +307,7 @@ class Writer(Expressions):
         if scope.positions:
             forms += [(f"{draws.pick('min', 'avg', 'max')}({self.separation(scope)})", "fuzzy")]
         text, kind = draws.pick(*forms)
-        self.features.add(f"aggregate: {text.partition('(')[0]}")
+        self.features.add(f"{self.grouping} {text.partition('(')[0]}")
         if draws.chance(0.2):
             text += f" FILTER (WHERE {self.condition(scope)})"
         return text, kind
