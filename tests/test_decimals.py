@@ -108,6 +108,7 @@ def test_a_narrow_decimal_keeps_its_fraction_beside_an_integer(sky, catalog, col
         "SELECT avg(mag) OVER (ORDER BY id % 7, id ROWS 6 PRECEDING) FROM t WHERE id < 9",
         "SELECT id FROM t WHERE jd = CAST(2460000.13582 AS DECIMAL(38, 18))",
         "SELECT CAST(1.005 AS DECIMAL(5, 2)), CAST(-1.005 AS DECIMAL(5, 2))",
+        "SELECT CAST(+1.005 AS DECIMAL(5, 2))",
         "SELECT CAST(.5 AS DECIMAL(2, 1)), CAST(5. AS DECIMAL(2, 1)), CAST(-0.25 AS DECIMAL)",
     ],
 )
@@ -118,6 +119,14 @@ def test_quotients_means_and_constants_keep_their_digits(sky, catalog, text):
 def test_a_median_may_lie_between_two_decimals(sky, catalog):
     found = sky.sql(f"SELECT median(mag) FROM {catalog}").to_arrow()
     assert found.column(0).to_pylist() == [pytest.approx(17.495)]
+
+
+@pytest.mark.parametrize("kind", [pa.decimal64(18), pa.decimal128(38), pa.decimal256(76)])
+def test_so_may_that_of_decimals_with_no_places(sky, kind):
+    tables = {"t": {"k": pa.array([10**17 + 3, 10**17 + 4], kind)}}
+    for text in ["SELECT median(k) FROM t", "SELECT DISTINCT median(k) OVER () FROM t"]:
+        found = sky.sql(text, tables=tables).to_arrow().column(0).to_pylist()
+        assert found == [10**17 + Decimal("3.5")]
 
 
 @pytest.mark.parametrize("kind", ["int64", "uint64"])

@@ -155,6 +155,7 @@ REFUSALS |= dict.fromkeys(
     [
         f"SELECT id FROM {_NEAR} x WHERE dist < n / 3600",
         f"WITH x AS {_NEAR} SELECT id FROM x WHERE in_cone(ra, dec, 10, 0, r)",
+        f"SELECT id FROM {_NEAR} x WHERE round(dist, 5) < n / 3600",
         f"SELECT n FROM {_NEAR} GROUP BY n HAVING min(dist) < n / 3600",
         f"SELECT id FROM b WHERE distance(ra, dec, 10, 0) < (SELECT max(r) FROM {_NEAR})",
         f"SELECT id FROM {_NEAR} x WHERE EXISTS (SELECT 1 FROM b WHERE x.dist < b.n / 3600)",

@@ -551,6 +551,8 @@ SELECT count(distance(r, 0, 10, 0)) FROM (SELECT max(ra) OVER (PARTITION BY id /
   -- SELECT count(*) FROM a
 SELECT count(distance(r, 0, 10, 0)) FROM (SELECT CASE WHEN id / 10 = 1 THEN ra END AS r FROM a) x
   -- SELECT count(*) FROM a WHERE id / 10 = 1
+SELECT count(distance(CASE id / 10 WHEN 1 THEN ra END, 0, 10, 0)) FROM a
+  -- SELECT count(*) FROM a WHERE id / 10 = 1
 
 -- Several aggregates, of which some are DISTINCT
 SELECT band, sum(CAST(mag AS DECIMAL(4, 2))), count(DISTINCT n) FROM a GROUP BY band

@@ -31,8 +31,7 @@ CONDITIONS = {
     'id IN (SELECT id FROM (SELECT 2 AS "ID") t)': [2],
     'id IN (SELECT id FROM (VALUES (2)) t("Id"))': [2],
     "id = (SELECT max(id) FROM targets)": [1],
-    # A name in quotes is exact, so this one is the outer table's.
-    'id IN (SELECT "id" FROM targets)': [1, 2, 3],
+    'id IN (SELECT s."id" FROM targets)': [1, 2, 3],
 }
 STATEMENTS = {
     f"SELECT id FROM stars s WHERE {condition} ORDER BY id": ids
@@ -41,6 +40,7 @@ STATEMENTS = {
     "SELECT s.id FROM stars s NATURAL JOIN targets": [1],
     "SELECT id FROM targets JOIN stars USING (id) WHERE id > 0": [1],
     "SELECT b FROM twins ORDER BY B": [2, 1],
+    "SELECT -s.id AS ID FROM stars s, targets ORDER BY id": [-3, -2, -1],
     "SELECT fit.mag FROM fits": [3],
 }
 
@@ -54,6 +54,8 @@ def test_a_name_means_the_nearest_column_in_any_case(ask, text):
     "text",
     [
         "SELECT Id FROM stars, targets",
+        'SELECT 1 FROM stars WHERE id IN (SELECT "id" FROM targets)',
+        "SELECT -id AS b FROM twins ORDER BY B",
         "SELECT B FROM (SELECT b FROM twins) t",
         "SELECT 1 FROM stars WHERE EXISTS (SELECT 1 FROM twins x, twins y WHERE id = 3)",
         "SELECT 1 FROM stars NATURAL JOIN (SELECT * FROM targets) t",

@@ -123,10 +123,10 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
             as_doubles([&mut **left, right], schema)
         }
         Expr::AggregateFunction(call) => {
-            mean_as_double(call.func.name(), &mut call.params.args, schema)
+            keep_fraction_of_mean(call.func.name(), &mut call.params.args, schema)
         }
         Expr::WindowFunction(call) => {
-            mean_as_double(call.fun.name(), &mut call.params.args, schema)
+            keep_fraction_of_mean(call.fun.name(), &mut call.params.args, schema)
         }
         // Arithmetic with a double is right as it is, and asking a long sum for its type is slow.
         Expr::BinaryExpr(BinaryExpr { op, right, .. })
@@ -171,10 +171,23 @@ fn has_fraction(number: &Expr, schema: &DFSchema) -> Result<bool> {
     Ok(matches!(number.get_type(schema)?, Decimal128(_, 1..) | Decimal256(_, 1..)))
 }
 
-fn mean_as_double(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
+fn keep_fraction_of_mean(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
     match (function, arguments) {
         ("avg" | "median", [number]) if has_fraction(number, schema)? => {
             as_doubles([number], schema)
+        }
+        // It keeps the type of its argument, which has no place for the half between two values.
+        ("median", [number]) => {
+            if let DataType::Decimal128(digits, 0) | DataType::Decimal256(digits, 0) =
+                number.get_type(schema)?
+            {
+                let wider = match DECIMAL256_MAX_PRECISION.min(digits + 1) {
+                    digits @ ..=DECIMAL128_MAX_PRECISION => DataType::Decimal128(digits, 1),
+                    digits => DataType::Decimal256(digits, 1),
+                };
+                *number = cast(take(number), wider);
+            }
+            Ok(())
         }
         _ => Ok(()),
     }

@@ -127,7 +127,9 @@ fn plain_digits(number: &Expr) -> Option<String> {
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } if matches!(**expr, Expr::Value(_)) => {
             plain_digits(expr).map(|digits| format!("-{digits}"))
         }
-        Expr::Nested(inner) => plain_digits(inner),
+        Expr::Nested(inner) | Expr::UnaryOp { op: UnaryOperator::Plus, expr: inner } => {
+            plain_digits(inner)
+        }
         _ => None,
     }
 }

@@ -182,10 +182,19 @@ impl Speller<'_> {
                 speller.clause(&mut select.qualify)
             })
         })?;
-        // In these it is the other way round, unless the tables have that very spelling and another.
+        // In these it is the other way round. But a column that is only selected does not hide
+        // another of the tables' columns that has its name in another case.
+        let aliases = Names::of(select.projection.iter().filter_map(|item| match item {
+            SelectItem::ExprWithAlias { alias, .. } => Some(&alias.value),
+            _ => None,
+        }));
         let mut hiding = columns.clone();
-        hiding.extend(from.columns().0.values().filter(|spellings| spellings.len() > 1).flatten());
-        hiding.0.retain(|name, _| columns.0.contains_key(name));
+        for (name, spellings) in &from.columns().0 {
+            if spellings.len() > 1 && columns.0.contains_key(name) && !aliases.0.contains_key(name)
+            {
+                hiding.extend(spellings);
+            }
+        }
         self.within(from, |speller| {
             speller.within(Scope::of(hiding), |speller| {
                 speller.clause(&mut select.distinct)?;
@@ -398,6 +407,15 @@ impl Speller<'_> {
                 && around.clone().any(|it| it.name.as_ref().is_some_and(|it| means(name, it)))
             {
                 continue;
+            }
+            // A name in quotes would pass over a subquery's own column, which has another case.
+            let mut within = self.scopes[depth + 1..].iter().flat_map(|scope| &scope.relations);
+            if scope.relations.iter().any(|it| !it.is_selected)
+                && within
+                    .any(|it| !it.is_selected && !it.columns.in_any_case(&name.value).is_empty())
+                && is_bare
+            {
+                return Err(in_doubt(name));
             }
             self.spell(name, &found)?;
             let is_twice = found.iter().filter(|&&known| *known == name.value).count() > 1

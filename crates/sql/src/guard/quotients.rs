@@ -110,7 +110,14 @@ impl Scope<'_> {
         if let Some(objection) = merge(angles(value, &operands, has_distance)).objection {
             return Err(carry(objection));
         }
-        let Origin { is_distance, mut objection } = merge(ingredients(value, &operands));
+        let Origin { is_distance, mut objection } = match value {
+            // What follows the CASE itself or a WHEN only chooses one of the results.
+            Expr::Case(case) => {
+                let (choices, otherwise) = operands[usize::from(case.expr.is_some())..].as_chunks();
+                merge(choices.iter().map(|[_, then]| then).chain(otherwise))
+            }
+            _ => merge(ingredients(value, &operands)),
+        };
         if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }) = value
             && (self.is_integer)(right)
         {
@@ -195,7 +202,7 @@ fn ingredients<'a>(operation: &Expr, operands: &'a [Origin]) -> &'a [Origin] {
             &operands[..call.params.args.len()]
         }
         E::BinaryExpr(BinaryExpr { op, .. }) if op.is_numerical_operators() => operands,
-        E::Alias(_) | E::Cast(_) | E::TryCast(_) | E::Negative(_) | E::Case(_) => operands,
+        E::Alias(_) | E::Cast(_) | E::TryCast(_) | E::Negative(_) => operands,
         E::ScalarFunction(_) | E::ScalarSubquery(_) => operands,
         _ => &[],
     }
@@ -204,8 +211,8 @@ fn ingredients<'a>(operation: &Expr, operands: &'a [Origin]) -> &'a [Origin] {
 /// Whether `operation` gives a distance, knowing whether any of its operands is one.
 fn gives_distance(operation: &Expr, has_distance: bool) -> bool {
     use SkyFunction::{Distance, SeparationArcsec};
-    const KEEPING: [&str; 9] =
-        [NAMED, "abs", "coalesce", "greatest", "least", "min", "max", "avg", "median"];
+    const KEEPING: [&str; 10] =
+        [NAMED, "abs", "round", "coalesce", "greatest", "least", "min", "max", "avg", "median"];
     let keeps_it = match operation {
         Expr::ScalarFunction(call) => match SkyFunction::of(&call.func) {
             Some(Distance | SeparationArcsec) => return true,
