@@ -66,9 +66,12 @@ def table_of_records(records: Any) -> Any:
     from astropy import units
     from astropy.table import MaskedColumn, Table
 
-    table = Table()
-    for column in records.columns:
-        values, mask = np.asarray(records[column.name]), False
+    table, names = Table(), records.columns.names
+    # With serialize_method="data_mask", astropy writes each mask as a column of its own.
+    masks = {f"{name}.mask" for name in names} & set(names)
+    masks = {name: records[name] for name in masks if records[name].dtype == bool}
+    for column in (column for column in records.columns if column.name not in masks):
+        values, mask = np.asarray(records[column.name]), masks.get(f"{column.name}.mask", False)
         if values.dtype.kind in "SU":
             values = np.char.rstrip(values)
         if isinstance(column.null, int | np.integer):
@@ -79,7 +82,7 @@ def table_of_records(records: Any) -> Any:
                     f"the nulls of column '{column.name}' cannot be told from these records; "
                     "pass the path of their file instead"
                 )
-            mask = values == column.null
+            mask = mask | (values == column.null)
         unit = units.Unit(column.unit, parse_strict="silent") if column.unit else None
         table[column.name] = MaskedColumn(values, mask=mask, unit=unit, copy=False)
     return table

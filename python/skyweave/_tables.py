@@ -63,8 +63,10 @@ def sending(
     except (pa.ArrowException, TypeError, ValueError, OverflowError) as cause:
         raise InvalidInput(f"{argument} cannot be read as Arrow ({cause}); mend it") from cause
     try:
-        if native.has_positions_to_convert():
-            native = native.in_degrees(names.completed_by(known_names()))
+        if native.positions_to_convert(names):
+            completed = names.completed_by(known_names())
+            _check_units_are_own(argument, rows.schema, native.positions_to_convert(completed))
+            native = native.in_degrees(completed)
         yield native
     except InvalidInput:
         if feeder is None or (failure := feeder.failure) is None:
@@ -114,6 +116,18 @@ def _to_arrow(
         "give a pyarrow, pandas, Polars or astropy table, an Arrow stream, a dict of columns, "
         "a SkyCoord, or the path or s3:// address of some files",
     )
+
+
+def _check_units_are_own(argument: str, schema: pa.Schema, positions: list[str]) -> None:
+    """A column's own unit goes when it is replaced, but astropy's note on the table stays."""
+    labelled = {field.name for field in schema if b"unit" in (field.metadata or {})}
+    for name in positions:
+        if name not in labelled:
+            raise InvalidInput(
+                f"the metadata of {argument} says that '{name}' is not in degrees, but it may have "
+                "been converted since its file was read; pass the file's path or, if it is in "
+                "degrees by now, the table's replace_schema_metadata()"
+            )
 
 
 def _check_files_agree(dataset: Any) -> None:

@@ -1,5 +1,7 @@
 """No table of a FITS file is dropped if it may hold sources, and astropy reads what is written."""
 
+import gzip
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -46,6 +48,38 @@ def test_another_kind_of_table_that_may_hold_sources_is_refused(select, tmp_path
     for number, tables in enumerate(cases):
         with pytest.raises(InvalidInput, match=r"extensions 1 and 2.*hdu="):
             select(write(tmp_path / f"{number}.fits", *tables))
+
+
+def _in_degrees(*names):
+    return fits.table_to_hdu(Table([[1.0], [2.0]], names=names, units=["deg", "deg"]))
+
+
+def test_a_further_table_with_positions_under_other_names_is_not_passed_over(select, tmp_path):
+    twins = fits.table_to_hdu(Table({"TARGET_RA": [1.0], "TARGET_DEC": [2.0]}))
+    for number, table in enumerate([twins, _in_degrees("X_WORLD", "Y_WORLD")]):
+        with pytest.raises(InvalidInput, match=r"extensions 1 and 2.*hdu="):
+            select(write(tmp_path / f"{number}.fits", chip(0), table))
+
+
+def test_sources_with_unusual_names_may_be_followed_by_their_exposures(select, tmp_path):
+    exposures = fits.table_to_hdu(Table({"exposure": [1, 2]}))
+    path = write(tmp_path / "a.fits", _in_degrees("X_WORLD", "Y_WORLD"), exposures)
+    assert select(path).to_arrow().to_pydict() == {"X_WORLD": [1], "Y_WORLD": [2]}
+
+
+@pytest.mark.parametrize("pack", [bytes, gzip.compress])
+def test_a_later_table_is_not_lost_to_a_damaged_header_or_a_cut_before_it(select, tmp_path, pack):
+    whole = write(tmp_path / "whole.fits", chip(0), chip(1)).read_bytes()
+    path = tmp_path / ("a.fits" if pack is bytes else "a.fits.gz")
+    block = 2880
+    first, second = whole[: 3 * block], whole[3 * block :]
+    for damaged in [first + b"Y" + second[1:], first + bytes(block) + second[block:], first[:-100]]:
+        path.write_bytes(pack(damaged))
+        with pytest.raises(InvalidInput, match=r"truncated|is damaged"):
+            select(path).to_arrow()
+    for sound in [whole + bytes(3 * block), whole + b"\n"]:
+        path.write_bytes(pack(sound))
+        assert select(path).count() == 6
 
 
 def test_a_file_that_is_cut_in_a_later_table_or_joined_to_another_is_refused(select, tmp_path):

@@ -34,6 +34,14 @@ def in_astropy():
     return table
 
 
+def arrow_in_radians():
+    table = pa.table(ROWS)
+    for position, axis in [(1, "ra"), (2, "dec")]:
+        field = table.field(axis).with_metadata({"unit": "rad"})
+        table = table.set_column(position, field, pa.array(np.radians(ROWS[axis])))
+    return table
+
+
 def files_of(folder, ending):
     """The table as a file, as a folder of two files, and as patterns over that folder."""
     table = Table(in_astropy(), copy=True)
@@ -57,8 +65,12 @@ def test_each_format_gives_the_same_rows_as_a_file_a_folder_or_a_pattern(load, t
 
 
 def test_each_library_gives_the_same_rows(load, tmp_path):
-    parquet, folder, *_ = files_of(tmp_path / "parquet", "parquet")
+    folder = files_of(tmp_path / "parquet", "parquet")[1]
     in_fits = files_of(tmp_path / "fits", "fits")[0]
+    in_astropy().write(with_masks := tmp_path / "masks.fits", serialize_method="data_mask")
+    in_degrees = in_astropy()
+    in_degrees["ra"], in_degrees["dec"] = (ROWS[axis] * u.deg for axis in ("ra", "dec"))
+    in_degrees.write(parquet := tmp_path / "degrees.parquet")
     frame = pd.DataFrame({name: pd.array(values) for name, values in ROWS.items()})
     arrow = pa.table(ROWS)
     masked = {
@@ -69,6 +81,7 @@ def test_each_library_gives_the_same_rows(load, tmp_path):
         "astropy": in_astropy(),
         "astropy's reading of FITS": Table.read(in_fits),
         "the records of FITS": fits.getdata(in_fits),
+        "those records with columns of masks": fits.getdata(with_masks),
         "pandas": frame,
         "pandas with an index": frame.set_index("id"),
         "Polars": pl.DataFrame(ROWS),
@@ -76,6 +89,7 @@ def test_each_library_gives_the_same_rows(load, tmp_path):
         "NumPy": masked,
         "lists": ROWS,
         "Arrow": arrow,
+        "Arrow with units": arrow_in_radians(),
         "a stream": arrow.to_reader(max_chunksize=1),
         "Arrow's reading of astropy's file": pq.read_table(parquet),
         "a stream of that": pq.read_table(parquet).to_reader(max_chunksize=3),
@@ -109,19 +123,29 @@ def test_the_units_of_voparquet_are_read(load, tmp_path):
         name: {"unit": unit, "ucd": "meta.id", "utype": "none"} for name, unit in units.items()
     }
     table.write(path, format="parquet.votable", metadata=metadata)
-    for form in [path, pq.read_table(path)]:
-        found = load(form).to_arrow().to_pydict()
-        assert (found["ra"], found["note"]) == (pytest.approx(ROWS["ra"]), ROWS["note"])
+    found = load(path).to_arrow().to_pydict()
+    assert (found["ra"], found["note"]) == (pytest.approx(ROWS["ra"]), ROWS["note"])
+    with pytest.raises(InvalidInput, match="may have been converted"):
+        load(pq.read_table(path))
 
 
-def test_an_index_that_arrow_keeps_as_a_range_gives_the_ids(load):
+def test_a_note_of_radians_is_not_applied_to_positions_that_may_have_been_converted(load, tmp_path):
+    in_astropy()[:2].write(path := tmp_path / "a.parquet")
+    converted = pq.read_table(path).set_column(1, "ra", [ROWS["ra"][:2]])
+    for in_doubt in [converted, converted.to_reader(), pq.read_table(path), ds.dataset(path)]:
+        with pytest.raises(InvalidInput, match="may have been converted"):
+            load(in_doubt)
+
+
+def test_an_index_that_arrow_keeps_as_a_range_is_refused_for_the_rows_may_have_moved(load):
     index = pd.RangeIndex(7, 15, 2, name="id")
-    table = pa.Table.from_pandas(pd.DataFrame({"ra": ROWS["ra"], "dec": ROWS["dec"]}, index=index))
-    in_chunks = pa.Table.from_batches(table.to_batches(max_chunksize=3))
-    assert load(in_chunks).to_arrow()["id"].to_pylist() == [7, 9, 11, 13]
-    for in_doubt in [table.slice(1), table.to_reader()]:
+    frame = pd.DataFrame({"ra": ROWS["ra"], "dec": ROWS["dec"]}, index=index)
+    table = pa.Table.from_pandas(frame)
+    for in_doubt in [table.take([3, 2, 1, 0]), table, table.slice(1), table.to_reader()]:
         with pytest.raises(InvalidInput, match=r"`id`.*reset_index"):
             load(in_doubt)
+    for sound in [frame, pa.Table.from_pandas(frame.reset_index())]:
+        assert load(sound).to_arrow()["id"].to_pylist() == [7, 9, 11, 13]
 
 
 def test_the_objects_of_polars_are_stored_by_their_values(load):

@@ -31,7 +31,7 @@ pub use frames::{OTHER_FRAME, check_frame};
 pub use heading::{check_heading, heading_bytes};
 pub use intake::{Chunk, Intake, Purpose};
 pub use keyless::{with_keys, without_keys};
-pub use names::ColumnNames;
+pub use names::{ColumnNames, has_twin_names};
 pub use parts::{check_rows, for_sending, small_parts};
 pub use recut::{Recipe, Recut};
 pub use run::Run;

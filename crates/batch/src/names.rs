@@ -24,6 +24,14 @@ impl ColumnNames {
     }
 }
 
+/// Whether two columns are named as the halves of a position are, like `TARGET_RA` and `TARGET_DEC`.
+pub fn has_twin_names(schema: &Schema) -> bool {
+    let may_be_ra = |name: String| AXES.iter().any(|(word, _)| name.contains(word));
+    (0..schema.fields().len())
+        .filter(|&column| may_be_ra(plain(schema.field(column).name())))
+        .any(|ra| Role::Dec.partner(ra, schema).is_some())
+}
+
 /// The words for RA and declination in which the two names of one position may differ.
 const AXES: [(&str, &str); 7] = [
     ("ra", "dec"),

@@ -1,5 +1,5 @@
 //! What astropy, pandas and VOParquet note in the metadata of an Arrow schema: units, masks, frames
-//! and an index. It means the same in a Parquet file as in a table that is already in memory.
+//! and an index. They are read in a Parquet file and in a table that is already in memory alike.
 
 use std::sync::Arc;
 
@@ -87,7 +87,8 @@ impl AsNoted {
         if !has(ASTROPY_HEADER) && !has(VOTABLE_HEADER) && RangeIndex::find(&stored).is_none() {
             return Ok(source);
         }
-        let noted = Noted::new(&stored, source.rows(), NAME)?;
+        // The notes outlive a sort, so no number of rows shows that a range still fits them.
+        let noted = Noted::new(&stored, None, NAME)?;
         let fields: Vec<_> = noted.columns.iter().map(|column| column.field.clone()).collect();
         Ok(Arc::new(Self { source, noted, schema: Arc::new(Schema::new(fields)) }))
     }
@@ -104,17 +105,9 @@ impl Source for AsNoted {
 
     fn read(&self, selection: Selection) -> Result<Batches> {
         let making = Making::new(NAME, &self.noted.decoded, &self.noted.columns, &selection)?;
-        let (stored, mut needs) = (self.source.schema(), making.stored.columns.clone());
-        let index = needs.pop_if(|last| *last == stored.fields().len());
-        let (index, mut first_row) = (index.and(self.noted.range_index.clone()), 0);
-        let batches = self.source.read(Selection::of(&stored, needs)?)?;
-        Ok(Box::new(batches.map(move |batch: Result<RecordBatch>| {
-            let batch = batch?;
-            let (mut decoded, rows) = (batch.columns().to_vec(), batch.num_rows());
-            decoded
-                .extend(index.iter().map(|index| index.values(first_row..first_row + rows as u64)));
-            first_row += rows as u64;
-            making.make(&decoded, rows)
+        let needs = Selection::of(&self.source.schema(), making.stored.columns.clone())?;
+        Ok(Box::new(self.source.read(needs)?.map(move |batch: Result<RecordBatch>| {
+            batch.and_then(|batch| making.make(batch.columns(), batch.num_rows()))
         })))
     }
 

@@ -60,11 +60,12 @@ impl Table {
         Ok((Self::of_arrow(client::Table::from_stream(reader), names)?, Feed(Some(sender))))
     }
 
-    /// Whether the columns that seem to be its positions are in another unit of angle than degrees.
-    fn has_positions_to_convert(&self) -> bool {
+    /// The columns that `names` leads to as its positions, if they are in another unit than degrees.
+    fn positions_to_convert(&self, names: Names) -> Vec<String> {
         let schema = self.0.table.schema();
-        let mut positions = self.0.names.positions(&schema).into_iter();
-        positions.any(|column| degrees_per_unit(schema.field(column)).is_some())
+        let positions = ColumnNames::from(names).positions(&schema);
+        let fields = positions.into_iter().map(|column| schema.field(column));
+        fields.filter(|it| degrees_per_unit(it).is_some()).map(|it| it.name().clone()).collect()
     }
 
     /// The unit and the frame of each column that has either.

@@ -7,14 +7,14 @@
 use std::io::{self, Read};
 
 use arrow::datatypes::{DataType, Field, Schema};
-use skyweave_batch::ColumnNames;
+use skyweave_batch::{ColumnNames, has_twin_names};
 use skyweave_error::{Result, invalid};
 
 use super::header::Header;
 use super::{BLOCK_BYTES, MOST_COLUMNS, unsound};
 use crate::format::is_gzipped;
 use crate::frames::FRAME_KEYWORDS;
-use crate::input::InputFile;
+use crate::input::{Contents, InputFile};
 
 /// A table of a file, binary or not.
 pub(super) struct Extension {
@@ -33,12 +33,12 @@ pub(super) fn choose(file: &InputFile) -> Result<Vec<Extension>> {
     };
     let first = tables.remove(first);
     let (first_number, names) = (first.number, first.names());
+    let has_positions = first.count_axes() == 2;
     let mut chosen = vec![first];
     for table in tables.into_iter().filter(Extension::has_rows) {
-        let own_names = table.names();
-        if table.is_binary() && own_names == names {
+        if table.is_binary() && table.names() == names {
             chosen.push(table);
-        } else if count_positions(&names) < 2 || count_positions(&own_names) > 0 {
+        } else if !has_positions || table.count_axes() > 0 {
             return Err(invalid!(
                 "{file} has tables of different kinds in its extensions {first_number} and {}, \
                  and it is not clear which is meant; save the one that you want by itself or, \
@@ -68,12 +68,20 @@ impl Extension {
         names.sort();
         names
     }
-}
 
-/// How many of RA and declination are found among these names.
-fn count_positions(names: &[String]) -> usize {
-    let fields: Vec<_> = names.iter().map(|name| Field::new(name, DataType::Null, true)).collect();
-    ColumnNames::default().positions(&Schema::new(fields)).len()
+    /// How many of RA and declination it may hold, to judge by its columns' names and units.
+    fn count_axes(&self) -> usize {
+        let field = |name| Field::new(name, DataType::Null, true);
+        let schema = Schema::new(Vec::from_iter(self.names().into_iter().map(field)));
+        let units =
+            (1..=schema.fields().len()).filter_map(|at| self.header.text(&format!("TUNIT{at}")));
+        let is_angle =
+            |unit: &&str| ["deg", "rad"].iter().any(|word| unit.to_lowercase().starts_with(word));
+        if has_twin_names(&schema) || units.filter(is_angle).count() >= 2 {
+            return 2;
+        }
+        ColumnNames::default().positions(&schema).len()
+    }
 }
 
 fn all_tables(file: &InputFile) -> Result<Vec<Extension>> {
@@ -92,10 +100,13 @@ fn all_tables(file: &InputFile) -> Result<Vec<Extension>> {
         } else if bytes > 0 {
             contents = file.contents_from(start + bytes)?;
         }
-        // Some writers leave out the padding at the end of a file.
         let padding_bytes = bytes.next_multiple_of(BLOCK_BYTES as u64) - bytes;
-        io::copy(&mut (&mut contents).take(padding_bytes), &mut io::sink()).map_err(failed)?;
-        let Some(mut header) = Header::read(&mut contents).map_err(failed)? else { break };
+        // Some writers leave out the padding at the end of a file, but none writes half of it.
+        let padding = read_up_to(padding_bytes, &mut contents).map_err(failed)?;
+        if (1..padding_bytes).contains(&(padding.len() as u64)) {
+            return Err(file.cut_short());
+        }
+        let Some(mut header) = next_header(file, &mut contents, number)? else { break };
         if header.is_primary() {
             return Err(invalid!(
                 "{file} is several FITS files in one; put them in a folder instead"
@@ -109,4 +120,29 @@ fn all_tables(file: &InputFile) -> Result<Vec<Extension>> {
         }
     }
     Ok(tables)
+}
+
+/// The header of the extension with this `number`, unless nothing but filling is left of the file.
+fn next_header(file: &InputFile, contents: &mut Contents, number: usize) -> Result<Option<Header>> {
+    let failed = |cause| file.unreadable(&cause);
+    let mut block = read_up_to(BLOCK_BYTES as u64, contents).map_err(failed)?;
+    if let Some(header) = Header::read(&mut block.chain(&mut *contents)).map_err(failed)? {
+        return Ok(Some(header));
+    }
+    // Less than a block cannot be a table.
+    while block.len() == BLOCK_BYTES {
+        if block.iter().any(|&byte| byte != 0 && !byte.is_ascii_whitespace()) {
+            return Err(invalid!(
+                "{file} is damaged where its extension {number} should start, so tables may be \
+                 missing; copy it again or, in Python, pass Table.read(path, hdu=...)"
+            ));
+        }
+        block = read_up_to(BLOCK_BYTES as u64, contents).map_err(failed)?;
+    }
+    Ok(None)
+}
+
+fn read_up_to(bytes: u64, contents: &mut Contents) -> io::Result<Vec<u8>> {
+    let mut read = Vec::new();
+    contents.take(bytes).read_to_end(&mut read).map(|_| read)
 }
