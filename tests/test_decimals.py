@@ -127,6 +127,8 @@ def test_so_may_that_of_decimals_with_no_places(sky, kind):
     for text in ["SELECT median(k) FROM t", "SELECT DISTINCT median(k) OVER () FROM t"]:
         found = sky.sql(text, tables=tables).to_arrow().column(0).to_pylist()
         assert found == [10**17 + Decimal("3.5")]
+    found = sky.sql("SELECT avg(k) FROM t", tables=tables).to_arrow().column(0).to_pylist()
+    assert found == [10**17 + Decimal("3.5")]
 
 
 @pytest.mark.parametrize("kind", ["int64", "uint64"])

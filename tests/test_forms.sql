@@ -546,6 +546,15 @@ SELECT id, extract(hour FROM t - TIMESTAMP '2021-01-01'), extract(minute FROM t 
 SELECT id, extract(month FROM t - TIMESTAMP '2020-01-01'), extract(epoch FROM t - TIMESTAMP '2021-01-01') FROM a
 SELECT id, floor(abs(extract(second FROM t - TIMESTAMP '2021-01-01'))) FROM a
 
+-- An ORDER BY means the selected column, though a subquery's column of that name is selected too.
+SELECT q AS p, p AS r FROM (SELECT id AS p, -id AS q FROM a) ORDER BY p LIMIT 4
+SELECT q AS p, p AS q FROM (SELECT DISTINCT id AS p, -id AS q FROM a) ORDER BY 1, 2
+SELECT max(q) AS p, p AS r FROM (SELECT id AS p, -id AS q FROM a) GROUP BY p ORDER BY 1
+SELECT q AS p, p AS r FROM (SELECT id AS p, -id AS q FROM a UNION SELECT id, -id FROM b) ORDER BY p + 1
+  -- SELECT -id, id FROM (SELECT id FROM a UNION SELECT id FROM b) ORDER BY 1
+SELECT p FROM (SELECT id AS p, n AS q FROM a) subquery WHERE EXISTS (SELECT 1 FROM (SELECT id AS q FROM c) WHERE q = subquery.q)
+SELECT id FROM a WHERE id IN (SELECT b.id + c.id AS n FROM b, c ORDER BY n LIMIT 90)
+
 -- A quotient that only chooses rows is no part of an angle.
 SELECT count(distance(r, 0, 10, 0)) FROM (SELECT max(ra) OVER (PARTITION BY id / 10) AS r FROM a) x
   -- SELECT count(*) FROM a

@@ -41,6 +41,7 @@ STATEMENTS = {
     "SELECT id FROM targets JOIN stars USING (id) WHERE id > 0": [1],
     "SELECT b FROM twins ORDER BY B": [2, 1],
     "SELECT -s.id AS ID FROM stars s, targets ORDER BY id": [-3, -2, -1],
+    'SELECT t."ID" FROM stars s JOIN targets t USING (id)': [1],
     "SELECT fit.mag FROM fits": [3],
 }
 
@@ -65,3 +66,8 @@ def test_a_name_means_the_nearest_column_in_any_case(ask, text):
 def test_a_name_whose_meaning_is_in_doubt_is_refused(ask, text):
     with pytest.raises(skyweave.InvalidInput, match=r"is ambiguous|differ only in case"):
         ask(text)
+
+
+def test_what_is_computed_from_a_subquery_with_no_name_is_named_by_its_columns_alone(sky):
+    found = sky.sql("SELECT max(n), n + 1, n FROM (SELECT 1 AS n) GROUP BY n")
+    assert found.schema.names == ["max(n)", "n + Int64(1)", "n"]

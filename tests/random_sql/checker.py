@@ -23,6 +23,8 @@ DOCUMENTED = {
     "there is no INTERSECT ALL or EXCEPT ALL": "counted set operation",
     "an outer join cannot be NATURAL or have USING": "outer join with USING",
     "an angle is computed by dividing two integers": "a radius that depends on the row",
+    "terms when written out": "choices within choices",
+    "because both are integers": "a radius that depends on the row",
 }
 
 

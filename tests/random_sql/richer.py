@@ -19,8 +19,14 @@ _COLUMNS["targets"] = {
     for name, kind in _COLUMNS["targets"].items()
 }
 _FIELDS = {"fit": "struct", "fit.Mag": "real", "fit.n": "int"}
+_COMMON_NAMES = ["id", "MAG", "n", "dec", "ra", "Band", "price", "ok"]
 _OF_ONE = ("var_samp", "var_pop", "stddev", "stddev_pop")
 _OF_TWO = ("corr", "covar_pop", "covar_samp", "regr_slope", "regr_intercept", "regr_r2")
+
+
+def _with_room(total, kind):
+    """DuckDB gives a sum 38 digits, and then rounds any decimal with more places that meets it."""
+    return f"CAST({total} AS DECIMAL(24, 2))" if kind == "decimal" else total, kind
 
 
 class RicherWriter(Writer):
@@ -31,6 +37,14 @@ class RicherWriter(Writer):
             scope += Scope([(f"{alias}.{field}", kind) for field, kind in _FIELDS.items()])
             self.features.add("a table with a struct")
         return text, scope
+
+    def names(self, count):
+        """Often those of the tables' columns, or of another query's, which they then hide."""
+        if count > len(_COMMON_NAMES) or self.draws.chance(0.4):
+            return super().names(count)
+        self.features.add("names that hide others")
+        first = self.draws.between(0, len(_COMMON_NAMES) - 1)
+        return (_COMMON_NAMES * 2)[first : first + count]
 
     def constant(self, kind):
         if kind == "decimal":
@@ -45,6 +59,7 @@ class RicherWriter(Writer):
         if depth <= 0 or not draws.chance(0.15):
             return super().value(scope, kind, depth)
         one, other, third = (self.value(scope, kind, depth - 1) for _ in range(3))
+        self.features.add("choices within choices")
         when = self.condition(scope, 0), self.condition(scope, 0)
         forms = [
             f"coalesce({one}, {other}, {self.constant(kind)})",
@@ -94,7 +109,7 @@ class RicherWriter(Writer):
             return super().combined(depth, is_placed)
         self.features.add("nested unions")
         names, kind = [self.name("c") for _ in range(2)], draws.pick("int", "real", "decimal")
-        text, names = self.pairs(names, kind, 2)
+        text, names = self.pairs(names, kind, draws.pick(2, 3))
         return f"SELECT * FROM ({text})", Scope([(name, kind) for name in names])
 
     def pairs(self, names, kind, depth):
@@ -139,7 +154,7 @@ class RicherWriter(Writer):
         if kind == "statistic":
             # Where the standard has a null, DuckDB has a NaN.
             return f"nullif({text}, CAST('NaN' AS DOUBLE))", "fuzzy"
-        return text, kind
+        return _with_room(text, kind)
 
     def window(self, scope):
         draws, keys = self.draws, scope.of("int", "real", "decimal")
@@ -155,7 +170,7 @@ class RicherWriter(Writer):
         kind = draws.pick("int", "real", "decimal")
         call, kind = draws.pick(("count(*)", "int"), (f"sum({self.value(scope, kind, 0)})", kind))
         order = self.direction(draws.pick(*keys))
-        return f"{call} OVER (ORDER BY {order} RANGE BETWEEN {frame})", kind
+        return _with_room(f"{call} OVER (ORDER BY {order} RANGE BETWEEN {frame})", kind)
 
     def limit(self):
         if self.draws.chance(0.3):
@@ -172,7 +187,7 @@ class RicherWorld(World):
 
     def _ingest(self, name, key, ids, **options):
         """These statements are about values more than places, and few rows make them quick."""
-        return super()._ingest(name, key, ids[:: 40 if name == "wide" else 3], **options)
+        return super()._ingest(name, key, ids[:: 100 if name == "wide" else 4], **options)
 
     def _rows(self, ids, **options):
         table, random = super()._rows(ids, **options), self.random

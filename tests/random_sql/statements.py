@@ -62,6 +62,10 @@ class Writer(Expressions):
     def name(self, letter):
         return f"{letter}{next(self.numbers)}"
 
+    def names(self, count):
+        """For the columns of one query."""
+        return [self.name("c") for _ in range(count)]
+
     def table(self, depth, name=None):
         """A table or a subquery under an alias of its own, and its scope."""
         draws, alias = self.draws, self.name("t")
@@ -244,7 +248,7 @@ class Writer(Expressions):
         return f"SELECT {distinct}{listed} FROM {source}{where}{suffix}", result
 
     def named(self, outputs, is_placed):
-        names = [self.name("c") for _ in outputs]
+        names = self.names(len(outputs))
         listed = ", ".join(
             f"{text} AS {name}" for (text, _), name in zip(outputs, names, strict=True)
         )

@@ -202,19 +202,15 @@ fn plainly(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
     if schema.fields().is_empty() {
         return Err(carry(invalid!("the statement selects no columns; select at least one")));
     }
+    let unnamed = format!("{}.", exact::UNNAMED);
+    let name_of = |field: &Arc<Field>| field.name().replace(&unnamed, "");
     let (mut seen, mut shared) = (HashSet::new(), HashSet::new());
-    shared.extend(
-        schema
-            .fields()
-            .iter()
-            .map(|field| field.name())
-            .filter(|name| !seen.insert((*name).clone())),
-    );
+    shared.extend(schema.fields().iter().map(name_of).filter(|name| !seen.insert(name.clone())));
     let mut columns = Vec::new();
     for (column, field) in schema.columns().into_iter().zip(schema.fields()) {
-        let mut name = column.name.clone();
+        let mut name = name_of(field);
         if let Some(table) = column.relation.as_ref().filter(|_| shared.contains(&name)) {
-            name = format!("{}_{name}", table.table());
+            name = format!("{}_{name}", table.table().replace(exact::UNNAMED, "subquery"));
             while !seen.insert(name.clone()) {
                 name.push('_');
             }

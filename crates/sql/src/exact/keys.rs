@@ -163,7 +163,11 @@ fn with_room_to_add(value: &Expr, given: &DataType) -> Option<DataType> {
 
 /// The columns of `schema`, from a plan whose aggregates were prepared.
 fn restore(plan: LogicalPlan, schema: &DFSchema) -> Result<LogicalPlan> {
-    if plan.schema().has_equivalent_names_and_types(schema).is_ok() {
+    // DataFusion's own comparison takes no notice of how many digits a decimal has.
+    let mut pairs = plan.schema().fields().iter().zip(schema.fields());
+    if plan.schema().has_equivalent_names_and_types(schema).is_ok()
+        && pairs.all(|(ours, wanted)| ours.data_type() == wanted.data_type())
+    {
         return Ok(plan);
     }
     let restored = schema.iter().map(|(table, field)| {

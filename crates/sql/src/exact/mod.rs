@@ -23,7 +23,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::{Optimizer, OptimizerRule};
 
 use distinct::GroupDistinct;
-pub(crate) use fence::fence_off;
+pub(crate) use fence::{UNNAMED, fence_off};
 use filters::PushFilters;
 use keys::ExactKeys;
 pub(crate) use names::{NAMED, Named, call, name_apart};

@@ -5,10 +5,10 @@ use std::mem::replace;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    CastKind, CharacterLength, DataType, Distinct, Expr, Function, Ident, NamedWindowExpr, Query,
-    Select, SetExpr, Statement, TableAlias, TableFactor, TableWithJoins, TypedString,
-    UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound, WindowFrameUnits, WindowSpec,
-    WindowType, visit_expressions_mut,
+    CastKind, CharacterLength, DataType, Distinct, Expr, Function, Ident, NamedWindowExpr, OrderBy,
+    OrderByKind, Query, Select, SelectItem, SetExpr, Statement, TableAlias, TableFactor,
+    TableWithJoins, TypedString, UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound,
+    WindowFrameUnits, WindowSpec, WindowType, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -81,6 +81,7 @@ impl VisitorMut for Rephrasing {
     }
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        sort_by_places(query);
         shield_right_sides(&mut query.body).map_or_else(Break, Continue)
     }
 
@@ -114,6 +115,33 @@ impl VisitorMut for Rephrasing {
             _ => {}
         }
         Continue(())
+    }
+}
+
+/// Replaces each key of an `ORDER BY` that is a name given by `AS` with its place in the select list.
+///
+/// If two of a subquery's tables had that name too, it would be looked for in the query around.
+fn sort_by_places(query: &mut Query) {
+    let (SetExpr::Select(select), Some(OrderBy { kind: OrderByKind::Expressions(keys), .. })) =
+        (&*query.body, &mut query.order_by)
+    else {
+        return;
+    };
+    if matches!(select.distinct, Some(Distinct::On(_))) {
+        return;
+    }
+    // The places after a `*` are not known yet.
+    let aliases = select.projection.iter().map_while(|item| match item {
+        SelectItem::ExprWithAlias { alias, .. } => Some(Some(&alias.value)),
+        SelectItem::UnnamedExpr(_) => Some(None),
+        _ => None,
+    });
+    for key in keys {
+        if let Expr::Identifier(name) = &key.expr
+            && let Some(place) = aliases.clone().position(|alias| alias == Some(&name.value))
+        {
+            key.expr = Expr::value(Value::Number((place + 1).to_string(), false));
+        }
     }
 }
 

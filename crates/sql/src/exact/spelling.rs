@@ -5,6 +5,7 @@
 //! in any case and from the innermost query outwards, and is given the spelling of what it finds.
 
 use std::collections::HashMap;
+use std::mem::replace;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use arrow::datatypes::SchemaRef;
@@ -74,6 +75,8 @@ struct Relation {
     columns: Names,
     /// It is no table, but the columns that a query selects.
     is_selected: bool,
+    /// How the table spells its columns, if a `USING` has given some of them another case.
+    own_spellings: Names,
 }
 
 /// The tables that the names in one clause can see.
@@ -87,7 +90,7 @@ struct Scope {
 impl Scope {
     fn of(columns: Names) -> Self {
         Self {
-            relations: vec![Relation { name: None, columns, is_selected: true }],
+            relations: vec![Relation { columns, is_selected: true, ..Relation::default() }],
             shared: Names::default(),
         }
     }
@@ -318,7 +321,7 @@ impl Speller<'_> {
         {
             let names = schema.fields().iter().map(|field| field.name());
             let names = names.map(|name| shared.in_any_case(name).first().unwrap_or(name));
-            relation.columns = Names::of(names.clone());
+            relation.own_spellings = replace(&mut relation.columns, Names::of(names.clone()));
             let columns = names.map(TableAliasColumnDef::from_name).collect();
             let name = Ident::new(relation.name.clone().unwrap_or_default());
             *alias = Some(TableAlias { explicit: true, name, columns, at: None });
@@ -341,7 +344,7 @@ impl Speller<'_> {
         };
         let name = alias.as_ref().map(|alias| alias.name.value.clone()).or(name);
         let relation =
-            Relation { name, columns: renamed(columns, alias.as_ref()), is_selected: false };
+            Relation { name, columns: renamed(columns, alias.as_ref()), ..Relation::default() };
         Ok(Scope { relations: vec![relation], shared: Names::default() })
     }
 
@@ -388,7 +391,11 @@ impl Speller<'_> {
         for (depth, scope) in self.scopes.iter().enumerate().rev() {
             for place in 0..(parts.len() - 1).min(2) {
                 if let Some(relation) = scope.relation(&parts[place]) {
-                    let found = relation.columns.meant_by(&parts[place + 1]);
+                    let column = &mut parts[place + 1];
+                    if !relation.own_spellings.meant_by(column).is_empty() {
+                        column.quote_style = None;
+                    }
+                    let found = relation.columns.meant_by(column);
                     if !found.is_empty() {
                         parts[place].value = relation.name.clone().unwrap_or_default();
                         return self.spell(&mut parts[place + 1], &found);
