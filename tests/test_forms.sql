@@ -553,7 +553,12 @@ SELECT max(q) AS p, p AS r FROM (SELECT id AS p, -id AS q FROM a) GROUP BY p ORD
 SELECT q AS p, p AS r FROM (SELECT id AS p, -id AS q FROM a UNION SELECT id, -id FROM b) ORDER BY p + 1
   -- SELECT -id, id FROM (SELECT id FROM a UNION SELECT id FROM b) ORDER BY 1
 SELECT p FROM (SELECT id AS p, n AS q FROM a) subquery WHERE EXISTS (SELECT 1 FROM (SELECT id AS q FROM c) WHERE q = subquery.q)
-SELECT id FROM a WHERE id IN (SELECT b.id + c.id AS n FROM b, c ORDER BY n LIMIT 90)
+SELECT id FROM a WHERE id IN (SELECT ra FROM (SELECT x.id AS ra, y.dec AS dec FROM b x JOIN b y ON x.id = y.id ORDER BY ra, dec LIMIT 9) q)
+
+-- Inside an aggregate or a window it means the table's column.
+SELECT band, max(n) AS n FROM a GROUP BY band ORDER BY max(n), 1
+SELECT band, max(mag) AS mag FROM a x GROUP BY band ORDER BY min(mag) + count(*), band
+SELECT -id AS id FROM a ORDER BY rank() OVER (ORDER BY id)
 
 -- A quotient that only chooses rows is no part of an angle.
 SELECT count(distance(r, 0, 10, 0)) FROM (SELECT max(ra) OVER (PARTITION BY id / 10) AS r FROM a) x
@@ -562,6 +567,9 @@ SELECT count(distance(r, 0, 10, 0)) FROM (SELECT CASE WHEN id / 10 = 1 THEN ra E
   -- SELECT count(*) FROM a WHERE id / 10 = 1
 SELECT count(distance(CASE id / 10 WHEN 1 THEN ra END, 0, 10, 0)) FROM a
   -- SELECT count(*) FROM a WHERE id / 10 = 1
+
+-- A subquery sees a column of the outer row in the type that its union has settled on.
+SELECT m FROM (SELECT n AS m FROM a UNION ALL SELECT mag FROM b) t WHERE EXISTS (SELECT 1 FROM b WHERE b.id = t.m)
 
 -- Several aggregates, of which some are DISTINCT
 SELECT band, sum(CAST(mag AS DECIMAL(4, 2))), count(DISTINCT n) FROM a GROUP BY band

@@ -88,8 +88,6 @@ REFUSALS = {
         "just around it"
     ),
     "SELECT a.id FROM a LEFT JOIN b ON a.n IN (SELECT n FROM c)": "move it to the WHERE",
-    """SELECT m FROM (SELECT n AS m FROM a UNION ALL SELECT mag FROM b) t
-       WHERE EXISTS (SELECT 1 FROM b WHERE b.id = t.m)""": "CAST them",
     "SELECT n IN (SELECT 1) FROM a GROUP BY 1, n ORDER BY n IN (SELECT 2)": "select list",
     "SELECT sum(n) OVER (w ORDER BY id) FROM a WINDOW w AS (PARTITION BY band)": "build on",
     "SELECT sum(n) OVER v FROM a WINDOW w AS (PARTITION BY band), v AS (w ORDER BY id)": "build on",

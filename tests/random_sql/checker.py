@@ -24,7 +24,7 @@ DOCUMENTED = {
     "an outer join cannot be NATURAL or have USING": "outer join with USING",
     "an angle is computed by dividing two integers": "a radius that depends on the row",
     "terms when written out": "choices within choices",
-    "because both are integers": "a radius that depends on the row",
+    "because both are integers": "a quotient of constants",
 }
 
 

@@ -42,6 +42,8 @@ def generate(draws, world):
     elif draws.chance(0.07):
         any_rows = draws.pick(5, 0, 1, 100, 3000)
         writer.features.add("limit")
+    if re.search(r"\d / \d", prefix + text):
+        writer.features.add("a quotient of constants")
     return Statement(prefix + text, snapshot, writer.features, is_ordered, any_rows)
 
 

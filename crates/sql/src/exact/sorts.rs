@@ -1,18 +1,21 @@
-//! Keeping a subquery in an `ORDER BY` from being taken for a selected column.
+//! Keeping a part of an `ORDER BY` from being taken for a selected column.
 //!
 //! DataFusion replaces each part of a sort key by the selected column of the same name. It names a
 //! subquery after its column, so `ORDER BY avg(mag) - (SELECT avg(mag) FROM t)` would sort by zero.
-//! The name of an `IN`, `EXISTS`, `ANY` or `ALL` leaves its subquery out altogether.
+//! The name of an `IN`, `EXISTS`, `ANY` or `ALL` leaves its subquery out altogether. And in
+//! `SELECT max(mag) AS mag ... ORDER BY max(mag)`, it would take the maximum of the maximum.
 
+use std::convert::Infallible;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, OrderBy, OrderByKind, Query, SelectItem, SetExpr, Statement, VisitMut,
-    VisitorMut,
+    Expr, GroupByExpr, Ident, OrderBy, OrderByKind, Query, SelectItem, SetExpr, Statement,
+    VisitMut, VisitorMut,
 };
 use skyweave_error::{Error, Result, invalid};
 
 use super::rephrase::select_all_from;
+use crate::tables::{Kind, find_function};
 
 pub(crate) fn name_subqueries_in_sorts(statement: &mut Statement) -> Result<()> {
     statement.visit(&mut Sorts).break_value().map_or(Ok(()), Err)
@@ -80,5 +83,54 @@ impl VisitorMut for Subqueries {
             )),
             _ => Continue(()),
         }
+    }
+}
+
+/// Offers each bare name inside an aggregate or a window of `order` to be replaced with a longer one.
+pub(super) fn qualify_arguments(
+    order: &mut Option<OrderBy>,
+    qualify: &dyn Fn(&Ident) -> Option<Vec<Ident>>,
+) {
+    let Continue(()) = order.visit(&mut Arguments { qualify, open_calls: 0, open_queries: 0 });
+}
+
+struct Arguments<'a> {
+    qualify: &'a dyn Fn(&Ident) -> Option<Vec<Ident>>,
+    open_calls: usize,
+    open_queries: usize,
+}
+
+fn takes_many_rows(value: &Expr) -> bool {
+    let Expr::Function(call) = value else { return false };
+    let found = find_function(&call.name.to_string(), call.over.is_some());
+    found.is_ok_and(|(_, kind)| kind != Kind::Scalar)
+}
+
+impl VisitorMut for Arguments<'_> {
+    type Break = Infallible;
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
+        self.open_queries += 1;
+        Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
+        self.open_queries -= 1;
+        Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, value: &mut Expr) -> ControlFlow<Infallible> {
+        self.open_calls += usize::from(takes_many_rows(value));
+        Continue(())
+    }
+
+    fn post_visit_expr(&mut self, value: &mut Expr) -> ControlFlow<Infallible> {
+        self.open_calls -= usize::from(takes_many_rows(value));
+        if let (1.., 0, Expr::Identifier(name)) = (self.open_calls, self.open_queries, &*value)
+            && let Some(longer) = (self.qualify)(name)
+        {
+            *value = Expr::CompoundIdentifier(longer);
+        }
+        Continue(())
     }
 }

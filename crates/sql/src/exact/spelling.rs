@@ -16,6 +16,9 @@ use datafusion::sql::sqlparser::ast::{
 };
 use skyweave_error::{Error, Result, invalid};
 
+use super::UNNAMED;
+use super::sorts::qualify_arguments;
+
 /// The size and the forms of `statement` must have been checked.
 pub(crate) fn spell_names(statement: &mut Statement, tables: &[(&str, &SchemaRef)]) -> Result<()> {
     let Statement::Query(query) = statement else { return Ok(()) };
@@ -108,6 +111,13 @@ impl Scope {
         self.relations.iter().flat_map(|relation| relation.columns.meant_by(name)).collect()
     }
 
+    /// The table and the column that `name` means, if there is only one such column.
+    fn in_full(&self, name: &Ident) -> Option<Vec<Ident>> {
+        let [column] = self.meant_by(name)[..] else { return None };
+        let relation = self.relations.iter().find(|it| !it.columns.meant_by(name).is_empty())?;
+        Some(vec![Ident::new(relation.name.as_deref().unwrap_or(UNNAMED)), Ident::new(column)])
+    }
+
     /// The table that `name` stands for. The very same spelling comes first.
     fn relation(&self, name: &Ident) -> Option<&Relation> {
         let find = |fits: &dyn Fn(&String) -> bool| {
@@ -191,6 +201,9 @@ impl Speller<'_> {
             SelectItem::ExprWithAlias { alias, .. } => Some(&alias.value),
             _ => None,
         }));
+        qualify_arguments(order, &|name| {
+            from.in_full(name).filter(|_| !aliases.meant_by(name).is_empty())
+        });
         let mut hiding = columns.clone();
         for (name, spellings) in &from.columns().0 {
             if spellings.len() > 1 && columns.0.contains_key(name) && !aliases.0.contains_key(name)
