@@ -569,7 +569,7 @@ SELECT count(distance(CASE id / 10 WHEN 1 THEN ra END, 0, 10, 0)) FROM a
   -- SELECT count(*) FROM a WHERE id / 10 = 1
 
 -- A subquery sees a column of the outer row in the type that its union has settled on.
-SELECT m FROM (SELECT n AS m FROM a UNION ALL SELECT mag FROM b) t WHERE EXISTS (SELECT 1 FROM b WHERE b.id = t.m)
+SELECT m FROM (SELECT n AS m FROM a UNION ALL SELECT mag FROM b) u WHERE EXISTS (SELECT 1 FROM b WHERE b.id = u.m)
 
 -- Several aggregates, of which some are DISTINCT
 SELECT band, sum(CAST(mag AS DECIMAL(4, 2))), count(DISTINCT n) FROM a GROUP BY band
