@@ -12,3 +12,7 @@ its own frame.
 
 **Cost.** A table whose positions were converted, but whose `meta` still says FK4, is refused until that keyword is
 removed or the positions are a `SkyCoord`.
+
+**Independent check.** Its script passes. `RADESYS` and `EQUINOX` were heeded in either case, as text or as numbers, and
+in a `QTable`. They are not if the value is bytes or a `Quantity`. `RADEn` in `meta` goes by a column's place, so it
+marks other columns once some have been left out. astropy keeps no frame from a VOTable, which files.md now says.

@@ -11,3 +11,6 @@ then gives its `ELSE`.
 **Test.** The statements under "The items of a list are computed for each row" in `tests/test_forms.sql`.
 
 **Cost.** None. Lists of constants are looked up as before.
+
+**Independent check.** Its script passes. Lists with subqueries, aggregates, outer columns and texts in a `CASE` had
+DuckDB's answers.

@@ -15,3 +15,7 @@ gives the nearest one. `power` and `log` take decimals as doubles.
 
 **Cost.** Such results are now doubles, where they were decimals. A decimal of over 15 digits is converted by way of
 text, which is slower. The plans that go to the nodes name a new function, so gateways and nodes must be of one version.
+
+**Independent check.** Its script passes. About 50 statements with decimals in arithmetic, functions, joins, sets and
+windows were compared with DuckDB. They showed [a median that lost its half](bug-quotients_of_decimals_lose_digits.md).
+A string beside a decimal is rounded to the column's places, so `mag > '17.355'` misses 17.36.

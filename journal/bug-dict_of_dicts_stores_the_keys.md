@@ -10,3 +10,6 @@ order.
 **Test.** `test_a_column_that_is_a_dict_or_a_set_is_refused` in `tests/files/test_ways_in.py`.
 
 **Cost.** None. `frame.to_dict("list")` works as before.
+
+**Independent check.** Its script passes. The other forms of `to_dict` that were tried (`series`, `index` and `split`),
+`to_records`, Polars' `to_dict`, a range and a dict's values gave the right rows or a refusal.

@@ -11,3 +11,6 @@ applied to each name on the way down. `**` stands for any number of folders, inc
 
 **Cost.** A batch that was stored wrongly in this way is a `Conflict` if it is sent again under its key, because its
 rows now differ.
+
+**Independent check.** Its script passes. 27 paths and patterns, with `**` first, last and twice, with `..`, doubled
+slashes and brackets in a folder's name, each gave the files that were meant or a refusal.

@@ -9,3 +9,5 @@
 **Test.** `test_a_null_inner_array_is_written_to_ecsv_as_an_array_of_nulls` in `tests/files/test_meanings.py`.
 
 **Cost.** None.
+
+**Independent check.** Its test fails on 5aa71dc, and passes now. No other input was tried.

@@ -12,3 +12,6 @@ a difference in that form, so the refusal of its other parts has gone.
 
 **Cost.** As in PostgreSQL, the days of such an interval are calendar days when it is added to a time with a zone. The
 plans that go to the nodes name a new function, so gateways and nodes must be of one version.
+
+**Independent check.** Its script passes. Negative differences, differences of differences and aggregates of them had
+DuckDB's answers.

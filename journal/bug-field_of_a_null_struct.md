@@ -10,3 +10,6 @@ counted them, in SQL and in a `where`.
 **Test.** `test_a_field_of_a_null_structure_is_null` in `tests/test_nested_columns.py`.
 
 **Cost.** The plans that go to the nodes name a new function, so gateways and nodes must be of one version.
+
+**Independent check.** Its script passes. Fields of nested structs, and of structs from an outer join, a match, `lag`,
+`CASE`, a union and `first_value`, had DuckDB's answers in conditions, groups, orders and joins.

@@ -11,3 +11,6 @@ change, which `cp -p` cannot set back.
 
 **Cost.** One `stat` for each batch. A file that is renamed, linked, deleted or given other permissions while it is open
 is refused too.
+
+**Independent check.** Its script passed ten runs of ten, and in each the ingest was stopped in mid-file and then
+refused. The fix was read, and nothing was found.

@@ -15,3 +15,12 @@ is a file that is cut short in a later extension or joined to another file.
 tables of different kinds that may hold sources is now refused, even if its first table was the one meant;
 `Table.read(path, hdu=1)` gives that one. A batch that was stored wrongly in this way is a `Conflict` if it is sent
 again under its key, because its rows now differ.
+
+**Independent check.** Its script passes. The fix still lost tables without a word in four ways: after a damaged header,
+after a block of zeros, when the file was cut in the padding before them, and when their positions were called `RA_g`
+and `DEC_g`. These are now refused, as is a further table with two columns in degrees. The same wider idea of a position
+lets `X_WORLD` and `Y_WORLD` in degrees be followed by a list of exposures, which the fix had refused. Three new tests
+in `tests/files/test_fits_tables.py` were seen to fail first. A file that ends in a block or more of anything but zeros
+or blanks is now refused too. What still cannot be seen is a cut exactly between two extensions, or positions with
+neither a telling name nor a unit. Other orders of columns, widths, units and frames in a later table gave the right
+rows or a refusal.

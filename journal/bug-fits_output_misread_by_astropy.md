@@ -13,3 +13,5 @@ NaN. If that would change a value, the column is refused with a remedy. So is a 
 
 **Cost.** Those lists take more room, and come back in the wider type. What is refused was legal FITS that STILTS could
 read, and must now be written in another format.
+
+**Independent check.** Its script passes. The fix was read, and nothing was found. No other input was tried.

@@ -11,3 +11,7 @@ of any length, is refused with the advice to pass the path.
 
 **Cost.** A NaN or an empty string in such records is now null, as in their file. A batch that was stored wrongly in
 this way is a `Conflict` if it is sent again under its key, because its rows now differ.
+
+**Independent check.** Its script passes. Slices and selections of the records keep their nulls and units. Masks that
+were written with `serialize_method="data_mask"` were not applied, and now are, with a case in the same test that was
+seen to fail. `Table(records)` and a dict of their columns lose nulls and units before Skyweave sees them.

@@ -10,3 +10,5 @@ tell whether the unit was forgotten or degrees were meant.
 **Test.** `test_a_file_whose_positions_have_no_unit_is_not_lent_that_of_another` in `tests/files/test_folders.py`.
 
 **Cost.** Such a folder is refused even if all its files are in fact in that unit.
+
+**Independent check.** Its script passes. Two tables of one FITS file, of which only one gave radians, were refused too.

@@ -10,3 +10,5 @@ that, and our parser does not.
 **Test.** `test_the_texts_of_several_lines_in_the_ecsv_of_the_gaia_archive_are_read` in `tests/files/test_meanings.py`.
 
 **Cost.** None.
+
+**Independent check.** Its script passes. The fix was read, and nothing was found. No other input was tried.

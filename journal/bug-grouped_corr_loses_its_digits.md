@@ -15,3 +15,6 @@ constant first argument is 1.
 
 **Cost.** A group's state is 32 bytes for a variance (it was 24) and 64 for the others. Nodes send these states, so
 gateways and nodes must be of one version.
+
+**Independent check.** Its script passes. Groups, nulls, constants, empty inputs and `DISTINCT` had DuckDB's answers, to
+within DuckDB's own rounding of Julian dates.

@@ -10,3 +10,5 @@ not expect the second argument of `percentile_cont`.
 **Test.** `test_a_percentile_is_found_for_each_of_many_small_groups` in `tests/test_statistics.py`.
 
 **Cost.** Groups of mostly single rows are hashed twice, which is slower.
+
+**Independent check.** Its script passes. No other input with so many groups was tried.

@@ -12,3 +12,6 @@ name.
 **Test.** `test_a_catalogs_own_columns_survive_though_hats_uses_their_names` in `tests/test_hats.py`.
 
 **Cost.** An export may have one more property, `skyweave_own_index`. Older versions ignore it.
+
+**Independent check.** Its script passes. An own `Npix` came back from the collection, from its `dataset` and by
+patterns.

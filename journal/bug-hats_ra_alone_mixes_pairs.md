@@ -13,3 +13,6 @@ caller is asked to name both.
 
 **Cost.** `ra="moved"` in a table that also has `ra` and `dec` now needs `dec="dec"` too. Batches for a catalog that
 already exists need not.
+
+**Independent check.** Its script passes. The fix was read, and nothing was found. Two older tests now name both
+columns, and check the same pairs as before.

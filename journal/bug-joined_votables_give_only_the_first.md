@@ -10,3 +10,6 @@ script.
 **Test.** `test_votables_that_are_joined_end_to_end_are_refused` in `tests/files/test_meanings.py`.
 
 **Cost.** None.
+
+**Independent check.** Two joined VOTables, two ECSVs and two CSVs were each refused. Two copies of one Parquet file
+that were joined gave the rows of one, since Parquet is read from its end.

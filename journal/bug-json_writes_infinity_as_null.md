@@ -11,3 +11,6 @@ structs (`web/src/floats.rs`).
 **Test.** `test_json_tells_infinities_and_nans_from_nulls` in `tests/web/test_tap.py`.
 
 **Cost.** The format changes: a client may find these strings in a column of floats.
+
+**Independent check.** Its script passes. Half floats, lists, arrays, structs and a dictionary kept their infinities,
+NaNs and nulls apart.

@@ -12,3 +12,6 @@ linked into two Hive partitions still counts in both, because it gives other row
 
 **Cost.** Each path is resolved once while a folder is listed. A batch that was stored wrongly in this way is a
 `Conflict` if it is sent again under its key, because its rows now differ.
+
+**Independent check.** Its script passes. A link to a folder, a loop, a link to a file and a hard link, all at once,
+gave one row by each of six paths. `night=latest -> night=2` gives those rows under both values, as the entry says.

@@ -17,3 +17,8 @@ case.
 **Cost.** Names whose meaning is in doubt are refused: one that two tables of a subquery have, another case of a name
 that one table has in two cases, and names that differ only in case in `UNION BY NAME`, or in a `NATURAL` or `USING`
 join whose right side is a subquery or a `WITH` table.
+
+**Independent check.** Its script passes. About 70 statements were compared with DuckDB, and three faults were found and
+mended, with cases in `tests/test_spelling.py` that were seen to fail. `id IN (SELECT "id" FROM upload)` still gave the
+whole catalog, and is now refused. `SELECT -s.id AS ID ... ORDER BY id` sorted by the table's column if the tables had
+both spellings. And a quoted name was not found once `USING` had given it another case.

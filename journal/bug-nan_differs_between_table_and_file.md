@@ -18,3 +18,6 @@ for bit.
 astropy table or Parquet file with a NaN or an empty string, which an older version stored under a key, is a `Conflict`
 if it is sent again under that key, and no longer a repeat. That cannot be avoided without taking a null and a NaN for
 the same value in every batch. Nothing is stored twice, and `receipt` still tells whether the key was committed.
+
+**Independent check.** Its script passes. A NaN and an empty string were null in a table, a `QTable`, four formats, FITS
+records and pyarrow's reading of the Parquet file.

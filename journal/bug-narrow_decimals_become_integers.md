@@ -10,3 +10,6 @@ subquery (`query/src/coercion.rs`).
 **Test.** `test_a_narrow_decimal_keeps_its_fraction_beside_an_integer` in `tests/test_decimals.py`.
 
 **Cost.** What is computed from such a column has 128 bits. A column that is only selected keeps its type.
+
+**Independent check.** Its script passes. Narrow decimals from a `CASE`, an aggregate, a subquery and each kind of set
+kept their fractions.

@@ -9,3 +9,6 @@
 **Test.** `null_arrays_are_read_a_few_at_a_time` in `formats/tests/tables/memory.rs`.
 
 **Cost.** A block of ECSV with such rows is parsed twice, once to divide it.
+
+**Independent check.** Its script passes. It held 1,369 MiB for the ECSV and 1,172 MiB for the Parquet file, where it
+allows 2,048. No other input was tried.

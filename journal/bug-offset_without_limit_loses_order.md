@@ -11,3 +11,6 @@ dropped as useless.
 **Test.** The statements under "An OFFSET counts in its own order" in `tests/test_forms.sql`.
 
 **Cost.** The sort is now done, and must fit in memory as any other.
+
+**Independent check.** Its script passes. Fifteen more places for an `OFFSET`, some with 30,000 rows, had DuckDB's
+answers.

@@ -11,3 +11,7 @@ column's `meta`.
 **Test.** `test_an_answer_keeps_the_frame_of_its_columns` in `tests/files/test_frames.py`.
 
 **Cost.** None. CSV has no place for it.
+
+**Independent check.** FK4 positions that were written in each of the four formats, or turned into an astropy or a
+pyarrow table, were refused when they came back. astropy's own reading of the VOTable or the Parquet file loses the
+mark, as does `fits.getdata`.

@@ -11,3 +11,5 @@ let go after them.
 
 **Cost.** A folder's footers are read once more for each reading, which in a bucket is two more requests for each file.
 The names and types of the columns are still kept for each file, at a few hundred bytes a column.
+
+**Independent check.** Its script passes. The fix was read, and nothing was found. No other input was tried.

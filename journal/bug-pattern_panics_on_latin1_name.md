@@ -10,3 +10,5 @@ real name.
 **Test.** `test_a_pattern_reads_names_that_are_not_unicode` in `tests/files/test_folders.py`.
 
 **Cost.** None.
+
+**Independent check.** Its script passes. The fix was read, and nothing was found. No other input was tried.

@@ -13,3 +13,6 @@ that folder's name. It does the same in a bucket.
 **Cost.** Two more look-ups for each folder, and in a bucket one request for each file of properties. A margin that was
 copied without its properties cannot be recognised. A batch that was stored wrongly in this way is a `Conflict` if it is
 sent again under its key, because its rows now differ.
+
+**Independent check.** Its script passes. Twelve folders and patterns over an exported collection gave each row once, or
+a refusal.

@@ -12,3 +12,6 @@ starts with that mark too.
 
 **Cost.** A batch that was stored wrongly in this way is a `Conflict` if it is sent again under its key, because its
 rows now differ.
+
+**Independent check.** Its script passes. No pattern that was tried entered a hidden folder unasked. The mark must be
+the step's first character, so `[_b]*.csv` does not match `_f.csv`.

@@ -10,3 +10,6 @@ value.
 **Test.** `test_the_objects_of_polars_are_stored_by_their_values` in `tests/files/test_ways_in.py`.
 
 **Cost.** A catalog that was begun with such a column has it as bytes, and refuses the real values.
+
+**Independent check.** Its script passes. Arrays, ids and a lazy frame gave their values, and quantities were refused.
+If the caller has already called Polars' `to_arrow()`, the addresses arrive as plain bytes with no mark, and are stored.

@@ -12,3 +12,8 @@ distance, and whether it comes from such a quotient (`sql/src/guard/quotients.rs
 
 **Cost.** A quotient of integers that is meant is now refused in those places too. Cast its operands to `DOUBLE`, and
 write `floor`.
+
+**Independent check.** Its script passes. `round(dist, 5) < n / 3600` still escaped, and `CASE id / 10 WHEN ...` was
+wrongly refused, though its quotient only chooses a result. Both are mended, with cases in `tests/test_forms.py` and
+`tests/test_forms.sql` that were seen to fail. A distance that has passed through other functions, such as `sqrt`, is no
+longer known to be one.

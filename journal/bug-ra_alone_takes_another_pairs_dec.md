@@ -10,3 +10,6 @@ same fault in HATS](bug-hats_ra_alone_mixes_pairs.md).
 **Test.** `half_of_another_pair_is_not_taken` in `batch/src/names.rs`.
 
 **Cost.** Some calls must now name both columns.
+
+**Independent check.** Its script passes. Ten sets of names were tried. Each in which the declination had a usual RA of
+its own was refused.

@@ -10,3 +10,6 @@ came in the same or an earlier batch. So did NaNs and infinities.
 **Test.** `test_peers_share_a_frame_though_they_come_in_several_batches` in `tests/test_range_frames.py`.
 
 **Cost.** Such a window holds all of its rows, and gives the first only at the end.
+
+**Independent check.** Its script passes. Twelve frames of `RANGE` and `GROUPS`, in both directions, over 30,000 rows of
+which half were null or NaN, had DuckDB's answers.

@@ -9,3 +9,5 @@
 **Test.** `the_rows_of_a_small_parquet_file_get_small_buffers` in `formats/tests/tables/memory.rs`.
 
 **Cost.** None.
+
+**Independent check.** Its script passes. The fix was read, and nothing was found. No other input was tried.

@@ -15,3 +15,7 @@ conversation that ends between responses clears that (`web/src/port.rs`).
 
 **Cost.** When a gateway stops, its idle connections are reset too, and a client that had not yet read the end of a
 whole answer gets an error.
+
+**Independent check.** Its script passes. SIGINT and SIGHUP with `Connection: keep-alive`, and a cancelled query, each
+ended in a reset. Junk after the request, a half-close after a stray line, and a reader that waited 33 s each got the
+whole table and an orderly end. TLS and a real nginx were not tried.

@@ -12,3 +12,6 @@ second table in a part named like its first, gave one file to both tables.
 `test_a_jobs_second_table_does_not_replace_the_file_of_its_first` in `tests/web/test_tap.py`.
 
 **Cost.** Those ambiguous requests are refused.
+
+**Independent check.** Its script passes. Parts and tables that differ only in case, crossed over or in separate
+`UPLOAD`s, were each read from their own file.

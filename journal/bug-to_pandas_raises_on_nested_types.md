@@ -10,3 +10,5 @@ pyarrow's. It has no script.
 **Test.** `test_what_numpy_cannot_hold_still_becomes_a_column_of_pandas` in `tests/files/test_types.py`.
 
 **Cost.** None.
+
+**Independent check.** Its test fails on 5aa71dc, and passes now. No other input was tried.

@@ -11,3 +11,6 @@ side's columns by those names.
 **Test.** The statements under "The sides of a union are matched by place" in `tests/test_forms.sql`.
 
 **Cost.** None.
+
+**Independent check.** Its script passes. 2,000 random nested unions showed [one more wrong
+answer](bug-further_differences_in_unions.md), which had another cause.

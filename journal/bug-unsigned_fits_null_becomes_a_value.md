@@ -14,3 +14,5 @@ such as 32767, the column is refused as ambiguous.
 **Cost.** Someone who wrote a small positive `TNULL` by the standard with astropy's low-level classes now gets what
 astropy itself reads. A batch that was stored wrongly in this way is a `Conflict` if it is sent again under its key,
 because its rows now differ.
+
+**Independent check.** Its script passes. The fix was read, and nothing was found. No other input was tried.

@@ -11,3 +11,5 @@ radius may. The casts are exact. A pair with no separation, in a file that has t
 **Test.** The last two tests in `cli/tests/commands/verify.rs`.
 
 **Cost.** `verify` cannot say whether a row within a nano-arcsecond of the boundary should have been included.
+
+**Independent check.** Its script passes. The fix was read, and nothing was found. No other input was tried.

@@ -11,3 +11,6 @@ and descriptions.
 
 **Cost.** A file whose VOTable cannot be read is refused. A batch that was stored wrongly in this way is a `Conflict` if
 it is sent again under its key, because its rows now differ.
+
+**Independent check.** Its script passes. The path is converted. pyarrow's reading of the file is now refused if it is
+not in degrees, [for it may have been converted](bug-arrow_table_ignores_its_metadata.md).

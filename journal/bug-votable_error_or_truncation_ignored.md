@@ -9,3 +9,6 @@
 **Test.** `test_a_votable_that_reports_missing_rows_anywhere_is_refused` in `tests/files/test_meanings.py`.
 
 **Cost.** To take the first rows on purpose, that `INFO` must be deleted.
+
+**Independent check.** Its script passes. A report after `TABLEDATA`, after `DATA` and at the document's end was
+refused. An `Error` that is a `PARAM`, which cone search allows in a document with no table, is not looked at.

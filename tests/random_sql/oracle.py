@@ -17,8 +17,9 @@ CREATE MACRO known(x) AS nullif(x::DOUBLE, 'NaN'::DOUBLE);
 CREATE MACRO haversine(x) AS pow(sin(radians(x) / 2), 2);
 CREATE MACRO angle(h) AS degrees(2 * asin(sqrt(CASE WHEN h > 1 THEN 1 ELSE h END)));
 CREATE MACRO wrapped(x) AS CASE WHEN x < 0 THEN (x % 360 + 360) % 360 ELSE x % 360 END;
+CREATE MACRO from_axis(dec) AS sin(radians(90 - abs(known(dec))));
 CREATE MACRO distance(a, b, c, d) AS angle(haversine(known(b) - known(d))
-    + cos(radians(known(b))) * cos(radians(known(d)))
+    + from_axis(b) * from_axis(d)
     * haversine(wrapped(known(a)) - wrapped(known(c))));
 CREATE MACRO separation_arcsec(a, b, c, d) AS 3600 * distance(a, b, c, d);
 CREATE MACRO in_cone(a, b, c, d, radius) AS distance(a, b, c, d) <= radius;

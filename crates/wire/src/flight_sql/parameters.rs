@@ -2,7 +2,7 @@
 
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Float64Type};
+use arrow::datatypes::{DataType, Float64Type, TimeUnit};
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
 use arrow_flight::FlightData;
@@ -71,7 +71,9 @@ fn literal(value: &dyn Array) -> Result<String, ArrowError> {
         T::Utf8 | T::LargeUtf8 | T::Utf8View => Ok(quoted(&text()?)),
         // The same instant in UTC, which is the zone of a time that names none.
         T::Timestamp(unit, Some(_)) => literal(&cast(value, &T::Timestamp(*unit, None))?),
-        T::Timestamp(_, None) => typed("TIMESTAMP"),
+        T::Timestamp(TimeUnit::Nanosecond, None) => typed("TIMESTAMP"),
+        // Nanoseconds would limit it, and what it is compared with, to the years from 1677 to 2262.
+        T::Timestamp(_, None) => typed("TIMESTAMP(6)"),
         T::Date32 => typed("DATE"),
         T::Time32(_) | T::Time64(_) => typed("TIME"),
         T::Decimal128(digits, places) => typed(&format!("DECIMAL({digits}, {places})")),

@@ -1,0 +1,14 @@
+# Some DISTINCT aggregates failed beside others
+
+**How it showed.** A `sum` of decimals beside a `count(DISTINCT ...)` was an error, and so was a `stddev(DISTINCT ...)`
+beside another aggregate. It has no script.
+
+**Cause.** DataFusion turns one `DISTINCT` aggregate into groups, and the other sum into a sum of sums, which has
+another type. Where it cannot make groups, it has no deviation of distinct values.
+
+**Fix.** That rule passes over an aggregate with such a sum (`sql/src/exact/distinct.rs`). Variances and deviations keep
+their own distinct values (`query/src/moments.rs`).
+
+**Test.** The statements under "Several aggregates, of which some are DISTINCT" in `tests/test_forms.sql`.
+
+**Cost.** Nodes send those values in another form, so gateways and nodes must be of one version.
