@@ -41,12 +41,7 @@ impl Gateway {
             commit_of(&ingest, Target::Existing(created), fingerprint, brief.epoch, segments);
         // None of the visit's segments is named after this staging, so its end discards none of them.
         let staging = Staging::new(self.roster.lease(&known), brief.position);
-        let (version, state) = match self.publish(&staging, Entry::Commit(commit)).await {
-            Err(conflict @ Error::Conflict(_)) => {
-                self.stored_as(&ingest, fingerprint).await?.ok_or(conflict)?
-            }
-            published => published?,
-        };
+        let (version, state) = self.publish(&staging, Entry::Commit(commit)).await?;
         drop(credit);
         arrival.stopwatch.lap("commit");
 

@@ -3,12 +3,13 @@
 //! A null structure used to be hashed like a structure of nulls, and the ledger does not say which
 //! way a key's fingerprint was taken. To accept either would take those two batches for each other
 //! again. So before such a batch is called a conflict, the stored rows are hashed afresh.
+//! A key that is in use never goes straight to the nodes, so only a relayed batch comes here.
 
 use arrow::datatypes::DataType;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_batch::stored_fingerprint;
 use skyweave_error::Result;
-use skyweave_ledger::{Fingerprint, Segment, State, Version};
+use skyweave_ledger::{Fingerprint, Segment};
 use skyweave_protocol::Ingest;
 
 use super::Gateway;
@@ -16,25 +17,24 @@ use super::backup::READS_AT_ONCE;
 use super::ingest::PLACES_PER_PART;
 
 impl Gateway {
-    /// The version under the key of `ingest`, and a state that has it, if its rows have structures
-    /// and now hash to what was `sent`.
-    pub(super) async fn stored_as(
+    /// Whether the rows under this key have structures, and now hash to what was `sent`.
+    pub(super) async fn is_stored_as(
         &self,
         Ingest { catalog, key, part, .. }: &Ingest,
         sent: Fingerprint,
-    ) -> Result<Option<(Version, State)>> {
+    ) -> Result<bool> {
         let state = self.roster.ledger.known();
         let _lease = self.roster.lease(&state);
         let earlier = state.catalogs.earlier(catalog, key, *part)?;
         let Some((version, _)) = earlier.filter(|(_, noted)| noted.rows == sent.rows) else {
-            return Ok(None);
+            return Ok(false);
         };
         let Some((layout, mut segments)) = state.catalogs.segments_under(catalog, key) else {
-            return Ok(None);
+            return Ok(false);
         };
         let fields = layout.schema.flattened_fields();
         if !fields.iter().any(|field| matches!(field.data_type(), DataType::Struct(_))) {
-            return Ok(None);
+            return Ok(false);
         }
         segments.retain(|segment| segment.home_rows > 0);
         let first_place = part.map_or(0, |part| u64::from(part.index) * PLACES_PER_PART);
@@ -50,6 +50,6 @@ impl Gateway {
         };
         let hashes = stream::iter(segments).map(hash).buffer_unordered(READS_AT_ONCE);
         let stored: Fingerprint = hashes.try_collect::<Vec<_>>().await?.into_iter().sum();
-        Ok((stored == sent).then_some((version, state)))
+        Ok(stored == sent)
     }
 }

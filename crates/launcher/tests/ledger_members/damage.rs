@@ -188,6 +188,10 @@ async fn a_member_that_starts_cold_and_applies_entries_twice_is_outvoted() {
     const NOTE: &[u8] = b"consistent_index";
     let mut members = Members::founded().await;
     members.kill(&[0, 1]);
+    // An append takes effect only once, but a pin makes a revision each time that it is applied.
+    for _ in 0..100 {
+        members.log.pin().await.unwrap();
+    }
     members.append().await;
     until_stored(&members, 4, "entry 39;").await;
     members.kill(&ALL);
