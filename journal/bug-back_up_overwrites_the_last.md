@@ -13,3 +13,5 @@ A later one that differs has its checksum in its name. A restore takes the whole
 
 **Cost.** If a version has several manifests, a restore reads the files twice: once to choose, and once to restore. The format is the same.
 An older build sees only the first manifest of each version. An object store that refuses conditional writes now needs `AWS_CONDITIONAL_PUT=disabled`.
+
+**Independent check.** The script passes. The first and the last of the tests fail on commit 5aa71dc. The second passes there, for it only guards against a fix that would always take the oldest manifest. `test_clusters.py` now empties its place before each back-up. That keeps it as strict, since it must restore merged segments, and could otherwise be given an earlier manifest.

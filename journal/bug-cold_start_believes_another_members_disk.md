@@ -9,3 +9,5 @@
 **The test.** `a_bad_sector_and_a_copy_of_another_members_disk_do_not_block_a_cold_start`, in `crates/launcher/tests/ledger_members/damage.rs`.
 
 **The cost.** Nothing.
+
+**Independent check.** The script was changed to read the members' addresses from etcd's `--advertise` flags, since etcd now listens on sockets in its folder. The script passes, and the test fails when the fix is taken out.

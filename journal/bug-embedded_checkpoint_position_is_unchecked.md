@@ -9,3 +9,5 @@
 **The test.** `test_a_checkpoint_under_the_wrong_position_is_refused`, in `tests/embedded/test_wrong_ledger.py`.
 
 **The cost.** Nothing.
+
+**Independent check.** The script passes, and the tests fail on commit 5aa71dc. 6,296 single bits were flipped in turn, in the headers, pointers and cells of a `ledger.sqlite` that had a checkpoint. Each gave the right answer or a refusal, and after each refusal the sound file gave the right answer.

@@ -9,3 +9,5 @@
 **The test.** `test_nobody_is_told_of_anothers_commit_until_it_has_been_synced`, in `tests/embedded/test_wrong_ledger.py`.
 
 **The cost.** One sync of an empty file on opening, and whenever another process has committed.
+
+**Independent check.** The script passes, and the tests fail on commit 5aa71dc. No other attack was run.

@@ -11,3 +11,5 @@ copy that has gone its own way shows itself.
 **The test.** The first four tests of `tests/embedded/test_wrong_ledger.py`.
 
 **The cost.** Two syncs whenever a store is opened alone. A store that has lost a segment frees no space until that segment is put back, or its batch is retracted or dropped.
+
+**Independent check.** The script passes, and the tests fail on commit 5aa71dc. But a copy that has gone its own way need not name a missing segment, and [its ledger still had a batch deleted](bug-ledger_of_a_copy_deletes_later_batches.md). That is now fixed too.

@@ -10,3 +10,5 @@ A cold start still passes such a disk, since members' notes rightly differ. The 
 **The test.** `an_append_is_acknowledged_only_if_two_members_have_it_at_one_position`, in `crates/ledger/tests/logs/etcd_damage.rs`.
 
 **The cost.** Each append passes through consensus twice, side by side, and takes effect once.
+
+**Independent check.** The script was changed to read the members' addresses from etcd's `--advertise` flags, since etcd now listens on sockets in its folder. The script passes, and the test fails when the fix is taken out. That test only imitates the damage, so `a_member_that_starts_cold_and_applies_entries_twice_is_outvoted`, in `crates/launcher/tests/ledger_members/damage.rs`, now does it to a real database. It too fails without the fix.

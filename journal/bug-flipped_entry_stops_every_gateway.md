@@ -9,3 +9,5 @@
 **The test.** `a_follower_reads_the_true_log_whatever_one_member_says`, in `crates/ledger/tests/logs/etcd_damage.rs`.
 
 **The cost.** Nothing more than that rule.
+
+**Independent check.** The script was changed to read the members' addresses from etcd's `--advertise` flags, since etcd now listens on sockets in its folder. The script passes, and the test fails when the fix is taken out.

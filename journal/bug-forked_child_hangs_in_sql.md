@@ -9,3 +9,5 @@
 **The test.** `a_child_that_is_forked_while_sql_finds_its_threads_does_not_inherit_the_lock`, in `crates/cluster/src/workers.rs`, holds the lock at the fork on purpose.
 
 **The cost.** Nothing that can be measured.
+
+**Independent check.** The script passes, with 1,531 children. Earlier runs sometimes missed the bug, so that proves little. Forking during a process's first query showed [another hang](bug-child_forked_in_the_first_query_hangs.md), which is fixed. The test was not run with the fix taken out.

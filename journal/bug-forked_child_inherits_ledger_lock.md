@@ -9,3 +9,5 @@
 **The test.** `test_a_child_that_is_forked_while_a_thread_commits_can_use_the_store`, in `tests/embedded/test_processes.py`.
 
 **The cost.** A fork waits for the commits that are under way. That is some milliseconds, or up to a minute for each if another process keeps the ledger locked.
+
+**Independent check.** Both scripts pass, and the test fails on commit 5aa71dc. Forking during a process's first query showed [another hang](bug-child_forked_in_the_first_query_hangs.md), which is fixed.

@@ -12,3 +12,5 @@ The same goes for a pack that a scrub gave up on because it could not be opened,
 `a_pack_that_the_scrub_could_not_open_is_unchecked_once_it_can_be_read` in `faults.rs` beside it.
 
 **Cost.** The cluster is not healthy until such a disk has been read through, at 200 MB/s.
+
+**Independent check.** The script passes, and the test fails when the fix is taken out. One way was left: when the scrub itself found an unreadable pack readable again, the pack counted as checked before its columns had been read. It no longer does (`a_pack_that_was_unreadable_is_unchecked_until_the_scrub_has_reached_its_end`).

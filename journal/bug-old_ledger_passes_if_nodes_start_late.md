@@ -9,3 +9,5 @@
 **The test.** `tests/cluster/test_old_ledger.py`.
 
 **The cost.** With more than half the racks down, such a gateway refuses drops, drains and repairs too, until their nodes are started, if only on empty folders. A rack and a machine down do not cause that.
+
+**Independent check.** The script was changed to read the members' addresses from etcd's `--advertise` flags, since etcd now listens on sockets in its folder. It takes any error for a pass, and its search timed out. Given 15 seconds, the search said "the ledger ends at position 35, but a node has seen 59". The test fails on commit 5aa71dc. Reading found no other way round the fix.

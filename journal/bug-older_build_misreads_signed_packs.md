@@ -10,4 +10,7 @@ A disk that is only looked at, such as a stranger's, keeps its label too.
 **Tests.** `a_disk_of_the_format_before_is_labelled_anew_before_it_takes_a_pack` in `crates/store/tests/store/labels.rs`, and
 `test_its_packs_are_rewritten_so_that_they_say_whose_they_are` in `tests/backup/test_earlier_build.py`.
 
+A store and a killed cluster of six nodes were also made by 5aa71dc, with merged segments, retractions, loads and a checkpoint, and backed up. The new build gave the same 135 answers and receipts
+from each, and from both back-ups. The old build then refused the store, a node's disk and the ledger by name, and the packs were unchanged. The members of a ledger were upgraded one at a time.
+
 **Cost.** One more look at a file's name for each pack that is written.

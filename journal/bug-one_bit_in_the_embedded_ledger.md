@@ -9,3 +9,5 @@
 **The test.** `test_a_retraction_that_vanishes_from_the_ledger_is_missed_by_every_process`, in `tests/embedded/test_wrong_ledger.py`.
 
 **The cost.** Each call reads a file of 16 bytes, and each entry writes it.
+
+**Independent check.** The script passes, and the tests fail on commit 5aa71dc. 6,296 single bits were flipped in turn, in the headers, pointers and cells of a `ledger.sqlite` that had a checkpoint. Each gave the right answer or a refusal, and after each refusal the sound file gave the right answer.

@@ -10,3 +10,5 @@ Each record must be in a place where its kind can be, and an entry and a state a
 **The test.** `a_bad_sector_and_a_copy_of_another_members_disk_do_not_block_a_cold_start`, `a_cold_start_goes_on_when_disks_that_failed_can_be_read_again` and `a_record_of_the_log_that_passes_for_another_kind_is_damage`, in `crates/launcher/tests/ledger_members/damage.rs`.
 
 **The cost.** A disk that fails only for a moment counts as one of the two that may be damaged.
+
+**Independent check.** The script was changed to read the members' addresses from etcd's `--advertise` flags, since etcd now listens on sockets in its folder. All three of its cases pass. The second and third tests fail when the retry and the check of places are taken out. An older test demanded that a read error never count as damage, which is the bug. It now asks the same of a file that cannot be opened.

@@ -13,3 +13,5 @@ It would also leave older logs, the head and the manifest uncovered.
 
 **The cost.** Every read, pin and append goes to two members at once, so the ledger does about twice the work, and a gateway must reach two members. A gateway now reads its own
 entry back, which adds a round trip to a commit that follows its own. What etcd stores is unchanged.
+
+**Independent check.** The script was changed to read the members' addresses from etcd's `--advertise` flags, since etcd now listens on sockets in its folder. The script passes, and the test fails when the fix is taken out. `a_follower_reads_its_own_append_without_asking` was deleted with the shortcut that it tested. It was about speed, and the shortcut believed one member.

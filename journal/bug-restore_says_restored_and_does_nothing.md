@@ -11,3 +11,5 @@ right now. Otherwise the error says that it was restored earlier, and to use a n
 **Tests.** `test_a_restore_is_not_taken_for_a_repeat_once_its_rows_were_taken_away` and `..._once_its_files_are_lost`, in `tests/backup/test_files.py`.
 
 **Cost.** A repeated restore reads all the rows once, where it used to return at once.
+
+**Independent check.** The script passes, and the tests fail on commit 5aa71dc. A copy of a store's folder has the store's name, so its back-up of the same version, with other rows, was still taken for a repeat. The batches, retractions and drops are now compared too (`test_a_restore_is_not_taken_for_a_repeat_of_one_from_a_copy_of_its_store`).

@@ -14,3 +14,5 @@ The position is read and written only between looks at the label, and a greeting
 `a_strangers_files_that_are_copied_among_ours_are_not_swept`, in `crates/store/tests/store/labels.rs`.
 
 **Cost.** A node looks at the label up to six more times for each commit that it hears of. Each look is one `stat`.
+
+**Independent check.** The script passes, and the test fails when the fix is taken out. Only the disk's name was compared, though, and machines that are made from one image share that. A stranger's disk with the same name was still swept. A listing now heeds the label of the cluster and the node too, as `a_strangers_disk_is_not_swept_though_it_has_the_name_of_ours` shows.

@@ -11,3 +11,5 @@ changes or goes. Only a scrub that still finds that note may mark the pack. Othe
 **Test.** `a_pack_that_is_written_to_during_its_scrub_is_read_again_from_its_start` in `crates/store/tests/store/damage.rs`.
 
 **Cost.** None.
+
+**Independent check.** The script passes, and the test fails when the fix is taken out. A write that leaves the file's size and time as they were is still not noticed until the next pass, like any rot.

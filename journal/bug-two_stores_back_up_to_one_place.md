@@ -11,3 +11,5 @@ manifest is written, for a copy of the store has the same name and may have gone
 **Test.** `test_a_place_is_taken_from_the_moment_that_its_first_back_up_begins` in `tests/backup/test_files.py`.
 
 **Cost.** A first back-up that fails still keeps its place from other stores. Each back-up reads the newest manifest twice.
+
+**Independent check.** The script passes, and the tests fail on commit 5aa71dc. Two back-ups of each of two stores were started at once into a new folder, 40 times. Each time both of one store succeeded, both of the other were refused, and the place was restored.

@@ -9,3 +9,5 @@
 **The test.** `test_the_systemd_unit_restarts_a_member_however_etcd_exits`, in `tests/documents/test_pages.py`. It reads the unit, and does not run systemd.
 
 **The cost.** A process with a mistake in its options says so every second, where it used to stop.
+
+**Independent check.** The script was changed to read the members' addresses from etcd's `--advertise` flags, since etcd now listens on sockets in its folder. It passes. Like the test, it reads the unit and does not run systemd.

@@ -9,3 +9,5 @@
 **The test.** `all_start_cold_though_each_has_lost_the_name_of_its_newest_snapshot`, in `crates/launcher/tests/ledger_members/damage.rs`.
 
 **The cost.** Nothing.
+
+**Independent check.** The script passes, and the test fails when the fix is taken out.
