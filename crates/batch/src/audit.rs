@@ -44,7 +44,9 @@ impl Audit {
                 hash([to.keys().start, places[row]].map(u64::to_le_bytes).as_flattened(), !key)
             };
             let copied = take_arrays(columns, &chosen, None).map_err(Error::internal)?;
-            Ok::<_, Error>(fingerprint::hash_from(&copied, copies.iter().map(seed).collect()))
+            // The items of lists take the key too, or a sender could find two lists with one hash.
+            let seeds = copies.iter().map(seed).collect();
+            Ok::<_, Error>(fingerprint::hash_from(&copied, seeds, key >> 1))
         };
         let owed = margin_copies(&keys[home.clone()], tiling, layout.margin);
         let owed = hash_copies(owed.into_iter().map(|(to, row)| (to, home.start + row)).collect())?;
@@ -80,4 +82,42 @@ impl Audit {
 fn hash_places(places: impl Iterator<Item = u64>, key: u64) -> u64 {
     let scramble = |place: u64| hash(&hash(&place.to_le_bytes(), key).to_le_bytes(), key);
     places.map(scramble).fold(0, u64::wrapping_add)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{Float64Array, Int64Array, ListArray, NullArray};
+    use arrow::buffer::OffsetBuffer;
+    use arrow::datatypes::{DataType, Field};
+    use skyweave_sky::Radius;
+
+    use super::*;
+
+    /// The balance of one margin row, which has a list of so many `nulls`.
+    fn balance(nulls: usize, key: u64) -> u64 {
+        let item = Field::new_list_field(DataType::Null, true).into();
+        let (offsets, items) = (OffsetBuffer::from_lengths([nulls]), NullArray::new(nulls));
+        let columns: [(_, ArrayRef); 6] = [
+            ("id", Arc::new(Int64Array::from(vec![1]))),
+            ("ra", Arc::new(Float64Array::from(vec![45.0]))),
+            ("dec", Arc::new(Float64Array::from(vec![0.0]))),
+            ("list", Arc::new(ListArray::new(item, offsets, Arc::new(items), None))),
+            ("key", Arc::new(UInt64Array::from(vec![0]))),
+            ("place", Arc::new(UInt64Array::from(vec![0]))),
+        ];
+        let rows = RecordBatch::try_from_iter(columns).unwrap();
+        let schema = Arc::new(rows.schema().project(&[0, 1, 2, 3]).unwrap());
+        let layout = Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::USUAL_MARGIN };
+        Audit::of(&rows, Cell::new(0, 4).unwrap(), &layout, &Tiling::default(), key)
+            .unwrap()
+            .balance
+    }
+
+    #[test]
+    fn lists_that_are_hashed_alike_without_the_key_cannot_stand_for_each_other_in_a_margin() {
+        assert_eq!(balance(0, 0), balance(1, 0));
+        assert_ne!(balance(0, 4711), balance(1, 4711));
+    }
 }

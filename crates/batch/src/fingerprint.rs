@@ -21,7 +21,7 @@ pub(crate) fn of(columns: &[ArrayRef], id: usize, first_place: u64) -> Fingerpri
 
 /// The same for rows that are at these `places`.
 pub(crate) fn at_places(columns: &[ArrayRef], id: usize, places: Vec<u64>) -> Fingerprint {
-    let (rows, hash) = (places.len() as u64, hash_from(columns, places));
+    let (rows, hash) = (places.len() as u64, hash_from(columns, places, 0));
     let ids = range::<Int64Type>(&columns[id]).or_else(|| range::<UInt64Type>(&columns[id]));
     Fingerprint { rows, hash, ids: ids.unwrap_or(Ids::ANY) }
 }
@@ -55,13 +55,14 @@ fn range<T: ArrowPrimitiveType<Native: TryInto<i64>>>(ids: &ArrayRef) -> Option<
 
 pub(crate) fn hash_rows(columns: &[ArrayRef], first_place: u64) -> u64 {
     let rows = columns.first().map_or(0, |column| column.len());
-    hash_from(columns, (first_place..).take(rows).collect())
+    hash_from(columns, (first_place..).take(rows).collect(), 0)
 }
 
-/// The sum of the rows' hashes, each of which begins as one of `hashes`.
-pub(crate) fn hash_from(columns: &[ArrayRef], mut hashes: Vec<u64>) -> u64 {
+/// The sum of the rows' hashes, each of which begins as one of `hashes`. The items of a list are
+/// numbered from `first_item`, which is 0 in a fingerprint.
+pub(crate) fn hash_from(columns: &[ArrayRef], mut hashes: Vec<u64>, first_item: u64) -> u64 {
     let mut structures = 0;
-    columns.iter().for_each(|column| mix(column, &mut hashes, &mut structures));
+    columns.iter().for_each(|column| mix(column, &mut hashes, &mut structures, first_item));
     hashes.into_iter().fold(0, u64::wrapping_add)
 }
 
@@ -69,7 +70,7 @@ pub(crate) fn hash_from(columns: &[ArrayRef], mut hashes: Vec<u64>) -> u64 {
 ///
 /// `structures` counts the columns of structures so far, nested ones too. A null structure is hashed
 /// as its column's number, which tells it from a null among its members or in any other column.
-fn mix(column: &dyn Array, hashes: &mut [u64], structures: &mut u64) {
+fn mix(column: &dyn Array, hashes: &mut [u64], structures: &mut u64, first_item: u64) {
     let mut null_bytes = Vec::new();
     let before = column.nulls().map(|nulls| (nulls, hashes.to_vec()));
     match column.data_type() {
@@ -79,15 +80,23 @@ fn mix(column: &dyn Array, hashes: &mut [u64], structures: &mut u64) {
         DataType::FixedSizeBinary(_) => {
             mix_bytes(hashes, |row| column.as_fixed_size_binary().value(row))
         }
-        DataType::List(_) => mix_lists(hashes, |row| column.as_list::<i32>().value(row)),
-        DataType::FixedSizeList(..) => {
-            mix_lists(hashes, |row| column.as_fixed_size_list().value(row))
+        DataType::List(_) => {
+            mix_lists(hashes, first_item, |row| column.as_list::<i32>().value(row))
         }
-        DataType::Map(..) => mix_lists(hashes, |row| Arc::new(column.as_map().value(row))),
+        DataType::FixedSizeList(..) => {
+            mix_lists(hashes, first_item, |row| column.as_fixed_size_list().value(row))
+        }
+        DataType::Map(..) => {
+            mix_lists(hashes, first_item, |row| Arc::new(column.as_map().value(row)))
+        }
         DataType::Struct(_) => {
             *structures += 1;
             null_bytes.extend(structures.to_le_bytes());
-            column.as_struct().columns().iter().for_each(|field| mix(field, hashes, structures))
+            column
+                .as_struct()
+                .columns()
+                .iter()
+                .for_each(|field| mix(field, hashes, structures, first_item))
         }
         other => {
             // What is left is of fixed width, or has only nulls.
@@ -115,8 +124,12 @@ fn mix_bytes<Bytes: AsRef<[u8]>>(hashes: &mut [u64], value: impl Fn(usize) -> By
     }
 }
 
-fn mix_lists(hashes: &mut [u64], items: impl Fn(usize) -> ArrayRef) {
-    mix_bytes(hashes, |row| hash_rows(&[items(row)], 0).to_le_bytes());
+fn mix_lists(hashes: &mut [u64], first_item: u64, items: impl Fn(usize) -> ArrayRef) {
+    mix_bytes(hashes, |row| {
+        let items = items(row);
+        let numbers = (first_item..).take(items.len()).collect();
+        hash_from(&[items], numbers, first_item).to_le_bytes()
+    });
 }
 
 #[cfg(test)]
