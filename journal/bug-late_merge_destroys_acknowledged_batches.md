@@ -17,3 +17,8 @@ The simulation holds merges back while their nodes are rolled back, and `a_merge
 
 **The cost.** The steward has a new kind of decision. Each sweep that follows a merge takes one more entry, and one more call to each node that merged.
 Garbage goes at the same sweep as before, but a drain may end up to one sweep later, which is half of `--collect-after` in a small cluster.
+
+**Independent check.** The script passes, with the merge caught and all 20,000 rows left. Each part of the fix was taken out in turn, and its tests failed.
+The steward has since been split into rounds of repair and of merging. That leaves the proof whole, for the sweep asks the nodes itself and does not use the census.
+But [the merged parts of loads were never looked for](bug-merged_parts_of_a_load_are_swept_unseen.md), which is now fixed. To be "seen" means that one node lists the segment and knows of no damage to it: its rows are not read.
+A cluster of 5aa71dc, with a checkpoint and an unfinished load, was started with the new code. It gave the same counts, finished the load, and drained a node in 11 seconds.

@@ -9,3 +9,6 @@
 **The test** is `a_batch_cannot_create_a_catalog_with_another_margin_than_its_unfinished_load_has`.
 
 **The cost.** New commits follow a stricter rule than those of format 9, which keep their effect. A load that is stranded already must still be retracted and sent again.
+
+**Independent check.** The script passes: none of 60 loads was stranded. The test failed with the ledger's check taken out.
+Two loads that race, and a load that races a save or a drop, were followed through the code, and nothing was found.

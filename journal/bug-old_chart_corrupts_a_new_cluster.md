@@ -10,3 +10,6 @@ two columns exchanged, and with the old, narrower margin, so pairs were missed.
 **The test** is `a_chart_of_another_cluster_gets_no_route`.
 
 **The cost.** Charts, outlines and briefs are 17 bytes longer.
+
+**Independent check.** The script passes, with no column exchanged and all 166,388 pairs found. It had to be adapted in one respect: it now takes the ledger members' addresses from what etcd advertises.
+The test failed with the check taken out. Reading found no other way for an old chart, order or pair to reach the new cluster.

@@ -11,3 +11,6 @@ An entry that names a node which never joined is void, so a ledger that already 
 **Tests.** `vouchers_of_another_cluster_are_refused_though_it_had_the_same_seal` and `a_commit_that_names_a_node_which_never_joined_is_void`.
 
 **The cost.** Briefs and vouchers are 17 bytes longer.
+
+**Independent check.** The script passes for both sizes of cluster. It had to be adapted in one respect: it now takes the ledger members' addresses from what etcd advertises.
+The first test failed with the gateway's check taken out. The second was not tried without its fix.

@@ -9,3 +9,5 @@
 **The test** is `a_retraction_that_a_drop_has_overtaken_is_told_so_and_is_given_no_version`.
 
 **The cost.** None. The entry changed nothing before either, so old logs build the same state.
+
+**Independent check.** The test failed with the old rule put back. Neither rule changes the state, so an old log is read alike by both.

@@ -19,3 +19,7 @@ which expected a second delivery to be refused. `replicas_that_made_as_many_rows
 **The cost.** A delivery, a voucher and a node's report of a merge each have a new field. A merge hashes every value that it writes. Each order of a visit now has a staging of
 its own, so until they are merged, repair writes a file for each order where it wrote one for each visit. Copies that an attack on an older release has left different
 are not mended: their cell is no longer merged, and the steward's log says that its segments do not tally.
+
+**Independent check.** The script speaks the protocol by hand, and with the new fields it could no longer get a route. A copy was adapted: it names the cluster, declares the true fingerprint,
+asks for its second rows to be stored under the vouched name, and gives up unless a visit is committed. That copy broke 5aa71dc in two runs of two. On the new code it passed ten runs of ten, each with six visits committed and twelve second deliveries taken.
+With deliveries stored under the order's name again, all three tests of names failed, and without checksums so did the test of merges.

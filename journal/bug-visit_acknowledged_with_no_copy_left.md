@@ -29,3 +29,7 @@ The simulation now holds commits back while their nodes are rolled back or writt
 a new field, and nodes have a new call, `confirm`. A commit that overlaps a restart of one of its nodes takes a second entry and a round of calls.
 While a node is silent, each `health` that passes writes one small entry and takes a second census. A node remembers the names of what it has written since the fence.
 A cluster of one node, and so an embedded store, records no doubts.
+
+**Independent check.** Both scripts pass, and in each the rows are acknowledged and can all be read. With the ledger made to ignore doubts, the three tests named first failed.
+Reading found [three more ways to count a copy that is not there](bug-copies_counted_that_nobody_confirmed.md), and [a gateway that refused `health`](bug-no_health_while_few_nodes_are_back.md). All are fixed.
+A machine that is put back with its memory keeps its incarnation and is not doubted. docs/guarantees.md has always left that out.

@@ -9,4 +9,7 @@ A part with an attempt in doubt is `OutcomeUnknown`. Either succeeds when it is 
 
 **Tests.** `a_save_whose_name_is_dropped_meanwhile_is_refused_at_once` and `a_part_in_doubt_whose_catalog_is_dropped_is_not_sent_again_in_vain`.
 
-**The cost.** None.
+**The cost.** A part in doubt ends as `OutcomeUnknown` sooner than it did.
+
+**Independent check.** The script passes: the save was refused 3 seconds after the drop, and the slowest part was stored after 5. Both tests failed with the refusal no longer marked as final.
+The cost was not none, though. The fix [ended some ingests that would have succeeded](bug-ingest_after_a_drop_is_left_in_doubt.md), which has been fixed in its turn.
