@@ -9,6 +9,7 @@ use skyweave_error::Result;
 use skyweave_ledger::{Catalog, Layout, State, Version};
 use skyweave_protocol::{Heading, Reply, Rows};
 use skyweave_query::{Query, Task};
+use skyweave_store::Charge;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -18,6 +19,9 @@ use crate::Upload;
 pub trait Cluster: Send + Sync {
     /// The layout of each of the query's sources.
     fn layouts(&self, query: &Query, uploads: &[Heading]) -> Result<Vec<Arc<Layout>>>;
+
+    /// Memory to plan in, out of the user's share.
+    fn hold_for_planning(&self, bytes: usize) -> Result<Charge>;
 
     /// The task's answer, which is complete if, and only if, the stream ends without an error.
     fn answer(

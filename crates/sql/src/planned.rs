@@ -14,6 +14,7 @@ use datafusion::functions_aggregate::count::count_all;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, cast};
 use datafusion::physical_plan::{ExecutionPlan, displayable};
 use datafusion::sql::planner::SqlToRel;
+use datafusion::sql::sqlparser::ast::Statement as Syntax;
 use futures::FutureExt;
 use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
@@ -31,6 +32,10 @@ use crate::{Checkpoint, Context, adql, exact, guard, subqueries};
 
 /// A list of ten thousand ids is no help to whoever reads a plan.
 const LONGEST_LINE_BYTES: usize = 1000;
+
+/// About the least that planning takes: for each byte of text, and then for each term with its copies.
+const PLANNING_BYTES_PER_BYTE: usize = 128;
+const PLANNING_BYTES_PER_TERM: usize = 256;
 
 /// A statement that is ready to run, once.
 pub struct Planned {
@@ -57,14 +62,21 @@ impl Planned {
     }
 
     async fn plan(
-        statement: &Statement,
+        Statement { text, language, .. }: &Statement,
         context: Arc<Context>,
         want: Want,
         checkpoint: Checkpoint,
     ) -> SqlResult<Self> {
         let session = session(&context.memory)?;
         context.progress.send_replace(Vec::new());
-        let (mut plan, mut schema, is_explain) = analyse(statement, &context, &session)?;
+        let hold = |bytes| context.cluster.hold_for_planning(bytes).map_err(carry);
+        guard::check_length(text).map_err(carry)?;
+        let _for_text = hold(PLANNING_BYTES_PER_BYTE * text.len())?;
+        let tables = Tables { context: &context, options: session.config_options() };
+        let (syntax, is_explain) = guard::parse(text, *language, &tables.all()).map_err(carry)?;
+        let _for_terms =
+            hold(PLANNING_BYTES_PER_TERM * guard::count_terms(&syntax).map_err(carry)?)?;
+        let (mut plan, mut schema) = analyse(syntax, *language, &tables, &session, &checkpoint)?;
         let is_count = want == Want::Count && !is_explain;
         if is_count {
             plan =
@@ -168,32 +180,34 @@ impl Planned {
     }
 }
 
-/// The statement's plan with its types settled, its answer's columns, and whether it is only to be explained.
+/// The statement's plan with its types settled, and its answer's columns.
 fn analyse(
-    Statement { text, language, .. }: &Statement,
-    context: &Arc<Context>,
+    mut statement: Syntax,
+    language: Language,
+    tables: &Tables<'_>,
     session: &SessionState,
-) -> SqlResult<(LogicalPlan, SchemaRef, bool)> {
-    let tables = Tables { context, options: session.config_options() };
-    let (mut statement, is_explain) =
-        guard::parse(text, *language, &tables.all()).map_err(carry)?;
+    checkpoint: &Checkpoint,
+) -> SqlResult<(LogicalPlan, SchemaRef)> {
     exact::spell_names(&mut statement, &tables.all()).map_err(carry)?;
     exact::qualify_shared_columns(&mut statement).map_err(carry)?;
     exact::rephrase(&mut statement).map_err(carry)?;
     exact::name_subqueries_in_sorts(&mut statement).map_err(carry)?;
     exact::name_apart(&mut statement);
     exact::sign_ranks(&mut statement);
-    let plan = SqlToRel::new(&tables).sql_statement_to_plan(statement)?;
+    checkpoint().map_err(carry)?;
+    let plan = SqlToRel::new(tables).sql_statement_to_plan(statement)?;
     guard::check_weight(&plan)?;
     guard::check_types(&plan)?;
     guard::check_frames(&plan)?;
-    let plan = if *language == Language::Adql { adql::double_backslashes(plan)? } else { plan };
+    checkpoint().map_err(carry)?;
+    let plan = if language == Language::Adql { adql::double_backslashes(plan)? } else { plan };
     let plan = session.analyzer().execute_and_check(plan, tables.options, |_, _| {})?;
-    guard::check_quotients(&plan, *language)?;
+    guard::check_quotients(&plan, language)?;
+    checkpoint().map_err(carry)?;
     let plan = plainly(subqueries::as_joins(plan)?)?;
     let declare = |field: &Arc<Field>| Field::clone(field).with_nullable(true);
     let schema = Schema::new(Vec::from_iter(plan.schema().fields().iter().map(declare)));
-    Ok((plan, Arc::new(schema), is_explain))
+    Ok((plan, Arc::new(schema)))
 }
 
 /// The same rows as any library can take them: text is `Utf8`, and `a.id, b.id` are `a_id, b_id`.

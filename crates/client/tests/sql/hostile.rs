@@ -143,6 +143,31 @@ fn what_would_take_for_ever_to_plan_is_refused() {
 }
 
 #[test]
+fn a_long_list_is_not_copied_into_every_clause_that_names_it() {
+    let store = Store::new();
+    let test = format!("id IN ({})", list(20_000, ",", |_| "1".into()));
+    let [names, numbers, stars] = ["Y", "1", "*"].map(|word| list(300, ",", |_| word.into()));
+    let any = list(40, " OR ", |_| "y".into());
+    for sql in [
+        format!("SELECT {test} AS y FROM a GROUP BY id HAVING {any}"),
+        format!("SELECT {test} AS y, rank() OVER (ORDER BY id) r FROM a QUALIFY r > 0 OR {any}"),
+        format!("SELECT {test} AS y FROM a GROUP BY {names}"),
+        format!("SELECT {test} FROM a GROUP BY {numbers}"),
+        format!("SELECT * FROM (SELECT {test} FROM a) s ORDER BY {numbers}"),
+        format!("SELECT {test} FROM a UNION SELECT true ORDER BY {numbers}"),
+        format!("SELECT DISTINCT ON ({names}) {test} AS y FROM a"),
+        format!("SELECT {stars} FROM (SELECT {test} FROM a) s"),
+        format!(
+            "SELECT {} FROM a WINDOW w AS (ORDER BY {test})",
+            list(40, ",", |n| format!("rank() OVER w AS r{n}"))
+        ),
+        nest(&format!("(SELECT @ AS y FROM a GROUP BY id HAVING {any})"), "true", 4),
+    ] {
+        assert_refused(&store, &sql, "or upload the list as a table");
+    }
+}
+
+#[test]
 fn what_is_just_within_the_limits_is_answered() {
     let store = Store::new();
     let select = |expression: String| format!("SELECT {expression} FROM a");
@@ -159,6 +184,13 @@ fn what_is_just_within_the_limits_is_answered() {
         (steps("SELECT coalesce(x, 0) - (SELECT min(x) FROM @) + 100 AS x FROM @", 3), 500),
         (steps("SELECT coalesce(x, 0) + 1 AS x FROM @", 7), 500),
         (format!("SELECT id FROM a WHERE id IN ({})", list(10_000, ", ", |n| format!("-{n}"))), 1),
+        (
+            format!(
+                "SELECT id IN ({}) AS y, count(*) FROM a GROUP BY 1 HAVING y OR NOT y ORDER BY y",
+                list(10_000, ", ", |n| format!("-{n}"))
+            ),
+            2,
+        ),
         (format!("VALUES {}", list(5000, ", ", |n| format!("({n}, -1.5, 'x')"))), 5000),
         (
             format!(

@@ -12,7 +12,7 @@ use skyweave_protocol::{Heading, Prepared, Priority, Reply, Rows, Run, Save, Sto
 use skyweave_query::{Query, Statement, Task};
 use skyweave_sky::Key;
 use skyweave_sql::{Cluster, Context, Memory, Planned, Upload};
-use skyweave_store::budget;
+use skyweave_store::{Charge, budget};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -49,6 +49,11 @@ impl Cluster for Leaves {
     fn layouts(&self, query: &Query, uploads: &[Heading]) -> Result<Vec<Arc<Layout>>> {
         let intakes = self.gateway.intakes(query, uploads)?;
         super::query::layouts(query, &intakes, &self.pinned.0, self.pinned.1)
+    }
+
+    fn hold_for_planning(&self, bytes: usize) -> Result<Charge> {
+        // An embedded store refuses nothing for being busy.
+        Ok(Box::new(self.threads.as_ref().map(|_| self.ticket.hold_plan(bytes)).transpose()?))
     }
 
     fn answer(

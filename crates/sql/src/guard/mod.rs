@@ -2,10 +2,11 @@
 //! only what it is known to get right.
 //!
 //! The tokens are checked before they are parsed (`text`), the syntax before it is planned (`size`,
-//! `width`, `allowed`, `order`), and the plan before it is optimised (`weight`, `types`, `frames`,
-//! `quotients`). Whatever gets past all that is stopped while it is optimised (`passes`).
+//! `width`, `allowed`, `order`, `copies`), and the plan before it is optimised (`weight`, `types`,
+//! `frames`, `quotients`). Whatever gets past all that is stopped while it is optimised (`passes`).
 
 mod allowed;
+mod copies;
 mod dialect;
 mod frames;
 mod order;
@@ -17,6 +18,7 @@ mod types;
 mod weight;
 mod width;
 
+pub(crate) use copies::count_terms;
 pub(crate) use frames::check_frames;
 pub use passes::Checkpoint;
 pub(crate) use passes::optimise_within_bounds;

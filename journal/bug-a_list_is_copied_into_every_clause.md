@@ -1,0 +1,18 @@
+# A long list that a statement named many times took a gateway past 4 GiB
+
+**How it showed.** An independent check of [the bounds on planning](bug-short_statement_kills_gateway.md) sent `SELECT
+id IN (100,000 constants) AS y ... HAVING y OR y OR ...`, of 200 kB. Planning passed 3 GiB in seconds, and was still
+growing when it was stopped. So did `QUALIFY`, `GROUP BY 1, 1, ...`, `ORDER BY 1, 1, ...`, `DISTINCT ON` and a named
+window. It has no script.
+
+**Cause.** DataFusion makes these copies while it turns the syntax into the first plan. The guard weighed only that
+plan, and the bound behind the guard watches only the optimiser.
+
+**Fix.** The copies are counted from the syntax (`guard/copies.rs`). In a server, planning is also charged to its user's
+share of the memory for plans, so that many large statements are not planned at once, and it can stop between each of
+its early steps.
+
+**Test.** `a_long_list_is_not_copied_into_every_clause_that_names_it`.
+
+**Cost.** A statement may have 530,000 terms with its copies. Several statements of hundreds of kilobytes at once may be
+refused as `overloaded`.
