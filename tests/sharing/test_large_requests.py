@@ -82,6 +82,20 @@ def test_a_table_whose_batches_share_something_large_is_sent_in_small_messages(s
         assert found.to_arrow().sort_by("id")["x"].to_pylist() == column.to_pylist()
 
 
+@pytest.mark.parametrize("use", ["ingest", "statement"])
+def test_small_batches_do_not_each_keep_their_whole_message(sky, use):
+    """Each row is sent with all of its dictionary, which has 6 MB."""
+    random, rows = np.random.default_rng(0), 250
+    words = pa.array([random.bytes(100) for _ in range(60_000)])
+    table = field(rows, word=pa.DictionaryArray.from_arrays(np.arange(rows, dtype=np.int32), words))
+    table = pa.Table.from_batches(table.to_batches(1))
+    if use == "ingest":
+        sky.ingest("words", table)
+    tables = {"words": table} if use == "statement" else None
+    found = sky.sql("SELECT word FROM words ORDER BY id", tables=tables).to_arrow()
+    assert found["word"].to_pylist() == words[:rows].to_pylist()
+
+
 def test_a_message_that_is_too_large_is_refused_with_the_remedy(sky):
     with pytest.raises(skyweave.InvalidInput, match="over 32 MiB; send smaller"):
         sky.ingest("long", field(1, **{"n" * 33 * MIB: [1]}))

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
-use arrow::compute::{CastOptions, cast_with_options};
+use arrow::compute::{CastOptions, cast_with_options, concat_batches};
 use arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
@@ -27,6 +27,9 @@ const MOST_COLUMNS: usize = 1000;
 
 /// Operators work on a whole batch at once, and count all of its memory against each slice of it.
 const BATCH_ROWS: usize = 8192;
+
+/// A batch takes more than its rows are charged for, so smaller ones are joined until they have this.
+const LEAST_KEPT_BYTES: usize = 1 << 20;
 
 /// An uploaded table. It needs neither ids nor positions.
 pub struct Upload {
@@ -52,14 +55,37 @@ impl Upload {
         mut batches: BoxStream<'static, Result<RecordBatch>>,
         scratch: &Scratch,
     ) -> Result<()> {
+        let (mut waiting, mut waiting_bytes) = (Vec::new(), 0);
         while let Some(batch) = batches.try_next().await? {
+            // Without a copy, even one row would keep its whole message in memory.
             let columns = stored_columns(batch.columns(), &self.schema)?;
+            let columns = columns.iter().map(detach).collect::<Result<_>>()?;
             let rows =
                 RecordBatch::try_new(self.schema.clone(), columns).map_err(Error::internal)?;
             check_rows(&rows, batch_bytes(&rows))?;
-            let share = scratch.share();
-            self.kept.push(Arc::new((share.keep(rows)?, share)));
+            waiting_bytes += rows.get_array_memory_size();
+            waiting.push(rows);
+            if waiting_bytes >= LEAST_KEPT_BYTES {
+                let rows = self.joined(&mut waiting)?;
+                waiting_bytes = 0;
+                if batch_bytes(&rows) < LEAST_KEPT_BYTES {
+                    waiting.push(rows);
+                } else {
+                    self.keep(rows, scratch)?;
+                }
+            }
         }
+        if waiting.is_empty() { Ok(()) } else { self.keep(self.joined(&mut waiting)?, scratch) }
+    }
+
+    /// Empties `batches` into one.
+    fn joined(&self, batches: &mut Vec<RecordBatch>) -> Result<RecordBatch> {
+        concat_batches(&self.schema, &std::mem::take(batches)).map_err(Error::internal)
+    }
+
+    fn keep(&mut self, rows: RecordBatch, scratch: &Scratch) -> Result<()> {
+        let share = scratch.share();
+        self.kept.push(Arc::new((share.keep(rows)?, share)));
         Ok(())
     }
 

@@ -10,7 +10,7 @@ use skyweave_error::Result;
 use skyweave_ledger::{Fingerprint, State};
 use skyweave_protocol::MOST_ROWS_OF_A_VISIT;
 use skyweave_sky::{Radius, Tiling, TilingPolicy};
-use skyweave_store::Scratch;
+use skyweave_store::{Footprints, Scratch};
 
 use super::Gateway;
 use crate::lane::Lane;
@@ -141,10 +141,17 @@ impl Gateway {
 }
 
 /// The table in chunks, each with its size.
+///
+/// A batch of one row may keep a whole message in memory, and then counts for that.
 fn chunks(incoming: Incoming) -> BoxStream<'static, Result<(Chunk, usize)>> {
     let Incoming { intake, batches, table, first_place, .. } = incoming;
-    let batches =
-        batches.and_then(move |batch| ready(intake.weigh(&batch).map(|bytes| (batch, bytes))));
+    let mut footprints = Footprints::default();
+    let mut weigh = move |batch: RecordBatch| {
+        let (own_bytes, is_empty) = (intake.weigh(&batch)?, batch.num_rows() == 0);
+        let kept_bytes = if is_empty { 0 } else { footprints.added_by(&batch) };
+        Ok((batch, own_bytes.max(kept_bytes.min(*CHUNK_BYTES.end()))))
+    };
+    let batches = batches.and_then(move |batch| ready(weigh(batch)));
     let next = move |(mut batches, first_row, bytes_before): (
         stream::Fuse<BoxStream<'static, _>>,
         u64,

@@ -1,0 +1,18 @@
+# A table in small batches, each with a large dictionary, killed the gateway
+
+**How it showed.** An independent check of [the budget](bug-slow_readers_kill_gateway.md) ingested 900 rows with the
+ordinary client, one to a batch, with a categorical column whose dictionary had 6 MB. The gateway passed 4 GiB. It has
+no script.
+
+**Cause.** A decoded batch keeps its whole message in memory, but was counted by its rows alone. So thousands were
+gathered before any was sorted. An upload to a statement kept each batch as it came, however small, which a padded
+message could exploit in the same way.
+
+**Fix.** Sorting counts what each batch keeps from being freed (`store/footprints.rs`). An upload to a statement is
+copied, and its small batches are joined. In case another charge is wrong, a gateway whose budget is spent now ends even
+queries that seem to hold nothing.
+
+**Test.** `test_small_batches_do_not_each_keep_their_whole_message`, and the tests in `store/footprints.rs` and
+`sharing/shedding.rs`.
+
+**Cost.** An upload to a statement is copied once more.
