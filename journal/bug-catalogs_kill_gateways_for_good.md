@@ -6,7 +6,7 @@ right.
 **Cause.** Every gateway keeps the columns of every catalog in memory. One catalog's were limited, but not their sum.
 
 **Fix.** A gateway refuses to propose a new catalog, load or saved result once all their columns would take over 256
-MiB, or 192 MiB if its own take over 64 KiB (`gateway/headings.rs`). Those that it is still proposing count too. The
+MiB, or 192 MiB if its own take over 64 KiB (`gateway/headings.rs`). Those that it is still proposing count too, but only for a refusal as `overloaded`. The
 ledger's rules are unchanged, so a cluster that has more already starts, answers and takes batches as before.
 
 **Test.** `test_new_catalogs_are_refused_before_their_columns_fill_the_gateway`.

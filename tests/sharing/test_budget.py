@@ -25,9 +25,12 @@ def test_slow_readers_are_ended_before_they_fill_the_gateway(tmp_path):
     union = " UNION ALL ".join(["SELECT * FROM cutouts"] * 30)
 
     def begin(sky):
-        """A reader who has taken one batch."""
+        """A reader who has taken one batch, unless the query was ended even before that."""
         batches = sky.sql(union).batches(timeout=300)
-        next(batches)
+        try:
+            next(batches)
+        except skyweave.Unavailable as error:
+            assert "short of memory" in str(error)
         return batches
 
     with Cluster(tmp_path, *ONE_NODE) as cluster, cluster.connect() as sky:
@@ -42,13 +45,33 @@ def test_slow_readers_are_ended_before_they_fill_the_gateway(tmp_path):
         assert sky.ingest("stars", STARS, timeout=60).rows == len(STARS)
 
 
-def test_new_catalogs_are_refused_before_their_columns_fill_the_gateway(tmp_path):
+def plain_and_wide():
+    """Two tables of one row. The columns of the second take as much memory as any can."""
     names = itertools.islice(itertools.product(string.ascii_letters, repeat=2), 449)
     notes = {"".join(letters): "x" for letters in names}
     plain = pa.table({"id": [1], "ra": [1.0], "dec": [1.0]})
     wide = plain
     for number in range(132):
         wide = wide.append_column(pa.field(f"c{number}", pa.int64(), metadata=notes), [[1]])
+    return plain, wide
+
+
+def test_unfinished_loads_are_refused_before_their_columns_fill_the_gateway(tmp_path):
+    _, wide = plain_and_wide()
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("wide", wide)
+        with pytest.raises(skyweave.InvalidInput, match="the columns of all unfinished loads"):
+            for number in range(40):
+                sky.ingest("wide", wide, key=str(number), part=(0, 2))
+        assert number > 10
+        sky.ingest("wide", wide, key="0", part=(1, 2))
+        sky.ingest("wide", wide, key="another", part=(0, 2))
+        sky.ingest("wide", wide)
+        assert sky.search("wide").count() == 4
+
+
+def test_new_catalogs_are_refused_before_their_columns_fill_the_gateway(tmp_path):
+    plain, wide = plain_and_wide()
 
     def create(number):
         try:

@@ -9,7 +9,7 @@ use arrow::compute::take_record_batch;
 use arrow::datatypes::Int64Type;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_cluster::{Gateway, Limits, Settings, StorageNode, Upkeep, Workers};
-use skyweave_ledger::{EmbeddedLog, Ledger, Version};
+use skyweave_ledger::{Change, EmbeddedLog, Ledger, Version};
 use skyweave_protocol::{Connect, Heading, Ingest, Reply, Rows, Run, Save, Service, Want};
 use skyweave_query::{Find, PIECE_BYTES, Query, Question, Source, Statement};
 use skyweave_sky::{Radius, TilingPolicy};
@@ -49,12 +49,12 @@ fn sent(batch: RecordBatch) -> Rows {
 
 /// A gateway and one node, whose one catalog is `stars`. Each piece is one reply.
 async fn site(stars: RecordBatch, least_request_cost: u64) -> (Arc<Gateway>, TempDir) {
-    site_with(stars, least_request_cost, Scratch::in_memory()).await
+    site_with(stars, Limits { least_request_cost, ..Limits::default() }, Scratch::in_memory()).await
 }
 
 async fn site_with(
     stars: RecordBatch,
-    least_request_cost: u64,
+    limits: Limits,
     scratch: Scratch,
 ) -> (Arc<Gateway>, TempDir) {
     let (folder, disk) = (TempDir::new().unwrap(), Memory::default());
@@ -71,7 +71,7 @@ async fn site_with(
         },
         upkeep: Upkeep::default(),
         most_batches: Gateway::MOST_BATCHES,
-        limits: Limits { least_request_cost, reply_bytes: 1 << 30, ..Limits::default() },
+        limits: Limits { reply_bytes: 1 << 30, ..limits },
         accepts_weaker_promise: true,
         direct: None,
     };
@@ -162,7 +162,12 @@ async fn counts_stages_and_limits_take_in_every_turn_once() {
 async fn a_batch_that_waited_on_disk_keeps_each_text_with_its_row() {
     let (rows, folder) = (50_000, TempDir::new().unwrap());
     let stars = noted(stars(rows), |id| id.to_string());
-    let (gateway, _folder) = site_with(stars, HUGE_COST, Scratch::new(folder.path(), 0)).await;
+    let (gateway, _folder) = site_with(
+        stars,
+        Limits { least_request_cost: HUGE_COST, ..Limits::default() },
+        Scratch::new(folder.path(), 0),
+    )
+    .await;
     let text = "SELECT count(DISTINCT id) FROM stars WHERE note = CAST(id AS VARCHAR)";
     assert_eq!(first_column(&rows_of(&gateway, Statement::new(text)).await), [rows]);
 }
@@ -203,6 +208,37 @@ async fn many_small_batches_in_a_cell_share_their_requests() {
     let pieces = pieces(&gateway, run, Vec::new()).await;
     assert_eq!(pieces.iter().map(|piece| piece.rows).sum::<u64>(), batches * (batches - 1) / 2);
     assert!(pieces.len() < 100, "{}", pieces.len());
+}
+
+#[tokio::test]
+async fn batches_are_refused_before_their_records_fill_the_gateway() {
+    let limits = Limits { record_bytes: 20_000, ..Limits::default() };
+    let (gateway, _folder) = site_with(stars(1000), limits, Scratch::in_memory()).await;
+    let send = async |number: usize, matched: usize| {
+        let (part, as_of, waited) = Default::default();
+        let (catalog, key) = ("keys".into(), format!("{number:1000}"));
+        let matches = (0..matched).map(|name| (name.to_string(), Radius::ZERO)).collect();
+        let ingest = Ingest { catalog, key, matches, part, as_of, waited };
+        gateway.clone().ingest(ingest, sent(stars(0))).await.map(drop).map_err(|of| of.to_string())
+    };
+    assert!(send(0, 101).await.is_err_and(|of| of.contains("with 100 catalogs")));
+    let mut stored = 0;
+    while stored < 30 && send(stored, 0).await.is_ok() {
+        stored += 1;
+    }
+    assert!((10..=20).contains(&stored), "{stored}");
+    assert!(send(stored, 0).await.is_err_and(|of| of.contains("records of all batches")));
+    assert_eq!(send(0, 0).await, Ok(()), "a repeat is still acknowledged");
+
+    let change = async |change| {
+        let latest = gateway.clone().version().await.unwrap();
+        gateway.clone().change(change, latest).await.unwrap()
+    };
+    change(Change::Expire(change(Change::Drop("keys".into())).await)).await;
+    let (matches, part, waited) = Default::default();
+    let as_of = gateway.clone().version().await.unwrap();
+    let ingest = Ingest { catalog: "new".into(), key: "new".into(), matches, part, as_of, waited };
+    assert!(gateway.clone().ingest(ingest, sent(stars(0))).await.is_ok());
 }
 
 #[tokio::test]

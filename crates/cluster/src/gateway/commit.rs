@@ -51,7 +51,10 @@ impl Gateway {
         mut entry: Entry,
     ) -> Result<(Version, State)> {
         let _room = match &entry {
-            Entry::Commit(commit) => self.room_for_heading(commit)?,
+            Entry::Commit(commit) => {
+                self.check_room_for_record().await?;
+                self.room_for_heading(commit)?
+            }
             _ => None,
         };
         let (mut since, mut renewals) = (staging.since, 0);

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
-use skyweave_error::{Result, invalid};
-use skyweave_ledger::{Catalogs, Commit, Layout, Target};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::{Commit, Layout, Target};
 
 use super::Gateway;
 
@@ -18,6 +18,9 @@ const MOST_BYTES: usize = 256 << 20;
 /// a few hundred of those cannot shut out everybody's saved results.
 const MOST_BYTES_WITH_A_WIDE_ONE: usize = 192 << 20;
 const ORDINARY_BYTES: usize = 64 << 10;
+
+/// Unfinished loads have a limit of their own, so that a full cluster can still add to its catalogs.
+const MOST_BYTES_OF_LOADS: usize = 128 << 20;
 
 /// What a catalog takes besides its columns.
 const BYTES_PER_CATALOG: usize = 4 << 10;
@@ -37,32 +40,53 @@ impl Drop for HeadingRoom {
 impl Gateway {
     /// Room for the catalog or the load that `commit` would begin, if it would begin one.
     pub(super) fn room_for_heading(&self, commit: &Commit) -> Result<Option<HeadingRoom>> {
-        let Commit { catalog: name, key, target: Target::Like(layout), .. } = commit else {
-            return Ok(None);
+        let Commit { catalog: name, key, part, target, .. } = commit;
+        let bytes = match (target, part) {
+            (Target::Like(layout), _) => bytes_of(layout),
+            (Target::Existing(_), None) => return Ok(None),
+            // In a checkpoint, and in every gateway that reads one, a load has its own copy.
+            (Target::Existing(_), Some(_)) => {
+                self.roster.ledger.known().catalogs.get(name).map_or(0, |of| bytes_of(&of.layout))
+            }
         };
-        let bytes = bytes_of(layout);
         let room = HeadingRoom { proposed_bytes: self.proposed_heading_bytes.clone(), bytes };
         // In this order, one that is committed meanwhile may be counted twice, but is never missed.
         let proposed = room.proposed_bytes.fetch_add(bytes, SeqCst) + bytes;
         let catalogs = self.roster.ledger.known().catalogs;
-        if catalogs.get(name).is_some() || catalogs.load(name, key).is_some() {
+        let (is_new, is_load) = (catalogs.get(name).is_none(), part.is_some_and(|of| of.count > 1));
+        if catalogs.load(name, key).is_some() || !(is_new || is_load) {
             return Ok(None);
         }
-        let most = if bytes > ORDINARY_BYTES { MOST_BYTES_WITH_A_WIDE_ONE } else { MOST_BYTES };
-        if proposed + kept_bytes(&catalogs) > most {
-            return Err(invalid!(
-                "with '{name}', the columns of all catalogs would take over {} MiB on every gateway; \
-                 have some catalogs or saved results dropped, and their versions expired",
-                most >> 20
-            ));
+        // What is still being proposed may come to nothing, or be the very same catalog.
+        let check = |kept: usize, most: usize, what: &str, remedy: &str| {
+            let problem = || {
+                format!(
+                    "with '{name}', the columns of all {what} would take over {} MiB on every gateway",
+                    most >> 20
+                )
+            };
+            if kept + bytes > most {
+                return Err(invalid!("{}; {remedy}", problem()));
+            }
+            if kept + proposed > most {
+                return Err(Error::overloaded(format!("{}; try again", problem())));
+            }
+            Ok(())
+        };
+        let loads = catalogs.loads().filter_map(|(name, key)| catalogs.load(name, key));
+        let of_loads = loads.map(|load| bytes_of(&load.layout)).sum();
+        if is_load {
+            let remedy = "finish some of those loads, or have them retracted";
+            check(of_loads, MOST_BYTES_OF_LOADS, "unfinished loads", remedy)?;
+        }
+        if is_new {
+            let of_catalogs: usize = catalogs.kept().map(|of| bytes_of(&of.layout)).sum();
+            let most = if bytes > ORDINARY_BYTES { MOST_BYTES_WITH_A_WIDE_ONE } else { MOST_BYTES };
+            let remedy = "have some catalogs or saved results dropped, and their versions expired";
+            check(of_catalogs + of_loads, most, "catalogs", remedy)?;
         }
         Ok(Some(room))
     }
-}
-
-fn kept_bytes(catalogs: &Catalogs) -> usize {
-    let loads = catalogs.loads().filter_map(|(name, key)| Some(&catalogs.load(name, key)?.layout));
-    catalogs.kept().map(|catalog| &catalog.layout).chain(loads).map(|of| bytes_of(of)).sum()
 }
 
 fn bytes_of(layout: &Layout) -> usize {

@@ -175,6 +175,13 @@ pub(super) fn check_names(catalog: &str, key: &str) -> Result<()> {
 
 pub(super) fn check_batch(catalog: &str, key: &str, matches: &[(String, Radius)]) -> Result<()> {
     check_names(catalog, key)?;
+    // The ledger and every gateway keep their names.
+    const MOST_MATCHES: usize = 100;
+    if matches.len() > MOST_MATCHES {
+        return Err(invalid!(
+            "a batch can be matched with {MOST_MATCHES} catalogs as it arrives; match it with the others afterwards"
+        ));
+    }
     let mut named = std::collections::HashSet::new();
     if let Some((twice, _)) = matches.iter().find(|(name, _)| !named.insert(name)) {
         return Err(invalid!("'{twice}' is to be matched twice; name it once"));

@@ -14,6 +14,7 @@ mod overview;
 mod pacing;
 mod query;
 mod receipt;
+mod records;
 mod renewal;
 mod repeats;
 mod restore;
@@ -53,6 +54,7 @@ use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 pub use self::orders::DirectRoute;
 use self::overview::Lookout;
 use self::pacing::Pacing;
+use self::records::Records;
 pub use self::sharing::Limits;
 use self::sharing::{Desk, ThreadsByUser};
 use self::stalls::rows_unless_stalled;
@@ -102,6 +104,7 @@ pub struct Gateway {
     statement_threads: ThreadsByUser,
     /// What the columns take of the new catalogs that are being proposed.
     proposed_heading_bytes: Arc<AtomicUsize>,
+    records: Records,
     waits: Waits,
     lookout: Lookout,
     assessments: Tally<Health>,
@@ -138,6 +141,7 @@ impl Gateway {
             pacing: Pacing::default(),
             statement_threads: ThreadsByUser::default(),
             proposed_heading_bytes: Arc::default(),
+            records: Records::default(),
             waits,
             lookout,
             assessments,

@@ -56,6 +56,8 @@ pub struct Limits {
     pub working_memory_bytes: usize,
     /// Disk for uploads that do not fit in that.
     pub upload_disk_bytes: usize,
+    /// Memory for the key and the record of every batch that is kept.
+    pub record_bytes: usize,
     /// A call is ended once its client has neither sent nor read anything for this long.
     pub idle: Duration,
     /// Rows are handed to a reader in replies of about this size at most.
@@ -74,6 +76,7 @@ impl Default for Limits {
             answer_memory_bytes: 384 << 20,
             working_memory_bytes: 1 << 30,
             upload_disk_bytes: 12 << 30,
+            record_bytes: 1 << 30,
             idle: Duration::from_secs(600),
             reply_bytes: 1 << 20,
             least_request_cost: Self::EMBEDDED.least_request_cost,
@@ -92,11 +95,17 @@ impl Limits {
         answer_memory_bytes: 3 << 30,
         working_memory_bytes: 3 << 30,
         upload_disk_bytes: Self::PLENTY,
+        record_bytes: Self::PLENTY,
         idle: Duration::MAX,
         reply_bytes: Self::PLENTY,
         least_request_cost: 100_000,
         least_stored_bytes: 64 << 10,
     };
+
+    /// A larger machine has room for more records too.
+    pub(super) fn most_record_bytes(&self) -> usize {
+        self.record_bytes + (self.budget_bytes() - budget::USUAL_BYTES) / 4
+    }
 
     /// All that the process may hold. Whoever gives queries more than usual has a larger machine.
     pub(super) fn budget_bytes(&self) -> usize {

@@ -1,0 +1,66 @@
+//! Bounding the memory that the records of all batches take, for every gateway keeps them all.
+//!
+//! Even an empty batch has a record, which holds its key for as long as its catalog is kept. As
+//! with [columns](super::headings), it is the gateways that refuse, and the ledger takes what it is given.
+
+use parking_lot::Mutex;
+use skyweave_error::{Result, invalid};
+use skyweave_ledger::{Batch, Catalogs, Position};
+
+use super::Gateway;
+
+/// The records are counted again after one entry of the ledger for so much of their limit. At the
+/// usual limit that is 2,048 entries, which can add only some tens of megabytes.
+const BYTES_PER_UNCOUNTED_ENTRY: usize = 512 << 10;
+
+/// What a key or a name takes besides its text.
+const BYTES_PER_NAME: usize = 48;
+
+/// The last count: where the ledger stood, and how many bytes there were.
+#[derive(Default)]
+pub(super) struct Records(Mutex<Option<(Position, usize)>>);
+
+impl Gateway {
+    /// Succeeds if there is room for the record of another batch.
+    pub(super) async fn check_room_for_record(&self) -> Result<()> {
+        let (most, state) = (self.settings.limits.most_record_bytes(), self.roster.ledger.known());
+        let is_fresh = |&(counted_at, bytes): &(Position, usize)| {
+            let uncounted = if bytes < most { most / BYTES_PER_UNCOUNTED_ENTRY } else { 0 };
+            state.position.0.saturating_sub(counted_at.0) <= uncounted as u64
+        };
+        let known = {
+            let mut last = self.records.0.lock();
+            let known = last.filter(is_fresh);
+            // Until the new count is made, other commits go by the old one.
+            last.iter_mut().filter(|_| known.is_none()).for_each(|last| last.0 = state.position);
+            known
+        };
+        let bytes = match known {
+            Some((_, bytes)) => bytes,
+            None => {
+                let (position, catalogs) = (state.position, state.catalogs);
+                let bytes = self.workers.blocking(move || Ok(bytes_of_all(&catalogs))).await?;
+                self.records.0.lock().insert((position, bytes)).1
+            }
+        };
+        if bytes >= most {
+            return Err(invalid!(
+                "the keys and records of all batches take over {} MiB on every gateway; have some catalogs \
+                 dropped and their versions expired, or give the gateways more --working-memory",
+                most >> 20
+            ));
+        }
+        Ok(())
+    }
+}
+
+fn bytes_of_all(catalogs: &Catalogs) -> usize {
+    let batches = catalogs.kept().flat_map(|catalog| catalog.batches.iter());
+    batches.map(|(key, batch)| BYTES_PER_NAME + key.len() + bytes_of(batch)).sum()
+}
+
+fn bytes_of(batch: &Batch) -> usize {
+    let matched: usize = batch.matches.iter().map(|(name, _)| BYTES_PER_NAME + name.len()).sum();
+    // The nodes of the map that it is in are about half full.
+    2 * size_of::<Batch>() + matched + size_of_val(&*batch.parts) + size_of_val(&*batch.footprint)
+}
