@@ -18,6 +18,9 @@ use crate::lane::Lane;
 /// the next unit or slice that wants them, and beyond that they are read again.
 const MOST_COPIED_BYTES: usize = 128 << 20;
 
+/// No piece is begun this far into a shortage. That is well before visits would be refused.
+const MOST_EXCESS_BYTES: usize = 256 << 20;
+
 const LOOKS_FOR_MEMORY: usize = 50;
 const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(10);
 
@@ -44,8 +47,11 @@ pub(crate) struct Shelf {
     /// The columns that have been read from the store, or from what was fetched.
     in_use: RefCell<HashMap<(SegmentId, usize), ArrayRef>>,
     copied_bytes: Cell<usize>,
+    /// Whether copies have been let go of. Whoever read them may still hold them.
+    has_overflowed: Cell<bool>,
     readings: RefCell<Vec<Reading>>,
     abandoned: CancellationToken,
+    is_memory_short: fn() -> bool,
 }
 
 impl Shelf {
@@ -54,8 +60,18 @@ impl Shelf {
         carried: HashMap<SegmentId, RecordBatch>,
         fetched: Fetched,
     ) -> Self {
-        let (in_use, copied_bytes, readings, abandoned) = Default::default();
-        Self { store, carried, fetched, in_use, copied_bytes, readings, abandoned }
+        let (in_use, copied_bytes, has_overflowed, readings, abandoned) = Default::default();
+        Self {
+            store,
+            carried,
+            fetched,
+            in_use,
+            copied_bytes,
+            has_overflowed,
+            readings,
+            abandoned,
+            is_memory_short: budget::is_short,
+        }
     }
 
     /// The piece for `units`, made in a turn of `lane`. Dropping this stops it at its next slice.
@@ -82,7 +98,7 @@ impl Shelf {
             self.check_wanted()?;
             std::thread::sleep(TIME_BETWEEN_LOOKS);
         }
-        if budget::is_spent() {
+        if budget::excess_bytes() > MOST_EXCESS_BYTES {
             return Err(Error::overloaded("there is no memory for another piece; try again"));
         }
         Ok(())
@@ -109,10 +125,17 @@ impl Shelf {
         if self.copied_bytes.get() > MOST_COPIED_BYTES {
             in_use.retain(|_, array| !is_copy(array));
             self.copied_bytes.set(0);
+            self.has_overflowed.set(true);
         }
         let mut unread = columns.to_vec();
         unread.retain(|&column| !in_use.contains_key(&(segment, column)));
         if !unread.is_empty() {
+            // A nearest match holds on to the ids of every segment that has a tie.
+            if self.has_overflowed.get() && (self.is_memory_short)() {
+                return Err(Error::overloaded(
+                    "there is no memory for all the text that a piece reads; try again, or use a smaller radius",
+                ));
+            }
             let arrays = read(&unread)?;
             let copies = arrays.iter().filter(|array| is_copy(array));
             let copied_bytes: usize = copies.map(|array| array_bytes(array)).sum();
@@ -152,5 +175,27 @@ impl Segments for Shelf {
             return Err(Error::internal("nobody is waiting for the piece"));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::StringArray;
+    use skyweave_store::{StagingId, nameless};
+
+    use super::*;
+
+    #[test]
+    fn a_piece_reads_only_so_much_text_while_memory_is_short() {
+        let text = Arc::new(StringArray::from(vec!["x".repeat(MOST_COPIED_BYTES * 2 / 3)]));
+        let kept = Kept::new(nameless(vec![text]).unwrap(), Scratch::in_memory()).unwrap();
+        let segments = [0, 1, 2].map(|number| StagingId::fresh().segment(number));
+        let read_all = |is_memory_short| {
+            let fetched = segments.iter().map(|&id| (id, (vec![0], kept.clone()))).collect();
+            let shelf = Shelf { is_memory_short, ..Shelf::new(None, HashMap::new(), fetched) };
+            segments.map(|id| shelf.read(id, &[0]).is_ok())
+        };
+        assert_eq!(read_all(|| false), [true, true, true]);
+        assert_eq!(read_all(|| true), [true, true, false]);
     }
 }

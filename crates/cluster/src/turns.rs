@@ -313,7 +313,7 @@ mod tests {
     }
 
     #[test]
-    fn only_so_much_work_is_begin_overtime() {
+    fn only_so_much_work_goes_into_overtime() {
         let mut scene = Scene::new();
         (0..100).for_each(|user| scene.ask(&user.to_string(), 0, 1, 10));
         let begun = std::iter::from_fn(|| {

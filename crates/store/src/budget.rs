@@ -16,6 +16,9 @@ pub const USUAL_BYTES: usize = 4 << 30;
 const KEPT_FROM_QUERIES_BYTES: usize = 1536 << 20;
 const KEPT_FROM_VISITS_BYTES: usize = 1024 << 20;
 
+/// With less than this left, there is no room for an allocator to keep freed memory for later.
+const ROOM_FOR_FREED_BYTES: usize = 2560 << 20;
+
 static BUDGET_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 
 /// What is held, spread over counters by address, so that threads seldom meet at one.
@@ -38,6 +41,11 @@ pub fn held_bytes() -> usize {
 /// By how much the process holds more than it may while it still takes on queries and loads.
 pub fn excess_bytes() -> usize {
     beyond(KEPT_FROM_QUERIES_BYTES)
+}
+
+/// Whether freed memory must go back to the system at once. It is not counted, but it is resident.
+pub fn is_tight() -> bool {
+    beyond(ROOM_FOR_FREED_BYTES) > 0
 }
 
 /// Whether queries and loads must take no more.

@@ -12,7 +12,7 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{NodeId, Segment};
 use skyweave_protocol::{Addresses, Connect, Node, Patience, Wanted, Work};
 use skyweave_query::{Slice, slices_of};
-use skyweave_store::{Scratch, SegmentId, batch_bytes, nameless};
+use skyweave_store::{Scratch, SegmentId, batch_bytes, budget, nameless};
 
 use super::StorageNode;
 use crate::Workers;
@@ -28,7 +28,8 @@ const FETCHES_AT_ONCE: usize = 4;
 /// of a wide match. Together they are kept to less than one large segment.
 const MOST_ROWS_TOGETHER: u64 = 100_000;
 
-/// Segments this small stay in memory when fetched: a file for each would cost more than it saves.
+/// Segments this small stay in memory when fetched: a file for each would cost more than it saves,
+/// unless memory is short.
 const SMALL_SEGMENT_BYTES: usize = 1 << 20;
 
 /// A segment, and which of its columns.
@@ -169,7 +170,7 @@ impl Fetcher {
         })?;
         metrics::counter!("skyweave_rows_fetched_total").increment(rows.num_rows() as u64);
         let scratch = self.spill.share();
-        if batch_bytes(&rows) <= SMALL_SEGMENT_BYTES {
+        if batch_bytes(&rows) <= SMALL_SEGMENT_BYTES && !budget::is_short() {
             return Ok(Arc::new(Kept { rows: rows.into(), scratch }));
         }
         self.workers.blocking(move || Kept::new(rows, scratch)).await

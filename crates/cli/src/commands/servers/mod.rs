@@ -7,6 +7,7 @@ mod serve;
 
 use std::fs::{File, TryLockError};
 use std::path::PathBuf;
+use std::time::Duration;
 use std::{io, thread};
 
 use rustix::fs::{Mode, chmod};
@@ -14,6 +15,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 use skyweave_cluster::telemetry;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::Priority;
+use skyweave_store::budget;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
@@ -26,6 +28,10 @@ pub(super) use self::serve::Serve;
 /// a machine. With two, a ping is answered even while one is busy.
 const FEWEST_THREADS: usize = 2;
 const MOST_THREADS: usize = 6;
+
+/// Between looks at the budget, and between returns of freed memory while it is tight.
+const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+const TIME_BETWEEN_RETURNS: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
 struct ServerOptions {
@@ -75,6 +81,8 @@ fn on_divided_threads(server: impl Future<Output = Result<()>>) -> Result<()> {
         .enable_all()
         .build()
         .map_err(Error::internal)?;
+    let returning = thread::Builder::new().name("returning".into());
+    returning.spawn(keep_returning_memory).map_err(Error::internal)?;
     let served = runtime.block_on(async {
         telemetry::install()?;
         Priority::divide()?;
@@ -82,6 +90,17 @@ fn on_divided_threads(server: impl Future<Output = Result<()>>) -> Result<()> {
     });
     runtime.shutdown_background();
     served
+}
+
+/// The allocator keeps freed memory for some seconds, in which a busy server frees over a gigabyte.
+fn keep_returning_memory() {
+    loop {
+        thread::sleep(TIME_BETWEEN_LOOKS);
+        while budget::is_tight() {
+            mimalloc::collect(true);
+            thread::sleep(TIME_BETWEEN_RETURNS);
+        }
+    }
 }
 
 /// Starts logging, and allows for a connection or two to every node.

@@ -16,9 +16,6 @@ const EXAMPLES: &str = "\
 Example:
   skyweave node --name n17 --rack r2 --dir /data/sky --secrets /etc/skyweave --listen 0.0.0.0:7101";
 
-/// Each core makes pieces of its own, so a larger machine has a larger budget.
-const BYTES_PER_FURTHER_CORE: usize = 256 << 20;
-
 /// Run a storage node of a cluster
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -46,9 +43,8 @@ impl Node {
             let (store, spill) = (Arc::new(Store::open(&folder, false)?), Scratch::new(&folder, 0));
             watch_own_disk(&folder)?;
             let seal = Some(Seal::new(secrets.seal_key()));
-            let workers = Workers::default();
-            budget::set(budget::USUAL_BYTES + BYTES_PER_FURTHER_CORE * (workers.cores() - 1));
-            let node = StorageNode::new(name, rack, store, spill, workers, peers, seal);
+            budget::set(budget::USUAL_BYTES);
+            let node = StorageNode::new(name, rack, store, spill, Workers::default(), peers, seal);
             let listener = listen(*address).await?;
             tracing::info!(name, rack, %address, "node listening");
             tokio::spawn(node.clone().keep_house());

@@ -16,12 +16,20 @@ use tokio::sync::Notify;
 /// piece in each of their places, but not for each stream of every statement there.
 const CREDIT_IN_STOCKS: usize = 4;
 
+/// Whatever the others have had, a user has credit until they owe this part of the stock. So one
+/// who asks a question for each batch of a large answer does not wait for the others' readers.
+const SURE_CREDIT_IS_ONE_IN: usize = 8;
+
 /// What somebody holds of a stock, which is also counted in every account above it.
 #[derive(Debug)]
 pub(crate) struct Account {
     stock: Arc<Stock>,
     parent: Option<Arc<Account>>,
     held: AtomicUsize,
+    /// The most that it has held at once.
+    peak: AtomicUsize,
+    /// How much has been borrowed beyond the stock.
+    owed: AtomicUsize,
     /// Those who wait do so in order, and only the first of them is woken.
     queue: tokio::sync::Mutex<()>,
 }
@@ -29,8 +37,6 @@ pub(crate) struct Account {
 #[derive(Debug)]
 struct Stock {
     size: usize,
-    /// What has been borrowed beyond it.
-    owed: AtomicUsize,
     /// Makes one step of looking and taking.
     taking: Mutex<()>,
     freed: Notify,
@@ -46,8 +52,7 @@ pub(crate) struct Holding {
 impl Account {
     /// The account of a whole stock.
     pub(super) fn of_stock(size: usize) -> Arc<Self> {
-        let (owed, taking, freed) = Default::default();
-        Self::new(Arc::new(Stock { size, owed, taking, freed }), None)
+        Self::new(Arc::new(Stock { size, taking: Mutex::default(), freed: Notify::new() }), None)
     }
 
     /// A new account within this one.
@@ -56,11 +61,17 @@ impl Account {
     }
 
     fn new(stock: Arc<Stock>, parent: Option<Arc<Self>>) -> Arc<Self> {
-        Arc::new(Self { stock, parent, held: 0.into(), queue: tokio::sync::Mutex::default() })
+        let (held, peak, owed, queue) = Default::default();
+        Arc::new(Self { stock, parent, held, peak, owed, queue })
     }
 
     pub(super) fn held(&self) -> usize {
         self.held.load(Relaxed)
+    }
+
+    /// The most that its own holdings have come to.
+    pub(super) fn peak(&self) -> usize {
+        self.peak.load(Relaxed).max(self.held())
     }
 
     /// Adds `amount` if the rule allows it.
@@ -96,14 +107,15 @@ impl Account {
         credit
     }
 
-    /// The same, unless the account above has had its share of the credit. One that holds nothing
-    /// has never had that.
+    /// The same, unless the account above has had its share of the credit.
     pub(super) fn try_borrow(self: &Arc<Self>, amount: usize) -> Option<Holding> {
         let _taking = self.stock.taking.lock();
         let above = self.parent.as_deref().map_or(0, Self::held);
-        let is_due =
-            above + above.max(self.stock.owed.load(Relaxed)) < CREDIT_IN_STOCKS * self.stock.size;
-        (above == 0 || is_due).then(|| self.borrow(amount))
+        let owed = |account: Option<&Self>| account.map_or(0, |of| of.owed.load(Relaxed));
+        let (size, by_all) = (self.stock.size, owed(self.line().last()));
+        let is_sure = owed(self.parent.as_deref()) <= size / SURE_CREDIT_IS_ONE_IN;
+        let is_due = above + above.max(by_all) < CREDIT_IN_STOCKS * size;
+        (is_sure || is_due).then(|| self.borrow(amount))
     }
 
     /// Waits its turn, and then tries `take` whenever some of the stock is freed.
@@ -127,11 +139,12 @@ impl Holding {
     /// Holds `amount` instead, whatever the rule says.
     pub(super) fn resize(&mut self, amount: usize) {
         let before = std::mem::replace(&mut self.amount, amount);
+        self.account.peak.fetch_max(self.account.held(), Relaxed);
         for account in self.account.line().filter(|of| !self.is_credit || of.parent.is_some()) {
             account.held.fetch_add(amount.wrapping_sub(before), Relaxed);
         }
-        if self.is_credit {
-            self.account.stock.owed.fetch_add(amount.wrapping_sub(before), Relaxed);
+        for account in self.account.line().filter(|_| self.is_credit) {
+            account.owed.fetch_add(amount.wrapping_sub(before), Relaxed);
         }
         if amount <= before {
             self.account.stock.freed.notify_waiters();

@@ -52,6 +52,11 @@ impl Streams {
         self.accounts.lock().iter().map(|account| account.held()).sum()
     }
 
+    /// The sum of each stream's peak.
+    pub(super) fn peak(&self) -> usize {
+        self.accounts.lock().iter().map(|account| account.peak()).sum()
+    }
+
     fn holds_any(&self) -> bool {
         self.held() > 0
     }

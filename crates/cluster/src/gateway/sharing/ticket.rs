@@ -210,6 +210,12 @@ impl Ticket {
         self.streams.held() + self.accounts.working_memory.held() + self.accounts.plan_memory.held()
     }
 
+    /// The memory that it may really hold. A piece is no longer charged once a statement has taken
+    /// it, but it may then wait inside the statement for as long as the reader does.
+    pub(super) fn likely_bytes(&self) -> usize {
+        self.streams.peak() + self.accounts.working_memory.held() + self.accounts.plan_memory.held()
+    }
+
     pub(super) fn note_reply(&self, reply: &Reply) {
         let mut state = self.state.lock();
         state.rows += reply.rows;

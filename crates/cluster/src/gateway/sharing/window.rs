@@ -106,14 +106,24 @@ mod tests {
     }
 
     #[test]
-    fn all_users_together_overdraw_by_a_bounded_amount_and_one_piece_each() {
+    fn all_users_together_overdraw_by_a_bounded_amount_and_two_pieces_each() {
         let stock = Account::of_stock(1000);
         let stall = |runs: &dyn Fn() -> Arc<Streams>| {
             Vec::from_iter((0..64).flat_map(|_| fill(&Window::new(&runs(), 100))))
         };
         let stalled: Vec<_> = (0..12).map(|_| stall(&user(&stock))).collect();
         assert!(stalled.iter().all(|pieces| !pieces.is_empty()));
-        assert!(stalled.iter().flatten().count() <= 10 + 40 + 12);
+        assert!(stalled.iter().flatten().count() <= 10 + 40 + 2 * 12);
+    }
+
+    #[test]
+    fn a_user_who_is_reading_one_answer_can_have_another_when_others_have_had_all_the_credit() {
+        let stock = Account::of_stock(1000);
+        let (union, reader) = (user(&stock)(), user(&stock));
+        let stalled = Vec::from_iter((0..50).flat_map(|_| fill(&Window::new(&union, 100))));
+        let outer = fill(&Window::new(&reader(), 100));
+        assert!(stalled.len() >= 50 && !outer.is_empty());
+        assert!(!fill(&Window::new(&reader(), 100)).is_empty());
     }
 
     #[test]
