@@ -3,7 +3,7 @@
 import os
 import re
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
@@ -47,6 +47,14 @@ def stalled(sky):
 def peak_mib(process):
     status = Path(f"/proc/{process['pid']}/status").read_text()
     return int(re.search(r"^VmHWM:\s*(\d+) kB", status, re.MULTILINE)[1]) >> 10
+
+
+def own_mib(process):
+    """The memory that the kernel could not take back, which leaves out mapped files."""
+    with suppress(OSError, TypeError):  # It has ended.
+        status = Path(f"/proc/{process['pid']}/status").read_text()
+        return int(re.search(r"^RssAnon:\s*(\d+) kB", status, re.MULTILINE)[1]) >> 10
+    return 0
 
 
 def are_nodes_idle(cluster):
