@@ -76,7 +76,7 @@ def test_new_catalogs_are_refused_before_their_columns_fill_the_gateway(tmp_path
     def create(number):
         try:
             return sky.ingest(f"wide{number}", wide).rows == 1
-        except skyweave.InvalidInput as error:
+        except (skyweave.InvalidInput, skyweave.Unavailable) as error:
             assert "the columns of all catalogs" in str(error)
             return False
 

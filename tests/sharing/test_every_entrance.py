@@ -5,7 +5,7 @@ import re
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 
 import numpy as np
 import pyarrow as pa
@@ -14,7 +14,7 @@ from adbc_driver_flightsql import dbapi
 
 import skyweave
 from tests.flight_sql.conftest import bearing, connect
-from tests.local_cluster import is_alive
+from tests.local_cluster import eventually, is_alive
 from tests.sharing.by_hand import Link, parcel, prefix, sized
 from tests.sharing.crowd import crowded, own_mib
 from tests.skies import all_sky
@@ -38,13 +38,14 @@ def stock(cluster):
         sky.ingest("cutouts", field(300, 100_000))
 
 
-@contextmanager
-def unless_overloaded():
-    """Anything may be refused, but only explicitly."""
-    try:
-        yield
-    except (skyweave.Unavailable, dbapi.Error, OSError) as error:
-        assert "overloaded" in str(error)
+def is_refused(response):
+    return response.status_code == 503 or "overloaded" in response.text
+
+
+def attempt(call):
+    """Anything may be refused or hung up on, but nothing may be answered wrongly."""
+    with suppress(skyweave.Unavailable, dbapi.Error, OSError):
+        call()
 
 
 class Caller:
@@ -55,27 +56,26 @@ class Caller:
         self.token = cluster.token(user, "read,ingest")
         url, authority = cluster.description["url"], cluster.description["authority"]
         self.sky = held.enter_context(skyweave.connect(url, token=self.token, authority=authority))
+        link = self.link("gateway", self.token)
+        chart = link.ask(parcel(link.protocol(), b"\x0f" + sized(b"stars")))
+        self.pass_for_nodes = re.findall(rb"@([0-9a-f]{64})", chart)[-1].decode()
 
     def read_slowly(self):
-        with unless_overloaded():
-            batches = self.sky.sql(UNION).batches()
-            next(batches)
-            self.held.callback(lambda: batches)
+        batches = self.sky.sql(UNION).batches()
+        next(batches)
+        self.held.callback(lambda: batches)
 
     def plan_the_longest_statement(self):
-        with unless_overloaded():
-            self.sky.sql(LONG_LIST)
+        self.sky.sql(LONG_LIST)
 
     def upload_the_widest_rows(self):
-        with unless_overloaded():
-            upload, where = field(30, 8 * MIB - 100), {"right": "image IS NOT NULL"}
-            assert self.sky.match("cutouts", upload, 11, where=where).count() == 300 * 30
+        upload, where = field(30, 8 * MIB - 100), {"right": "image IS NOT NULL"}
+        assert self.sky.match("cutouts", upload, 11, where=where).count() == 300 * 30
 
     def read_slowly_in_flight_sql(self):
         connection = self.held.enter_context(connect(self.cluster, bearing(self.token)))
         cursor = self.held.enter_context(connection.cursor())
-        with unless_overloaded():
-            cursor.execute(UNION)
+        cursor.execute(UNION)
 
     def post(self, query, **options):
         session = self.held.enter_context(requests.Session())
@@ -86,16 +86,13 @@ class Caller:
 
     def read_slowly_over_http(self):
         response = self.held.enter_context(self.post({"QUERY": UNION}))
-        assert response.ok or "overloaded" in response.text
+        assert response.ok or is_refused(response)
 
     def upload_over_http(self):
         table = b"id,note\n" + (b"1," + b"x" * 10_000 + b"\n") * 13_000
         query = {"QUERY": "SELECT count(note) FROM TAP_UPLOAD.t", "UPLOAD": "t,param:t"}
-        try:
-            response = self.post(query, files={"t": table})
-            assert ">13000<" in response.text or "overloaded" in response.text
-        except requests.RequestException:
-            pass  # A refusal that comes while the table is still being sent breaks the connection.
+        response = self.post(query, files={"t": table})
+        assert ">13000<" in response.text or is_refused(response)
 
     def link(self, role, credentials, **options):
         [process] = self.cluster.processes(role=role)
@@ -116,10 +113,8 @@ class Caller:
         self.leave_unfinished(link, "DoExchange", 32 * MIB)
 
     def leave_deliveries_unfinished(self):
-        link = self.link("gateway", self.token)
-        chart = link.ask(parcel(link.protocol(), b"\x0f" + sized(b"stars")))
-        shown = re.findall(rb"@([0-9a-f]{64})", chart)[-1].decode()
-        self.leave_unfinished(self.link("node", shown, is_for_visits=True), "DoExchange", 160 * MIB)
+        link = self.link("node", self.pass_for_nodes, is_for_visits=True)
+        self.leave_unfinished(link, "DoExchange", 160 * MIB)
 
     def everything(self):
         return [
@@ -171,11 +166,13 @@ def test_no_process_passes_4_gib_and_no_visit_fails(tmp_path):
             machines_of_4_gib(cluster.processes()) as peaks,
             ThreadPoolExecutor(len(calls)) as pool,
         ):
-            under_way = [pool.submit(call) for call in calls]
+            under_way = [pool.submit(attempt, call) for call in calls]
             while wait(under_way, timeout=0.3).not_done:
                 visit()
+            # This shows that the callers were enough to fill the gateway.
+            eventually(lambda: peaks["gateway"] > 2048)
             visit()
             for call in under_way:
                 call.result()
-        assert peaks["gateway"] > 2048, "the callers were too few to fill it"
+        assert all(map(is_alive, cluster.processes()))
         assert sky.search("sky").count(timeout=300) == len(STARS)

@@ -84,9 +84,9 @@ def test_a_table_whose_batches_share_something_large_is_sent_in_small_messages(s
 
 @pytest.mark.parametrize("use", ["ingest", "statement"])
 def test_small_batches_do_not_each_keep_their_whole_message(sky, use):
-    """Each row is sent with all of its dictionary, which has 6 MB."""
-    random, rows = np.random.default_rng(0), 250
-    words = pa.array([random.bytes(100) for _ in range(60_000)])
+    """Each row is sent with all of its dictionary, which has 7 MB."""
+    random, rows = np.random.default_rng(0), 200
+    words = pa.array([random.bytes(100) for _ in range(rows)] + [bytes(7_000_000)])
     table = field(rows, word=pa.DictionaryArray.from_arrays(np.arange(rows, dtype=np.int32), words))
     table = pa.Table.from_batches(table.to_batches(1))
     if use == "ingest":
