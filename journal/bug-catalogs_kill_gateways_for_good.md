@@ -13,3 +13,8 @@ ledger's rules are unchanged, so a cluster that has more already starts, answers
 
 **Cost.** A new limit, which admits about 30,000 ordinary catalogs. Dropped ones count until their versions expire.
 Gateways that propose at the same moment can pass it by what they have under way.
+
+**Independent check.** Both scripts pass, with 57 and 34 catalogs taken. A store to which the build before this fix had
+given 60 wide catalogs, which is over the limit, was served: it answered, took a batch and a part, refused a new
+catalog, and took one after 40 were dropped. [Loads and keys](bug-loads_and_keys_fill_every_gateway.md) were other
+routes to the same end. A refusal that was due only to proposals under way was final, and is now `overloaded`.

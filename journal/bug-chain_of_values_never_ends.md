@@ -10,3 +10,5 @@ could be far deeper than any other.
 **Test.** `what_would_take_for_ever_to_plan_is_refused`.
 
 **Cost.** Chains of 65 to 127 `VALUES` are now refused. One `VALUES` can hold all their rows.
+
+**Independent check.** The script passes: both chains are refused at once. Nothing else was tried.

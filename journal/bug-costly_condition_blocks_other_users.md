@@ -14,3 +14,6 @@ under way than there are cores, so such work holds up only its own user.
 
 **Cost.** Others wait up to a second, and then share the processor with what is in overtime. That keeps its memory, so at
 most eight are in overtime for each core. Nine users who all run such work on one core still make a tenth wait.
+
+**Independent check.** The script passes. The queue was read for ways to lose a core or to wait for ever, and none was
+found. With more than eight such users on one core, others still wait, as is said above.

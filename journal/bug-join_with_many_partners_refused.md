@@ -9,3 +9,7 @@
 **Test.** `test_one_row_may_have_more_partners_than_fit_in_a_piece`.
 
 **Cost.** None.
+
+**Independent check.** The script passes, with the right numbers of rows. The division was read for lost or repeated
+pairs, and none was found: only `find="all"` is divided by its right rows, and never the unit that finds the rows
+without a partner.

@@ -9,3 +9,6 @@
 **Test.** The third case of `test_an_upload_that_is_all_within_reach_of_one_cell_is_matched`.
 
 **Cost.** Nothing more.
+
+**Independent check.** A mutual match with an upload of 60 MB on the left agreed with brute force at both poles, the RA
+seam and a corner of faces, at radii on either side of the margin.

@@ -10,3 +10,6 @@ and cause next to none.
 **Test.** `missing_ranges_that_no_survey_could_have_found_are_refused`.
 
 **Cost.** Those two limits.
+
+**Independent check.** The script passes, and reaches the limit on ranges: the gateway's peak was 144 MiB. The limit on
+splits is reached only by the test, which passes.

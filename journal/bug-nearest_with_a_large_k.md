@@ -14,3 +14,7 @@ neighbours.
 `test_many_neighbours_that_are_met_farthest_first_are_found_in_seconds`.
 
 **Cost.** The right columns of a nearest match are copied once more.
+
+**Independent check.** The script passes, and so do the property tests of matches. Eight matches with `k` of 90 and 200
+among rows of 700 kB, with ties, a condition and a retracted batch, agreed with brute force, and each image stayed with
+its row. [Very long ids](bug-long_ids_in_ties_fill_a_node.md) were another way to fill a node.

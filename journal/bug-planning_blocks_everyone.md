@@ -13,3 +13,6 @@ goes](bug-short_statement_kills_gateway.md).
 
 **Cost.** A new limit: the squares of the widths of a statement's `SELECT`s may add up to four of 4,000 columns, or 37
 of 1,300. One of over 4,000 was refused before too, only later.
+
+**Independent check.** The script passes, because the statement is refused at once. So it no longer reaches overtime,
+which the test in `lane.rs` does.

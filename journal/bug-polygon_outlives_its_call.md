@@ -11,3 +11,6 @@ tests the cells in its user's turn, and stops when the caller goes.
 **Test.** `test_nodes_stop_in_the_middle_of_a_polygon`.
 
 **Cost.** A query with such a polygon never counts as small, and its answer does not come in stripes.
+
+**Independent check.** The script passes, on a node and on a gateway. The testing of rows in steps was read for a wrong
+answer, and none was found.

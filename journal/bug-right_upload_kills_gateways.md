@@ -15,3 +15,8 @@ force.
 
 **Cost.** Speed: those units use the gateway's cores and not the nodes', and what they fetch counts against the user's
 share of `--working-memory` and `--upload-disk`.
+
+**Independent check.** The script passes, with the right number of pairs. Uploads of 60 MB were also matched with a
+catalog of several batches, one of them retracted, at both poles, the RA seam and a corner of faces, at radii from 6" to
+3,000", with ties, conditions and saves. There were 24 matches, with every `find` and a `keep` drawn at random, and 12
+were answered wholly on the gateway. All agreed with brute force.

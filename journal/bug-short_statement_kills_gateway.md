@@ -17,3 +17,8 @@ bound without the guard.
 
 **Cost.** New limits: 64 MiB for what one operator computes when it is written out, and the two above. Each rule walks
 an operator's expressions once more.
+
+**Independent check.** The script passes. Of 28 further shapes, eight took the build before this fix past 3 GiB in a
+step before the optimiser, and the four of those that were tried did so after it too. That is [a bug of its
+own](bug-a_list_is_copied_into_every_clause.md), so the steps before the optimiser were not all bounded as is said
+above. A long list that is pushed into 30 sides of a union, or through 50 joins, is stopped by the bound of 192 MiB.

@@ -18,3 +18,15 @@ been counted.
 
 **Cost.** Availability: a query may be ended with `overloaded` in mid-answer, where the gateway would have risked its
 life. Speed: each allocation of the `skyweave` binary adds to a counter.
+
+**Independent check.** The script still failed, at 3,898 MiB, and the fix had four more faults. The allocator keeps
+freed memory for four seconds, which the budget does not count; a server now returns it at once when under 2.5 GiB is
+left, and the script passes at 3,000 MiB. A statement's pieces were charged only until it took them, so two stalled
+unions were never ended, while a third user's was ended 109 times; a query is now judged by the most that each of its
+streams has held. Queries that had been ended but had not yet let go were not counted, so more could be ended than was
+needed. And once others had all the credit, a user who was reading one answer could not begin another; each user is now
+sure of a little. The last two were found by reading, and tests in `sharing/shedding.rs` and `sharing/window.rs` pin the
+last three. A node's budget is now 4 GiB however many cores it has. `test_no_process_passes_4_gib_and_no_visit_fails`
+puts three users at every entrance beside visits. Other routes were [small
+batches](bug-small_batches_keep_their_messages.md), and [servers that share a
+machine](bug-servers_on_one_machine_outgrow_it.md), which is open.

@@ -14,5 +14,6 @@ queries that seem to hold nothing.
 
 **Test.** `test_small_batches_do_not_each_keep_their_whole_message`, and the tests in `store/footprints.rs` and
 `sharing/shedding.rs`.
+Its case of an ingest fails without the fix. Its case of a statement passes either way, for no test sends a padded message.
 
 **Cost.** An upload to a statement is copied once more.

@@ -12,3 +12,6 @@ would take many seconds is refused before it begins, and until it ends it holds 
 **Test.** `test_one_users_long_windows_hold_up_no_other_users_statement`.
 
 **Cost.** A thread for each core and each user who has a statement under way.
+
+**Independent check.** Sixteen users ran 32 sorts, windows, groups or joins at once on a busy machine. They were refused
+or timed out, and the gateway's peak was 2,140 MiB. One such step still cannot be stopped.
