@@ -9,6 +9,7 @@ another type. Where it cannot make groups, it has no deviation of distinct value
 **Fix.** That rule passes over an aggregate with such a sum (`sql/src/exact/distinct.rs`). Variances and deviations keep
 their own distinct values (`query/src/moments.rs`).
 
-**Test.** The statements under "Several aggregates, of which some are DISTINCT" in `tests/test_forms.sql`.
+**Test.** `test_a_sum_of_decimals_may_stand_beside_a_distinct_aggregate` in `tests/test_decimals.py`, and the
+statements under "Several aggregates, of which some are DISTINCT" in `tests/test_forms.sql`.
 
 **Cost.** Nodes send those values in another form, so gateways and nodes must be of one version.

@@ -14,3 +14,4 @@
 beside a column that has a time after 2262, was refused. A time that is not given in nanoseconds is now bound in
 microseconds, with or without a zone. `test_a_moment_may_lie_beyond_the_years_that_nanoseconds_reach` was seen to fail
 first.
+Beside a `DATE`, a time after 2262 is still refused, since DataFusion compares the two in nanoseconds.

@@ -116,6 +116,10 @@ def test_quotients_means_and_constants_keep_their_digits(sky, catalog, text):
     assert_as_in_duckdb(sky, catalog, text)
 
 
+def test_a_sum_of_decimals_may_stand_beside_a_distinct_aggregate(sky, catalog):
+    assert_as_in_duckdb(sky, catalog, "SELECT sum(mag), count(DISTINCT id) FROM t")
+
+
 def test_a_median_may_lie_between_two_decimals(sky, catalog):
     found = sky.sql(f"SELECT median(mag) FROM {catalog}").to_arrow()
     assert found.column(0).to_pylist() == [pytest.approx(17.495)]

@@ -560,6 +560,14 @@ SELECT band, max(n) AS n FROM a GROUP BY band ORDER BY max(n), 1
 SELECT band, max(mag) AS mag FROM a x GROUP BY band ORDER BY min(mag) + count(*), band
 SELECT -id AS id FROM a ORDER BY rank() OVER (ORDER BY id)
 
+-- In a HAVING or a QUALIFY, a column that a join shares comes before an alias, as any column does.
+SELECT -n AS n, count(*) FROM a JOIN b USING (n) GROUP BY a.n HAVING n > 3
+SELECT n % 2 AS n, count(*) FROM b JOIN a USING (n) GROUP BY n HAVING n > 3
+SELECT a.n, -a.n AS id FROM a JOIN b USING (id) GROUP BY a.n HAVING max(id) > 20
+SELECT -id AS id FROM a JOIN b USING (id) QUALIFY row_number() OVER (ORDER BY id) < 3
+SELECT b.n AS n, count(*) FROM a JOIN b USING (n) GROUP BY b.n HAVING n > 3
+  -- SELECT n, count(*) FROM a JOIN b USING (n) GROUP BY n HAVING n > 3
+
 -- A quotient that only chooses rows is no part of an angle.
 SELECT count(distance(r, 0, 10, 0)) FROM (SELECT max(ra) OVER (PARTITION BY id / 10) AS r FROM a) x
   -- SELECT count(*) FROM a

@@ -84,7 +84,8 @@ def test_a_moment_with_a_zone_keeps_its_time_of_day_beside_a_date(cursor):
 def test_a_moment_may_lie_beyond_the_years_that_nanoseconds_reach(cursor):
     for zone in [datetime.timezone.utc, None]:
         never = datetime.datetime(9999, 1, 1, tzinfo=zone)
-        assert table(cursor, "SELECT DATE '2031-05-06' < ? AS x", [never])["x"][0].as_py()
+        text = "SELECT CAST('2500-01-01' AS TIMESTAMP(6)) < ? AS x"
+        assert table(cursor, text, [never])["x"][0].as_py()
 
 
 def test_no_string_escapes_from_its_quotes(cursor):

@@ -18,6 +18,7 @@ use skyweave_error::{Error, Result, invalid};
 
 use super::UNNAMED;
 use super::sorts::qualify_arguments;
+use super::using::for_bare_names;
 
 /// The size and the forms of `statement` must have been checked.
 pub(crate) fn spell_names(statement: &mut Statement, tables: &[(&str, &SchemaRef)]) -> Result<()> {
@@ -111,9 +112,11 @@ impl Scope {
         self.relations.iter().flat_map(|relation| relation.columns.meant_by(name)).collect()
     }
 
-    /// The table and the column that `name` means, if there is only one such column.
+    /// The table and the column that `name` means, if there is only one, or a join makes them one.
     fn in_full(&self, name: &Ident) -> Option<Vec<Ident>> {
-        let [column] = self.meant_by(name)[..] else { return None };
+        let found = self.meant_by(name);
+        let is_one = found.len() == 1 || !self.shared.meant_by(name).is_empty();
+        let column = *found.first().filter(|_| is_one)?;
         let relation = self.relations.iter().find(|it| !it.columns.meant_by(name).is_empty())?;
         Some(vec![Ident::new(relation.name.as_deref().unwrap_or(UNNAMED)), Ident::new(column)])
     }
@@ -188,6 +191,17 @@ impl Speller<'_> {
             speller.selected(&mut select.projection, &from)
         })?;
         // In these clauses a name is that of a table's column, or else of something selected.
+        // DataFusion would prefer the latter to a column that a join shares.
+        let others = named_by_as(&select.projection)
+            .filter(|(alias, value)| column_name(value, &from) != Some(alias));
+        let others = Names::of(others.map(|(alias, _)| alias));
+        for clause in [&mut select.having, &mut select.qualify] {
+            for_bare_names(clause, &mut |name| {
+                let is_both =
+                    [&others, &from.shared].iter().all(|it| !it.meant_by(name).is_empty());
+                from.in_full(name).filter(|_| is_both)
+            });
+        }
         self.within(Scope::of(columns.clone()), |speller| {
             speller.within(from.clone(), |speller| {
                 speller.clause(&mut select.group_by)?;
@@ -197,10 +211,7 @@ impl Speller<'_> {
         })?;
         // In these it is the other way round. But a column that is only selected does not hide
         // another of the tables' columns that has its name in another case.
-        let aliases = Names::of(select.projection.iter().filter_map(|item| match item {
-            SelectItem::ExprWithAlias { alias, .. } => Some(&alias.value),
-            _ => None,
-        }));
+        let aliases = Names::of(named_by_as(&select.projection).map(|(alias, _)| alias));
         qualify_arguments(order, &|name| {
             from.in_full(name).filter(|_| !aliases.meant_by(name).is_empty())
         });
@@ -491,6 +502,13 @@ impl VisitorMut for Clause<'_, '_> {
         };
         self.speller.path(parts).map_or_else(Break, Continue)
     }
+}
+
+fn named_by_as(items: &[SelectItem]) -> impl Iterator<Item = (&String, &Expr)> {
+    items.iter().filter_map(|item| match item {
+        SelectItem::ExprWithAlias { expr, alias } => Some((&alias.value, expr)),
+        _ => None,
+    })
 }
 
 /// The name that `value` has when it is selected, if it is just a column.

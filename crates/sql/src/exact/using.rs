@@ -101,7 +101,7 @@ fn lists(constraint: &JoinConstraint, name: &Ident) -> bool {
 }
 
 /// Offers each bare name in `clause`, but not in its subqueries, to be replaced with a longer one.
-fn for_bare_names(clause: &mut impl VisitMut, replace: Replace<'_>) {
+pub(super) fn for_bare_names(clause: &mut impl VisitMut, replace: Replace<'_>) {
     let Continue(()) = clause.visit(&mut BareNames { replace, queries_around: 0 });
 }
 
