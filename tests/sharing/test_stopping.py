@@ -121,12 +121,18 @@ def test_a_reader_who_is_slow_but_keeps_going_is_not_ended(tmp_path):
     options = "--nodes=5", "--gateways=4", "--rows-per-cell=50000", "--end-idle-after=6"
     with crowded(tmp_path, *options) as cluster, cluster.connect() as sky:
         sky.ingest("sky", all_sky(1, 1_000_000))
-        readers = [endless(sky).batches(), sky.match("sky", "sky", 3600).batches()]
-        # In six seconds each takes far less than lies between it and its gateways.
-        for _ in range(8):
-            for batches in readers:
-                next(batches)
-            time.sleep(2)
-        assert len(sky.queries()) == 2
-        for batches in readers:
-            assert len(list(itertools.islice(batches, 100))) == 100
+
+        def read(user, ask):
+            with cluster.connect(user) as own:
+                batches = ask(own).batches()
+                # In six seconds it takes far less than lies between it and its gateways.
+                for _ in range(8):
+                    next(batches)
+                    time.sleep(2)
+                assert len(own.queries()) == 1
+                assert len(list(itertools.islice(batches, 100))) == 100
+
+        # Each has a thread of its own, or it would really be idle while the other one waits.
+        questions = [endless, lambda own: own.match("sky", "sky", 3600)]
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(read, ["ada", "vera"], questions))
