@@ -1,0 +1,25 @@
+# 102,500 random statements with more types and forms
+
+The older random statements missed most of the wrong answers that were later found by hand. So `tests/random_sql/richer.py`
+adds decimals, structs, Julian dates, names in mixed case, names that hide each other, nested unions, `OFFSET` by itself, lists
+of expressions, frames, and the aggregates that were lacking. To run it:
+
+    python -m tests.random_sql --richer --world 1100 --seeds 10250000..10252500
+
+Its catalogs have a quarter of the older rows or fewer, so that it runs quickly. It says less about large joins than they do.
+
+A first run of about 10,000 showed [an honest form that was refused](bug-alias_in_order_by_refused.md), another with quoted names, and a case in which
+DuckDB rounds a decimal that meets a sum. The long run came after that, on 41 embedded stores with new data and new seeds. It used
+the code as it was when [the bug in ORDER BY](bug-order_by_takes_a_subquerys_column.md) had been fixed.
+
+| statements | what came of them |
+|---|---|
+| 101,566 | They had DuckDB's answer, which had rows in over half of them. |
+| 1 | It had the answer of DuckDB's plain plan. DuckDB's optimizer gave a row that a `NOT EXISTS` rules out. |
+| 1 | It had one pair more than DuckDB, of two rows at the south pole with different RAs and a radius of 0. Ours was right: the oracle's cosine of 90 degrees was not 0. That is mended. |
+| 1 | It was wrongly refused, which led to [a wrong answer in HAVING](bug-having_takes_an_alias_for_a_shared_column.md). |
+| 782 | They were refused as sql.md says: an outer join with `USING`, `INTERSECT ALL` or `EXCEPT ALL`, a quotient of integers, or too many terms. |
+| 149 | DuckDB refused them, or they took too long or had too many rows. |
+
+Every aggregate that is offered was right at least 700 times with `GROUP BY`, and 120 times without. After the last fixes, 2,500 of
+those statements were run again, and 814 new ones on a cluster of ten nodes. None differed.
