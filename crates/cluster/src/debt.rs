@@ -27,6 +27,10 @@ pub(crate) const FEWEST_MERGED: usize = 4;
 /// A query of a cell opens all its segments on one node, however large the cluster is.
 const MOST_UNMERGED_IN_A_CELL: usize = 8_000;
 
+/// It may open all their columns too, so a wide catalog has fewer, though always enough to merge.
+const MOST_OVERHEAD_BYTES_IN_A_CELL: usize = 512 << 20;
+const FEWEST_ALLOWED_IN_A_CELL: usize = 64;
+
 /// Senders are slowed from this part of a limit onwards.
 const SLOWED_FROM: f64 = 0.5;
 
@@ -58,7 +62,8 @@ struct Account {
     /// Large and small.
     segments: usize,
     unmerged: usize,
-    most_in_a_cell: usize,
+    /// How much of its limit the fullest cell has used.
+    fullest_cell: f64,
 }
 
 /// How the debt bears on the batches that are sent to one name.
@@ -90,6 +95,8 @@ impl Debt {
         let mut debt = Self { most_unmerged, most_scattered, ..Self::default() };
         for owner in cut_by_the_tiling(state) {
             let mut account = Account { segments: owner.segments.count(), ..Account::default() };
+            let most_in_a_cell = (MOST_OVERHEAD_BYTES_IN_A_CELL / owner.layout.overhead_bytes())
+                .clamp(FEWEST_ALLOWED_IN_A_CELL, MOST_UNMERGED_IN_A_CELL);
             let mut small = owner.segments.iter().filter(|of| of.bytes <= SMALL_BYTES).peekable();
             while let Some(cell) = small.peek().map(|segment| segment.cell) {
                 let count = std::iter::from_fn(|| small.next_if(|of| of.cell == cell)).count();
@@ -97,7 +104,8 @@ impl Debt {
                     debt.scattered += count;
                 } else {
                     account.unmerged += count;
-                    account.most_in_a_cell = account.most_in_a_cell.max(count);
+                    account.fullest_cell =
+                        account.fullest_cell.max(count as f64 / most_in_a_cell as f64);
                 }
             }
             debt.total.add(account);
@@ -151,14 +159,14 @@ impl Debt {
     /// Whatever the others owe, a name may have its equal share of half the limit.
     fn usage(&self, own: Account, all_unmerged: usize) -> f64 {
         let share = self.most_unmerged as f64 / (2 * (self.debtors + 1)) as f64;
-        let of_its_share = (own.unmerged as f64 / share).max(own.of_a_cells_limit());
+        let of_its_share = (own.unmerged as f64 / share).max(own.fullest_cell);
         self.load(own, all_unmerged).min(of_its_share)
     }
 
     /// A name may owe as much as is left free, so one that floods the cluster leaves half to the rest.
     fn load(&self, own: Account, all_unmerged: usize) -> f64 {
         let of_the_whole = (own.unmerged + all_unmerged) as f64 / self.most_unmerged as f64;
-        of_the_whole.max(own.of_a_cells_limit())
+        of_the_whole.max(own.fullest_cell)
     }
 }
 
@@ -166,11 +174,7 @@ impl Account {
     fn add(&mut self, other: Self) {
         self.segments += other.segments;
         self.unmerged += other.unmerged;
-        self.most_in_a_cell = self.most_in_a_cell.max(other.most_in_a_cell);
-    }
-
-    fn of_a_cells_limit(self) -> f64 {
-        self.most_in_a_cell as f64 / MOST_UNMERGED_IN_A_CELL as f64
+        self.fullest_cell = self.fullest_cell.max(other.fullest_cell);
     }
 
     /// About how many are unmerged, now that there are so many `segments`.

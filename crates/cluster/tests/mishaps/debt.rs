@@ -273,3 +273,17 @@ async fn replicas_that_differ_do_not_keep_the_rest_of_their_cell_from_being_merg
     let segments = site.gateway().health().await.unwrap().segments;
     assert!(segments < 30, "{segments}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_cell_may_have_fewer_unmerged_segments_if_they_have_very_many_columns() {
+    let site = Site::new();
+    for (name, columns) in [("narrow", 100), ("wide", 1300)] {
+        send(&site, name, 0, scattered_with_columns(1, columns)).await.unwrap();
+        let state = site.state().await;
+        let catalog = state.catalogs.get(name).unwrap();
+        let (like, staging) = (catalog.segments.iter().next().unwrap(), StagingId::fresh());
+        let more = (0..400).map(|number| Segment { id: staging.segment(number), ..like.clone() });
+        site.create_by_hand(catalog, more.collect()).await;
+    }
+    assert_eq!(site.gateway().health().await.unwrap().slowed_catalogs, ["wide"]);
+}

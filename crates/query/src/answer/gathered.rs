@@ -12,8 +12,8 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
 use skyweave_store::{SegmentId, array_bytes};
 
-use super::PIECE_BYTES;
 use super::run::Run;
+use super::{COLUMNS_PER_PIECE, PIECE_BYTES};
 use crate::unit::are_of_a_kind;
 use crate::{Segments, Side, Slice, Task, Unit};
 
@@ -42,12 +42,16 @@ pub(super) struct Gathered<'a> {
 }
 
 impl<'a> Gathered<'a> {
-    /// None if their rows would take more memory than a piece.
+    /// None if their rows or their columns would take more memory than a piece.
     pub(super) fn of(
         task: &Task,
         units: &[Unit],
         segments: &'a dyn Segments,
     ) -> Result<Option<Self>> {
+        let columns_read = task.columns_read(Side::Left);
+        if units.len() * columns_read.len() > COLUMNS_PER_PIECE {
+            return Ok(None);
+        }
         let open = |unit| Run::unfiltered(task, Side::Left, unit, segments);
         let runs = units.iter().map(|unit| open(&unit.left)).collect::<Result<Vec<_>>>()?;
         // Each row's key and version, and where it is.
@@ -68,7 +72,7 @@ impl<'a> Gathered<'a> {
         let mut columns =
             HashMap::from([(task.layout(Side::Left).version(), Arc::new(versions) as _)]);
         let mut bytes = 0;
-        for column in task.columns_read(Side::Left) {
+        for column in columns_read {
             let arrays = runs.iter().map(|run| run.column(column)).collect::<Result<Vec<_>>>()?;
             bytes += arrays.iter().map(|array| array_bytes(array)).sum::<usize>();
             if bytes > PIECE_BYTES {

@@ -38,6 +38,10 @@ const PIECE_STEPS: usize = 1 << 30;
 /// Joining one slice with another takes this many, however few their rows.
 const STEPS_PER_JOIN: usize = 1000;
 
+/// Each column of each slice that a piece opens takes some 600 bytes, however few its rows. So a
+/// piece ends near this many, as if each took its part of the steps.
+const COLUMNS_PER_PIECE: usize = 1 << 19;
+
 /// So a piece ends about when the join would give up its core.
 const STEPS_PER_SEPARATION: usize = PIECE_STEPS / MOST_MEASURED;
 
@@ -160,6 +164,7 @@ impl Task {
             return Ok(in_halves(unit, left.rows));
         }
         effort.add(filter_steps + STEPS_PER_JOIN * unit.right.len());
+        effort.add_columns(self.columns_built(Side::Left).count());
         left.selected = left.passing(Side::Left)?;
         if let Some(region) = &self.binding().query.region {
             left = left.within(region)?;
@@ -262,6 +267,10 @@ impl Effort {
 
     fn add_measured(&self, separations: usize) {
         self.add(STEPS_PER_SEPARATION * separations);
+    }
+
+    fn add_columns(&self, columns: usize) {
+        self.add(PIECE_STEPS / COLUMNS_PER_PIECE * columns);
     }
 
     fn is_spent(&self) -> bool {

@@ -23,6 +23,8 @@ impl Job<'_> {
             rivals: [].into(),
             is_for_unmatched: false,
         };
+        let [left_columns, right_columns] =
+            [Side::Left, Side::Right].map(|side| self.task.columns_built(side).count());
         let mut piece = Piece::default();
         let mut room_bytes = piece_bytes;
         let mut slices = self.right.slices.iter().enumerate();
@@ -40,6 +42,7 @@ impl Job<'_> {
             effort.add_measured(pairs.measured);
             self.test(&mut pairs, right, prober)?;
             let found = pairs.separation_arcsec.len();
+            effort.add_columns(right_columns + if found > 0 { left_columns } else { 0 });
             let right_widest = if found > 0 { right.widest_output_bytes()? } else { 0 };
             let most_bytes = found * (left_widest + right_widest);
             if found > 1 && most_bytes > MOST_BUILT_BYTES && !self.task.binding().is_count {
