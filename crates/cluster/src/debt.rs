@@ -12,9 +12,10 @@
 //! A catalog that owes little is never refused for what others owe, so many such catalogs could
 //! take the first account past its limit. Whatever is past it therefore uses up the second too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use skyweave_ledger::{Owner, State};
+use skyweave_sky::Cell;
 
 use crate::Upkeep;
 
@@ -38,8 +39,10 @@ const SLOWED_FROM: f64 = 0.5;
 /// every gateway must know every segment, so nodes beyond these add nothing.
 const MOST_NODES_COUNTED: usize = 400;
 
-/// A field of the telescope, or a catalog of one region, touches fewer cells than this.
-const MOST_SEGMENTS_OF_A_COMPACT_BATCH: usize = 1_000;
+/// A field of the telescope, or a catalog of one region, touches fewer cells than this, if all
+/// those in one place of about a square degree count as one.
+const MOST_PLACES_OF_A_COMPACT_BATCH: usize = 1_000;
+const ORDER_OF_A_PLACE: u8 = 6;
 
 /// So many take a gateway about 1.5 GiB. Not even a compact batch may add to them.
 const MOST_SCATTERED_OF_ANY_KIND: usize = 3_000_000;
@@ -84,6 +87,26 @@ pub(crate) struct Arriving {
     pub(crate) own: usize,
     /// For all names.
     pub(crate) all: usize,
+}
+
+/// The small segments that one batch would add.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Addition {
+    pub(crate) small: usize,
+    is_scattered: bool,
+}
+
+impl FromIterator<Cell> for Addition {
+    fn from_iter<Cells: IntoIterator<Item = Cell>>(cells: Cells) -> Self {
+        let place =
+            |cell: Cell| Cell::containing(cell.keys().start, cell.order().min(ORDER_OF_A_PLACE));
+        let places: Vec<_> = cells.into_iter().map(place).collect();
+        let small = places.len();
+        Self {
+            small,
+            is_scattered: BTreeSet::from_iter(places).len() > MOST_PLACES_OF_A_COMPACT_BATCH,
+        }
+    }
 }
 
 impl Debt {
@@ -194,16 +217,16 @@ impl Standing {
         self.usage >= 1.0
     }
 
-    /// Whether a batch may bring so many `small` segments, none of which may ever be merged.
-    pub(crate) fn has_room_for(self, small: usize) -> bool {
-        Self { scattered: self.scattered + self.excess, ..self }.will_have_room_for(small)
+    /// Whether a batch may bring these small segments, none of which may ever be merged.
+    pub(crate) fn has_room_for(self, added: Addition) -> bool {
+        Self { scattered: self.scattered + self.excess, ..self }.will_have_room_for(added)
     }
 
     /// The same, if only the segments count that no merge can remove.
-    pub(crate) fn will_have_room_for(self, small: usize) -> bool {
-        let is_compact = small <= MOST_SEGMENTS_OF_A_COMPACT_BATCH;
-        let most = if is_compact { MOST_SCATTERED_OF_ANY_KIND } else { self.most_scattered };
-        small == 0 || self.scattered < most
+    pub(crate) fn will_have_room_for(self, added: Addition) -> bool {
+        let most =
+            if added.is_scattered { self.most_scattered } else { MOST_SCATTERED_OF_ANY_KIND };
+        added.small == 0 || self.scattered < most
     }
 }
 

@@ -36,7 +36,8 @@ impl Gateway {
         let segments = all_segments(&brief, &vouchers)?;
         let fingerprint = audit(&brief, &vouchers, &direct.seal)?;
         let mut arrival = self.arrive(self.pace(&ingest).await?).await?;
-        let credit = self.grant_credit(&ingest, segments.iter().map(|of| of.bytes)).await?;
+        let credit =
+            self.grant_credit(&ingest, segments.iter().map(|of| (of.cell, of.bytes))).await?;
         let commit =
             commit_of(&ingest, Target::Existing(created), fingerprint, brief.epoch, segments);
         // None of the visit's segments is named after this staging, so its end discards none of them.

@@ -79,7 +79,9 @@ impl Gateway {
         let state = self.roster.ledger.known();
         let staging = Staging::new(self.roster.lease(&state), state.position);
         let cuts = self.cut(&sorted, &state, &state.tiling).await?;
-        let _credit = self.grant_credit(ingest, cuts.cuts.iter().map(|of| of.bytes as u64)).await?;
+        let _credit = self
+            .grant_credit(ingest, cuts.cuts.iter().map(|of| (of.cell, of.bytes as u64)))
+            .await?;
         let (cuts, state) = self.place_cuts(&sorted, cuts, state).await?;
         stopwatch.lap("cut");
         let segments = self.stage(&staging, &cuts, overhead_bytes, &state, sorted.is_visit).await?;

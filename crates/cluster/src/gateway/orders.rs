@@ -78,7 +78,11 @@ impl Gateway {
         }
         let policy = self.tiling_policy(state);
         if cuts.len() > MOST_CUTS
-            || !self.has_credit(state, &visit.catalog, cuts.len())
+            || !self.has_credit(
+                state,
+                &visit.catalog,
+                cuts.iter().map(|&(cell, ..)| cell).collect(),
+            )
             || visit.fingerprint.rows > MOST_ROWS_OF_A_VISIT
             || cuts.iter().any(|&(cell, ..)| cell.order() > policy.deepest_order())
         {

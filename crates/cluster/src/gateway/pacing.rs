@@ -10,10 +10,11 @@ use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::State;
 use skyweave_protocol::Ingest;
+use skyweave_sky::Cell;
 use tokio::time::sleep;
 
 use super::Gateway;
-use crate::debt::{Arriving, Debt, SMALL_BYTES, Standing};
+use crate::debt::{Addition, Arriving, Debt, SMALL_BYTES, Standing};
 
 /// How long a batch is held back when its catalog is just short of its limit.
 const LONGEST_DELAY: Duration = Duration::from_secs(1);
@@ -95,38 +96,39 @@ impl Gateway {
         if slowing == 0.0 || is_key_used(&state, ingest) {
             return Ok(ingest.waited);
         }
-        self.check_debt(ingest, standing, 0).await?;
+        self.check_debt(ingest, standing, Addition::default()).await?;
         let delay = LONGEST_DELAY.mul_f64(slowing * slowing);
         metrics::counter!("skyweave_slowed_batches_total").increment(1);
         sleep(delay).await;
         Ok(ingest.waited.saturating_add(delay))
     }
 
-    /// Allows a batch to add segments of these sizes, or refuses it.
+    /// Allows a batch to add segments for these cells and of these sizes, or refuses it.
     pub(super) async fn grant_credit<'a>(
         &'a self,
         ingest: &'a Ingest,
-        segment_bytes: impl Iterator<Item = u64>,
+        segments: impl Iterator<Item = (Cell, u64)>,
     ) -> Result<Credit<'a>> {
-        let small = segment_bytes.filter(|&bytes| bytes <= SMALL_BYTES).count();
+        let small = segments.filter(|&(_, bytes)| bytes <= SMALL_BYTES);
+        let added: Addition = small.map(|(cell, _)| cell).collect();
         let (standing, credit) =
-            self.pacing.reserve(&self.roster.ledger.known(), &ingest.catalog, small);
-        self.check_debt(ingest, standing, small).await.map(|()| credit)
+            self.pacing.reserve(&self.roster.ledger.known(), &ingest.catalog, added.small);
+        self.check_debt(ingest, standing, added).await.map(|()| credit)
     }
 
-    /// Whether a visit of so many `segments` would be taken as things stand, even if all are small.
-    pub(super) fn has_credit(&self, state: &State, name: &str, segments: usize) -> bool {
+    /// Whether a visit would be taken as things stand, if it `added` so much.
+    pub(super) fn has_credit(&self, state: &State, name: &str, added: Addition) -> bool {
         let (standing, _) = self.pacing.reserve(state, name, 0);
-        standing.is_none_or(|standing| refusal(standing, name, segments).is_none())
+        standing.is_none_or(|standing| refusal(standing, name, added).is_none())
     }
 
     async fn check_debt(
         &self,
         ingest: &Ingest,
         standing: Option<Standing>,
-        small: usize,
+        added: Addition,
     ) -> Result<()> {
-        let Some(refusal) = standing.and_then(|of| refusal(of, &ingest.catalog, small)) else {
+        let Some(refusal) = standing.and_then(|of| refusal(of, &ingest.catalog, added)) else {
             return Ok(());
         };
         // A batch that is stored must get its receipt, though another gateway has only just taken it.
@@ -143,15 +145,16 @@ fn is_key_used(state: &State, Ingest { catalog, key, part, .. }: &Ingest) -> boo
     !matches!(state.catalogs.earlier(catalog, key, *part), Ok(None))
 }
 
-fn refusal(standing: Standing, name: &str, small: usize) -> Option<Error> {
+fn refusal(standing: Standing, name: &str, added: Addition) -> Option<Error> {
     // Like a full disk, and unlike an overload, this does not pass by itself.
-    if !standing.will_have_room_for(small) {
+    if !standing.will_have_room_for(added) {
+        let small = added.small;
         return Some(Error::Unavailable(format!(
             "the cluster has too many small segments that cannot be merged, and this batch would add {small}; \
              drop the small catalogs that are not needed, and then expire the versions that still have them"
         )));
     }
-    (standing.is_at_its_limit() || !standing.has_room_for(small)).then(|| {
+    (standing.is_at_its_limit() || !standing.has_room_for(added)).then(|| {
         Error::overloaded(format!(
             "the batches of '{name}' come faster than segments are merged; try again, or send fewer and larger batches"
         ))

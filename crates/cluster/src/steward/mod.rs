@@ -66,8 +66,8 @@ pub struct Upkeep {
     /// How many small segments may wait to be merged. One catalog may have half of them. Each node,
     /// up to 400, adds a hundredth to this.
     pub most_unmerged: usize,
-    /// With this many small segments that cannot be merged, a batch that would add over a thousand
-    /// more is refused. Nodes add to this in the same way.
+    /// With this many small segments that cannot be merged, a batch that would scatter over a
+    /// thousand more across the sky is refused. Nodes add to this in the same way.
     pub most_scattered: usize,
 }
 

@@ -75,10 +75,14 @@ fn scattered(count: u32) -> Rows {
 pub(crate) fn scattered_with_columns(count: u32, more: usize) -> Rows {
     let ra = (0..count).map(|row| f64::from(row) * 137.508 % 360.0);
     let dec = (0..count).map(|row| (f64::from(2 * row + 1) / f64::from(count) - 1.0).asin());
+    rows_at(ra.collect(), dec.map(f64::to_degrees).collect(), more)
+}
+
+fn rows_at(ra: Float64Array, dec: Float64Array, more: usize) -> Rows {
     let columns: [(&str, ArrayRef); 3] = [
-        ("id", Arc::new(Int64Array::from_iter_values(0..count.into()))),
-        ("ra", Arc::new(Float64Array::from_iter_values(ra))),
-        ("dec", Arc::new(Float64Array::from_iter_values(dec.map(f64::to_degrees)))),
+        ("id", Arc::new(Int64Array::from_iter_values(0..ra.len() as i64))),
+        ("ra", Arc::new(ra)),
+        ("dec", Arc::new(dec)),
     ];
     let more = Vec::from_iter((0..more).map(|at| (format!("flux{at}"), columns[0].1.clone())));
     let columns = columns.map(|(name, values)| (name.to_owned(), values)).into_iter().chain(more);
@@ -286,4 +290,17 @@ async fn a_cell_may_have_fewer_unmerged_segments_if_they_have_very_many_columns(
         site.create_by_hand(catalog, more.collect()).await;
     }
     assert_eq!(site.gateway().health().await.unwrap().slowed_catalogs, ["wide"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_visit_to_very_many_small_cells_is_not_taken_for_a_scattered_batch() {
+    let adjust = |settings: &mut Settings| {
+        (settings.tiling.shallowest_order, settings.upkeep.most_scattered) = (9, 0);
+    };
+    let site = site(1, adjust).await;
+    let [ra, dec] = [1, 40].map(|step| (0..1600).map(move |row| f64::from(row / step % 40) / 6.0));
+    sleep(Duration::from_secs(2)).await;
+    send(&site, "field", 0, rows_at(ra.collect(), dec.collect(), 0)).await.unwrap();
+    assert!(site.gateway().health().await.unwrap().scattered_segments > 1000);
+    assert!(!send_after_a_count(&site, "sky", 0, scattered(5000)).await);
 }
