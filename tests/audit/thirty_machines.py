@@ -196,6 +196,10 @@ class Audit:
             self.load_ends = time.monotonic() + seconds
             time.sleep(seconds)
             self.reading = names, time.monotonic()
+            # Watches of small visits have the same users, and would cancel each other's queries.
+            record, watch = self.out / names[0] / "record.pickle", self.clients[names[0]]
+            while not record.exists() and watch.poll() is None:
+                time.sleep(0.2)
 
     def _watch(self, seconds, *flags):
         seed = next(self.seeds)
