@@ -19,3 +19,6 @@ The addresses of those that have left are struck off first, and then those of al
 ## What it cost
 
 Nothing.
+
+**Independent check.** The script passes. The other places that find a node by its address were read. In one, a later member that has left hides an earlier one, but that only
+has the node greeted in every round. No other attack was run.

@@ -21,3 +21,6 @@ Both of `tests/embedded/test_changed_margin.py`.
 
 One catalog with a wide margin keeps all cells large until it is dropped. After the setting is raised, a new catalog may get a narrower margin than it says, and matches
 beyond that margin move rows between nodes. Cells that had already split too far for a catalog stay as they are.
+
+**Independent check.** The script passes. With the setting lowered, the older catalog's rows gained no copies. With it raised, 24 MB took 0.3 GiB.
+The places that split cells were read: an ingest, a direct visit, a restore and the scattering of busy cells all use the widest margin. No other attack was run.

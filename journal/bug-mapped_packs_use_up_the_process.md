@@ -21,3 +21,6 @@ and `packs_with_very_many_columns_are_kept_open_only_a_few_at_a_time` in `crates
 ## What it cost
 
 Past 32,768 mappings, each read opens its file again, which is slower. An embedded store still merges its segments only when it is opened.
+
+**Independent check.** Both scripts pass: five handles answered, and a match among 66,000 batches gave its 296 pairs. `many_batches_run_out_of_mappings` twice ran out of
+its 900 s on a crowded disk, and then passed with its folder in memory. Its first 7,500 batches take as much processor time as on `5aa71dc`. The fix was read, and no other attack was run.

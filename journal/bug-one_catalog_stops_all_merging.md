@@ -24,3 +24,6 @@ and `a_list_of_items_that_take_no_bytes_is_not_taken_for_a_small_one` in `crates
 ## What it cost
 
 `Stock` and `Health` each have a new field, so the protocol changed.
+
+**Independent check.** The script passes with no panic: the other catalog's 12 visits were one segment after 2 s. Lists of fixed length, replicas that differ and segments with no copy
+[did the same harm by other routes](bug-one_bad_segment_holds_up_its_cell.md), which are now fixed. An item of a list now counts as a byte, and not as a bit.

@@ -19,3 +19,6 @@ Both now count [what the columns take](bug-merging_a_wide_catalog_takes_gigabyte
 ## What it cost
 
 A batch that is wide or touches very many cells is staged in more groups, each with a file and a sync on its nodes. With eight columns, a group has up to 5,000 segments.
+
+**Independent check.** The script passes: 19 MB in 2,550 cells were restored in 430 MiB. The fix was read, and no fault was found in it.
+[Other uses of a wide catalog](bug-merging_a_wide_catalog_takes_gigabytes.md) were tried too.

@@ -25,5 +25,12 @@ In `crates/cluster/tests/mishaps/debt.rs`: `batches_that_come_at_once_cannot_all
 ## What it cost
 
 [The limits](../docs/operations.md#small-segments) are new. On 400 nodes, the reference sky and its nights leave at most three small segments of each of three catalogs in each of some 60,000 cells,
-and nearly always one. That leaves room for about 35 more small catalogs that cover the whole sky, dropped ones included. Large catalogs are not limited.
+and nearly always one. That leaves room for about 35 more small catalogs that cover the whole sky, dropped ones included. Once that room is used up, a large catalog is refused too
+if it is sparse enough in places to make over 1,000 small segments in one batch or part.
 A load whose parts are each scattered over the sky goes only as fast as they are merged.
+
+**Independent check.** The script was run once in each form. The plain one stayed under 118,000 segments, `parts` under 111,000, and `dropped` under 412,000, with 72 batches refused.
+No process had over 763 MiB. Catalogs of four batches each [got round both limits](bug-small_catalogs_pass_between_the_limits.md), which is now fixed.
+[The audit of 30 machines](bug-the_audit_of_thirty_machines.md) showed that a visit to a finely split field can touch over 1,000 cells, and would have been refused as scattered.
+All the cells in one place of about a square degree now count as one. The test is `a_visit_to_very_many_small_cells_is_not_taken_for_a_scattered_batch`.
+The entry had said that large catalogs are not limited, which was not so.

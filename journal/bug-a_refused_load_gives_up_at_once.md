@@ -1,0 +1,22 @@
+# A bulk load that was refused after a long upload was not tried again
+
+## How it showed
+
+An independent check of the fix for `scattered_batches_fill_memory` refused a part a minute into its first attempt. The client gave up at once, though the refusal was only an overload.
+
+## The cause
+
+Without a timeout, a client waited out an overload for 30 s from the start of its call. That suited visits. But parts are now refused when merging is behind, which may be
+known only once they have been sent and sorted. And when many loaders share what the steward can merge, each may wait minutes for its turn.
+
+## The fix
+
+A part, or a batch that is known to be larger than a visit, waits out an overload for an hour unless it has a timeout. Any other fault still ends it after 30 s, counted from the first.
+
+## The test
+
+`a_part_that_is_refused_after_a_long_upload_is_sent_again`, in `crates/client/src/session.rs`. It was seen to fail without the fix.
+
+## What it cost
+
+A loader without a timeout may wait an hour for a cluster that stays overloaded.

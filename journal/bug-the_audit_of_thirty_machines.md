@@ -1,0 +1,50 @@
+# The audit that failed on 30 real machines was played on one, and has not passed
+
+This follows up [`flood_stops_queries_and_healing`](bug-flood_stops_queries_and_healing.md). The audit has not been run on real machines since that fix.
+
+## How it is played
+
+`python -m tests.audit thirty --seed 48 --work /dev/shm --out FOLDER` starts 20 nodes, 5 gateways and 5 members of the ledger in five racks, with TLS. Each is a process with a
+network namespace of its own, held to one core. The scripts of the real runs were not kept, so [it follows](../tests/audit/thirty_machines.py) what [0048](0048-the-final-audit.md) and
+[0053](0053-millions-of-small-segments.md) record: their settings, two watches at a time for 26 minutes, the benchmark's nights beside them, and 37 faults. The watches and their limits are unchanged.
+
+It differs from the real runs in these ways.
+
+- The journals do not say how long a fault lasted, or how long each watch was. A fault lasts 10 s here.
+- Each fault waits for health after the last, for up to 300 s. On the real machines, seven did not.
+- A loss of power is a kill behind a cut, so unsynced writes survive it. The disks were in memory, so syncs cost nothing.
+
+## What happened
+
+It was played once, on a build that had the limits on small segments. The machine's 32 cores were shared with other work, at a load average of 90 to 260.
+
+| | on real machines, before the limits | here |
+|---|--:|--:|
+| calls recorded | 127,069 | 80,340 |
+| the most segments | 2,250,000 | 629,000, of which 462,000 scattered |
+| the most that were unmerged | | 206,000 |
+| a wiped rack and node healed in | 120 s | 59 s |
+| the longest wait for health | 315 s | 173 s |
+| patient calls that failed | 2, and a stream | **74** |
+| the benchmark's visits that failed | none of 8,250 | **162** of 10,250 |
+| the benchmark's queries that failed | not recorded | 46 of 2,952 |
+| wrong answers, and lost or split batches | none | none |
+| incomplete records | 2 of 8 | **4** of 8 |
+
+**So it failed.** All the failed patient calls and visits fell in two spells of one or two minutes, in which the ledger had no steady leader. The first came while a wiped follower was rejoining,
+and the second under no fault at all. The incomplete records are of watches whose final readings met those spells. Soon after the first, four members were each measured at 6 to 11% of a core,
+with their threads waiting over ten times as long as they ran. Their elections time out after 400 ms. So starvation is the likely cause, but that is not proved: the steward was also
+trying to store checkpoints of 17 MB or more, and those may have made it worse. The last two watches, which came after the spells, had no failed patient call.
+
+The run was stopped when its 26 minutes were over, because the machine was running out of memory. By then 35 faults had healed, a rolled-back rack was healing, and the last roll-back had not been played.
+
+## What else it showed
+
+- No batch was refused for its segments. But the watches' dropped catalogs nearly filled the limit of 480,000 scattered ones, and their batches touch up to 2,900 small cells.
+  A faster machine would have refused them. [That rule has been changed](bug-scattered_batches_fill_memory.md), so such a load can now leave up to 3,000,000. How fast so many heal is not known.
+- Two watches overlapped, and cancelled each other's queries, for they have the same users. That gave 24 reports of `private`, and each query's id is among the other watch's own cancels.
+  A watch now waits for the last one's load to end.
+
+## What is left
+
+To play it on a machine whose cores are idle, and then on real ones.
