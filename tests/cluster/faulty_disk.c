@@ -3,6 +3,7 @@
  *
  *   .read-only    opening a file for writing fails, as after `mount -o remount,ro`
  *   .slow-syncs   each sync takes four seconds more
+ *   .slow-check   the first read that bypasses the cache, as a check of the disk does, takes four seconds more
  *   .stuck-syncs  syncs wait
  *   .stuck-reads  opening a pack for reading waits
  *   .stuck        syncs wait, and so does opening, examining or deleting any file
@@ -73,6 +74,15 @@ int open64(const char *path, int flags, ...) {
         }
     }
     return REAL(open64)(path, flags, mode);
+}
+
+ssize_t pread64(int file, void *buffer, size_t bytes, off64_t offset) {
+    static int has_waited;
+    if (!has_waited && fcntl(file, F_GETFL) & O_DIRECT && has("slow-check")) {
+        has_waited = 1;
+        sleep(4);
+    }
+    return REAL(pread64)(file, buffer, bytes, offset);
 }
 
 int fsync(int file) {

@@ -149,3 +149,11 @@ def test_no_call_fails_when_every_disk_is_slow(cluster, sky):
         batch = sky.ingest("visits", rows(100), timeout=180)
         assert sky.search("visits", at=batch.version).count() == 100
         assert sky.search("stars").count() == STARS
+
+
+def test_starting_a_node_waits_until_it_has_checked_its_disk(cluster, tmp_path, monkeypatch):
+    cluster.send(nodes := cluster.processes(name="node-1"))
+    monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "faulty_disk.so"))
+    with disk_fault(cluster, "node-1", "slow-check"):
+        cluster.start(nodes)
+        assert not any(node["unchecked_bytes"] for node in cluster.health()["nodes"])

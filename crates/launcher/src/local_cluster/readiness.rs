@@ -24,6 +24,17 @@ const WELCOME_TIMEOUT: Duration = Duration::from_secs(15);
 /// A member that returns copies the ledger first, which takes some seconds if that is long.
 const REJOINING_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// A node that returns syncs its whole file system and reads its files again. Until it has done so
+/// the cluster is not healthy, and the sync also waits for whatever other programs have written.
+const CHECKING_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How far a process that has been started again has come.
+enum Return {
+    Awaited,
+    CheckingItsDisk,
+    Complete,
+}
+
 /// Whether `is_done` came true in time.
 pub(super) fn wait_until(timeout: Duration, mut is_done: impl FnMut() -> bool) -> bool {
     let began = Instant::now();
@@ -74,7 +85,8 @@ impl LocalCluster {
         })
     }
 
-    /// Waits until `process` listens and, if the ledger is running, until it has been taken back.
+    /// Waits until `process` listens and, if the ledger is running, until it has been taken back
+    /// and has checked its disk.
     pub(super) fn await_one(&self, process: &Process) -> Result<()> {
         let alone = std::slice::from_ref(process);
         self.await_that(process, alone, || is_listening(process))?;
@@ -90,22 +102,34 @@ impl LocalCluster {
             });
         }
         if 2 * self.voters().len() > self.with_role(Role::Ledger).count() {
-            wait_until(WELCOME_TIMEOUT, || !self.is_alive(process) || self.is_taken_back(process));
+            let began = Instant::now();
+            wait_until(CHECKING_TIMEOUT, || {
+                !self.is_alive(process)
+                    || match self.return_of(process) {
+                        Return::Awaited => began.elapsed() >= WELCOME_TIMEOUT,
+                        Return::CheckingItsDisk => false,
+                        Return::Complete => true,
+                    }
+            });
         }
         self.check_alive(alone)
     }
 
-    fn is_taken_back(&self, process: &Process) -> bool {
+    fn return_of(&self, process: &Process) -> Return {
         match process.role {
-            Role::Ledger => self.has_vote(process).is_ok(),
-            Role::Gateway => true,
-            // With no gateway to ask, there is none to wait for.
-            Role::Node => self.health(&self.url()).ok().is_none_or(|health| {
-                health
-                    .nodes
-                    .iter()
-                    .any(|node| node.member.name == process.name && !is_awaited(node))
-            }),
+            Role::Ledger if self.has_vote(process).is_err() => Return::Awaited,
+            Role::Ledger | Role::Gateway => Return::Complete,
+            Role::Node => {
+                // With no gateway to ask, there is none to wait for.
+                let Ok(health) = self.health(&self.url()) else { return Return::Complete };
+                let is_back =
+                    |node: &&NodeHealth| node.member.name == process.name && !is_awaited(node);
+                match health.nodes.iter().find(is_back) {
+                    None => Return::Awaited,
+                    Some(node) if node.usage.unchecked_bytes > 0 => Return::CheckingItsDisk,
+                    Some(_) => Return::Complete,
+                }
+            }
         }
     }
 
