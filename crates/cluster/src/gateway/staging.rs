@@ -121,7 +121,11 @@ impl Gateway {
         state: &State,
         is_visit: bool,
     ) -> Result<Vec<Segment>> {
-        let copies = if state.members.iter().len() > 1 { COPIES_ON_THE_WIRE } else { 1 };
+        // A lone node gains nothing from more groups than keep its cores and its disk busy.
+        let (copies, at_once) = match state.members.iter().len() {
+            1 => (1, self.workers.cores() + 2),
+            _ => (COPIES_ON_THE_WIRE, usize::MAX),
+        };
         let begin = |(bytes, build): (usize, Build)| {
             let (gateway, staging, state) = (self.clone(), staging.clone(), state.clone());
             async move {
@@ -136,7 +140,7 @@ impl Gateway {
                 }))
             }
         };
-        groups.and_then(begin).try_buffer_unordered(usize::MAX).try_concat().await
+        groups.and_then(begin).try_buffer_unordered(at_once).try_concat().await
     }
 
     async fn stage_group(

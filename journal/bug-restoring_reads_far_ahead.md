@@ -1,0 +1,15 @@
+# A restore into an embedded store read up to 768 MiB ahead of its disk
+
+**How it showed.** Nothing had tested a catalog that is larger than a process's memory (P77). The first test to do so ingests 2 GiB, backs it up,
+restores it, matches it and writes every row, and allows each process 512 MiB of its own. The restore took 952 MiB, and the other steps under 300.
+
+**Cause.** Groups of segments were begun for as long as the working memory lasted. In a cluster that means three, because each is copied for the wire.
+A lone node makes no such copies, and so began 24.
+
+**Fix.** A lone node has two more groups under way than it has cores (`crates/cluster/src/gateway/staging.rs`). That holds for its ingests too.
+
+**Test.** `tests/embedded/test_larger_than_memory.py`. It looks at each process's anonymous memory every 5 ms, and checks every row that is written.
+
+**What it does not show.** To be quick, it sends batches of 33 MiB and has small cells. With one large batch and the usual cells, an embedded store needs more:
+it keeps 1 GiB of the batch in memory, and a back-up or a restore holds 16 segments of up to 96 MiB. It does not adapt to a smaller machine.
+That was tried once, on four cores, with one batch of 6 GiB. The ingest took 2.5 GiB, writing every row 0.8, the back-up 1.5 and the restore 0.9.
