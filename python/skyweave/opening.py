@@ -7,6 +7,7 @@ from typing import Any
 
 from skyweave import _arguments, _native
 from skyweave._arguments import flag, integer, radius_arcsec, text, timeout_seconds
+from skyweave._call import Call
 from skyweave.errors import InvalidInput
 from skyweave.sky import Sky
 
@@ -28,11 +29,13 @@ def open(
             once they have taken a second.
     """
     progress = None if progress is None else flag("progress", progress)
-    native = _native.Sky.open(
-        _arguments.path("folder", folder),
-        None if rows_per_cell is None else integer("rows_per_cell", rows_per_cell, 1, 2**32),
-        None if margin is None else radius_arcsec("margin", margin),
-    )
+    with Call("open", timeout=None, progress=False) as call:
+        native = _native.Sky.open(
+            _arguments.path("folder", folder),
+            None if rows_per_cell is None else integer("rows_per_cell", rows_per_cell, 1, 2**32),
+            None if margin is None else radius_arcsec("margin", margin),
+            call,
+        )
     return Sky(native, os.fspath(folder), progress)
 
 

@@ -1,5 +1,6 @@
 """Every call takes a timeout and stops on Ctrl-C, whatever it is waiting for."""
 
+import fcntl
 import gzip
 import inspect
 import os
@@ -156,6 +157,33 @@ def test_a_command_heeds_its_timeout_while_it_opens_files(endless_survey, tmp_pa
     words = [word.format(endless_survey) for word in command]
     line = [BINARY, *words, "--store", tmp_path, "--timeout=1"]
     assert "timed out" in subprocess.run(line, capture_output=True, text=True, timeout=60).stderr
+
+
+def test_verify_heeds_its_timeout_while_it_reads_the_claims(endless_survey, tmp_path):
+    skyweave.open(tmp_path).ingest("stars", STARS)
+    line = [BINARY, "verify", "stars", "stars", endless_survey, "-r1"]
+    line += ["--store", tmp_path, "--timeout=1"]
+    assert "timed out" in subprocess.run(line, capture_output=True, text=True, timeout=60).stderr
+
+
+def test_waiting_for_a_store_that_another_process_is_tidying_stops(tmp_path):
+    skyweave.open(tmp_path).close()
+    with (tmp_path / "lock").open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        line = [BINARY, "catalogs", "--store", tmp_path, "--timeout=1"]
+        refusal = subprocess.run(line, capture_output=True, text=True, timeout=60).stderr
+        assert "timed out" in refusal
+
+        # If Ctrl-C is not heeded, this ends the wait, so that the test fails and does not hang.
+        (rescue := threading.Timer(60, fcntl.flock, [lock, fcntl.LOCK_UN])).start()
+        began = time.monotonic()
+        try:
+            with ctrl_c_when(lambda: time.monotonic() > began + SOON_SECONDS):
+                skyweave.open(tmp_path)
+        finally:
+            rescue.cancel()
+        assert time.monotonic() - began < 60
+    assert not skyweave.open(tmp_path).catalogs()
 
 
 def test_waiting_for_a_silent_bucket_stops(tmp_path, monkeypatch):

@@ -19,8 +19,8 @@ pub(crate) struct Watch {
 }
 
 impl Watch {
-    pub(crate) fn start(timeout: Option<Duration>) -> Self {
-        Self { started: Instant::now(), timeout }
+    pub(crate) fn since(started: Instant, timeout: Option<Duration>) -> Self {
+        Self { started, timeout }
     }
 
     pub(crate) fn timeout(&self) -> Option<Duration> {

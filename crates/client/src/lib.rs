@@ -49,7 +49,7 @@ pub use courier::{Courier, Reach};
 pub use doubt::Doubt;
 pub use export::Export;
 pub use input::{Batch, Input};
-pub use opening::open_table;
+pub use opening::{on_own_thread, open_table};
 pub use session::Session;
 pub use sky::Sky;
 pub use skyweave_backup::Summary as BackupSummary;

@@ -1,4 +1,4 @@
-//! Opening a table's files within the limits of a call.
+//! Opening a table's files, and other work that cannot be broken off, within the limits of a call.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -14,21 +14,30 @@ use crate::{Call, Table};
 /// a CSV file is read, and a bucket or a network disk may not answer.
 ///
 /// The work has a thread of its own. If the call stops, that thread ends at its next read.
-pub fn open_table(path: impl Into<PathBuf>, mut call: Call) -> Result<Table> {
+pub fn open_table(path: impl Into<PathBuf>, call: Call) -> Result<Table> {
     let (path, is_abandoned) = (path.into(), Arc::new(AtomicBool::new(false)));
-    let ((sender, opened), watched) = (channel(), is_abandoned.clone());
-    let open = move || drop(sender.send(Table::open_until(path, &watched)));
-    thread::Builder::new().name("skyweave-opening".into()).spawn(open).map_err(|cause| {
+    let watched = is_abandoned.clone();
+    on_own_thread("skyweave-opening", call, move || Table::open_until(path, &watched))
+        .inspect_err(|_| is_abandoned.store(true, Relaxed))
+}
+
+/// Does `work` on a thread called `name`. If the call must stop first, that thread is left to run.
+pub fn on_own_thread<T: Send + 'static>(
+    name: &str,
+    mut call: Call,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let (sender, done) = channel();
+    let work = move || drop(sender.send(work()));
+    thread::Builder::new().name(name.into()).spawn(work).map_err(|cause| {
         Error::Unavailable(format!("cannot start a thread ({cause}); raise the limits"))
     })?;
     loop {
-        match opened.recv_timeout(call.next_wait()) {
-            Ok(table) => return table,
-            Err(RecvTimeoutError::Timeout) => {
-                call.check().inspect_err(|_| is_abandoned.store(true, Relaxed))?;
-            }
+        match done.recv_timeout(call.next_wait()) {
+            Ok(outcome) => return outcome,
+            Err(RecvTimeoutError::Timeout) => call.check()?,
             Err(RecvTimeoutError::Disconnected) => {
-                return Err(Error::internal("the thread that was opening a table panicked"));
+                return Err(Error::internal(format_args!("the thread {name} panicked")));
             }
         }
     }

@@ -38,16 +38,26 @@ impl Sky {
     }
 
     /// As [`Sky::open`], for a caller who only reads, and to whom a missing store is a mistake.
-    pub fn open_existing(folder: impl AsRef<Path>) -> Result<Self> {
+    pub fn open_existing(folder: impl AsRef<Path>, call: Call) -> Result<Self> {
         skyweave_cluster::require_embedded(folder.as_ref())?;
-        Self::open(folder)
+        Self::open_within(folder, TilingPolicy::default(), call)
     }
 
     /// As [`Sky::open`], with another size of cell or width of margin. No answer depends on those.
     pub fn open_with(folder: impl AsRef<Path>, tiling: TilingPolicy) -> Result<Self> {
+        Self::open_within(folder, tiling, Call::default())
+    }
+
+    /// The same, unless the call must stop first. Whoever opens a store alone merges its small
+    /// batches, which may take long, and other processes wait for that.
+    pub fn open_within(
+        folder: impl AsRef<Path>,
+        tiling: TilingPolicy,
+        mut call: Call,
+    ) -> Result<Self> {
         let runtime = Runtime::new()?;
-        let (gateway, lock) = runtime
-            .wait(&mut Call::default(), skyweave_cluster::open_embedded(folder.as_ref(), tiling))?;
+        let (gateway, lock) =
+            runtime.wait(&mut call, skyweave_cluster::open_embedded(folder.as_ref(), tiling))?;
         let gateways = Gateways::Embedded(Peer::new("embedded", gateway));
         Ok(Self::new(Session::new(gateways), runtime, Some(lock)))
     }

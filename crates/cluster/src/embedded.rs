@@ -53,7 +53,7 @@ pub async fn open_embedded_with(
     let lock = Arc::new(StoreLock::open(&segments, &folder.join("lock"))?);
     let is_alone = lock.try_alone();
     if !is_alone {
-        lock.share()?;
+        lock.share().await?;
     }
 
     let workers = Workers::default();
@@ -87,7 +87,7 @@ pub async fn open_embedded_with(
         {
             tracing::warn!(%error, "cannot tidy the store");
         }
-        lock.share()?;
+        lock.share().await?;
     }
     Ok((gateway, lock))
 }

@@ -1,9 +1,13 @@
 //! How the processes that use an embedded store know of each other.
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use skyweave_error::{Error, Result};
+use tokio::time::sleep;
+
+const TRY_AGAIN_AFTER: Duration = Duration::from_millis(10);
 
 /// Says that an embedded store is in use, until this process and its forks have dropped it.
 ///
@@ -26,11 +30,18 @@ impl StoreLock {
         self.0.iter().all(|(_, file)| file.try_lock().is_ok())
     }
 
-    /// Lets others in, and waits for anyone who has the store alone.
-    pub(crate) fn share(&self) -> Result<()> {
-        self.0.iter().try_for_each(|(path, file)| {
-            file.lock_shared().map_err(|cause| Error::writing(path, &cause))
-        })
+    /// Lets others in, and waits for anyone who has the store alone. That process may have been
+    /// paused, so this does not block, and its caller can give up.
+    pub(crate) async fn share(&self) -> Result<()> {
+        for (path, file) in &self.0 {
+            while let Err(refusal) = file.try_lock_shared() {
+                match refusal {
+                    TryLockError::WouldBlock => sleep(TRY_AGAIN_AFTER).await,
+                    TryLockError::Error(cause) => return Err(Error::writing(path, &cause)),
+                }
+            }
+        }
+        Ok(())
     }
 }
 
@@ -38,12 +49,12 @@ impl StoreLock {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_user_on_another_machine_is_known_by_the_file() {
+    #[tokio::test]
+    async fn a_user_on_another_machine_is_known_by_the_file() {
         let [here, there] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let file = here.path().join("lock");
         let [ours, theirs] = [&here, &there].map(|of| StoreLock::open(of.path(), &file).unwrap());
-        theirs.share().unwrap();
+        theirs.share().await.unwrap();
         assert!(!ours.try_alone());
     }
 }

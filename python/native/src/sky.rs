@@ -28,6 +28,7 @@ impl Sky {
         folder: PathBuf,
         rows_per_cell: Option<u64>,
         margin_arcsec: Option<f64>,
+        waiter: Waiter,
     ) -> PyResult<Self> {
         let usual = TilingPolicy::default();
         let tiling = TilingPolicy {
@@ -35,10 +36,7 @@ impl Sky {
             margin: margin_arcsec.map_or(Ok(usual.margin), radius)?,
             ..usual
         };
-        python
-            .detach(|| guarded(|| client::Sky::open_with(folder, tiling)))
-            .map(Self)
-            .map_err(raise)
+        waiter.wait(python, || client::Sky::open_within(folder, tiling, waiter.call())).map(Self)
     }
 
     #[staticmethod]

@@ -2,9 +2,9 @@
 
 use std::env;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use skyweave_client::Sky;
+use skyweave_client::{Call, Sky, TilingPolicy};
 use skyweave_error::{Result, invalid};
 
 use super::values;
@@ -28,6 +28,8 @@ pub(crate) struct StoreOptions {
     /// Give up after this long
     #[arg(long, value_name = "SECONDS", value_parser = values::seconds)]
     timeout: Option<Duration>,
+    #[arg(skip = Instant::now())]
+    started: Instant,
 }
 
 impl StoreOptions {
@@ -37,11 +39,11 @@ impl StoreOptions {
 
     /// Opens the store for a command that only reads, and so must not make one.
     pub(crate) fn open(&self) -> Result<Sky> {
-        self.reach(|folder| Sky::open_existing(folder))
+        self.reach(|folder, call| Sky::open_existing(folder, call))
     }
 
     pub(crate) fn open_or_create(&self) -> Result<Sky> {
-        self.reach(|folder| Sky::open(folder))
+        self.reach(|folder, call| Sky::open_within(folder, TilingPolicy::default(), call))
     }
 
     /// The url of the cluster, if one is named, and what vouches for it.
@@ -50,12 +52,12 @@ impl StoreOptions {
     }
 
     pub(crate) fn watch(&self) -> Watch {
-        Watch::start(self.timeout)
+        Watch::since(self.started, self.timeout)
     }
 
-    fn reach(&self, open: fn(&Path) -> Result<Sky>) -> Result<Sky> {
+    fn reach(&self, open: fn(&Path, Call) -> Result<Sky>) -> Result<Sky> {
         match self.store_and_url() {
-            (Some(folder), None) => open(&folder),
+            (Some(folder), None) => open(&folder, self.watch().call()),
             (None, Some(url)) => {
                 Sky::connect(&url, self.token.as_deref(), self.authority.as_deref())
             }

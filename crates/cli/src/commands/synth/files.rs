@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -25,7 +26,7 @@ pub(super) struct Files {
 impl Files {
     pub(super) fn new(expected_rows: u64) -> Self {
         signals::defer();
-        let (bar, watch) = (Bar::new(), Watch::start(None));
+        let (bar, watch) = (Bar::new(), Watch::since(Instant::now(), None));
         Self { paths: Mutex::default(), rows: 0.into(), expected_rows, bar, watch }
     }
 

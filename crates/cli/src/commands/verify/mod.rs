@@ -5,7 +5,7 @@ mod rows;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use skyweave_client::{Find, Join, Keep};
+use skyweave_client::{Find, Join, Keep, on_own_thread};
 use skyweave_error::{Result, invalid};
 use skyweave_reference::{self as reference, Question};
 
@@ -49,7 +49,7 @@ impl Verify {
         }
         let asked = self.question.ask(Vec::new(), &OutputOptions::default(), &watch)?;
         let claims = match &self.pairs {
-            Some(path) => rows::claims_in_file(path, &asked.answer.schema())?,
+            Some(path) => rows::claims_in_file(path, asked.answer.schema(), &watch)?,
             None => rows::claims(
                 asked.answer.rows(watch.call_with_bar("matching")),
                 &asked.answer.schema(),
@@ -59,23 +59,26 @@ impl Verify {
         let [left, right] = &asked.sides.sources;
         let right = (left != right).then(|| rows::sources(right, &asked, &watch)).transpose()?;
         let left = rows::sources(left, &asked, &watch)?;
-        let place = |region: reference::Region| -> (Vec<_>, Vec<_>) {
-            let of_row = |row: &reference::Source| {
-                let is_borderline = region.is_borderline(row.ra_deg, row.dec_deg);
-                (is_borderline || region.contains(row.ra_deg, row.dec_deg), is_borderline)
+        let (join, claimed) = (asked.join.clone(), claims.len() as u64);
+        let report = on_own_thread("reference", watch.call(), move || {
+            let place = |region: reference::Region| -> (Vec<_>, Vec<_>) {
+                let of_row = |row: &reference::Source| {
+                    let is_borderline = region.is_borderline(row.ra_deg, row.dec_deg);
+                    (is_borderline || region.contains(row.ra_deg, row.dec_deg), is_borderline)
+                };
+                left.iter().map(of_row).unzip()
             };
-            left.iter().map(of_row).unzip()
-        };
-        let (selected, borderline) = region.map(place).unzip();
-        let question = Question {
-            right: right.as_deref(),
-            selected: selected.as_deref(),
-            borderline: borderline.as_deref(),
-            ..translate(&asked.join, &left)
-        };
-        let report = question.check(&claims);
+            let (selected, borderline) = region.map(place).unzip();
+            let question = Question {
+                right: right.as_deref(),
+                selected: selected.as_deref(),
+                borderline: borderline.as_deref(),
+                ..translate(&join, &left)
+            };
+            Ok(question.check(&claims))
+        })?;
         terminal::print(&report)?;
-        watch.summarize(format_args!("checked {}", terminal::rows(claims.len() as u64)));
+        watch.summarize(format_args!("checked {}", terminal::rows(claimed)));
         Ok(if report.is_correct() { ExitCode::SUCCESS } else { exit::WRONG_ANSWER.into() })
     }
 }

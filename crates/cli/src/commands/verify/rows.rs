@@ -4,9 +4,9 @@ use std::path::Path;
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch};
 use arrow::compute::{CastOptions, cast, cast_with_options};
-use arrow::datatypes::{DataType, Float64Type, Int64Type, Schema, UInt64Type};
+use arrow::datatypes::{DataType, Float64Type, Int64Type, Schema, SchemaRef, UInt64Type};
 use arrow::error::ArrowError;
-use skyweave_client::{Query, Source, Table};
+use skyweave_client::{Query, Source, on_own_thread, open_table};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_reference::{self as reference, Claim, Id};
 
@@ -21,7 +21,7 @@ pub(super) fn sources(
     watch: &Watch,
 ) -> Result<Vec<reference::Source>> {
     let name = match side {
-        Source::Upload(index) => return sources_in_file(&asked.sides.files[*index]),
+        Source::Upload(index) => return sources_in_file(&asked.sides.files[*index], watch),
         Source::Catalog(name) => name,
     };
     let catalogs = asked.sides.sky.catalogs(watch.call())?;
@@ -38,11 +38,15 @@ pub(super) fn sources(
     read_sources(answer.rows(watch.call_with_bar("searching")), id, [ra, dec], locate)
 }
 
-fn sources_in_file(file: &InputFile) -> Result<Vec<reference::Source>> {
+fn sources_in_file(file: &InputFile, watch: &Watch) -> Result<Vec<reference::Source>> {
     let (layout, (id, position)) = (file.layout(), file.columns());
     let table = file.input.table.select(&id.into_iter().chain(position).collect::<Vec<_>>())?;
-    let id = id.map(|id| (id, layout.schema.field(layout.id).data_type()));
-    read_sources(table.read()?, id, position, |row| table.locate(row))
+    let id = id.map(|id| (id.to_owned(), layout.schema.field(layout.id).data_type().clone()));
+    let [ra, dec] = position.map(String::from);
+    on_own_thread("reference", watch.call(), move || {
+        let id = id.as_ref().map(|(name, kind)| (name.as_str(), kind));
+        read_sources(table.read()?, id, [&ra, &dec], |row| table.locate(row))
+    })
 }
 
 /// Rows that have no column of ids are numbered from 0.
@@ -78,12 +82,12 @@ fn read_sources(
     Ok(sources)
 }
 
-pub(super) fn claims_in_file(path: &Path, answer: &Schema) -> Result<Vec<Claim>> {
-    let table = Table::open(path)?;
+pub(super) fn claims_in_file(path: &Path, answer: SchemaRef, watch: &Watch) -> Result<Vec<Claim>> {
+    let table = open_table(path, watch.call())?;
     let mut columns = vec!["left_id", "right_id"];
     columns.extend(table.schema().index_of("sep_arcsec").map(|_| "sep_arcsec"));
-    let read = table.select(&columns).and_then(|table| claims(table.read()?, answer));
-    read.map_err(|error| error.within(path.display()))
+    let read = move || claims(table.select(&columns)?.read()?, &answer);
+    on_own_thread("reference", watch.call(), read).map_err(|error| error.within(path.display()))
 }
 
 /// Ids are given the types that they have in `answer`, since CSV loses those.
