@@ -37,3 +37,7 @@ It counts as one of P24's two disks, so such a start survives one more old, dama
 `with_the_standing_setting_four_start_cold_by_themselves_though_one_has_an_old_disk`, in `crates/launcher/tests/ledger_members/main.rs`, shows the setting.
 The script that first showed the bug was also run with `--presume-lost-after 10`, and the cluster came back with all its rows in both cases. That script had to be
 adapted first: it took a member's addresses from etcd's `--listen` flags, which now name local sockets.
+
+**Independent check.** This was by reading only. The two stories do leave the same bytes on four disks, as long as three members may acknowledge. So nothing can help when the machine is lost
+with the power. For one that was lost long before, voting it out is an untried fix, and not an impossible one. No order of starts was found in which `--presume-lost-after` loses a write
+with one old disk among five, even if members disagree on who is absent. With three members it leaves no disk to spare.

@@ -14,3 +14,6 @@ because an earlier call may have used the key.
 thread ends. It also takes every public call through its timeout and through Ctrl-C, against a gateway that is frozen.
 
 **Cost.** One more thread is started for each table that is given as a path.
+
+**Independent check.** On `5aa71dc`, the three cases of the commands fail, and the test of CSV from Python had not ended after 100 s. The check found
+[two more waits of this kind](bug-opening_a_store_ignores_timeout_and_ctrl_c.md).

@@ -12,3 +12,6 @@ the interpreter is still whole. A stream also looks for that between its batches
 **Test.** The two cases with a scanner in `test_python_exits_cleanly_with_work_unfinished`, in `tests/embedded/test_processes.py`.
 
 **Cost.** None.
+
+**Independent check.** A scanner over a match hangs on `5aa71dc`. One over a search exits there too, so that case only guards against a new fault.
+Python also exited cleanly after DuckDB or Polars had read part of a result, and while either was reading one on a daemon thread.

@@ -33,3 +33,7 @@ done twice. `health` fails while any read or write has waited ten seconds, and a
 **What it does not see.** The watchdog sees a mapped file when a column of it is first read and when it is checked, and not
 during the match in between. If a page must be read again just then and that hangs, the query moves on within a minute, as before, or sooner if any
 other use of the disk hangs too. The disks of the ledger's members are not watched.
+
+**Independent check.** It looked for false alarms, and found none. With four seconds added to every sync on every node, a save took 33 s and did not fail, and `health` passed
+all 43 times. Twelve busy loops on the cluster's four cores made no disk count even as slow. A node that was paused in the middle of a sync for over 70 s was healthy as soon as it woke, and so was a paused gateway.
+A node and a gateway with no free block or inode were not called faulty. That an embedded store is untouched was only read: nothing there starts a watchdog.
