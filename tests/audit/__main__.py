@@ -12,11 +12,14 @@ import numpy as np
 from tests.audit import checker, report, thirty_machines
 from tests.audit.chores import BACK_UPS, EXPIRIES
 from tests.audit.console import Console
+from tests.audit.failing_disks import FAILING_DISKS
 from tests.audit.faults import FAULTS
 from tests.audit.floods import FLOODS
 from tests.audit.full_disks import FULL_DISKS
 from tests.audit.partitions import PARTITIONS
-from tests.audit.run import run_local, run_on_small_disks, run_partitioned
+from tests.audit.run import run_local, run_on_ext4, run_on_small_disks, run_partitioned
+from tests.audit.staging import STAGING
+from tests.audit.strangers import STRANGERS
 from tests.audit.watch import Watched, judge, watch
 from tests.local_cluster import BINARY
 
@@ -79,6 +82,14 @@ def main():
         ("backup", "back-ups that are taken while machines fail", run_local, BACK_UPS),
         ("flood", "a user who floods the cluster while machines fail", run_local, FLOODS),
         ("full", "disks that fill up; needs root", run_on_small_disks, FULL_DISKS),
+        ("staging", "disks that are lost under rows not yet committed", run_local, STAGING),
+        ("strangers", "attacks on every port while machines fail", run_local, STRANGERS),
+        (
+            "failing",
+            "disks that freeze, fail or lose power (root)",
+            run_on_ext4,
+            FAILING_DISKS,
+        ),
         ("partitions", "every partition; needs root", run_partitioned, PARTITIONS),
     ]:
         mode = add_mode(name, purpose, act=break_and_check, run=run, faults=faults)

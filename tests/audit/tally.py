@@ -18,7 +18,9 @@ from tests.audit.record import (
     Select,
 )
 
-_VERBS = re.compile(r"\b(kill|pause|stutter|cut|wipe|roll back|flip|damage|fill|restart)\b")
+_VERBS = re.compile(
+    r"\b(kill|pause|stutter|cut|wipe|roll back|flip|damage|fill|restart|power off|freeze)\b"
+)
 
 
 def tally(record):

@@ -17,9 +17,12 @@ import numpy as np
 
 from tests.audit import logs, nights, tally
 from tests.audit.direct import nights as direct
+from tests.audit.failing_disks import FAILING_DISKS
 from tests.audit.full_disks import FULL_DISKS
 from tests.audit.partitions import PARTITIONS
-from tests.audit.run import run_local, run_on_small_disks, run_partitioned
+from tests.audit.run import run_local, run_on_ext4, run_on_small_disks, run_partitioned
+from tests.audit.staging import STAGING
+from tests.audit.strangers import STRANGERS
 from tests.audit.web import night as web
 
 CORES_PER_NIGHT = 4
@@ -54,6 +57,9 @@ NIGHTS = {
         for name, night in (direct.NIGHTS | direct.EXTRA_NIGHTS).items()
     },
     "full disks": (partial(_small, run_on_small_disks), list(FULL_DISKS)),
+    "failing disks": (partial(_small, run_on_ext4), list(FAILING_DISKS)),
+    "staging": (partial(_small, run_local), list(STAGING)),
+    "strangers": (partial(_small, run_local), list(STRANGERS)),
     **{name: (partial(_small, run_local), kinds) for name, kinds in nights.NIGHTS.items()},
 }
 
