@@ -11,3 +11,5 @@ a reply that can be asked for again ends in a refusal. A query or a batch is ref
 **The test.** `test_lists_of_catalogs_that_are_not_read_do_not_fill_a_gateway` in `tests/sharing/test_gate.py`.
 
 **The cost.** A new stock of 384 MiB for each priority.
+
+**Independent check.** The script passes. Both cases of the test failed on 5aa71dc.

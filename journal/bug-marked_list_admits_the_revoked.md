@@ -10,3 +10,5 @@ be read.
 **The test.** `the_first_name_is_revoked_however_an_editor_has_encoded_the_list` in `crates/security/tests/tokens.rs`.
 
 **The cost.** Nothing.
+
+**Independent check.** The fix was read, and its test was run. Nothing was found.

@@ -16,3 +16,7 @@ long text, and many batches that each get a copy of a wide dictionary's structur
 
 **The cost.** A column that takes no bytes may have 67 million values in one message, which is twice what the limit on a
 batch let through. Between servers, and for a restore, it may have 4,000 million.
+
+**Independent check.** The script passes, but partly for other reasons: a ping's rows are no longer decoded, and a revoked user's pass is refused.
+The test sends the same bytes with a batch and with a good pass, and is told that they declare too many values, so it does reach the check.
+The HTTP port reads no Arrow.

@@ -13,3 +13,6 @@ are checked again every second.
 
 **The cost.** One user can have 128 batches at a gateway at once, and not 256. A further one is refused at once, and the
 client tries again.
+
+**Independent check.** The script passes, but it revokes the sender first, which alone would free the places. The test also stores a visit before it revokes,
+and counts the 128 batches that were let in.

@@ -15,3 +15,11 @@ With each greeting a gateway tells the node whom it has revoked, and whether it 
 
 **The cost.** The greeting has a new field, and old passes are void. One message to a node may have 160 MiB, and a
 larger order goes through a gateway. A node that has just started takes no pass until a gateway has greeted it.
+
+**Independent check.** The script passes, with the node at 229 MiB. The first test failed on 5aa71dc. Two more holes were found, and their tests failed before these fixes:
+
+- A node kept each gateway's word under its name, and all gateways that listen at `0.0.0.0:7100` have the same name. So one undid another's
+  revocations, and its `--relay-visits`. Each now makes up a name when it starts, and what it said before a restart counts for one more minute.
+  See `test_gateways_of_one_name_do_not_undo_each_others_revocations`.
+- A node decoded a note of up to 160 MiB before it could refuse it, and a note can grow 24 times. A sender's may now have 8 MiB, and a visit with a longer
+  one goes through a gateway. See `test_a_pass_does_not_get_a_long_note_or_schema_decoded`.

@@ -9,3 +9,5 @@
 **The test.** `test_a_token_is_never_sent_to_another_machine_in_the_clear` in `tests/sharing/test_gate.py`.
 
 **The cost.** A plain proxy on another machine can no longer be used. A tunnel that ends on loopback can.
+
+**Independent check.** The fix was read, and its test was run. Nothing was found.

@@ -10,3 +10,5 @@ new files private. An embedded store is its owner's, and follows their umask.
 **The test.** `test_a_servers_files_are_closed_to_the_machines_other_users` in `tests/sharing/test_gate.py`.
 
 **The cost.** A tool that reads a server's folder must run as the same user.
+
+**Independent check.** The fix was read, and its test was run. Nothing was found.

@@ -17,3 +17,7 @@ The last replaces a test that expected one address's 513th connection to be refu
 
 **The cost.** New limits, listed in docs/security.md: 1,024 strangers and 4,096 users' connections at a port. Anonymous
 readers stay strangers, so a flood from their own address can end their downloads.
+
+**Independent check.** Both scripts pass, and the first test failed on 5aa71dc. The limit of a dozen addresses at the HTTP port (L27) is covered by
+the last test. `test_a_gateway_that_starts_gets_into_ports_that_are_full_of_strangers` was added, to show that the cluster's own new
+connections get in too. Handshakes that are begun in bulk [held up the ledger](bug-greetings_hold_up_the_ledger.md), which is now fixed.

@@ -19,3 +19,6 @@ whole answer gets an error.
 **Independent check.** Its script passes. SIGINT and SIGHUP with `Connection: keep-alive`, and a cancelled query, each
 ended in a reset. Junk after the request, a half-close after a stray line, and a reader that waited 33 s each got the
 whole table and an orderly end. TLS and a real nginx were not tried.
+
+A second check was made later. The script still passes now that the port has its gate. Answers of 1.7 MB were read through a small buffer after a pause of 2 s and of 40 s,
+over TLS, in HTTP/1.0 and in HTTP/1.1 with and without `Connection: close`. All six ended in order.

@@ -13,3 +13,6 @@ shown good credentials is closed. A user's calls are counted until their replies
 
 **The cost.** New limits: 256 calls on a client's connection, after which the client holds calls back, and 2,048 for all
 users together. Clients send frames of 64 KiB and not 256. The cluster's own processes are not limited.
+
+**Independent check.** The script passes, with both servers under 60 MiB. Its test failed on 5aa71dc. A stranger could still fill a server
+with [frames of one byte](bug-tiny_frames_fill_memory.md), which is now fixed.

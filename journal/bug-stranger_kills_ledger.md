@@ -11,13 +11,21 @@ behind the usual gate, and relays verified callers. etcd listens on Unix sockets
 has them open. The member's own process is still etcd, so pausing and killing it work as before, and either process ends
 with the other.
 
-One way to that panic remains. etcd still checks the certificate of a member that *it* calls, so someone who takes over
-a member's address can crash the others. etcd has no setting that would send those calls through the front, so that
-needs an etcd built with a newer Go.
+etcd also checked the certificate of a member that *it* called, so someone who took over a member's address could crash
+the others. etcd does heed `HTTPS_PROXY`, so those calls now go out through the front too. Go uses no proxy for loopback,
+which leaves [a known issue](bug-impostor_on_loopback_kills_ledger.md) for clusters on one machine.
 
 **The test.** `test_a_certificate_whose_key_is_of_no_known_kind_does_not_reach_the_ledger` and
 `test_a_member_of_the_ledger_ends_with_its_front_and_can_be_started_again` in `tests/sharing/test_gate.py`. The list of
 listening sockets in `crates/cli/tests/cluster/ports.rs` now allows a Unix socket, if its name is gone.
+The calls that go out are tested by `whoever_takes_a_members_address_cannot_crash_the_others` in
+`crates/launcher/tests/ledger_members/front.rs`. Without that part of the fix, all four other members panicked.
 
 **The cost.** One more process for each member, and one more hop and encryption for each message to it. A member needs a
-temporary folder while it starts. Disks and addresses are unchanged.
+temporary folder while it starts. Disks and addresses are unchanged. Between machines a message passes two fronts, and a new
+connection takes three handshakes in place of one, so members that are starved of processor time take longer to find one another.
+
+**Independent check.** The script passes. A cluster that 5aa71dc had made came up with its data, secrets and tokens. A member and its
+front both ended at SIGTERM, and the member could be started again. The check found [a race](bug-member_dies_as_it_starts.md) that
+killed a starting member, and [a flood](bug-greetings_hold_up_the_ledger.md) that held the ledger up. The test of this bug wanted a TLS
+alert, which a reset can overtake. It now wants a finished handshake, then a refusal of either kind, and a member that still serves.

@@ -139,6 +139,21 @@ def test_silent_strangers_cannot_take_a_servers_files(cluster):
         assert_serves(cluster)
 
 
+def test_a_gateway_that_starts_gets_into_ports_that_are_full_of_strangers(tmp_path):
+    with Cluster(tmp_path, *SMALL) as cluster, ExitStack() as stack:
+        cluster.send(gateway := cluster.processes(role="gateway"))
+        node, member = one(cluster, "node"), one(cluster, "ledger")
+        for pid in [node["pid"], front_of(member)]:
+            resource.prlimit(pid, resource.RLIMIT_NOFILE, (400, 400))
+        for process in [node, member]:
+            for number in range(420):
+                with suppress(ConnectionError):
+                    stranger = dial(process["address"], f"127.0.1.{1 + number % 200}")
+                    stack.enter_context(stranger).sendall(b"\x16")
+        cluster.start(gateway)
+        assert_serves(cluster)
+
+
 def test_three_hundred_users_may_call_from_one_address(cluster):
     with ExitStack() as stack:
         token = cluster.token("institute")
@@ -225,6 +240,7 @@ def test_unfinished_messages_of_flight_sql_do_not_fill_a_gateway(cluster):
     with growing_less_than(600, one(cluster, "gateway")), ExitStack() as stack:
         links = [stack.enter_context(link_to_gateway(cluster, "eve")) for _ in range(2)]
         leave_unfinished(links, "DoGet", 200, 4_000_000)
+        assert any(link.ended for link in links)
 
 
 @pytest.fixture(scope="module")
@@ -382,9 +398,13 @@ def test_a_column_that_declares_endless_nulls_is_refused(cluster):
     assert_serves(cluster)
 
 
-def children(process):
-    lists = Path(f"/proc/{process['pid']}/task").glob("*/children")
-    return [int(pid) for path in lists for pid in path.read_text().split()]
+def front_of(member):
+    lists = Path(f"/proc/{member['pid']}/task").glob("*/children")
+    children = [int(pid) for path in lists for pid in path.read_text().split()]
+    [front] = [
+        pid for pid in children if "ledger-front" in Path(f"/proc/{pid}/cmdline").read_text()
+    ]
+    return front
 
 
 def test_a_certificate_whose_key_is_of_no_known_kind_does_not_reach_the_ledger(cluster, tmp_path):
@@ -410,9 +430,7 @@ def test_a_certificate_whose_key_is_of_no_known_kind_does_not_reach_the_ledger(c
 
 def test_a_member_of_the_ledger_ends_with_its_front_and_can_be_started_again(cluster):
     member = one(cluster, "ledger")
-    lines = {pid: Path(f"/proc/{pid}/cmdline").read_text() for pid in children(member)}
-    [front] = [pid for pid, line in lines.items() if "ledger-front" in line]
-    os.kill(front, 9)
+    os.kill(front_of(member), signal.SIGKILL)
     eventually(lambda: not is_alive(member), 30)
     cluster.start([member])
     assert_serves(cluster)

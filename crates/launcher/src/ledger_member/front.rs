@@ -13,6 +13,7 @@
 //! therefore runs only while its ports are held, which is how a second start finds out about the first.
 
 use std::fs::{self, Permissions};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::PermissionsExt;
@@ -29,6 +30,8 @@ use tokio::io::{
     AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_bidirectional_with_sizes,
 };
 use tokio::net::{TcpListener, TcpStream, UnixStream};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::server::Acceptor;
@@ -47,6 +50,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 const BUFFER_BYTES: usize = 64 << 10;
 const HTTP_2: &[u8] = b"h2";
+
+/// Callers are dealt into queues by their address, and so many from each queue are greeted at once.
+const QUEUES: usize = 16;
+const GREETED_AT_ONCE: usize = 8;
 
 /// How a call to a proxy begins, which no handshake does.
 const CONNECT: &str = "CONNECT ";
@@ -106,7 +113,7 @@ async fn serve(member: &LedgerMember, sockets: &Path) -> Result<()> {
         let listener = TcpListener::bind(address).await.map_err(|cause| {
             Error::Unavailable(format!("cannot listen at {address} ({cause}); try again"))
         })?;
-        let port = Arc::new(Port { credentials: credentials.clone(), etcd: OnceLock::new() });
+        let port = Arc::new(Port::new(credentials.clone()));
         tokio::spawn(port.clone().serve(listener));
         found.push((port, sockets.join(name)));
     }
@@ -172,9 +179,31 @@ struct Port {
     credentials: Credentials,
     /// Empty until etcd listens.
     etcd: OnceLock<Socket>,
+    queues: [Semaphore; QUEUES],
+    dealer: RandomState,
 }
 
 impl Port {
+    fn new(credentials: Credentials) -> Self {
+        let queues = [(); QUEUES].map(|()| Semaphore::new(GREETED_AT_ONCE));
+        Self { credentials, etcd: OnceLock::new(), queues, dealer: RandomState::new() }
+    }
+
+    /// Waits for the caller's first words, and then for its turn to be answered.
+    ///
+    /// Answering takes a signature or two. A thousand at once would hold up the members' heartbeats.
+    /// A turn must be given up before anything more is awaited from the caller.
+    async fn hear(
+        &self,
+        caller: TcpStream,
+    ) -> io::Result<(server::StartHandshake<TcpStream>, SemaphorePermit<'_>)> {
+        let queue = &self.queues[self.dealer.hash_one(caller.peer_addr()?.ip()) as usize % QUEUES];
+        let greeting = LazyConfigAcceptor::new(Acceptor::default(), caller).await?;
+        let turn = queue.acquire().await.map_err(io::Error::other)?;
+        yield_now().await;
+        Ok((greeting, turn))
+    }
+
     async fn serve(self: Arc<Self>, listener: TcpListener) {
         let gate = Gate::new(0);
         loop {
@@ -208,7 +237,8 @@ impl Port {
         let address = request.strip_prefix(CONNECT).and_then(|rest| rest.split(' ').next());
         let address = address.ok_or(io::ErrorKind::InvalidData)?;
         etcd.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
-        let etcd = self.credentials.acceptor.accept(etcd).await?;
+        let (greeting, _) = self.hear(etcd).await?;
+        let etcd = greeting.into_stream(self.credentials.acceptor.config().clone()).await?;
         let link = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
         tune(&link)?;
         Ok((etcd, self.credentials.greet(address, link).await?))
@@ -221,13 +251,14 @@ impl Port {
         caller: TcpStream,
     ) -> io::Result<(server::TlsStream<TcpStream>, client::TlsStream<UnixStream>)> {
         let socket = self.etcd.get().ok_or(io::ErrorKind::NotConnected)?;
-        let greeting = LazyConfigAcceptor::new(Acceptor::default(), caller).await?;
+        let (greeting, turn) = self.hear(caller).await?;
         let offered = greeting.client_hello().alpn().into_iter().flatten();
         let offered = Vec::from_iter(offered.filter(|name| *name == HTTP_2).take(1).map(Vec::from));
         let Credentials { acceptor, connector, .. } = &self.credentials;
         let name = LEDGER_NAME.try_into().map_err(io::Error::other)?;
         let link = UnixStream::connect(&socket.path).await?;
         let etcd = connector.with_alpn(offered).connect(name, link).await?;
+        drop(turn);
         let mut config = ServerConfig::clone(acceptor.config());
         config.alpn_protocols.extend(etcd.get_ref().1.alpn_protocol().map(Vec::from));
         Ok((greeting.into_stream(config.into()).await?, etcd))

@@ -1,10 +1,10 @@
 //! The process that stands between etcd and the network.
 
 use std::fs;
-use std::io::Read;
-use std::net::{Ipv4Addr, Shutdown};
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, Shutdown, TcpStream};
 use std::os::fd::OwnedFd;
-use std::os::unix::net::UnixStream;
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::{ServerConfig, crypto};
+use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, crypto};
 
 use crate::members::{ALL, Members, until};
 
@@ -98,15 +98,50 @@ async fn a_member_that_is_killed_while_its_front_is_paused_can_be_started_again(
 #[tokio::test]
 async fn the_front_never_writes_on_the_lifeline() {
     let (members, sockets) = (Members::unstarted().await, TempDir::new().unwrap());
-    let orders = serde_json::json!({"member": members.settings[0], "sockets": sockets.path()});
     let (mut ours, theirs) = UnixStream::pair().unwrap();
     ours.shutdown(Shutdown::Write).unwrap();
-    let front = Command::new(env!("CARGO_BIN_EXE_ledger-member"))
-        .args(["front", &orders.to_string()])
-        .stdin(OwnedFd::from(theirs))
-        .stderr(Stdio::inherit())
-        .output()
-        .unwrap();
-    assert!(front.status.success());
+    assert!(front(&members, &sockets, theirs).status().unwrap().success());
     assert_eq!(ours.read(&mut [0]).unwrap(), 0);
+}
+
+#[tokio::test]
+async fn a_crowd_from_one_address_is_put_through_to_etcd_a_few_at_a_time() {
+    let (members, sockets) = (Members::unstarted().await, TempDir::new().unwrap());
+    // In etcd's place is a socket that never answers, so each caller keeps its turn.
+    let [etcd, _peers] =
+        ["clients:0", "peers:0"].map(|name| UnixListener::bind(sockets.path().join(name)).unwrap());
+    let (_lifeline, theirs) = UnixStream::pair().unwrap();
+    let mut front = front(&members, &sockets, theirs).spawn().unwrap();
+    until("the front has the sockets", async || !sockets.path().exists()).await;
+    #[allow(deprecated, reason = "it is the provider that the members have")]
+    let stranger = ClientConfig::builder_with_provider(crypto::ring::default_provider().into())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(RootCertStore::empty())
+        .with_no_client_auth();
+    let mut hello = Vec::new();
+    let stranger = ClientConnection::new(stranger.into(), "localhost".try_into().unwrap());
+    stranger.unwrap().write_tls(&mut hello).unwrap();
+    let call = |words: &[u8]| {
+        let mut caller = TcpStream::connect(members.settings[0].listen).unwrap();
+        caller.write_all(words).unwrap();
+        caller
+    };
+    let _crowd = [(); 100].map(|()| call(&hello));
+    let _first = etcd.accept().unwrap();
+    // Once a later caller has been turned away, the front has heard all of the crowd.
+    drop(call(b"nonsense").read_to_end(&mut Vec::new()));
+    etcd.set_nonblocking(true).unwrap();
+    let others = std::iter::from_fn(|| etcd.accept().ok()).collect::<Vec<_>>();
+    assert!(others.len() < 50, "{}", others.len());
+    front.kill().unwrap();
+    front.wait().unwrap();
+}
+
+/// The first member's front, with no member behind it.
+fn front(members: &Members, sockets: &TempDir, lifeline: UnixStream) -> Command {
+    let orders = serde_json::json!({"member": members.settings[0], "sockets": sockets.path()});
+    let mut front = Command::new(env!("CARGO_BIN_EXE_ledger-member"));
+    front.args(["front", &orders.to_string()]).stdin(OwnedFd::from(lifeline)).stdout(Stdio::null());
+    front
 }
