@@ -11,5 +11,5 @@ not reading for what may pile up in the link.
 
 **The cost.** Each call of a client has one more task on the server.
 
-**Independent check.** The script passes, with the gateway at 262 MiB after 1,500 calls. The test passed on 5aa71dc too, since memory that earlier tests had freed
-hid the growth. It now also wants some of the calls to be refused.
+**Independent check.** The script passes, with the gateway at 262 MiB after 1,500 calls. The test passed on 5aa71dc too, probably since memory that earlier tests had freed
+hid the growth. It now also wants some of the calls to be refused, and fails there.

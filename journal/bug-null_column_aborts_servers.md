@@ -19,4 +19,4 @@ batch let through. Between servers, and for a restore, it may have 4,000 million
 
 **Independent check.** The script passes, but partly for other reasons: a ping's rows are no longer decoded, and a revoked user's pass is refused.
 The test sends the same bytes with a batch and with a good pass, and is told that they declare too many values, so it does reach the check.
-The HTTP port reads no Arrow.
+It failed on 5aa71dc. The HTTP port reads no Arrow.

@@ -10,4 +10,4 @@
 
 **The cost.** A plain proxy on another machine can no longer be used. A tunnel that ends on loopback can.
 
-**Independent check.** The fix was read, and its test was run. Nothing was found.
+**Independent check.** The fix was read, and its test passes, and fails on 5aa71dc. Nothing was found.

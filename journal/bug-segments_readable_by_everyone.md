@@ -11,4 +11,4 @@ new files private. An embedded store is its owner's, and follows their umask.
 
 **The cost.** A tool that reads a server's folder must run as the same user.
 
-**Independent check.** The fix was read, and its test was run. Nothing was found.
+**Independent check.** The fix was read, and its test passes, and fails on 5aa71dc. Nothing was found.

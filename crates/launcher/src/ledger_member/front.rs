@@ -113,7 +113,7 @@ async fn serve(member: &LedgerMember, sockets: &Path) -> Result<()> {
         let listener = TcpListener::bind(address).await.map_err(|cause| {
             Error::Unavailable(format!("cannot listen at {address} ({cause}); try again"))
         })?;
-        let port = Arc::new(Port::new(credentials.clone()));
+        let port = Arc::new(Port::new(member, credentials.clone()));
         tokio::spawn(port.clone().serve(listener));
         found.push((port, sockets.join(name)));
     }
@@ -177,6 +177,8 @@ impl Socket {
 
 struct Port {
     credentials: Credentials,
+    /// The only addresses that the front calls.
+    peers: Vec<String>,
     /// Empty until etcd listens.
     etcd: OnceLock<Socket>,
     queues: [Semaphore; QUEUES],
@@ -184,9 +186,10 @@ struct Port {
 }
 
 impl Port {
-    fn new(credentials: Credentials) -> Self {
+    fn new(member: &LedgerMember, credentials: Credentials) -> Self {
+        let peers = member.members.iter().map(|other| other.peer_address.clone()).collect();
         let queues = [(); QUEUES].map(|()| Semaphore::new(GREETED_AT_ONCE));
-        Self { credentials, etcd: OnceLock::new(), queues, dealer: RandomState::new() }
+        Self { credentials, peers, etcd: OnceLock::new(), queues, dealer: RandomState::new() }
     }
 
     /// Waits for the caller's first words, and then for its turn to be answered.
@@ -222,7 +225,7 @@ impl Port {
         }
     }
 
-    /// Calls the member that `etcd` asks for. Nothing is done for a caller who has no certificate.
+    /// Calls the member that `etcd` asks for. Nothing is sent for a caller who has no certificate.
     async fn call_out(
         &self,
         mut etcd: TcpStream,
@@ -235,12 +238,14 @@ impl Port {
         }
         let request = String::from_utf8_lossy(&request);
         let address = request.strip_prefix(CONNECT).and_then(|rest| rest.split(' ').next());
-        let address = address.ok_or(io::ErrorKind::InvalidData)?;
+        let is_listed = |address: &&str| self.peers.iter().any(|peer| peer == address);
+        let address = address.filter(is_listed).ok_or(io::ErrorKind::InvalidData)?;
+        // This comes first, for etcd calls a dead member many times a second, and a handshake is costly.
+        let link = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        tune(&link)?;
         etcd.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
         let (greeting, _) = self.hear(etcd).await?;
         let etcd = greeting.into_stream(self.credentials.acceptor.config().clone()).await?;
-        let link = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-        tune(&link)?;
         Ok((etcd, self.credentials.greet(address, link).await?))
     }
 
