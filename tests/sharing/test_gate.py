@@ -240,7 +240,8 @@ def test_unfinished_messages_of_flight_sql_do_not_fill_a_gateway(cluster):
     with growing_less_than(600, one(cluster, "gateway")), ExitStack() as stack:
         links = [stack.enter_context(link_to_gateway(cluster, "eve")) for _ in range(2)]
         leave_unfinished(links, "DoGet", 200, 4_000_000)
-        assert any(link.ended for link in links)
+        # The refusals are read on the way to one more call's reply.
+        assert links[0].protocol() and len(links[0].ended) > 1
 
 
 @pytest.fixture(scope="module")
