@@ -19,7 +19,7 @@ which leaves [a known issue](bug-impostor_on_loopback_kills_ledger.md) for clust
 `test_a_member_of_the_ledger_ends_with_its_front_and_can_be_started_again` in `tests/sharing/test_gate.py`. The list of
 listening sockets in `crates/cli/tests/cluster/ports.rs` now allows a Unix socket, if its name is gone.
 The calls that go out are tested by `whoever_takes_a_members_address_cannot_crash_the_others` in
-`crates/launcher/tests/ledger_members/front.rs`. Without that part of the fix, all four other members panicked.
+`crates/launcher/tests/ledger_members/front.rs`. Without that part of the fix, the other members panicked.
 
 **The cost.** One more process for each member, and one more hop and encryption for each message to it. A member needs a
 temporary folder while it starts. Disks and addresses are unchanged. Between machines a message passes two fronts, and a new

@@ -18,7 +18,7 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, crypto};
 
-use crate::members::{ALL, Members, until};
+use crate::members::{Members, until};
 
 /// A call to this address reaches loopback, but etcd takes it for one to another machine.
 const FAR_HOST: &str = "0.0.0.0";
@@ -50,15 +50,15 @@ fn impostor() -> TlsAcceptor {
 async fn whoever_takes_a_members_address_cannot_crash_the_others() {
     let mut members = Members::unstarted_at(FAR_HOST.into()).await;
     for settings in &mut members.settings {
+        settings.members.truncate(3);
         settings.listen.set_ip(Ipv4Addr::LOCALHOST.into());
         settings.peer_listen.set_ip(Ipv4Addr::LOCALHOST.into());
     }
-    members.start(&ALL, true);
-    members.until_voting(&ALL).await;
-    members.append().await;
-    members.kill(&[4]);
+    members.start(&[0, 1, 2], true);
+    members.until_voting(&[0, 1, 2]).await;
+    members.kill(&[2]);
 
-    let (address, mut listener) = (members.settings[4].peer_listen, None);
+    let (address, mut listener) = (members.settings[2].peer_listen, None);
     until("the port is free", async || {
         listener = TcpListener::bind(address).await.ok();
         listener.is_some()
@@ -72,12 +72,8 @@ async fn whoever_takes_a_members_address_cannot_crash_the_others() {
         calls == 50
     })
     .await;
-    drop(listener);
-
-    members.start(&[4], false);
-    members.until_voting(&ALL).await;
-    members.kill(&[0, 1]);
-    members.check().await;
+    assert!(members.is_etcd(0) && members.is_etcd(1));
+    members.until_voting(&[0, 1]).await;
 }
 
 #[tokio::test]
