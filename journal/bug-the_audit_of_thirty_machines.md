@@ -48,3 +48,10 @@ The run was stopped when its 26 minutes were over, because the machine was runni
 ## What is left
 
 To play it on a machine whose cores are idle, and then on real ones.
+
+## Two other nights, which failed too
+
+Two nights of a separately written audit were each played once on the same build, with seed 7, at a load average of 200 to 350. All their processes shared one scheduling group. Neither had a wrong answer.
+
+- Under a flood, 32 patient calls failed, some under no fault, and a rolled-back rack and machine were not healthy 151 s later, until the load ended. The cause was not looked for.
+- With slow machines, eight patient saves failed. All seven that were read had been told that their name had been dropped meanwhile, and to ask again. One version could not be traced to its call.
