@@ -1,15 +1,15 @@
-# A drop was acknowledged with a version at which the catalog is still there
+# A drop was acknowledged, though the catalog was still there
 
-**This bug is open.** It breaks P34 of [the promises](../docs/promises.md): a drop "returns the first version without it". No row is lost.
+**How it showed.** The independent check of the promises saw it about four times in one night, with no fault. A name had only an unfinished load
+when its drop was asked for, and a batch created the catalog before the drop landed. The drop returned "the first version without it", and the
+catalog was in that version and in all later ones. That breaks P34. The code of 5aa71dc is the same.
 
-**How it showed.** The independent check found it four times in one night with many drops (seed 614). It needs no fault. A name had only an unfinished
-bulk load. Someone asked to drop it, and while that call was on its way, another client's batch made a catalog of that name at version 21.
-The drop returned version 24, yet the catalog and its rows were there at version 24 and afterwards.
+**Cause.** A drop touches only what was there when it was asked for, so that a late attempt can destroy nothing new. It gave up the load, rightly
+left the catalog, and then called that a success.
 
-**The cause.** A drop may touch only what existed when it was asked for (P35). So `Catalogs::drop`, in `crates/ledger/src/catalogs.rs`, rightly gives up the load and
-spares the catalog. But it then reports a plain success, without looking whether the name has a newer catalog. The code of `5aa71dc` is the same.
+**Fix.** Such a drop changes nothing, and is a `Conflict` that says to ask again (`check_drop_frees`, in `crates/ledger/src/catalogs.rs`). It cannot
+simply go on to drop the new catalog, for P35 forbids that. A drop in a log of format 9 is replayed as it was first applied, so that no version changes.
 
-**What was tried.** No fix has been tried. The ledger could refuse such a drop, so that its client asks again. Entries in older logs must still build the same state.
-Until then, look in `catalogs()` after dropping a name that others are writing to.
+**Test.** `a_drop_of_a_load_whose_name_a_catalog_has_taken_meanwhile_is_refused_and_changes_nothing`, in `crates/ledger/tests/state.rs`.
 
-**The test** is [`drop_beside_a_new_catalog_drops_nothing`](../tests/known_issues/drop_beside_a_new_catalog_drops_nothing.py), which holds the drop up until the batch is in.
+**Cost.** The caller of such a drop has to ask again.

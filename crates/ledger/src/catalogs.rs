@@ -416,6 +416,25 @@ impl Catalogs {
         Ok((version, Vec::new()))
     }
 
+    /// Refuses a drop of an unfinished load whose name a catalog has taken since `as_of`. The drop
+    /// may not touch that catalog, so it could give no version that is without the name.
+    ///
+    /// A repeat of a drop that has been made passes, for it changes nothing.
+    pub(crate) fn check_drop_frees(&self, name: &str, as_of: Version) -> Result<()> {
+        let Some(newer) = self.get(name).filter(|catalog| catalog.created > as_of) else {
+            return Ok(());
+        };
+        let has_loads =
+            self.loads.iter().any(|((of, _), load)| of == name && load.created <= as_of);
+        if !has_loads && self.last_dropped.get(name).is_some_and(|last| *last > as_of) {
+            return Ok(());
+        }
+        Err(Error::Conflict(format!(
+            "nothing was dropped, for catalog '{name}' was created meanwhile, at version {}; ask again to drop that",
+            newer.created
+        )))
+    }
+
     /// Drops what was called `name` at `as_of`. Gives the first version without it, and freed segments.
     pub(crate) fn drop(&mut self, name: &str, as_of: Version) -> Result<(Version, Vec<Segment>)> {
         let loads = self.loads.len();

@@ -18,6 +18,11 @@ const FORMAT: u8 = 10;
 const OLDEST_FORMAT: u8 = 9;
 const ABSENT_FIELDS: [u8; 64] = [0; 64];
 
+/// Whether `bytes` were written in the oldest format.
+pub(crate) fn is_of_format_9(bytes: &[u8]) -> bool {
+    bytes.first() == Some(&9)
+}
+
 pub(crate) fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
     let mut bytes = postcard::to_extend(value, vec![FORMAT]).map_err(Error::internal)?;
     bytes.extend(xxh3_64(&bytes).to_le_bytes());

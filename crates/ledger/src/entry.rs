@@ -45,6 +45,9 @@ pub enum Entry {
     /// position. Those on nodes that have been doubted since do not count. Only logs of format 9
     /// have such entries without this around them.
     Since(Position, Box<Entry>),
+    /// A [`Change::Drop`] as a log of format 9 has it, which must still do just what it did then.
+    /// It took effect even if its name had passed to a newer catalog. Nothing proposes one any more.
+    DropOfFormat9(String, Version),
 }
 
 impl Entry {

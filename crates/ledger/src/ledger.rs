@@ -6,8 +6,8 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use skyweave_error::{Error, Result};
 
-use crate::codec::{decode, encode};
-use crate::{Checkpoint, Entry, Log, Position, State, Version, WriteError};
+use crate::codec::{decode, encode, is_of_format_9};
+use crate::{Change, Checkpoint, Entry, Log, Position, State, Version, WriteError};
 
 /// A proposer asks for its verdict at once, unless it was paused, and then it is left in doubt.
 const MOST_VERDICTS: usize = 1 << 14;
@@ -143,7 +143,12 @@ impl Entry {
 
     /// The entry whose `bytes` a log has at `position`.
     pub fn decode(position: Position, bytes: &[u8]) -> Result<Self> {
-        decode(bytes, format_args!("entry {position} of the ledger"))
+        Ok(match decode(bytes, format_args!("entry {position} of the ledger"))? {
+            Self::Change(Change::Drop(name), as_of) if is_of_format_9(bytes) => {
+                Self::DropOfFormat9(name, as_of)
+            }
+            entry => entry,
+        })
     }
 }
 

@@ -155,6 +155,11 @@ impl State {
             }
             Entry::Commit(commit) => return self.commit(commit, since),
             Entry::Change(change, as_of) => return self.change(change, as_of),
+            Entry::DropOfFormat9(catalog, as_of) => {
+                let (version, freed) = self.catalogs.drop(&catalog, as_of)?;
+                self.retire(freed);
+                return Ok(version);
+            }
             Entry::Restore(contents, epoch) => {
                 return self.restore(contents, epoch, since.unwrap_or(position));
             }
@@ -234,7 +239,10 @@ impl State {
     fn change(&mut self, change: Change, as_of: Version) -> Result<Version> {
         let (version, freed) = match change {
             Change::Retract { catalog, key } => self.catalogs.retract(&catalog, &key, as_of)?,
-            Change::Drop(catalog) => self.catalogs.drop(&catalog, as_of)?,
+            Change::Drop(catalog) => {
+                self.catalogs.check_drop_frees(&catalog, as_of)?;
+                self.catalogs.drop(&catalog, as_of)?
+            }
             Change::Expire(horizon) => {
                 self.check_version(horizon.max(self.calendar.horizon))?;
                 self.expire(horizon);

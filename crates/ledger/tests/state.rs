@@ -223,6 +223,27 @@ fn a_late_attempt_neither_revives_a_dropped_catalog_nor_drops_its_successor() {
 }
 
 #[test]
+fn a_drop_of_a_load_whose_name_a_catalog_has_taken_meanwhile_is_refused_and_changes_nothing() {
+    let mut cluster = Cluster::new();
+    let part = Commit { part: Some(Part { index: 0, count: 2 }), ..cluster.staged("load") };
+    cluster.apply(Entry::Commit(part)).unwrap();
+    cluster.commit("a");
+    let drop = |as_of| Entry::Change(Change::Drop("stars".into()), Version(as_of));
+    assert!(matches!(cluster.apply(drop(1)), Err(Error::Conflict(_))));
+    assert!(cluster.0.catalogs.load("stars", "load").is_some());
+
+    // An older build gave the load up, and its log must be replayed to the same versions.
+    let mut older = drop(1).encode().unwrap();
+    older.truncate(older.len() - size_of::<u64>());
+    older[0] = 9;
+    older.extend(xxhash_rust::xxh3::xxh3_64(&older).to_le_bytes());
+    assert_eq!(cluster.apply(Entry::decode(Position(0), &older).unwrap()), Ok(Version(3)));
+
+    assert_eq!(cluster.apply(drop(3)), Ok(Version(4)));
+    assert!(cluster.0.catalogs.get("stars").is_none());
+}
+
+#[test]
 fn a_retraction_that_a_drop_has_overtaken_is_told_so_and_is_given_no_version() {
     let mut cluster = Cluster::new();
     cluster.commit("a");

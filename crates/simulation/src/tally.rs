@@ -55,6 +55,7 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         | Entry::Place(_)
         | Entry::Restore(..)
         | Entry::Waits(_)
+        | Entry::DropOfFormat9(..)
         | Entry::Since(..) => {}
     }
 }
