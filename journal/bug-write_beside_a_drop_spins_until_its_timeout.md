@@ -13,3 +13,6 @@ A part with an attempt in doubt is `OutcomeUnknown`. Either succeeds when it is 
 
 **Independent check.** The script passes: the save was refused 3 seconds after the drop, and the slowest part was stored after 5. Both tests failed with the refusal no longer marked as final.
 The cost was not none, though. The fix [ended some ingests that would have succeeded](bug-ingest_after_a_drop_is_left_in_doubt.md), which has been fixed in its turn.
+
+The independent audit's judge counts the prompt refusal of such a save as a call that failed with time to spare. Having the client make the save again was written, and
+taken out: a save that began before a drop would then land after it, which the simulation's check of P35, "came back after a drop", forbids. The caller must ask again.
