@@ -24,19 +24,19 @@ def test_slow_readers_are_ended_before_they_fill_the_gateway(tmp_path):
     table = pa.table({"id": np.arange(300), "ra": places, "dec": places, "image": images})
     union = " UNION ALL ".join(["SELECT * FROM cutouts"] * 30)
 
-    def begin(sky):
-        """A reader who has taken one batch, unless the query was ended even before that."""
-        batches = sky.sql(union).batches(timeout=300)
+    def begin(user):
+        """A reader who has taken one batch. Only one who has rivals may be ended before that."""
+        batches = cluster.connect(f"user{user}").sql(union).batches(timeout=300)
         try:
             next(batches)
         except skyweave.Unavailable as error:
-            assert "short of memory" in str(error)
+            assert user > 0 and "short of memory" in str(error)
         return batches
 
     with Cluster(tmp_path, *ONE_NODE) as cluster, cluster.connect() as sky:
         sky.ingest("stars", STARS)
         sky.ingest("cutouts", table)
-        readers = [begin(cluster.connect(f"user{user}")) for user in range(5)]
+        readers = [begin(user) for user in range(5)]
         eventually(lambda: are_nodes_idle(cluster))
         [gateway] = cluster.processes(role="gateway")
         assert peak_mib(gateway) < 3800

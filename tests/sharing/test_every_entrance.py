@@ -5,7 +5,8 @@ import re
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -38,14 +39,24 @@ def stock(cluster):
         sky.ingest("cutouts", field(300, 100_000))
 
 
-def is_refused(response):
-    return response.status_code == 503 or "overloaded" in response.text
+def check_not_refused(response):
+    if response.status_code == 503 or "overloaded" in response.text:
+        raise skyweave.Unavailable(response.text)
 
 
-def attempt(call):
-    """Anything may be refused or hung up on, but nothing may be answered wrongly."""
-    with suppress(skyweave.Unavailable, dbapi.Error, OSError):
+def is_served(call):
+    """In a crowd anything may be refused or hung up on, but nothing may be answered wrongly."""
+    try:
         call()
+    except (skyweave.Unavailable, dbapi.Error, OSError) as error:
+        print(f"{call.__name__}: {error!r}")
+        return False
+    return True
+
+
+def is_served_alone(cluster, name):
+    with ExitStack() as held:
+        return is_served(getattr(Caller(cluster, USERS[0], held), name))
 
 
 class Caller:
@@ -86,13 +97,16 @@ class Caller:
 
     def read_slowly_over_http(self):
         response = self.held.enter_context(self.post({"QUERY": UNION}))
-        assert response.ok or is_refused(response)
+        if not response.ok:
+            check_not_refused(response)
+        assert response.ok
 
     def upload_over_http(self):
         table = b"id,note\n" + (b"1," + b"x" * 10_000 + b"\n") * 13_000
         query = {"QUERY": "SELECT count(note) FROM TAP_UPLOAD.t", "UPLOAD": "t,param:t"}
         response = self.post(query, files={"t": table})
-        assert ">13000<" in response.text or is_refused(response)
+        check_not_refused(response)
+        assert ">13000<" in response.text
 
     def link(self, role, credentials, **options):
         [process] = self.cluster.processes(role=role)
@@ -166,13 +180,18 @@ def test_no_process_passes_4_gib_and_no_visit_fails(tmp_path):
             machines_of_4_gib(cluster.processes()) as peaks,
             ThreadPoolExecutor(len(calls)) as pool,
         ):
-            under_way = [pool.submit(attempt, call) for call in calls]
+            under_way = [pool.submit(is_served, call) for call in calls]
             while wait(under_way, timeout=0.3).not_done:
                 visit()
             # This shows that the callers were enough to fill the gateway.
             eventually(lambda: peaks["gateway"] > 2048)
             visit()
-            for call in under_way:
-                call.result()
+            outcomes = zip(calls, under_way, strict=True)
+            served = {call.__name__ for call, outcome in outcomes if outcome.result()}
         assert all(map(is_alive, cluster.processes()))
         assert sky.search("sky").count(timeout=300) == len(STARS)
+
+        # What nobody was served must have failed because of the crowd, and so work once that has gone.
+        held.close()
+        for name in {call.__name__ for call in calls} - served:
+            eventually(partial(is_served_alone, cluster, name))
