@@ -62,8 +62,9 @@ impl Upload {
             let columns = columns.iter().map(detach).collect::<Result<_>>()?;
             let rows =
                 RecordBatch::try_new(self.schema.clone(), columns).map_err(Error::internal)?;
-            check_rows(&rows, batch_bytes(&rows))?;
-            waiting_bytes += rows.get_array_memory_size();
+            // Items that take no memory count too, for joined lists need offsets that count them all.
+            let bytes = check_rows(&rows, batch_bytes(&rows))?;
+            waiting_bytes += bytes.max(rows.get_array_memory_size());
             waiting.push(rows);
             if waiting_bytes >= LEAST_KEPT_BYTES {
                 let rows = self.joined(&mut waiting)?;
@@ -183,5 +184,45 @@ impl PartitionStream for UploadTable {
 impl fmt::Debug for UploadTable {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.write_str(&self.0.name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{Int64Array, ListArray, NullArray};
+    use arrow::buffer::OffsetBuffer;
+    use arrow::datatypes::DataType;
+    use futures::{FutureExt, StreamExt};
+
+    use super::*;
+
+    /// The upload of one column, which comes in these `parts`.
+    fn received(parts: Vec<ArrayRef>) -> Upload {
+        let batch = |part| RecordBatch::try_from_iter([("x", part)]).unwrap();
+        let batches = Vec::from_iter(parts.into_iter().map(batch));
+        let mut upload = Upload::new("t", &batches[0].schema()).unwrap();
+        let (batches, scratch) = (stream::iter(batches).map(Ok).boxed(), Scratch::in_memory());
+        upload.receive(batches, &scratch).now_or_never().unwrap().unwrap();
+        upload
+    }
+
+    #[test]
+    fn small_batches_are_joined_and_keep_nothing_of_their_message() {
+        let message = Int64Array::from_iter_values(0..100_000);
+        for rows in [1, 30_000] {
+            let upload =
+                received((0..rows).map(|row| Arc::new(message.slice(row, 1)) as _).collect());
+            assert_eq!(message.values().inner().strong_count(), 1);
+            let [kept] = &upload.kept[..] else { panic!("{} batches", upload.kept.len()) };
+            assert_eq!(**kept.0.load().unwrap().column(0), message.slice(0, rows));
+        }
+    }
+
+    #[test]
+    fn lists_whose_items_take_no_memory_are_not_joined_until_their_offsets_overflow() {
+        let (item, items) = (Arc::new(Field::new_list_field(DataType::Null, true)), 1_000_000);
+        let nulls = Arc::new(NullArray::new(items));
+        let list = ListArray::new(item, OffsetBuffer::from_lengths([items]), nulls, None);
+        assert_eq!(received(vec![Arc::new(list); 2300]).rows(), 2300);
     }
 }

@@ -10,7 +10,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, Function, GroupByExpr, OrderByKind, Query, Select, SelectItem, SetExpr,
-    Statement, TableFactor, Value, Visit, Visitor, WindowType, visit_expressions,
+    Statement, TableFactor, UnaryOperator, Value, Visit, Visitor, WindowType, visit_expressions,
 };
 use skyweave_error::{Error, Result, invalid};
 
@@ -181,14 +181,34 @@ fn has_named_window(term: &Expr) -> bool {
     matches!(term, Expr::Function(Function { over: Some(WindowType::NamedWindow(_)), .. }))
 }
 
-/// The 2 of `GROUP BY 2`.
+/// The 2 of `GROUP BY 2`, which may also be written `(2)` or `+2`.
 fn number_in(key: &Expr) -> Option<usize> {
     match key {
-        Expr::Nested(inner) => number_in(inner),
+        Expr::Nested(inner) | Expr::UnaryOp { op: UnaryOperator::Plus, expr: inner } => {
+            number_in(inner)
+        }
         Expr::Value(constant) => match &constant.value {
             Value::Number(digits, _) => digits.parse().ok(),
             _ => None,
         },
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skyweave_query::Language;
+
+    use super::*;
+    use crate::guard::parse;
+
+    #[test]
+    fn the_number_of_an_item_counts_for_a_copy_however_it_is_written() {
+        let terms = |key: &str| {
+            let text = format!("SELECT id IN ({}) FROM a GROUP BY {key}", ["7"; 1000].join(","));
+            count_terms(&parse(&text, Language::Sql, &[]).unwrap().0).unwrap()
+        };
+        let keys = ["id", "1", "(1)", "+1", "+(+1)"];
+        assert_eq!(keys.map(|key| terms(key) / 1000), [1, 2, 2, 2, 2]);
     }
 }
