@@ -30,3 +30,18 @@ last three. A node's budget is now 4 GiB however many cores it has. `test_no_pro
 puts three users at every entrance beside visits. Other routes were [small
 batches](bug-small_batches_keep_their_messages.md), and [servers that share a
 machine](bug-servers_on_one_machine_outgrow_it.md), which is open.
+
+**A second check, of the tests that were changed.**
+
+`test_slow_readers_are_ended_before_they_fill_the_gateway` had come to let any reader be ended before its first batch. A
+reader with rivals may be, so now the first, who has none, must get its batch. In seven runs on a very busy machine, two
+readers were left each time.
+
+`test_no_process_passes_4_gib_and_no_visit_fails` would have passed if an entrance had refused everybody for any reason.
+Now whatever nobody was served in the crowd must be served once that has gone. It needs the gateway to pass 2,048 MiB,
+and two runs reached 2,443 and 2,789.
+
+`test_new_catalogs_are_refused_before_their_columns_fill_the_gateway` takes `overloaded` only with the words of that
+limit, and still demands the final refusal afterwards, so it is as strict. The bound in `sharing/window.rs` is looser by
+a piece for each user, because the rule is. Without the shared credit those users would take about twice that bound or
+more; this was worked out, not run.

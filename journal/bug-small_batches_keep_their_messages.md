@@ -17,3 +17,9 @@ queries that seem to hold nothing.
 Its case of an ingest fails without the fix. Its case of a statement passes either way, for no test sends a padded message.
 
 **Cost.** An upload to a statement is copied once more.
+
+**Independent check.** The part for statements now has a test,
+`small_batches_are_joined_and_keep_nothing_of_their_message`, which was seen to fail without the fix. The fix had also
+made a new bug. Batches were joined by the memory that they take, and nulls in a list take none. So 2,300 rows of a
+million nulls each, which 5aa71dc counts, ended in an internal error, `offset overflow`. Each item now counts as a byte,
+as it does elsewhere. The test is `lists_whose_items_take_no_memory_are_not_joined_until_their_offsets_overflow`.

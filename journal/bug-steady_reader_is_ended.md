@@ -15,3 +15,6 @@ already received. They count as reading whenever they take more from the network
 **Test.** `test_a_reader_who_is_slow_but_keeps_going_is_not_ended`, in `tests/sharing/test_stopping.py`.
 
 **Cost.** The protocol has one more request, which is a few bytes long.
+
+**A second check.** The test now gives each reader a thread and a user, with the same limits. It was seen to fail on
+5aa71dc, and to pass with the fix on a very busy machine.
