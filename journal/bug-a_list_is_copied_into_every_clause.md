@@ -17,7 +17,7 @@ its early steps.
 **Cost.** A statement may have 530,000 terms with its copies. Several statements of hundreds of kilobytes at once may be
 refused as `overloaded`.
 
-**Independent check.** Seventeen more ways to have a long list or name copied were tried. `GROUP BY +1, +1, ...` got
+**Independent check.** Sixteen more ways to have a long list or name copied were tried. `GROUP BY +1, +1, ...` got
 past the count, for DataFusion drops the sign, and planning was stopped by hand at 1.5 GiB. That is now counted too,
 which `the_number_of_an_item_counts_for_a_copy_however_it_is_written` pins. The rest were refused within 250 MiB. A list
 of 20,000 ids of ten digits is answered when it is in a `WITH` that is used four times, or at the head of a chain of 10.

@@ -191,7 +191,7 @@ def test_no_process_passes_4_gib_and_no_visit_fails(tmp_path):
         assert all(map(is_alive, cluster.processes()))
         assert sky.search("sky").count(timeout=300) == len(STARS)
 
-        # What nobody was served must have failed because of the crowd, and so work once that has gone.
+        # What nobody was served must work once the crowd has gone.
         held.close()
         for name in {call.__name__ for call in calls} - served:
             eventually(partial(is_served_alone, cluster, name))
