@@ -223,6 +223,7 @@ mod tests {
         let (item, items) = (Arc::new(Field::new_list_field(DataType::Null, true)), 1_000_000);
         let nulls = Arc::new(NullArray::new(items));
         let list = ListArray::new(item, OffsetBuffer::from_lengths([items]), nulls, None);
-        assert_eq!(received(vec![Arc::new(list); 2300]).rows(), 2300);
+        let list: ArrayRef = Arc::new(list);
+        assert_eq!(received(vec![list; 2300]).rows(), 2300);
     }
 }
