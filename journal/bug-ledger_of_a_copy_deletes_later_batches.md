@@ -4,11 +4,19 @@
 
 **Cause.** That ledger has the right name, is further on, and names no missing segment. So it passed every check of [the earlier fix](bug-embedded_store_deletes_a_strangers_segments.md).
 
-**Fix.** Beside the ledger's position, the segments now remember a hash of its last entry. A ledger that has another entry there is refused before anything is written, so the right one is still accepted afterwards.
+**Fix.** Beside the ledger's position, the segments now remember who wrote its last entry. Each opening of a store is a writer with a random name, and the ledger keeps
+a row, which is never trimmed, wherever the writer changes. A ledger that has another writer there is refused before anything is written, so the right one is still accepted afterwards.
 
-**Test.** `test_the_ledger_of_a_copy_that_has_only_taken_rows_away_is_refused`, in `tests/embedded/test_wrong_ledger.py`.
+**Test.** `test_the_ledger_of_a_copy_that_has_only_taken_rows_away_is_refused` and the three tests after it, in `tests/embedded/test_wrong_ledger.py`.
 
-**Cost.** Each entry writes 24 more bytes, which are not synced.
+**Cost.** Each entry writes 24 more bytes, which are not synced. Each call reads them, and makes two more look-ups in the ledger. That was not timed.
+The ledger grows for good by about 20 bytes whenever the writer changes.
 
-**What remains.** The check says nothing if the copy has folded that entry away, if it happens to have the same one there, or if the copy's `highest-position` came along with its ledger.
-Only the earlier checks are then left.
+**What remains.** The check says nothing if the copy's `highest-position` came along with its ledger, as it does when one whole folder is copied over another.
+Nor does it before a store of commit 5aa71dc has taken its first entry from this build. Only the earlier checks are then left.
+
+**Independent check.** The first fix remembered a hash of the last entry, and looked at it only on opening. The copy's ledger was still accepted in three cases:
+if both stores had ended with the same retraction, if the copy had folded that entry away, and if the store was open when its ledger was overwritten.
+So writers have taken the place of the hash, and are checked at every call. The test of each case was seen to fail with the first fix.
+Honest use was then tried: four processes that opened and filled a store of 5aa71dc at once, a copy, a move, and a `highest-position` that was stale, half written,
+zeroed, cut short or gone, as a loss of power might leave it. None was refused, and no row was lost.

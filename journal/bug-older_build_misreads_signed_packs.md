@@ -14,3 +14,6 @@ A store and a killed cluster of six nodes were also made by 5aa71dc, with merged
 from each, and from both back-ups. The old build then refused the store, a node's disk and the ledger by name, and the packs were unchanged. The members of a ledger were upgraded one at a time.
 
 **Cost.** One more look at a file's name for each pack that is written.
+
+**Independent check.** The first opening of a small store of 5aa71dc was killed at 27 points in turn, at syncs, writes and deletions. Three of them left both labels.
+Each time the store opened afterwards with the right rows, and ended with one signed pack for each batch.

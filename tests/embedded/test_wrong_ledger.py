@@ -107,6 +107,60 @@ def test_the_ledger_of_a_copy_that_has_only_taken_rows_away_is_refused(tmp_path)
     )
 
 
+def parted(tmp_path):
+    """A store and its copy, which have five batches in common. The store has one more."""
+    ours, copy = tmp_path / "ours", tmp_path / "copy"
+    with skyweave.open(ours) as sky:
+        for key in "abcde":
+            sky.ingest("stars", STAR, key=key)
+        shutil.copytree(ours, copy)
+        sky.ingest("stars", STAR, key="later")
+    return ours, copy
+
+
+def ask(store, statement):
+    with closing(sqlite3.connect(store / "ledger.sqlite")) as ledger:
+        return ledger.execute(statement).fetchone()
+
+
+def test_the_ledger_of_a_copy_is_refused_though_it_ends_in_the_same_entry(tmp_path):
+    ours, copy = parted(tmp_path)
+    for store, keys in [(ours, "b"), (copy, "ab")]:
+        with skyweave.open(store) as sky:
+            for key in keys:
+                sky.retract("stars", key)
+    last = "SELECT position, entry FROM log ORDER BY position DESC"
+    assert ask(ours, last) == ask(copy, last)
+    assert_refused_and_unharmed(
+        ours, lambda ledger: shutil.copy(copy / "ledger.sqlite", ledger), "gone its own way"
+    )
+
+
+def test_the_ledger_of_a_copy_is_refused_though_it_has_folded_away_where_they_parted(tmp_path):
+    ours, copy = parted(tmp_path)
+    for _ in range(2):
+        with skyweave.open(copy) as sky:
+            for _ in range(6):
+                sky.ingest("wide", described(300_000))
+                sky.expire(sky.drop("wide"))
+    count(copy)
+    assert ask(copy, "SELECT min(position) FROM log") > ask(ours, "SELECT max(position) FROM log")
+    assert_refused_and_unharmed(
+        ours, lambda ledger: shutil.copy(copy / "ledger.sqlite", ledger), "gone its own way"
+    )
+
+
+def test_the_ledger_of_a_copy_is_refused_by_a_store_that_is_open(tmp_path):
+    ours, copy = parted(tmp_path)
+    with skyweave.open(copy) as sky:
+        for key in "abcd":
+            sky.retract("stars", key)
+    with skyweave.open(ours) as sky:
+        shutil.copy(copy / "ledger.sqlite", ours)
+        with pytest.raises(skyweave.Unavailable, match="gone its own way"):
+            sky.retract("stars", "e", timeout=2)
+
+
 def test_a_checkpoint_under_the_wrong_position_is_refused(tmp_path):
     with skyweave.open(tmp_path) as sky:
         sky.ingest("stars", STAR)

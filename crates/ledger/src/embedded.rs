@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rusqlite::TransactionBehavior::Immediate;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, ffi};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_store::{NoFork, Store};
+use skyweave_store::{NoFork, Store, fresh_id};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::log::check_reached;
@@ -41,6 +41,12 @@ const TABLES: &str = "
     CREATE TABLE chunks (checkpoint INTEGER NOT NULL, bytes BLOB NOT NULL) STRICT;
 ";
 
+/// Each opening of the log is a writer, with a random name. A row says who wrote the entries from
+/// its position up to that of the next row. Copies of a store agree on that only for the entries
+/// from before they parted. Rows are never trimmed. Earlier builds did not make this table.
+const WRITERS: &str = "CREATE TABLE IF NOT EXISTS
+    writers (position INTEGER PRIMARY KEY, writer INTEGER NOT NULL) STRICT";
+
 /// Each chunk is a transaction of its own, so that appends can pass between them.
 const CHUNK_BYTES: usize = 2 << 20;
 /// The longest that SQLite waits between two tries at a lock.
@@ -52,6 +58,8 @@ pub struct EmbeddedLog {
     database: Arc<Database>,
     lock: Option<Weak<dyn Send + Sync>>,
     store: Option<Arc<Store>>,
+    /// Its name among the [`WRITERS`].
+    writer: u64,
     /// The entries through here are known to survive a loss of power.
     synced: AtomicU64,
 }
@@ -100,7 +108,8 @@ impl EmbeddedLog {
             ));
         }
         let (path, database) = (path.to_owned(), Arc::new(database));
-        Ok(Self { path, database, lock: None, store: None, synced: AtomicU64::default() })
+        let writer = fresh_id().as_u64_pair().1;
+        Ok(Self { path, database, lock: None, store: None, writer, synced: AtomicU64::default() })
     }
 
     /// The same log, whose entries land only while `lock` is held. An append outlives a caller who
@@ -112,7 +121,7 @@ impl EmbeddedLog {
 
     /// The same log, whose every entry `store` is told of. If the file ever ends before an entry
     /// that the store has heard of, because it is an old copy or is damaged, the log refuses all use.
-    /// So it does if it is found, when first read, to have another entry in the place of the last.
+    /// So it does if that entry has another writer, because the file is that of a copy of the store.
     #[must_use]
     pub fn witnessed_by(self, store: Arc<Store>) -> Self {
         Self { store: Some(store), ..self }
@@ -188,10 +197,10 @@ impl Log for EmbeddedLog {
         let closed = || Error::Unavailable("the store has been closed; open it again".into());
         let lock = self.lock.as_ref().map(|lock| lock.upgrade().ok_or_else(closed)).transpose();
         let (lock, path) = (lock.map_err(WriteError::Refused)?, self.path.clone());
-        let store = self.store.clone();
+        let (store, writer) = (self.store.clone(), self.writer);
         let appended = self.with(move |connection| {
             let _held = lock;
-            Ok(insert_entry(connection, &entry, &path, store.as_deref()))
+            Ok(insert_entry(connection, &entry, writer, &path, store.as_deref()))
         });
         let position = appended.await??;
         self.synced.fetch_max(position.0, Ordering::Relaxed);
@@ -202,20 +211,9 @@ impl Log for EmbeddedLog {
         let (path, store) = (self.path.clone(), self.store.clone());
         let synced = self.synced.load(Ordering::Relaxed);
         let pinned = self.with(move |connection| {
-            let witnessed = store.as_ref().map_or(0, |store| store.highest_position());
-            let noted = store.filter(|_| synced == 0).and_then(|store| store.noted_entry());
-            if let Some((position, hash)) = noted
-                && hash_of_entry(connection, position)?.is_some_and(|found| found != hash)
-            {
-                return Ok(Err(Error::Unavailable(format!(
-                    "the segments were not stored under {}, whose entry {position} is not the one that they have seen; it is damaged, or another store's, or that of a copy which has gone its own way, so put back the ledger that belongs with them",
-                    path.display()
-                ))));
-            }
-            let head = "SELECT coalesce(max(position), 0) FROM log";
-            let head = connection.prepare_cached(head)?.query_row([], position_in)?;
-            let sync = || if head.0 > synced { sync_journal(&path) } else { Ok(()) };
-            Ok(check_witnessed(&path, head, witnessed).and_then(|()| sync()).map(|()| head))
+            let sync = |head: Position| if head.0 > synced { sync_journal(&path) } else { Ok(()) };
+            let head = witnessed_head(connection, &path, store.as_deref())?;
+            Ok(head.and_then(|head| sync(head).map(|()| head)))
         });
         let head = pinned.await??;
         self.synced.fetch_max(head.0, Ordering::Relaxed);
@@ -261,18 +259,23 @@ impl Log for EmbeddedLog {
 fn insert_entry(
     connection: &mut Connection,
     entry: &[u8],
+    writer: u64,
     path: &Path,
     store: Option<&Store>,
 ) -> Result<Position, WriteError> {
     let refused = |cause| WriteError::Refused(unavailable(path, &cause));
     let transaction = connection.transaction_with_behavior(Immediate).map_err(refused)?;
+    witnessed_head(&transaction, path, store).map_err(refused)?.map_err(WriteError::Refused)?;
     transaction.execute("INSERT INTO log (entry) VALUES (?)", [entry]).map_err(refused)?;
     let position = Position(transaction.last_insert_rowid() as u64);
-    let witnessed = store.map_or(0, Store::highest_position);
-    check_witnessed(path, Position(position.0 - 1), witnessed).map_err(WriteError::Refused)?;
+    if writer_of(&transaction, position.0).map_err(refused)? != Some(writer) {
+        transaction.execute_batch(WRITERS).map_err(refused)?;
+        let row = [position.0 as i64, writer as i64];
+        transaction.execute("REPLACE INTO writers VALUES (?, ?)", row).map_err(refused)?;
+    }
     match transaction.commit() {
         Ok(()) => {
-            store.inspect(|store| store.note_entry(position.0, xxh3_64(entry)));
+            store.inspect(|store| store.note_entry(position.0, writer));
             Ok(position)
         }
         Err(cause) if is_rolled_back(&cause) => Err(refused(cause)),
@@ -280,21 +283,42 @@ fn insert_entry(
     }
 }
 
-/// The hash of the entry at `position`, if the log has one there.
-fn hash_of_entry(connection: &Connection, position: u64) -> rusqlite::Result<Option<u64>> {
-    let hash = |row: &Row| Ok(xxh3_64(&row.get::<_, Vec<u8>>(0)?));
-    let entry = "SELECT entry FROM log WHERE position = ?";
-    connection.query_row(entry, [position as i64], hash).optional()
+/// Which of the [`WRITERS`] wrote the entry at `position`, if that is recorded.
+fn writer_of(connection: &Connection, position: u64) -> rusqlite::Result<Option<u64>> {
+    let table = "SELECT 1 FROM sqlite_schema WHERE name = 'writers'";
+    if !connection.prepare_cached(table)?.exists([])? {
+        return Ok(None);
+    }
+    let last = "SELECT writer FROM writers WHERE position <= ? ORDER BY position DESC LIMIT 1";
+    let writer = |row: &Row| Ok(row.get::<_, i64>(0)? as u64);
+    connection.prepare_cached(last)?.query_row([position as i64], writer).optional()
 }
 
-fn check_witnessed(path: &Path, head: Position, witnessed: u64) -> Result<()> {
-    if head.0 < witnessed {
-        return Err(Error::Unavailable(format!(
-            "the ledger {} ends at position {head}, but the store has seen {witnessed}; restore its newest copy",
-            path.display()
-        )));
+/// The position of the last entry, unless the log lacks one that `store` has heard of.
+fn witnessed_head(
+    connection: &Connection,
+    path: &Path,
+    store: Option<&Store>,
+) -> rusqlite::Result<Result<Position>> {
+    // The store is asked first, for it hears of an entry only once that is in the log.
+    let (witnessed, noted) =
+        store.map_or((0, None), |of| (of.highest_position(), of.noted_entry()));
+    let head = "SELECT coalesce(max(position), 0) FROM log";
+    let head = connection.prepare_cached(head)?.query_row([], position_in)?;
+    let path = path.display();
+    if let Some((position, writer)) = noted.filter(|(position, _)| *position <= head.0)
+        && writer_of(connection, position)? != Some(writer)
+    {
+        return Ok(Err(Error::Unavailable(format!(
+            "the segments were not stored under {path}, whose entry {position} is not the one that they have seen; it is damaged, or another store's, or that of a copy which has gone its own way, so put back the ledger that belongs with them"
+        ))));
     }
-    Ok(())
+    if head.0 < witnessed {
+        return Ok(Err(Error::Unavailable(format!(
+            "the ledger {path} ends at position {head}, but the store has seen {witnessed}; restore its newest copy"
+        ))));
+    }
+    Ok(Ok(head))
 }
 
 /// Makes others' commits durable. A commit is the cutting of the journal, and everyone sees it at

@@ -178,16 +178,16 @@ impl Store {
         }
     }
 
-    /// The same, and also that the ledger's entry there has this `hash`.
-    pub fn note_entry(&self, position: u64, hash: u64) {
+    /// The same, and also that the ledger's entry there was made by this `writer`.
+    pub fn note_entry(&self, position: u64, writer: u64) {
         self.note_position(position);
-        self.write_sealed(&[position, hash], ENTRY_OFFSET);
+        self.write_sealed(&[position, writer], ENTRY_OFFSET);
     }
 
-    /// The position and the hash of the entry that was noted last. A ledger that has another entry
+    /// The position and the writer of the entry that was noted last. A ledger that has another writer
     /// there is that of a copy of the store.
     pub fn noted_entry(&self) -> Option<(u64, u64)> {
-        self.read_sealed(ENTRY_OFFSET).map(|[position, hash]| (position, hash))
+        self.read_sealed(ENTRY_OFFSET).map(|[position, writer]| (position, writer))
     }
 
     fn stored_position(&self) -> Option<u64> {
