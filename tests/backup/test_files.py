@@ -206,6 +206,36 @@ def test_a_restore_is_not_taken_for_a_repeat_of_one_from_a_copy_of_its_store(sto
     assert "into a new store" in message
 
 
+def begin_a_load(sky):
+    """This takes a version, and leaves nothing in a back-up."""
+    sky.ingest("optical", crowds(2), key="load", part=(0, 2))
+
+
+def add_a_star(sky, column):
+    sky.ingest("star", {"id": [1], "ra": [1.0], "dec": [1.0], column: [1.0]}, key="star")
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        (lambda sky: sky.retract("optical", "first"), begin_a_load),
+        (lambda sky: sky.ingest("optical", crowds(2)), begin_a_load),
+        (lambda sky: add_a_star(sky, "g"), begin_a_load),
+        (lambda sky: add_a_star(sky, "g"), lambda sky: add_a_star(sky, "r")),
+    ],
+    ids=["retraction", "batch", "catalog", "column"],
+)
+def test_a_restore_is_no_repeat_of_a_twin_that_differs_in_one_thing(steps, store, tmp_path):
+    shutil.copytree(store, tmp_path / "twin")
+    for step, name in zip(steps, ["store", "twin"], strict=True):
+        with skyweave.open(tmp_path / name) as sky:
+            step(sky)
+        run(tmp_path / name, "backup", tmp_path / f"{name}-vault")
+    run(tmp_path / "copy", "restore", tmp_path / "store-vault")
+    message = refusal(CONFLICT, tmp_path / "copy", "restore", tmp_path / "twin-vault")
+    assert "another copy" in message
+
+
 def test_a_restore_is_not_taken_for_a_repeat_once_its_files_are_lost(vault, tmp_path):
     run(tmp_path / "copy", "restore", vault)
     next((tmp_path / "copy").glob("segments/*.pack")).unlink()

@@ -92,15 +92,18 @@ impl Catalog {
         self.created <= version && self.dropped.is_none_or(|dropped| version < dropped)
     }
 
-    /// Whether it has every batch and every retraction of `earlier`, and any drop.
-    pub(crate) fn began_as(&self, earlier: &Self) -> bool {
-        let has_batch = |(key, theirs): (&String, &Batch)| {
-            let ours = self.batches.get(key).map(|ours| (ours.version, ours.fingerprint));
-            ours == Some((theirs.version, theirs.fingerprint))
+    /// Whether it has the columns of `earlier`, and just the same batches up to `version`, and has
+    /// retracted or dropped just what that had.
+    pub(crate) fn began_as(&self, earlier: &Self, version: Version) -> bool {
+        let batches = |of: &Self| {
+            let early = of.batches.iter().filter(|(_, batch)| batch.version <= version);
+            Vec::from_iter(early.map(|(key, Batch { version, fingerprint, .. })| {
+                (key.clone(), *version, *fingerprint, of.retracted.get(version).copied())
+            }))
         };
-        (&self.name, self.dropped) == (&earlier.name, earlier.dropped)
-            && earlier.batches.iter().all(has_batch)
-            && earlier.retracted.is_submap(&self.retracted)
+        (&self.name, self.dropped, &self.layout)
+            == (&earlier.name, earlier.dropped, &earlier.layout)
+            && batches(self) == batches(earlier)
     }
 
     /// Succeeds unless this is a saved result, which cannot be matched or searched by region.

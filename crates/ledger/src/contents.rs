@@ -80,17 +80,18 @@ impl State {
             catalog.dropped.is_some_and(|dropped| dropped > version)
                 || catalog.retracted.range(..=version).any(|(_, retracted)| *retracted > version)
         };
-        let mut original = self.catalogs.kept().filter(|catalog| catalog.created <= version);
-        if self.calendar.horizon > restored.horizon || original.any(has_lost_rows) {
+        let original = || self.catalogs.kept().filter(|catalog| catalog.created <= version);
+        if self.calendar.horizon > restored.horizon || original().any(has_lost_rows) {
             return Err(Error::Conflict(
                 "this back-up was restored here earlier, but some of it has since been dropped, retracted or expired; restore it into a new store or cluster".into(),
             ));
         }
         // A copy of a store's folder has the store's name, and may reach the same version by other steps.
         let is_here = |theirs: &Catalog| {
-            self.catalogs.created_at(theirs.created).is_some_and(|ours| ours.began_as(theirs))
+            let ours = self.catalogs.created_at(theirs.created);
+            ours.is_some_and(|ours| ours.began_as(theirs, version))
         };
-        if !restored.catalogs.iter().all(is_here) {
+        if original().count() != restored.catalogs.len() || !restored.catalogs.iter().all(is_here) {
             return Err(Error::Conflict(
                 "nothing was restored, for this began as the back-up of another copy of that store; restore it into a new store or cluster".into(),
             ));
