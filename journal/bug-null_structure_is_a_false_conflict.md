@@ -15,3 +15,7 @@ It does so only if the catalog has structures, and the two batches have as many 
 
 **What remains.** If the batch was retracted and its rows have been freed, it is still a `Conflict`. And under a key from before 51ed86c, a structure of nulls still passes
 for the null structure that was stored, as it did in that build.
+
+**Independent check.** Reading showed that the key was looked up afresh once the rows had come. If the catalog had been dropped and made anew with those very rows meanwhile,
+they were given the receipt of the dropped batch, which had other rows. The key must now still have the fingerprint that it had when the batch was admitted
+(`other_rows_are_not_given_a_batchs_receipt_because_a_later_catalog_has_them`).

@@ -65,7 +65,7 @@ impl Gateway {
         stopwatch.lap("admit");
         if let Some((version, fingerprint)) = earlier {
             let sent = self.fingerprint(incoming).await?;
-            if sent != fingerprint && !self.is_stored_as(ingest, sent).await? {
+            if sent != fingerprint && !self.is_stored_as(ingest, fingerprint, sent).await? {
                 return Err(conflict(&ingest.catalog, &ingest.key));
             }
             stopwatch.lap("check");

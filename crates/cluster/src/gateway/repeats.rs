@@ -17,16 +17,19 @@ use super::backup::READS_AT_ONCE;
 use super::ingest::PLACES_PER_PART;
 
 impl Gateway {
-    /// Whether the rows under this key have structures, and now hash to what was `sent`.
+    /// Whether the rows that were `noted` under this key have structures, and now hash to what was
+    /// `sent`. The key may have gone to other rows since, if the catalog was dropped and made anew.
     pub(super) async fn is_stored_as(
         &self,
         Ingest { catalog, key, part, .. }: &Ingest,
+        noted: Fingerprint,
         sent: Fingerprint,
     ) -> Result<bool> {
         let state = self.roster.ledger.known();
         let _lease = self.roster.lease(&state);
         let earlier = state.catalogs.earlier(catalog, key, *part)?;
-        let Some((version, _)) = earlier.filter(|(_, noted)| noted.rows == sent.rows) else {
+        let Some((version, _)) = earlier.filter(|(_, now)| *now == noted && now.rows == sent.rows)
+        else {
             return Ok(false);
         };
         let Some((layout, mut segments)) = state.catalogs.segments_under(catalog, key) else {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StructArray};
 use arrow::datatypes::{DataType, Field};
-use futures::stream::{self, StreamExt};
+use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Part, Version};
+use skyweave_ledger::{Change, Part, Version};
 use skyweave_protocol::{Heading, Ingest, Rows, Service};
 
 use crate::site::Site;
@@ -67,4 +67,22 @@ async fn the_same_rows_are_a_repeat_whatever_fingerprint_they_were_given_and_no_
         assert!(matches!(other, Err(Error::Conflict(_))), "{other:?}");
     }
     assert_eq!(site.read("stars").await, Ok(9));
+}
+
+#[tokio::test]
+async fn other_rows_are_not_given_a_batchs_receipt_because_a_later_catalog_has_them() {
+    let site = Arc::new(Site::new());
+    let as_of = send(&site, "batch", None, Shape::Null).await.unwrap();
+    // This happens once the second batch has been admitted, when its rows are asked for.
+    let (Rows { heading, batches }, same_site) = (stars(Shape::OfSeven), site.clone());
+    let make_anew = stream::once(async move {
+        same_site.gateway().change(Change::Drop("stars".into()), as_of).await?;
+        send(&same_site, "batch", None, Shape::OfSeven).await.map(|_| batches)
+    });
+    let rows = Rows { heading, batches: make_anew.try_flatten().boxed() };
+    let (matches, part, waited) = Default::default();
+    let ingest =
+        Ingest { catalog: "stars".into(), key: "batch".into(), matches, part, as_of, waited };
+    let sent = site.gateway().ingest(ingest, rows).await.map(|of| of.receipt.version);
+    assert!(matches!(sent, Err(Error::Conflict(_))), "{sent:?}");
 }
