@@ -13,3 +13,5 @@ simply go on to drop the new catalog, for P35 forbids that. A drop in a log of f
 **Test.** `a_drop_of_a_load_whose_name_a_catalog_has_taken_meanwhile_is_refused_and_changes_nothing`, in `crates/ledger/tests/state.rs`.
 
 **Cost.** The caller of such a drop has to ask again.
+
+**Independent check.** It was only read. A repeat of a drop, a late attempt after a `Conflict`, and a load that is finished or retracted meanwhile were followed through the code, and nothing was found.
