@@ -20,3 +20,6 @@ share of `--working-memory` and `--upload-disk`.
 catalog of several batches, one of them retracted, at both poles, the RA seam and a corner of faces, at radii from 6" to
 3,000", with ties, conditions and saves. There were 24 matches, with every `find` and a `keep` drawn at random, and 12
 were answered wholly on the gateway. All agreed with brute force.
+
+On a gateway with 32 cores the test still failed: many such pieces were made at once, each with its own copies of the upload's text, and the gateway reached 1.9 GiB.
+A query now makes only one piece at a time of those that name over 128 MiB of an upload. That costs such a match its other cores.
