@@ -22,3 +22,8 @@ table that had been sorted got the ids of its range in the old order, and positi
 converted again. Nothing in the table tells these from one that is untouched, so both are now refused with a remedy, and
 the tests of both were seen to fail first. Masks were right in batches, streams and scanners, and a table without its
 column of masks is refused.
+
+**A second independent check.** The two new refusals are fair for a table or a stream, since an edited one has the same notes as one that is
+untouched. The tests that now expect them still check the values by the way that each message advises. But a dataset of the files themselves was refused
+for its radians too, though nobody can have converted those. It is now converted, and its test was seen to fail first. A range in a dataset is still
+refused, since the dataset may have a filter.

@@ -24,3 +24,7 @@ in `tests/files/test_fits_tables.py` were seen to fail first. A file that ends i
 or blanks is now refused too. What still cannot be seen is a cut exactly between two extensions, or positions with
 neither a telling name nor a unit. Other orders of columns, widths, units and frames in a later table gave the right
 rows or a refusal.
+
+**A second independent check.** The new refusals were judged by reading. A block of other bytes after the last table cannot be told from a table whose
+header is damaged, nor half of the padding from a cut, so both are in doubt, and zeros, blanks and less than a block still pass. A
+[cut between extensions](bug-fits_cut_between_extensions.md) is now seen if the file has `NEXTEND`.

@@ -12,4 +12,4 @@ script.
 **Cost.** None.
 
 **Independent check.** Two joined VOTables, two ECSVs and two CSVs were each refused. Two copies of one Parquet file
-that were joined gave the rows of one, since Parquet is read from its end.
+that were joined gave the rows of one, which is [now refused too](bug-joined_parquet_files_lose_rows.md).

@@ -13,3 +13,4 @@ value.
 
 **Independent check.** Its script passes. Arrays, ids and a lazy frame gave their values, and quantities were refused.
 If the caller has already called Polars' `to_arrow()`, the addresses arrive as plain bytes with no mark, and are stored.
+That is [still open](bug-polars_to_arrow_gives_addresses.md).

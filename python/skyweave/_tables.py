@@ -65,7 +65,9 @@ def sending(
     try:
         if native.positions_to_convert(names):
             completed = names.completed_by(known_names())
-            _check_units_are_own(argument, rows.schema, native.positions_to_convert(completed))
+            # A dataset reads its values from the very files that have the notes.
+            if not is_instance(table, "pyarrow.dataset", "FileSystemDataset"):
+                _check_units_are_own(argument, rows.schema, native.positions_to_convert(completed))
             native = native.in_degrees(completed)
         yield native
     except InvalidInput:

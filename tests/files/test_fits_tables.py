@@ -132,3 +132,12 @@ def test_what_astropy_could_not_read_is_not_written(select, tmp_path):
     for columns in [{"x" * 69: [1]}, {"x": [[2**53 + 1, None], [2]]}, {"x": huge}]:
         with pytest.raises(InvalidInput, match=r"shorter name|astropy could not read"):
             select(columns).write(path)
+
+
+def test_a_file_with_fewer_extensions_than_it_declares_is_refused(select, tmp_path):
+    primary, path = fits.PrimaryHDU(header=fits.Header({"NEXTEND": 2})), tmp_path / "a.fits"
+    fits.HDUList([primary, chip(0), chip(1)]).writeto(path)
+    assert select(path).count() == 6
+    path.write_bytes(path.read_bytes()[: 3 * 2880])
+    with pytest.raises(InvalidInput, match="NEXTEND says 2"):
+        select(path).to_arrow()

@@ -132,9 +132,10 @@ def test_the_units_of_voparquet_are_read(load, tmp_path):
 def test_a_note_of_radians_is_not_applied_to_positions_that_may_have_been_converted(load, tmp_path):
     in_astropy()[:2].write(path := tmp_path / "a.parquet")
     converted = pq.read_table(path).set_column(1, "ra", [ROWS["ra"][:2]])
-    for in_doubt in [converted, converted.to_reader(), pq.read_table(path), ds.dataset(path)]:
+    for in_doubt in [converted, converted.to_reader(), pq.read_table(path)]:
         with pytest.raises(InvalidInput, match="may have been converted"):
             load(in_doubt)
+    assert load(ds.dataset(path)).to_arrow()["ra"].to_pylist() == pytest.approx(ROWS["ra"][:2])
 
 
 def test_an_index_that_arrow_keeps_as_a_range_is_refused_for_the_rows_may_have_moved(load):
@@ -165,3 +166,24 @@ def test_a_column_that_is_a_dict_or_a_set_is_refused(load):
     for table in [pd.DataFrame(PLACES).to_dict(), PLACES | {"id": {1, 2, 3, 4}}]:
         with pytest.raises(InvalidInput, match=r"column 'id' .* a list or an array"):
             load(table)
+
+
+@pytest.mark.parametrize("options", [{}, {"write_page_index": True, "row_group_size": 1}])
+@pytest.mark.parametrize("lengths", [(2, 2), (1, 4), (4, 1, 2), (4, 0), (0, 4)])
+def test_parquet_files_that_are_joined_end_to_end_are_refused(select, tmp_path, lengths, options):
+    path, joined = tmp_path / "a.parquet", b""
+    for rows in lengths:
+        pq.write_table(pa.table(ROWS)[:rows], path, **options)
+        joined += path.read_bytes()
+    path.write_bytes(joined)
+    with pytest.raises(InvalidInput, match="several Parquet files in one"):
+        select(path).to_arrow()
+
+
+def test_a_parquet_file_may_have_a_gap_before_its_footer(select, tmp_path):
+    table = pa.table({"x": ["PAR1PAR1"]})
+    pq.write_table(table, path := tmp_path / "a.parquet", compression="none")
+    whole = path.read_bytes()
+    footer = len(whole) - 8 - int.from_bytes(whole[-8:-4], "little")
+    path.write_bytes(whole[:footer] + bytes(1000) + whole[footer:])
+    assert select(path).to_arrow().to_pydict() == table.to_pydict()

@@ -106,7 +106,10 @@ fn all_tables(file: &InputFile) -> Result<Vec<Extension>> {
         if (1..padding_bytes).contains(&(padding.len() as u64)) {
             return Err(file.cut_short());
         }
-        let Some(mut header) = next_header(file, &mut contents, number)? else { break };
+        let Some(mut header) = next_header(file, &mut contents, number)? else {
+            check_none_is_missing(file, &primary, number - 1)?;
+            break;
+        };
         if header.is_primary() {
             return Err(invalid!(
                 "{file} is several FITS files in one; put them in a folder instead"
@@ -120,6 +123,17 @@ fn all_tables(file: &InputFile) -> Result<Vec<Extension>> {
         }
     }
     Ok(tables)
+}
+
+/// Only the optional keyword NEXTEND shows that a file was cut between two extensions.
+fn check_none_is_missing(file: &InputFile, primary: &Header, found: usize) -> Result<()> {
+    match primary.number::<usize>("NEXTEND", None) {
+        Some(declared) if declared > found => Err(invalid!(
+            "{file} has {found} extensions but its NEXTEND says {declared}, so it may be truncated; \
+             copy it again or, if it is whole, correct that keyword or pass Table.read(path) in Python"
+        )),
+        _ => Ok(()),
+    }
 }
 
 /// The header of the extension with this `number`, unless nothing but filling is left of the file.

@@ -3,6 +3,7 @@
 mod decode;
 mod footer;
 mod guard;
+mod joined;
 mod open;
 mod pages;
 mod times;

@@ -9,6 +9,7 @@ use skyweave_error::Result;
 use super::decode;
 use super::footer::{look_over, open_footer};
 use super::guard::{MISCOUNTED, damaged, guarded};
+use super::joined::check_is_one_file;
 use super::times::with_int96_in_microseconds;
 use crate::batch::Batches;
 use crate::columns::{self, FileColumns};
@@ -66,6 +67,7 @@ fn read_footer(file: &InputFile) -> Result<ArrowReaderMetadata> {
     let footer = guarded(file, || ArrowReaderMetadata::load(&opened, ArrowReaderOptions::new()))?;
     let footer = guarded(file, || with_int96_in_microseconds(footer))?;
     let metadata = footer.metadata();
+    check_is_one_file(file, &opened, metadata)?;
     let in_groups = metadata.row_groups().iter().try_fold(0_i64, |rows, group| {
         rows.checked_add(group.num_rows()).filter(|_| group.num_rows() >= 0)
     });

@@ -1,0 +1,22 @@
+# A FITS file that is cut exactly between two extensions loses the later tables
+
+**This is open**, for files that have no `NEXTEND`.
+
+**How it shows.** In `fits_cut_between_extensions`, a file of two tables is cut where the second begins. Three rows of six are
+stored, without a word.
+
+**Cause.** FITS has no mark for the end of a file, and need not say how many extensions it has.
+
+**What was fixed.** Many mosaic cameras do give that number, as `NEXTEND` in the primary header. A file with fewer is now refused
+(`formats/src/fits/tables.rs`). `test_a_file_with_fewer_extensions_than_it_declares_is_refused` in `tests/files/test_fits_tables.py`
+was seen to fail first.
+
+**Cost.** A whole file with a stale `NEXTEND` is refused too, as when one table was saved with the primary header of many. It cannot be
+told from a cut one. The message says to correct the keyword or to pass `Table.read(path)`.
+
+**Why the rest cannot be fixed.** The script shows that the cut file has the very bytes of a sound file of one table, so no reader can
+accept the one and refuse the other. `CHECKSUM` and `DATASUM` do not help, because each covers only its own extension.
+
+**Until then.** Gzip such files before they are copied, give them `NEXTEND`, or compare the receipt's rows with what you expect.
+
+**Its test** is [`fits_cut_between_extensions.py`](../tests/known_issues/fits_cut_between_extensions.py), which is expected to fail.

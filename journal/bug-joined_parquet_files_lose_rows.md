@@ -1,0 +1,16 @@
+# Parquet files that were joined end to end gave the rows of one
+
+**How it showed.** `cat a.parquet a.parquet` gave the rows of one copy, without a word. It was found by
+[an independent check](bug-joined_votables_give_only_the_first.md), and has no script.
+
+**Cause.** Parquet is read from its end, so only the last file's footer was seen.
+
+**Fix.** Such a footer leaves a gap as long as the earlier files between itself and all that it describes. Where there is a gap, we look
+at that distance from the start for the end of one file and the start of the next, and refuse the file if they are there
+(`formats/src/parquet/joined.rs`).
+
+**Test.** `test_parquet_files_that_are_joined_end_to_end_are_refused` in `tests/files/test_ways_in.py`, which was seen to fail first.
+The test after it shows that a gap alone is not refused.
+
+**Cost.** A file with a gap costs one more read of at most 1 MiB each time its footer is read. The seam is missed if the last file itself has
+over 1 MiB before its footer that the footer does not describe.
