@@ -10,3 +10,6 @@
 **Test.** `test_quotients_means_and_constants_keep_their_digits` in `tests/test_decimals.py`.
 
 **Cost.** A constant of some eighty digits is refused in such a cast.
+
+**Independent check.** `TRY_CAST`, `::`, `NUMERIC` and brackets gave DuckDB's digits. But `CAST(-(1.005) AS DECIMAL(5, 2))` was still
+-1.00. That is mended, and is a further case of the test.

@@ -18,4 +18,4 @@ text, which is slower. The plans that go to the nodes name a new function, so ga
 
 **Independent check.** Its script passes. About 50 statements with decimals in arithmetic, functions, joins, sets and
 windows were compared with DuckDB. They showed [a median that lost its half](bug-quotients_of_decimals_lose_digits.md).
-A string beside a decimal is rounded to the column's places, so `mag > '17.355'` misses 17.36.
+A string beside a decimal was rounded to the column's places, which is [now mended](bug-text_is_rounded_to_a_decimals_places.md).

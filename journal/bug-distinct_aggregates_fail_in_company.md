@@ -13,3 +13,6 @@ their own distinct values (`query/src/moments.rs`).
 statements under "Several aggregates, of which some are DISTINCT" in `tests/test_forms.sql`.
 
 **Cost.** Nodes send those values in another form, so gateways and nodes must be of one version.
+
+**Independent check.** Sums of decimals, distinct or not, and distinct deviations and variances were put side by side, with groups, nulls,
+both zeros and a `FILTER`. They had DuckDB's answers.

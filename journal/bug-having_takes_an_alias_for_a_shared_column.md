@@ -13,3 +13,7 @@ table, and replaces every such name with the alias.
 
 **Cost.** `count(*) AS n ... USING (n) GROUP BY band HAVING n > 3` is now refused, as it is for one table that has a
 column `n`. Give the count another name.
+
+**Independent check.** `HAVING` and `QUALIFY` after `USING` and `NATURAL` had DuckDB's rows. If the first table was a subquery with no
+name, the statement was refused, which is [now mended](bug-alias_in_order_by_refused.md). The new refusal is fair: `n` is then both a column and an
+alias, and the two can give different rows. PostgreSQL's rule is the column, while DuckDB answers with the alias.

@@ -22,3 +22,7 @@ join whose right side is a subquery or a `WITH` table.
 mended, with cases in `tests/test_spelling.py` that were seen to fail. `id IN (SELECT "id" FROM upload)` still gave the
 whole catalog, and is now refused. `SELECT -s.id AS ID ... ORDER BY id` sorted by the table's column if the tables had
 both spellings. And a quoted name was not found once `USING` had given it another case.
+
+**A second independent check.** One test used to expect `id IN (SELECT "id" FROM targets)` to mean the outer `id`, though `targets` has it in another case, and
+now expects a refusal. That is as strict, and the refusal is fair: the old answer was every row, which is this very bug. The outer column
+is still tested, as `s."id"`.

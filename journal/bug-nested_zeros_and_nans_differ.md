@@ -9,3 +9,6 @@
 **Test.** `test_zeros_and_nans_are_equal_inside_a_list_or_a_structure_too` in `tests/test_nested_columns.py`.
 
 **Cost.** One more pass over such keys.
+
+**Independent check.** Lists of lists, large lists and fixed lists of 32-bit floats each had one zero and one NaN in a `DISTINCT`, a
+`UNION`, a `count(DISTINCT ...)` and a join.

@@ -16,3 +16,7 @@ each column.
 **Cost.** `(subquery)` may show in an `EXPLAIN` or in a message. The fix made DataFusion refuse `ORDER BY sum(x)` for
 such a subquery if `x` was also an alias, as it already did for tables. That is [mended for
 both](bug-alias_in_order_by_refused.md).
+
+**Independent check.** Exchanged names were tried with `DISTINCT`, `WITH`, `VALUES`, a union, two subqueries, a subquery within another,
+and a key in brackets or given by its place. All had DuckDB's order, and five of them are wrong in 5aa71dc. Two subqueries with no name that
+both compute a column `p` cannot be joined until one is named, as in 5aa71dc.

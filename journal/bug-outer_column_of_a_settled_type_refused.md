@@ -13,3 +13,6 @@ refusal has gone.
 test of the refusal, and the last case of `test_a_decimal_and_a_float_meet_as_doubles` in `tests/test_decimals.py`.
 
 **Cost.** None.
+
+**Independent check.** Outer columns from a `CASE`, a `ceil` and a `coalesce` of a decimal and a double gave DuckDB's rows in an `EXISTS`,
+a count and an `IN`. The changed test is stricter: the same statement must now have DuckDB's answer, and the random statements no longer excuse the refusal.

@@ -13,3 +13,6 @@ given one place (`query/src/coercion.rs`).
 
 **Cost.** Those results have other types than before. A quotient or a mean of decimals with no places still keeps only
 four, as sql.md says.
+
+**Independent check.** Grouped quotients, means and means of distinct values had DuckDB's digits. Grouped medians of decimals with no
+places agreed with those of the same values as doubles, where DuckDB itself loses the half. Nothing was found.

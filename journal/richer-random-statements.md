@@ -23,3 +23,8 @@ the code as it was when [the bug in ORDER BY](bug-order_by_takes_a_subquerys_col
 
 Every aggregate that is offered was right at least 700 times with `GROUP BY`, and 120 times without. After the last fixes, 2,500 of
 those statements were run again, and 814 new ones on a cluster of ten nodes. None differed.
+
+**Independent check.** The changes to the checker were read. It excuses three more refusals, and one fewer. Two are of a quotient of integers and one
+is of too many terms. sql.md announces each, and each is excused only in a statement with the feature that earns it. No wrong answer is excused. The
+oracle's new factor, the sine of the distance from the pole, was within 3e-16 of the cosine at 100,001 declinations, and is exactly 0 at the poles.
+So it is as strict as before. The long run was not repeated.

@@ -109,6 +109,7 @@ def test_a_narrow_decimal_keeps_its_fraction_beside_an_integer(sky, catalog, col
         "SELECT id FROM t WHERE jd = CAST(2460000.13582 AS DECIMAL(38, 18))",
         "SELECT CAST(1.005 AS DECIMAL(5, 2)), CAST(-1.005 AS DECIMAL(5, 2))",
         "SELECT CAST(+1.005 AS DECIMAL(5, 2))",
+        "SELECT CAST(-(1.005) AS DECIMAL(5, 2)), CAST(-(-1.005) AS DECIMAL(5, 2))",
         "SELECT CAST(.5 AS DECIMAL(2, 1)), CAST(5. AS DECIMAL(2, 1)), CAST(-0.25 AS DECIMAL)",
     ],
 )
@@ -159,3 +160,48 @@ def test_a_sum_of_decimals_that_does_not_fit_is_an_error(sky, catalog, digits, r
     assert total(10**35) in (50 * 10**35, 100 * 10**35)
     with pytest.raises(skyweave.InvalidInput, match=r"overflowed|too large"):
         total(7 * 10 ** (digits - 1))
+
+
+@pytest.mark.parametrize(
+    "value", ["k", "k + 0", "coalesce(k, 0)", "k % 4 + (SELECT min(k) FROM t)"]
+)
+def test_nor_does_a_float_round_a_long_id_that_is_computed_or_in_a_case(sky, value):
+    tables, long = {"t": {"k": 2**62 + np.arange(4)}}, 2**62 + 1
+    for test, rows in [
+        (f"{value} IN ({long}, 2.5)", 1),
+        (f"{value} NOT IN ({long}, 2.5)", 3),
+        (f"{long} IN ({value}, 2.5)", 1),
+        (f"{value} BETWEEN {long} AND 1e19", 3),
+        (f"CASE {value} WHEN 2.5 THEN false WHEN {long} THEN true END", 1),
+    ]:
+        assert sky.sql(f"SELECT k FROM t WHERE {test}", tables=tables).count() == rows, test
+
+
+def test_such_tests_within_each_other_are_not_copied_without_end(sky, catalog):
+    value = "id"
+    for _ in range(9):
+        value = f"CAST({value} IN ({2**62}, 2.5) AS BIGINT)"
+    with pytest.raises(skyweave.InvalidInput, match="select it in a subquery first"):
+        sky.sql(f"SELECT {value} FROM {catalog}").count()
+
+
+@pytest.mark.parametrize("column", ["mag", "mag32", "mag256"])
+def test_text_beside_a_decimal_is_not_rounded_to_its_places(sky, catalog, column):
+    for test, rows in [
+        ("{} > '17.355'", 64),
+        ("{} = '17.354'", 0),
+        ("{} = '17.350'", 1),
+        ("{} < '1000'", 100),
+        ("{} IN ('17.354', '17.36', '-1.5')", 1),
+        ("{} BETWEEN '17.344' AND '17.356'", 1),
+    ]:
+        test = test.format(column)
+        assert sky.sql(f"SELECT id FROM {catalog} WHERE {test}").count() == rows, test
+        assert sky.search(catalog, where=test).count() == rows, test
+    for text in [
+        f"SELECT id FROM {catalog} WHERE nullif({column}, '17.355') = 17.36",
+        f"SELECT id FROM {catalog} JOIN u ON {column} = s",
+        f"SELECT id FROM {catalog} WHERE {column} IN (SELECT s FROM u)",
+        f"SELECT {column} FROM {catalog} INTERSECT SELECT s FROM u",
+    ]:
+        assert sky.sql(text, tables={"u": {"s": ["17.355", "17.5"]}}).count() == 1, text

@@ -153,6 +153,14 @@ REFUSALS = {f"SELECT {value} FROM a": words for value, words in REFUSED_VALUES.i
 _NEAR = "(SELECT *, distance(ra, dec, 10, 0) AS dist, n / 3600 AS r FROM a)"
 REFUSALS |= dict.fromkeys(
     [
+        'SELECT -max(n) AS "abs(a.n)" FROM a GROUP BY abs(n) ORDER BY abs(n)',
+        'SELECT -id AS "rank() ORDER BY [a.id ASC NULLS LAST] RANGE BETWEEN UNBOUNDED PRECEDING'
+        ' AND CURRENT ROW" FROM a ORDER BY rank() OVER (ORDER BY id)',
+    ],
+    "could be taken for",
+)
+REFUSALS |= dict.fromkeys(
+    [
         f"SELECT id FROM {_NEAR} x WHERE dist < n / 3600",
         f"WITH x AS {_NEAR} SELECT id FROM x WHERE in_cone(ra, dec, 10, 0, r)",
         f"SELECT id FROM {_NEAR} x WHERE round(dist, 5) < n / 3600",

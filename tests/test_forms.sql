@@ -582,3 +582,17 @@ SELECT m FROM (SELECT n AS m FROM a UNION ALL SELECT mag FROM b) u WHERE EXISTS 
 -- Several aggregates, of which some are DISTINCT
 SELECT band, sum(CAST(mag AS DECIMAL(4, 2))), count(DISTINCT n) FROM a GROUP BY band
 SELECT band, stddev(DISTINCT mag), stddev_pop(DISTINCT n), var_samp(DISTINCT n), avg(n) FROM a GROUP BY band
+
+-- An alias that is spelled as DataFusion names an aggregate is not taken for that aggregate.
+SELECT band, -max(id) AS "max(a.id)" FROM a GROUP BY band ORDER BY max(id)
+SELECT -max(id) AS "max(a.id)", -max(id) - 1 AS "max((a.id))" FROM a GROUP BY band ORDER BY max(id) + 1
+SELECT * FROM (SELECT -min(id) AS "min(a.id)" FROM a GROUP BY band HAVING min(id) >= 0 ORDER BY min(id) LIMIT 2) q
+SELECT -max(id) AS "count(Int64(1))" FROM a GROUP BY band ORDER BY count(*), 1
+SELECT max(id) AS "max(a.id)" FROM a GROUP BY band ORDER BY max(a.id) DESC
+
+-- An alias does not hide a column of a subquery with no name from an aggregate, a HAVING or a QUALIFY.
+SELECT band, -sum(id) AS id FROM (SELECT band, id FROM a) GROUP BY band ORDER BY sum(id), band
+SELECT band, -sum(p) AS p FROM (SELECT band, id AS p FROM a) GROUP BY band HAVING sum(p) > 0 ORDER BY sum(p), band
+SELECT -id AS id FROM (SELECT id FROM a) ORDER BY rank() OVER (ORDER BY id)
+SELECT -n AS n, count(*) FROM (SELECT n FROM a) JOIN b USING (n) GROUP BY n HAVING n > 3
+SELECT -id AS id FROM (SELECT id FROM a) JOIN b USING (id) QUALIFY row_number() OVER (ORDER BY id) < 3

@@ -10,11 +10,15 @@
 use std::mem::take;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, TimeUnit};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRewriter};
-use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::expr::{InList, InSubquery, SetComparison};
+use datafusion::common::tree_node::{
+    Transformed, TransformedResult, TreeNode, TreeNodeRecursion, TreeNodeRewriter,
+};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::logical_expr::expr::{Exists, InList, InSubquery, SetComparison};
 use datafusion::logical_expr::expr_schema::cast_subquery;
-use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, Operator, cast, lit};
+use datafusion::logical_expr::{
+    Between, BinaryExpr, Case, Expr, ExprSchemable, Operator, cast, lit,
+};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 /// `expression` with a cast wherever an operand does not have the type that its operation needs.
@@ -23,8 +27,11 @@ pub fn coerce(expression: Expr, schema: &DFSchema) -> Result<Expr> {
 }
 
 /// The operands of `operation` are settled already.
-fn settle(operation: Expr, schema: &DFSchema) -> Result<Expr> {
-    if let Some(parts) = exact_apart_from_floats(&operation, schema) {
+fn settle(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
+    if let Expr::Case(case) = &mut operation {
+        compare_one_by_one(case, schema)?;
+    }
+    if let Some(parts) = exact_apart_from_floats(&operation, schema)? {
         return parts.map_children(|part| settle(part, schema).map(Transformed::yes)).data();
     }
     let mut operation = widen_decimals(operation, schema)?;
@@ -34,25 +41,20 @@ fn settle(operation: Expr, schema: &DFSchema) -> Result<Expr> {
     keep_type_of_rounding(operation, schema)
 }
 
-/// An `IN` or a `BETWEEN` as two tests, if one float in it would round a column of long numbers
-/// for all of its comparisons.
-fn exact_apart_from_floats(test: &Expr, schema: &DFSchema) -> Option<Expr> {
-    let is_float = |value: &Expr| value.get_type(schema).is_ok_and(|of| of.is_floating());
-    let is_long = |value: &Expr| {
-        let is_long = |of| matches!(of, DataType::Int64 | DataType::UInt64) || of.is_decimal();
-        matches!(value, Expr::Column(_)) && value.get_type(schema).is_ok_and(is_long)
-    };
-    match test {
-        Expr::InList(InList { expr, list, negated })
-            if is_long(expr) && list.iter().any(is_float) && !list.iter().all(is_float) =>
-        {
-            let (floats, exact) = list.iter().cloned().partition(is_float);
+/// An `IN` or a `BETWEEN` as two tests, if one float in it would round a long number for all of its
+/// comparisons.
+fn exact_apart_from_floats(test: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    Ok(match test {
+        Expr::InList(InList { expr, list, negated }) if would_round(expr, list.iter(), schema) => {
+            check_repeatable(expr, 1)?;
+            let (floats, exact) = list.iter().cloned().partition(|item| is_float(item, schema));
             let [one, other] = [exact, floats].map(|list| expr.clone().in_list(list, *negated));
             Some(if *negated { one.and(other) } else { one.or(other) })
         }
         Expr::Between(Between { expr, negated, low, high })
-            if is_long(expr) && is_float(low) != is_float(high) =>
+            if would_round(expr, [&**low, high].into_iter(), schema) =>
         {
+            check_repeatable(expr, 1)?;
             let [value, low, high] = [expr, low, high].map(|it| Expr::clone(it));
             Some(match negated {
                 true => value.clone().lt(low).or(value.gt(high)),
@@ -60,17 +62,103 @@ fn exact_apart_from_floats(test: &Expr, schema: &DFSchema) -> Option<Expr> {
             })
         }
         _ => None,
+    })
+}
+
+/// Likewise, `CASE id WHEN 1 ... WHEN 2.5` becomes `CASE WHEN id = 1 ... WHEN id = 2.5`.
+fn compare_one_by_one(case: &mut Case, schema: &DFSchema) -> Result<()> {
+    let whens = case.when_then_expr.iter().map(|(when, _)| &**when);
+    if let Some(value) = case.expr.take_if(|value| would_round(value, whens, schema)) {
+        check_repeatable(&value, case.when_then_expr.len() - 1)?;
+        for (when, _) in &mut case.when_then_expr {
+            **when = settle(Expr::clone(&value).eq(take(&mut **when)), schema)?;
+        }
     }
+    Ok(())
+}
+
+fn is_float(value: &Expr, schema: &DFSchema) -> bool {
+    value.get_type(schema).is_ok_and(|of| unpacked(&of).is_floating())
+}
+
+/// Whether the floats among `items` could change how `value` compares with the others.
+fn would_round<'a>(
+    value: &Expr,
+    items: impl Iterator<Item = &'a Expr> + Clone,
+    schema: &DFSchema,
+) -> bool {
+    if !items.clone().any(|item| is_float(item, schema)) {
+        return false;
+    }
+    // An integer compares with one that a double holds in the same way, even if it is rounded.
+    let is_short = |item: &Expr| match item.as_literal() {
+        Some(ScalarValue::Int64(Some(number))) => number.unsigned_abs() < 1 << f64::MANTISSA_DIGITS,
+        _ => false,
+    };
+    let mut exact = items.filter(|item| !is_float(item, schema));
+    value.get_type(schema).is_ok_and(|of| match unpacked(&of) {
+        DataType::Int64 | DataType::UInt64 => !exact.all(is_short),
+        other => other.is_decimal() && exact.next().is_some(),
+    })
+}
+
+/// Refuses to make `copies` of a value that changes each time, or that is so long that copies of
+/// copies could fill the memory.
+fn check_repeatable(value: &Expr, copies: usize) -> Result<()> {
+    const MOST_COPIED_TERMS: usize = 300;
+    let terms_beyond_one = count_terms(value)? - 1;
+    if value.is_volatile() || terms_beyond_one.saturating_mul(copies) > MOST_COPIED_TERMS {
+        return plan_err!(
+            "a long or random expression is compared with both floats and exact numbers; select it in a subquery first"
+        );
+    }
+    Ok(())
+}
+
+/// With those of its subqueries.
+fn count_terms(value: &Expr) -> Result<usize> {
+    let mut terms = 0;
+    value.apply(|term| {
+        terms += 1;
+        if let Expr::ScalarSubquery(subquery)
+        | Expr::Exists(Exists { subquery, .. })
+        | Expr::InSubquery(InSubquery { subquery, .. })
+        | Expr::SetComparison(SetComparison { subquery, .. }) = term
+        {
+            subquery.subquery.apply(|operator| {
+                operator.apply_expressions(|part| {
+                    terms += count_terms(part)?;
+                    Ok(TreeNodeRecursion::Continue)
+                })
+            })?;
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(terms)
+}
+
+/// As [`types_to_meet_in`], but text beside a decimal is read as a decimal with ample places.
+/// DataFusion would round it to the places of the other.
+pub fn types_to_compare_in(types: &[DataType]) -> Vec<DataType> {
+    let has_decimal = make_decimal(types);
+    let as_number = |own: &DataType| match has_decimal && unpacked(own).is_string() {
+        true => DataType::Decimal256(DECIMAL256_MAX_PRECISION, 38),
+        false => own.clone(),
+    };
+    types_to_meet_in(&Vec::from_iter(types.iter().map(as_number)))
+}
+
+/// A `uint64` and a signed integer make a decimal too.
+fn make_decimal(types: &[DataType]) -> bool {
+    let has = |is_such: fn(&DataType) -> bool| types.iter().map(unpacked).any(is_such);
+    has(DataType::is_decimal)
+        || has(|of| *of == DataType::UInt64) && has(DataType::is_signed_integer)
 }
 
 /// The types that values must first be given to be compared, or to share a column. Each keeps its
 /// own, unless DataFusion would then choose a type that loses digits.
 pub fn types_to_meet_in(types: &[DataType]) -> Vec<DataType> {
-    let has = |is_such: fn(&DataType) -> bool| types.iter().map(unpacked).any(is_such);
-    // A `uint64` and a signed integer make a decimal.
-    let has_decimal = has(DataType::is_decimal)
-        || has(|of| *of == DataType::UInt64) && has(DataType::is_signed_integer);
-    let are_doubles = has_decimal && has(DataType::is_floating);
+    let are_doubles = make_decimal(types) && types.iter().map(unpacked).any(DataType::is_floating);
     let are_alike = types.iter().all(|of| *of == types[0]);
     let wanted = |own: &DataType| match widened(own) {
         _ if are_doubles && unpacked(own).is_numeric() => DataType::Float64,
@@ -136,19 +224,26 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
         {
             Ok(())
         }
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if is_comparison(*op) => {
+            compare([&mut **left, right], schema)
+        }
         Expr::BinaryExpr(BinaryExpr { left, right, .. }) => meet([&mut **left, right], schema),
-        Expr::Between(range) => meet([&mut *range.expr, &mut range.low, &mut range.high], schema),
-        Expr::InList(among) => meet(among.list.iter_mut().chain([&mut *among.expr]), schema),
+        Expr::Between(range) => {
+            compare([&mut *range.expr, &mut range.low, &mut range.high], schema)
+        }
+        Expr::InList(among) => compare(among.list.iter_mut().chain([&mut *among.expr]), schema),
         Expr::Case(case) => {
             let choices = case.when_then_expr.iter_mut().map(|(when, then)| (when, then));
             let (whens, thens): (Vec<_>, Vec<_>) = choices.unzip();
             if let Some(value) = &mut case.expr {
-                meet(whens.into_iter().chain([value]).map(Box::as_mut), schema)?;
+                compare(whens.into_iter().chain([value]).map(Box::as_mut), schema)?;
             }
             meet(thens.into_iter().chain(&mut case.else_expr).map(Box::as_mut), schema)
         }
         Expr::ScalarFunction(call) => match call.func.name() {
-            "coalesce" | "greatest" | "least" | "nullif" | "nanvl" => meet(&mut call.args, schema),
+            "coalesce" | "greatest" | "least" | "nullif" | "nanvl" => {
+                compare(&mut call.args, schema)
+            }
             // These would keep only as many places as their first argument has.
             "power" | "log" => as_doubles(&mut call.args, schema),
             _ => Ok(()),
@@ -156,7 +251,7 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
         Expr::InSubquery(InSubquery { expr, subquery, .. })
         | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
             let theirs = subquery.subquery.schema().field(0).data_type().clone();
-            let wanted = types_to_meet_in(&[expr.get_type(schema)?, theirs]);
+            let wanted = types_to_compare_in(&[expr.get_type(schema)?, theirs]);
             **expr = take(&mut **expr).cast_to(&wanted[0], schema)?;
             *subquery = cast_subquery(subquery.clone(), &wanted[1])?;
             Ok(())
@@ -206,15 +301,42 @@ fn as_doubles<'a>(
     Ok(())
 }
 
+fn is_comparison(operator: Operator) -> bool {
+    use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
+    matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
+}
+
 fn meet<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
+    cast_together(values, schema, types_to_meet_in)
+}
+
+fn compare<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
+    cast_together(values, schema, types_to_compare_in)
+}
+
+fn cast_together<'a>(
+    values: impl IntoIterator<Item = &'a mut Expr>,
+    schema: &DFSchema,
+    choose: fn(&[DataType]) -> Vec<DataType>,
+) -> Result<()> {
     let values = Vec::from_iter(values);
     let types = values.iter().map(|value| value.get_type(schema)).collect::<Result<Vec<_>>>()?;
-    for ((value, own), wanted) in values.into_iter().zip(&types).zip(types_to_meet_in(&types)) {
+    for ((value, own), wanted) in values.into_iter().zip(&types).zip(choose(&types)) {
         if *own != wanted {
-            *value = cast(take(value), wanted);
+            let exact = decimal_that_fits(value).filter(|_| wanted.is_decimal());
+            *value = cast(take(value), exact.unwrap_or(wanted));
         }
     }
     Ok(())
+}
+
+/// If `value` is a short constant text, a type with room for all of its digits and no more places.
+fn decimal_that_fits(value: &Expr) -> Option<DataType> {
+    let text = value.as_literal()?.try_as_str()??.trim().trim_start_matches(['+', '-']);
+    let (whole, places) = text.split_once('.').unwrap_or((text, ""));
+    let digits = u8::try_from(whole.len() + places.len()).ok()?;
+    let fits = (1..=DECIMAL128_MAX_PRECISION).contains(&digits);
+    fits.then_some(DataType::Decimal128(digits, places.len() as i8))
 }
 
 fn make_room(operation: &mut Expr, schema: &DFSchema) -> Result<()> {

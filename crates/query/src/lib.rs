@@ -29,7 +29,7 @@ mod unit;
 
 pub use answer::PIECE_BYTES;
 pub use backlog::{Assignment, Backlog};
-pub use coercion::{coerce, types_to_meet_in};
+pub use coercion::{coerce, types_to_compare_in, types_to_meet_in};
 pub use effort::Efforts;
 pub use failure::{broke, carry, explain};
 pub use functions::{Positions, SkyFunction};

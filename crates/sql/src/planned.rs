@@ -188,6 +188,7 @@ fn analyse(
     session: &SessionState,
     checkpoint: &Checkpoint,
 ) -> SqlResult<(LogicalPlan, SchemaRef)> {
+    exact::name_subqueries(&mut statement);
     exact::spell_names(&mut statement, &tables.all()).map_err(carry)?;
     exact::qualify_shared_columns(&mut statement).map_err(carry)?;
     exact::rephrase(&mut statement).map_err(carry)?;

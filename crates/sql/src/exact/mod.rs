@@ -13,6 +13,7 @@ mod sliding;
 mod sorts;
 mod spelling;
 mod types;
+mod unnamed;
 mod using;
 
 use std::sync::Arc;
@@ -35,6 +36,7 @@ pub(crate) use simplify::rewrite_keeping_names;
 pub(crate) use sorts::name_subqueries_in_sorts;
 pub(crate) use spelling::spell_names;
 pub(crate) use types::SettleTypes;
+pub(crate) use unnamed::name_subqueries;
 pub(crate) use using::qualify_shared_columns;
 
 /// Puts ours in the places of those that they replace.

@@ -5,10 +5,10 @@ use std::mem::replace;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    CastKind, CharacterLength, DataType, Distinct, Expr, Function, Ident, NamedWindowExpr, OrderBy,
-    OrderByKind, Query, Select, SelectItem, SetExpr, Statement, TableAlias, TableFactor,
-    TableWithJoins, TypedString, UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound,
-    WindowFrameUnits, WindowSpec, WindowType, visit_expressions_mut,
+    CastKind, CharacterLength, DataType, Distinct, Expr, Function, NamedWindowExpr, OrderBy,
+    OrderByKind, Query, Select, SelectItem, SetExpr, Statement, TableFactor, TypedString,
+    UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound, WindowFrameUnits, WindowSpec,
+    WindowType, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -22,7 +22,7 @@ pub(crate) const RANGE_KEY: &str = "range_key";
 const RANKS: [&str; 4] = ["row_number", "rank", "dense_rank", "ntile"];
 
 pub(crate) fn rephrase(statement: &mut Statement) -> Result<()> {
-    statement.visit(&mut Rephrasing { names_given: 0 }).break_value().map_or(Ok(()), Err)
+    statement.visit(&mut Rephrasing).break_value().map_or(Ok(()), Err)
 }
 
 /// DataFusion's ranks are unsigned, and an unsigned integer divided by a constant is a decimal.
@@ -42,27 +42,7 @@ pub(crate) fn sign_ranks(statement: &mut Statement) {
     });
 }
 
-struct Rephrasing {
-    names_given: usize,
-}
-
-impl Rephrasing {
-    fn name_subqueries(&mut self, TableWithJoins { relation, joins }: &mut TableWithJoins) {
-        for table in joins.iter_mut().map(|join| &mut join.relation).chain([relation]) {
-            match table {
-                TableFactor::NestedJoin { table_with_joins, .. } => {
-                    self.name_subqueries(table_with_joins);
-                }
-                TableFactor::Derived { alias: alias @ None, .. } => {
-                    self.names_given += 1;
-                    let name = Ident::new(format!("subquery {}", self.names_given));
-                    *alias = Some(TableAlias { explicit: true, name, columns: vec![], at: None });
-                }
-                _ => {}
-            }
-        }
-    }
-}
+struct Rephrasing;
 
 impl VisitorMut for Rephrasing {
     type Break = Error;
@@ -72,10 +52,6 @@ impl VisitorMut for Rephrasing {
             if let NamedWindowExpr::WindowSpec(window) = &mut definition.1 {
                 guard_range_key(window);
             }
-        }
-        // In these clauses a name given by `AS` would hide a column whose table has no name.
-        if select.having.is_some() || select.qualify.is_some() {
-            select.from.iter_mut().for_each(|tables| self.name_subqueries(tables));
         }
         Continue(())
     }
@@ -152,8 +128,9 @@ fn plain_digits(number: &Expr) -> Option<String> {
             Value::Number(digits, _) if !digits.contains(['e', 'E']) => Some(digits.clone()),
             _ => None,
         },
-        Expr::UnaryOp { op: UnaryOperator::Minus, expr } if matches!(**expr, Expr::Value(_)) => {
-            plain_digits(expr).map(|digits| format!("-{digits}"))
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {
+            let digits = plain_digits(expr)?;
+            Some(digits.strip_prefix('-').map_or_else(|| format!("-{digits}"), str::to_owned))
         }
         Expr::Nested(inner) | Expr::UnaryOp { op: UnaryOperator::Plus, expr: inner } => {
             plain_digits(inner)

@@ -9,11 +9,13 @@ use std::convert::Infallible;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, Ident, OrderBy, OrderByKind, Query, SelectItem, SetExpr, Statement,
-    VisitMut, VisitorMut,
+    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident, OrderBy,
+    OrderByKind, Query, Select, SelectItem, SetExpr, Statement, Value, VisitMut, VisitorMut,
+    visit_expressions, visit_expressions_mut,
 };
 use skyweave_error::{Error, Result, invalid};
 
+use super::names::{NAMED, call};
 use super::rephrase::select_all_from;
 use crate::tables::{Kind, find_function};
 
@@ -30,20 +32,106 @@ impl VisitorMut for Sorts {
         let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = &mut query.order_by else {
             return Continue(());
         };
+        if keys.iter().any(|key| is_computed(&key.expr)) {
+            check_aliases_unlike_groups(&query.body)?;
+        }
         let mut subqueries = Subqueries::default();
         let mut keys = keys.iter_mut().filter(|key| !computes(&query.body, &key.expr));
-        keys.try_for_each(|key| key.expr.visit(&mut subqueries))
+        keys.try_for_each(|key| {
+            key.expr.visit(&mut subqueries)?;
+            visit_expressions_mut(&mut key.expr, |part| name_apart_from_aliases(part, &query.body))
+        })
     }
+}
+
+/// DataFusion calls `max(id)` by the name `max(t.id)`, and would sort by an alias that is spelled so.
+/// The argument is therefore put in more brackets than any such alias has.
+fn name_apart_from_aliases(value: &mut Expr, body: &SetExpr) -> ControlFlow<Error> {
+    const MOST_BRACKETS: usize = 8;
+    let SetExpr::Select(select) = body else { return Continue(()) };
+    if !takes_many_rows(value) || computes(body, value) {
+        return Continue(());
+    }
+    let Expr::Function(Function { name, args: FunctionArguments::List(list), over, .. }) = value
+    else {
+        return Continue(());
+    };
+    let start = format!("{}(", name.to_string().trim_matches('"').to_lowercase());
+    let brackets_of_a_twin = |item: &SelectItem| {
+        let SelectItem::ExprWithAlias { alias: Ident { value: alias, .. }, .. } = item else {
+            return None;
+        };
+        // Such a name has a window's frame in it, or else a column's table or a constant's type.
+        let rest = alias.strip_prefix(&start)?;
+        let may_be_twin =
+            if over.is_some() { rest.contains(" BETWEEN ") } else { rest.contains(['.', '(']) };
+        may_be_twin.then(|| alias.matches('(').count())
+    };
+    let Some(brackets) = select.projection.iter().filter_map(brackets_of_a_twin).max() else {
+        return Continue(());
+    };
+    if let [FunctionArg::Unnamed(star @ FunctionArgExpr::Wildcard)] = &mut list.args[..] {
+        *star = Expr::value(Value::Number("1".into(), false)).into();
+    }
+    match list.args.first_mut() {
+        Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)))
+            if brackets <= MOST_BRACKETS =>
+        {
+            *argument = (0..brackets).fold(argument.clone(), |inner, _| call(NAMED, [inner]));
+            Continue(())
+        }
+        _ => Break(invalid!(
+            "a name given by AS could be taken for the {start}...) in the ORDER BY; choose one without brackets"
+        )),
+    }
+}
+
+/// A key of a `GROUP BY` has such a name too, as `abs(t.n)`, and must be written alike wherever it
+/// stands. So if it is not selected, an alias that could be its name is refused.
+fn check_aliases_unlike_groups(body: &SetExpr) -> ControlFlow<Error> {
+    let SetExpr::Select(select) = body else { return Continue(()) };
+    let GroupByExpr::Expressions(groups, _) = &select.group_by else { return Continue(()) };
+    let aliases = Vec::from_iter(select.projection.iter().filter_map(|item| match item {
+        SelectItem::ExprWithAlias { alias, .. } if alias.value.contains(['(', ' ']) => Some(alias),
+        _ => None,
+    }));
+    let mut unselected = groups.iter().filter(|key| is_computed(key) && !selects(select, key));
+    unselected.try_for_each(|key| {
+        visit_expressions(key, |part| {
+            let column = match part {
+                Expr::Identifier(name) => Some(name),
+                Expr::CompoundIdentifier(parts) => parts.last(),
+                _ => None,
+            };
+            let Some(ending) = column.map(|name| format!(".{}", name.value)) else {
+                return Continue(());
+            };
+            match aliases.iter().find(|alias| alias.value.contains(&ending)) {
+                Some(alias) => Break(invalid!(
+                    "the name '{:.80}' could be taken for a key of the GROUP BY; choose one without a dot",
+                    alias.value
+                )),
+                None => Continue(()),
+            }
+        })
+    })
+}
+
+fn is_computed(value: &Expr) -> bool {
+    !matches!(value, Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Value(_))
+}
+
+fn selects(select: &Select, key: &Expr) -> bool {
+    select.projection.iter().any(|item| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => expr == key,
+        _ => false,
+    })
 }
 
 /// Whether `body` selects or groups by `key`, which is then found by what it is, not by its name.
 fn computes(body: &SetExpr, key: &Expr) -> bool {
     let SetExpr::Select(select) = body else { return false };
-    let is_key = |item: &SelectItem| match item {
-        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => expr == key,
-        _ => false,
-    };
-    select.projection.iter().any(is_key)
+    selects(select, key)
         || matches!(&select.group_by, GroupByExpr::Expressions(groups, _) if groups.contains(key))
 }
 

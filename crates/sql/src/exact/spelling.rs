@@ -16,7 +16,6 @@ use datafusion::sql::sqlparser::ast::{
 };
 use skyweave_error::{Error, Result, invalid};
 
-use super::UNNAMED;
 use super::sorts::qualify_arguments;
 use super::using::for_bare_names;
 
@@ -118,7 +117,7 @@ impl Scope {
         let is_one = found.len() == 1 || !self.shared.meant_by(name).is_empty();
         let column = *found.first().filter(|_| is_one)?;
         let relation = self.relations.iter().find(|it| !it.columns.meant_by(name).is_empty())?;
-        Some(vec![Ident::new(relation.name.as_deref().unwrap_or(UNNAMED)), Ident::new(column)])
+        Some(vec![Ident::new(relation.name.as_deref()?), Ident::new(column)])
     }
 
     /// The table that `name` stands for. The very same spelling comes first.

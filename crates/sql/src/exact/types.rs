@@ -14,7 +14,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
-use skyweave_query::{coerce, types_to_meet_in};
+use skyweave_query::{coerce, types_to_compare_in, types_to_meet_in};
 
 use super::fence::fenced;
 
@@ -83,7 +83,7 @@ fn settle(mut operator: LogicalPlan, schema: &DFSchema, around: &DFSchema) -> Re
 fn prepare_keys(Join { left, right, on, .. }: &mut Join) -> Result<()> {
     let (left, right) = (left.schema(), right.schema());
     for (ours, theirs) in on {
-        let wanted = types_to_meet_in(&[ours.get_type(left)?, theirs.get_type(right)?]);
+        let wanted = types_to_compare_in(&[ours.get_type(left)?, theirs.get_type(right)?]);
         *ours = take(ours).cast_to(&wanted[0], left)?;
         *theirs = take(theirs).cast_to(&wanted[1], right)?;
     }

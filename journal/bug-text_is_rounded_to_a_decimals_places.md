@@ -1,0 +1,13 @@
+# Text that was compared with a decimal was rounded to the decimal's places
+
+**How it showed.** For magnitudes of two places, `mag > '17.355'` missed 17.36, and `mag = '17.354'` found 17.35. DuckDB does the same,
+so a comparison with it could not show this. It has no script.
+
+**Cause.** DataFusion casts the text to the other value's type.
+
+**Fix.** A constant becomes a decimal with its own digits, and other text one with 38 places (`types_to_compare_in` in
+`query/src/coercion.rs`). That holds for comparisons, lists, ranges, subqueries, the keys of joins and sets, and `coalesce` and its like.
+
+**Test.** `test_text_beside_a_decimal_is_not_rounded_to_its_places` in `tests/test_decimals.py`, which was seen to fail first.
+
+**Cost.** `coalesce(mag, '17.355')` has three places, where it had two. With a column of text it has 38, and is slower.
