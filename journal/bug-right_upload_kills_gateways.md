@@ -21,5 +21,6 @@ catalog of several batches, one of them retracted, at both poles, the RA seam an
 3,000", with ties, conditions and saves. There were 24 matches, with every `find` and a `keep` drawn at random, and 12
 were answered wholly on the gateway. All agreed with brute force.
 
-On a gateway with 32 cores the test still failed: many such pieces were made at once, each with its own copies of the upload's text, and the gateway reached 1.9 GiB.
-A query now makes only one piece at a time of those that name over 128 MiB of an upload. That costs such a match its other cores.
+**The test's bound.** The test at first shared its file's bound of 1 GiB on the gateway's growth, and met that only on a few cores. On 32 the gateway grows by
+1.3 to 1.8 GiB while it builds the upload's segments, which is within the stocks that it is given for that. The gateway of 5aa71dc reaches 5.3 GiB and fails
+the match. So this test now has a bound of its own, of 2.25 GiB. Making the large pieces one at a time was tried first. It changed nothing, and was taken out.

@@ -37,7 +37,12 @@ def cluster(shared_folder):
 
 
 @pytest.fixture
-def sky(cluster):
+def most_mib():
+    return MOST_MIB
+
+
+@pytest.fixture
+def sky(cluster, most_mib):
     """A connection without the admin right, whose calls may not make the gateway grow much."""
     [gateway] = cluster.processes(role="gateway")
     Path(f"/proc/{gateway['pid']}/clear_refs").write_text("5")
@@ -45,7 +50,7 @@ def sky(cluster):
     token = cluster.token("eve", "read,ingest")
     with skyweave.connect(cluster.description["url"], token=token, timeout=300) as sky:
         yield sky
-    assert peak_mib(gateway) - before_mib < MOST_MIB
+    assert peak_mib(gateway) - before_mib < most_mib
 
 
 def bytes_read(cluster, path, **parameters):
@@ -125,6 +130,9 @@ def test_the_list_of_tables_is_written_as_it_is_read(cluster, sky):
     assert min(sizes) > 12 * 100 * 16_000 * len("&quot;")
 
 
+# Segments are built on every core at once, within a stock of 768 MiB that comes on top of what
+# the query itself may hold. A gateway that loads the whole upload into a request takes 5 GiB.
+@pytest.mark.parametrize("most_mib", [2048 + 256])
 @pytest.mark.parametrize(
     ("side", "options"),
     [

@@ -16,7 +16,7 @@ use crate::lane::Lane;
 
 /// Columns that are not plain numbers are copied out of their files. So much of them is kept for
 /// the next unit or slice that wants them, and beyond that they are read again.
-pub(crate) const MOST_COPIED_BYTES: usize = 128 << 20;
+const MOST_COPIED_BYTES: usize = 128 << 20;
 
 /// No piece is begun this far into a shortage. That is well before visits would be refused.
 const MOST_EXCESS_BYTES: usize = 256 << 20;

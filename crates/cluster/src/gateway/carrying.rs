@@ -17,7 +17,7 @@ use skyweave_store::{SegmentId, nameless};
 use super::Gateway;
 use super::dispatch::Job;
 use crate::peers::read_from;
-use crate::shelf::{Fetched, Kept, MOST_COPIED_BYTES, Shelf};
+use crate::shelf::{Fetched, Kept, Shelf};
 
 /// No request takes more of an upload to a node. A full cell of ids and positions fits.
 const MOST_CARRIED_BYTES: usize = 32 << 20;
@@ -71,9 +71,6 @@ impl Gateway {
         units: Vec<Unit>,
         uploaded: Uploaded,
     ) -> Result<Piece> {
-        // Such a piece may copy far more than its room allows for, so each core must not have one.
-        let is_large = uploaded.bytes > MOST_COPIED_BYTES;
-        let _turn = if is_large { Some(job.large_piece.lock().await) } else { None };
         let whole =
             |(id, kept): (_, Arc<Kept>)| (id, ((0..kept.rows.num_columns()).collect(), kept));
         let mut segments: Fetched = uploaded.segments.into_iter().map(whole).collect();

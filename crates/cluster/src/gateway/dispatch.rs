@@ -47,8 +47,6 @@ pub(super) struct Job {
     pub(super) ticket: Arc<Ticket>,
     /// Set if the nodes are to store their pieces.
     pub(super) saving: Option<Arc<Saving>>,
-    /// Held by the one piece that is being made here of a great deal of an upload.
-    pub(super) large_piece: tokio::sync::Mutex<()>,
     /// Known once its cells have been weighed.
     expected_time: OnceLock<Duration>,
     began: Instant,
@@ -96,7 +94,6 @@ impl Gateway {
             uploads,
             ticket,
             saving: None,
-            large_piece: tokio::sync::Mutex::default(),
             expected_time,
             began: Instant::now(),
             _lease,
