@@ -22,5 +22,7 @@ catalog of several batches, one of them retracted, at both poles, the RA seam an
 were answered wholly on the gateway. All agreed with brute force.
 
 **The test's bound.** The test at first shared its file's bound of 1 GiB on the gateway's growth, and met that only on a few cores. On 32 the gateway grows by
-1.3 to 1.8 GiB while it builds the upload's segments, which is within the stocks that it is given for that. The gateway of 5aa71dc reaches 5.3 GiB and fails
-the match. So this test now has a bound of its own, of 2.25 GiB. Making the large pieces one at a time was tried first. It changed nothing, and was taken out.
+1.3 to 1.8 GiB while it builds the upload's segments. Its stocks account for about 1.1 GiB of that, and the rest was not traced. The gateway of 5aa71dc reaches
+5.3 GiB and fails the match. Making the large pieces one at a time changed nothing, and was taken out. So the test now has a bound of its own, of 2.25 GiB.
+An independent check found no promise broken, but noted that this bound would pass a gateway that kept the whole upload. A second test therefore holds a gateway
+of one core below the upload's own size, 1,200 MiB. It grew by 930 to 990 MiB in three runs, which is too near 1 GiB for that to be the bound.

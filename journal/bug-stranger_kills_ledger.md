@@ -29,3 +29,6 @@ connection takes three handshakes in place of one, so members that are starved o
 front both ended at SIGTERM, and the member could be started again. The check found [a race](bug-member_dies_as_it_starts.md) that
 killed a starting member, and [a flood](bug-greetings_hold_up_the_ledger.md) that held the ledger up. The test of this bug wanted a TLS
 alert, which a reset can overtake. It now wants a finished handshake, then a refusal of either kind, and a member that still serves.
+
+The test with an impostor first had five members, and timed out on a starved machine. It now has three. An independent check found that it had then also lost
+its last steps, in which the survivors commit and the real member comes back, and those were restored.

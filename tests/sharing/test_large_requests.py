@@ -1,5 +1,6 @@
 """One user's many calls, each as large as it may be, must leave a gateway within its memory."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -130,18 +131,7 @@ def test_the_list_of_tables_is_written_as_it_is_read(cluster, sky):
     assert min(sizes) > 12 * 100 * 16_000 * len("&quot;")
 
 
-# Segments are built on every core at once, within a stock of 768 MiB that comes on top of what
-# the query itself may hold. A gateway that loads the whole upload into a request takes 5 GiB.
-@pytest.mark.parametrize("most_mib", [2048 + 256])
-@pytest.mark.parametrize(
-    ("side", "options"),
-    [
-        ("right", {}),
-        ("right", {"find": "nearest", "k": 3, "keep": "left"}),
-        ("left", {"find": "mutual"}),
-    ],
-)
-def test_an_upload_that_is_all_within_reach_of_one_cell_is_matched(sky, side, options):
+def match_large_upload(sky, side, options):
     """It has 1.2 GB, which is more than one message may have."""
     random = np.random.default_rng(0)
 
@@ -158,3 +148,29 @@ def test_an_upload_that_is_all_within_reach_of_one_cell_is_matched(sky, side, op
         sides, truth = sides[::-1], truth[::-1]
     found = sky.match(*sides, 11, where={side: "image IS NOT NULL"}, **options).to_arrow()
     assert_same(found, match(*truth, 11, **options))
+
+
+# A gateway builds segments on all its cores at once, and on 32 has grown by up to 1.8 GiB.
+# One that loads the whole upload into a request takes 5 GiB.
+@pytest.mark.parametrize("most_mib", [2048 + 256])
+@pytest.mark.parametrize(
+    ("side", "options"),
+    [
+        ("right", {}),
+        ("right", {"find": "nearest", "k": 3, "keep": "left"}),
+        ("left", {"find": "mutual"}),
+    ],
+)
+def test_an_upload_that_is_all_within_reach_of_one_cell_is_matched(sky, side, options):
+    match_large_upload(sky, side, options)
+
+
+def test_a_gateway_of_one_core_never_holds_all_of_such_an_upload(tmp_path):
+    allowed = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, [min(allowed)])
+    with Cluster(tmp_path, "--gateways=1") as cluster:
+        os.sched_setaffinity(0, allowed)
+        [gateway] = cluster.processes(role="gateway")
+        before_mib = peak_mib(gateway)
+        match_large_upload(cluster.connect(), "right", {})
+        assert peak_mib(gateway) - before_mib < 1200

@@ -74,6 +74,11 @@ async fn whoever_takes_a_members_address_cannot_crash_the_others() {
     .await;
     assert!(members.is_etcd(0) && members.is_etcd(1));
     members.until_voting(&[0, 1]).await;
+    members.append().await;
+    drop(listener);
+    members.start(&[2], false);
+    members.until_voting(&[0, 1, 2]).await;
+    members.check().await;
 }
 
 #[tokio::test]
