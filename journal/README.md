@@ -170,6 +170,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A ledger whose database had once passed its quota never served again](bug-alarm_for_space_is_permanent.md)
 - [An ORDER BY took an alias for the aggregate that it was spelled like](bug-alias_is_taken_for_an_aggregate.md)
 - [A child that was forked during its parent's first query hung in its own](bug-child_forked_in_the_first_query_hangs.md)
+- [A long sum in a condition made nodes seem unreachable](bug-compiling_a_condition_cuts_a_node_off.md)
 - [Three more ways in which an entry could count a copy that was not there](bug-copies_counted_that_nobody_confirmed.md)
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
 - [Not all the differences from DuckDB in nested unions came from exchanged columns](bug-further_differences_in_unions.md)

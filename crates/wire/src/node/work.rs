@@ -9,8 +9,10 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 use skyweave_ledger::Segment;
 use skyweave_protocol::{Addresses, Destination, User, Work};
-use skyweave_query::{Binding, Piece, Slice, Task, Unit};
+use skyweave_query::{Binding, Piece, Slice, Unit};
 use skyweave_store::SegmentId;
+
+use super::compiling::Compiler;
 
 /// All of a [`Work`] but its rows.
 #[derive(Serialize, Deserialize)]
@@ -36,10 +38,10 @@ impl WorkNote {
         )
     }
 
-    pub(super) fn join(self, batches: Vec<RecordBatch>) -> Result<Work> {
+    pub(super) async fn join(self, batches: Vec<RecordBatch>, compiler: &Compiler) -> Result<Work> {
         let Self { binding, units, carried, addresses, user, job, expected_time, destination } =
             self;
-        let task = Arc::new(Task::new(binding)?);
+        let task = compiler.task(binding).await?;
         let carried = carried.into_iter().zip(batches).collect();
         Ok(Work {
             task,
