@@ -173,6 +173,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A long sum in a condition made nodes seem unreachable](bug-compiling_a_condition_cuts_a_node_off.md)
 - [Three more ways in which an entry could count a copy that was not there](bug-copies_counted_that_nobody_confirmed.md)
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
+- [A gateway died of a segmentation fault when it ended an idle user's threads](bug-ending_a_users_threads_kills_the_gateway.md)
 - [Not all the differences from DuckDB in nested unions came from exchanged columns](bug-further_differences_in_unions.md)
 - [One gateway's stuck disk made calls time out, though other gateways were sound](bug-gateway_with_stuck_disk_hangs_calls.md)
 - [A stranger who began a thousand handshakes at once held up the ledger](bug-greetings_hold_up_the_ledger.md)

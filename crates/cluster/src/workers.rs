@@ -207,6 +207,17 @@ pub(crate) fn runtime_for_statements() -> Result<Runtime> {
     builder.build().map_err(Error::internal)
 }
 
+/// Ends the threads of `runtime`, and has another thread wait for them.
+///
+/// They must be joined. `shutdown_background` would detach each just as it exits, and glibc's
+/// `pthread_detach` can then read a stack that has been unmapped, which kills the process.
+pub(crate) fn wind_up(runtime: Runtime) {
+    match aside_runtime() {
+        Ok(aside) => drop(aside.spawn_blocking(|| drop(runtime))),
+        Err(_) => runtime.shutdown_background(),
+    }
+}
+
 /// Starts `work` now, whether or not the result is being polled. Dropping the result stops it.
 pub(crate) fn start<T: Send + 'static>(
     work: impl Future<Output = Result<T>> + Send + 'static,

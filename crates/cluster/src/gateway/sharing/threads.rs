@@ -12,7 +12,7 @@ use skyweave_error::Result;
 use skyweave_protocol::User;
 use tokio::runtime::{Handle, Runtime};
 
-use crate::workers::runtime_for_statements;
+use crate::workers::{runtime_for_statements, wind_up};
 
 /// The threads of the users who have statements under way.
 #[derive(Default)]
@@ -42,7 +42,7 @@ impl ThreadsByUser {
 
 impl Drop for UserThreads {
     fn drop(&mut self) {
-        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+        self.runtime.take().into_iter().for_each(wind_up);
     }
 }
 
