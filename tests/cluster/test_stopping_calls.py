@@ -4,6 +4,7 @@ import fcntl
 import gzip
 import inspect
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -121,13 +122,14 @@ def test_a_call_to_a_frozen_gateway_stops(one_gateway, name, tmp_path, monkeypat
 
 @pytest.fixture(scope="module")
 def endless_survey(tmp_path_factory):
-    """A folder of CSV that has 30,000 million rows, and takes the space of one of its files."""
+    """A folder of CSV that has 30,000 million rows. They are copies, for links are read once."""
     folder = tmp_path_factory.mktemp("survey")
     rows = gzip.compress(b"1,10.5,20.5\n" * 100_000)
-    (folder / "0.csv.gz").write_bytes(gzip.compress(b"id,ra,dec\n") + rows * 300)
-    for number in range(1, 1000):
-        os.link(folder / "0.csv.gz", folder / f"{number}.csv.gz")
-    return folder
+    contents = gzip.compress(b"id,ra,dec\n") + rows * 300
+    for number in range(1000):
+        (folder / f"{number}.csv.gz").write_bytes(contents)
+    yield folder
+    shutil.rmtree(folder)
 
 
 def is_any_table_being_opened():
