@@ -22,4 +22,4 @@ Repair counts it too, in the size of each errand.
 A wide catalog is merged in more rounds: with 1,300 columns, 171 segments at a time.
 
 **Independent check.** The script passes with 400 MiB. A store with 4,000 one-row batches of 1,300 columns in one cell was then backed up in 401 MiB.
-But [reading it took 3 GiB](bug-nearest_opens_every_column_of_every_batch.md), which is fixed for all but nearest matches in an embedded store.
+But [reading it took 3 GiB](bug-nearest_opens_every_column_of_every_batch.md), which is now fixed too.

@@ -1,7 +1,5 @@
 # Reading a very wide catalog that was in thousands of small segments took gigabytes
 
-**This is still open for nearest and mutual matches in an embedded store.**
-
 ## How it showed
 
 An independent check of the fix for `merging_a_wide_catalog_takes_gigabytes` sent 4,000 batches of one row and 1,300 columns to one cell of a store that stayed open.
@@ -16,18 +14,16 @@ A piece of an answer ended when its values were large enough. But each column of
 - A piece of a search, or of a match for all pairs, ends once it has opened about half a million columns, which is some 300 MiB.
 - In a cluster, a cell may have only as many unmerged segments of a catalog as take 512 MiB in that way. With 1,300 columns that is 686, and with up to 108 it is still 8,000.
   This bounds every kind of query there.
-
-## What is still open
-
-A nearest or mutual match searches all the right segments of its cell in one piece, and first opens every column that was asked for, to see how large a pair may be.
-An embedded store refuses no batch, and merges only when it is opened. So there the memory still grows with the number of batches in a cell, times the columns that are asked for.
-To open the store again, or to ask for fewer columns, avoids it. A cure would find the partners first and fetch their columns a few segments at a time. That was not tried.
+- A nearest or mutual match first opened every column of every right segment, to see how large a pair might be. An embedded store refuses no batch, so nothing bounded that.
+  Now the largest segment stands for the others until the partners are known. Then only their segments are opened, and the piece ends at the left row whose partners
+  would open too many columns, or take too many bytes. If one row has too many partners, they are shared out among several pieces.
 
 ## The tests
 
-The three of `crates/query/tests/wide.rs`, which were seen to fail without the fix, and `a_cell_may_have_fewer_unmerged_segments_if_they_have_very_many_columns`
-in `crates/cluster/tests/mishaps/debt.rs`. [`nearest_opens_every_column_of_every_batch`](../tests/known_issues/nearest_opens_every_column_of_every_batch.py) shows what is open.
+The six of `crates/query/tests/wide.rs`, which were seen to fail without the fix, and `a_cell_may_have_fewer_unmerged_segments_if_they_have_very_many_columns`
+in `crates/cluster/tests/mishaps/debt.rs`.
 
 ## What it cost
 
 The senders of a wide catalog are slowed sooner. A match with over half a million columns in the segments of one cell is answered in more pieces, and its small left segments are joined one by one, which is far slower.
+A nearest match searches again for the left rows that did not fit, which happens if a small segment has much longer values than the largest.

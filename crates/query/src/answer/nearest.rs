@@ -13,7 +13,10 @@ use skyweave_sky::join::{Nearest, Neighbour, RunRow};
 use super::rank::{Id, Identities, Identity};
 use super::run::Run;
 use super::searched::Searched;
-use super::{BYTES_PER_PAIR, Effort, Job, MOST_BUILT_BYTES, PIECE_BYTES, halves, in_halves};
+use super::{
+    BYTES_PER_PAIR, COLUMNS_PER_PIECE, Effort, Job, MOST_BUILT_BYTES, PIECE_BYTES, halves,
+    in_halves,
+};
 use crate::pace::null_bytes;
 use crate::{Keep, Piece, Side, Slice, Unit};
 
@@ -31,30 +34,40 @@ struct Ranked<'a> {
     failure: OnceCell<Error>,
 }
 
+/// What a row takes in a piece.
+#[derive(Clone, Copy, Default)]
+struct Size {
+    mean_bytes: usize,
+    most_bytes: usize,
+}
+
+impl Size {
+    /// This opens every column that is wanted of `run`.
+    fn of(run: &Run<'_>) -> Result<Self> {
+        Ok(Self { mean_bytes: run.output_bytes_per_row()?, most_bytes: run.widest_output_bytes()? })
+    }
+
+    /// The size of a pair.
+    fn beside(self, other: Self) -> Self {
+        Self {
+            mean_bytes: BYTES_PER_PAIR + self.mean_bytes + other.mean_bytes,
+            most_bytes: BYTES_PER_PAIR + self.most_bytes + other.most_bytes,
+        }
+    }
+}
+
 impl Job<'_> {
     /// The `k` nearest of as many left rows as fit. If the unit names rivals, they must be mutual.
     pub(super) fn nearest(mut self, k: usize, keep: Keep, effort: &Effort) -> Result<Piece> {
         let right = Ranked::of(self.right)?;
         let k = k.min(right.runs.iter().map(|run| run.rows.len()).sum()).max(1);
-        // Even with no rows on the right, there are its nulls.
-        let schema = &self.task.layout(Side::Right).schema;
-        let nulls =
-            self.task.columns_built(Side::Right).map(|of| null_bytes(schema.field(of).data_type()));
-        let (mut right_bytes, mut right_widest) = (0, nulls.sum());
-        for run in &right.runs {
-            right_bytes = run.output_bytes_per_row()?.max(right_bytes);
-            right_widest = run.widest_output_bytes()?.max(right_widest);
-        }
-        let pair_bytes = BYTES_PER_PAIR + self.left.output_bytes_per_row()? + right_bytes;
-        let left_widest = self.left.widest_output_bytes()?;
-        let fitting = (PIECE_BYTES / (k * pair_bytes))
-            .min(MOST_BUILT_BYTES / (k * (BYTES_PER_PAIR + left_widest + right_widest)))
+        // A cell may have thousands of runs with a thousand columns each. So the largest stands for
+        // them all until the partners are known, and only the runs of those are opened.
+        let largest = right.runs.iter().max_by_key(|run| run.rows.len());
+        let pair = Size::of(&self.left)?.beside(self.size_on_the_right(largest.copied())?);
+        let fitting = (PIECE_BYTES / (k * pair.mean_bytes))
+            .min(MOST_BUILT_BYTES / (k * pair.most_bytes))
             .clamp(1, self.left.rows.len());
-        let rest = halves(self.left.slice, self.left.rows.start + fitting..self.left.rows.end);
-        let mut piece = Piece {
-            rest: rest.map(|left| Unit { left, ..self.unit.clone() }).collect(),
-            ..Piece::default()
-        };
         let all_rows = self.left.rows.clone();
         self.left = self.left.only(0..fitting);
         let Some(mut rows) = self.partners(&right, k, effort)? else {
@@ -63,19 +76,60 @@ impl Job<'_> {
         rows.retain(|(_, partner)| {
             keep == Keep::Left || partner.is_some() == (keep == Keep::Matched)
         });
-        // Rows were taken for as long as they fitted. But even one may have too many neighbours.
-        let row_bytes = self.left.widest_output_bytes()? + right_widest;
-        if fitting == 1 && rows.len() > 1 && rows.len() * row_bytes > MOST_BUILT_BYTES {
-            piece.rest.extend(self.among_few(&rows, &right, PIECE_BYTES.div_ceil(row_bytes)));
-            return Ok(piece);
+        let (mut piece, count) = (Piece::default(), self.count_fitting(&rows, &right, effort)?);
+        let mut done = rows.get(count).map_or(fitting, |(row, _)| *row);
+        let (before, after) = rows.split_at(rows.partition_point(|(row, _)| *row < done));
+        if before.is_empty() && !after.is_empty() {
+            // Even one row may have too many neighbours.
+            let neighbours = &after[..after.partition_point(|(row, _)| *row == done)];
+            piece.rest = self.among_few(done, neighbours, &right, count);
+            done += 1;
         }
-        self.task.add_rows(&mut piece, rows.len(), || self.gather(&rows, &right))?;
+        let rest = halves(self.left.slice, all_rows.start + done..all_rows.end);
+        piece.rest.extend(rest.map(|left| Unit { left, ..self.unit.clone() }));
+        self.task.add_rows(&mut piece, before.len(), || self.gather(before, &right))?;
         Ok(piece)
     }
 
-    /// Units for the one left row, each of which searches only `count` of the neighbours that have
+    /// What a partner in `run` adds to a row. Even with no partner, there are its nulls.
+    fn size_on_the_right(&self, run: Option<&Run<'_>>) -> Result<Size> {
+        let schema = &self.task.layout(Side::Right).schema;
+        let nulls =
+            self.task.columns_built(Side::Right).map(|of| null_bytes(schema.field(of).data_type()));
+        let size = run.map(Size::of).transpose()?.unwrap_or_default();
+        Ok(Size { most_bytes: size.most_bytes.max(nulls.sum()), ..size })
+    }
+
+    /// How many of `rows` fit in a piece, by their bytes and by the columns that they open. The first does.
+    fn count_fitting(&self, rows: &[Row], right: &Ranked<'_>, effort: &Effort) -> Result<usize> {
+        let left = Size::of(&self.left)?;
+        let alone = left.beside(self.size_on_the_right(None)?);
+        let columns = self.task.columns_built(Side::Right).count();
+        let (mut sizes, mut opened) = (vec![None; right.runs.len()], 0);
+        let (mut mean_bytes, mut most_bytes) = (0, 0);
+        for (count, (_, partner)) in rows.iter().enumerate() {
+            let size = match partner.map(|of| of.at.run as usize).map(|run| (run, &mut sizes[run]))
+            {
+                None => alone,
+                Some((_, Some(size))) => *size,
+                Some((run, unknown)) => {
+                    opened += columns;
+                    effort.add_columns(columns);
+                    *unknown.insert(left.beside(self.size_on_the_right(Some(right.runs[run]))?))
+                }
+            };
+            (mean_bytes, most_bytes) = (mean_bytes + size.mean_bytes, most_bytes + size.most_bytes);
+            let is_full = mean_bytes > PIECE_BYTES || most_bytes > MOST_BUILT_BYTES;
+            if count > 0 && (is_full || opened > COLUMNS_PER_PIECE) {
+                return Ok(count);
+            }
+        }
+        Ok(rows.len())
+    }
+
+    /// Units for one `left` row, each of which searches only `count` of the neighbours that have
     /// been found for it, and so finds all of those again.
-    fn among_few(&self, rows: &[Row], right: &Ranked<'_>, count: usize) -> Vec<Unit> {
+    fn among_few(&self, left: usize, rows: &[Row], right: &Ranked<'_>, count: usize) -> Vec<Unit> {
         let only = |run: &Run<'_>, row: u32| {
             let row = run.rows.start as u32 + row;
             Slice { rows: row..row + 1, ..run.slice.clone() }
@@ -83,7 +137,7 @@ impl Job<'_> {
         let mut partners: Vec<_> = rows.iter().filter_map(|(_, of)| Some((*of)?.at)).collect();
         partners.sort_unstable_by_key(|at| (at.run, at.row));
         let unit = |partners: &[RunRow]| Unit {
-            left: only(&self.left, 0),
+            left: only(&self.left, left as u32),
             right: partners.iter().map(|at| only(right.runs[at.run as usize], at.row)).collect(),
             ..self.unit.clone()
         };
