@@ -20,6 +20,8 @@ use crate::spool;
 /// A longer name goes on in a second card, and astropy then cannot open the table.
 const LONGEST_NAME_BYTES: usize = 68;
 
+const BUFFER_BYTES: usize = 1 << 20;
+
 /// How FITS spells the signs that units often have. Unicode has two each for micro and for ångström.
 const ASCII_UNITS: [(&str, &str); 9] = [
     ("\u{b5}", "u"),
@@ -62,14 +64,19 @@ pub(crate) fn write(
         }))
     };
 
-    let mut out = BufWriter::with_capacity(1 << 20, out);
+    let mut out = BufWriter::with_capacity(BUFFER_BYTES, out);
     let (rows, row_bytes) = (kept.rows().unwrap_or(0), columns.iter().map(Column::bytes).sum());
     let heap_bytes = columns.iter().map(Column::heap_bytes).sum();
     out.write_all(headers(&columns, rows, row_bytes, heap_bytes).bytes()).map_err(&failed)?;
     let (mut heap_offset, mut line) = (0, Vec::new());
+    // Every string is padded to the longest, so a small batch may come to gigabytes.
+    let rows_between_checks = BUFFER_BYTES.div_ceil(row_bytes.max(1));
     for batch in packed_batches((0..columns.len()).collect())? {
         let (rows, values) = batch?;
         for row in 0..rows {
+            if row % rows_between_checks == 0 {
+                may_go_on()?;
+            }
             line.clear();
             for (column, values) in zip(&columns, &values) {
                 column.add(values.row(row), &mut heap_offset, &mut line);

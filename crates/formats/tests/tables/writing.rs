@@ -8,7 +8,7 @@ use arrow::array::{ArrayRef, Float64Array, RecordBatch, StringArray};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use skyweave_error::invalid;
-use skyweave_formats::{is_closed_pipe, write_csv, write_file};
+use skyweave_formats::{is_closed_pipe, write_csv, write_file, write_file_while};
 use tempfile::tempdir;
 
 use crate::{assert_refused, load, save, stars};
@@ -68,4 +68,18 @@ fn a_closed_pipe_is_told_from_other_failures() {
     let (_, closed) = io::pipe().unwrap();
     assert!(is_closed_pipe(&write_csv(closed, schema.clone(), batches()).unwrap_err()));
     assert!(!is_closed_pipe(&write_csv(&mut [0; 20][..], schema, batches()).unwrap_err()));
+}
+
+#[test]
+fn writing_fits_can_be_stopped_inside_a_batch_whose_strings_are_padded() {
+    let (folder, long) = (tempdir().unwrap(), "x".repeat(10_000));
+    let notes = StringArray::from_iter_values(iter::once(&*long).chain(["y"; 2000]));
+    let batch = RecordBatch::try_from_iter([("note", Arc::new(notes) as ArrayRef)]).unwrap();
+    let written_bytes = || -> u64 {
+        fs::read_dir(&folder).unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum()
+    };
+    let may_go_on = || if written_bytes() == 0 { Ok(()) } else { Err(invalid!("stop")) };
+    let (path, schema) = (folder.path().join("notes.fits"), batch.schema());
+    let written = write_file_while(&path, schema, iter::once(Ok(batch)), may_go_on);
+    assert_eq!((written, written_bytes()), (Err(invalid!("stop")), 0));
 }
