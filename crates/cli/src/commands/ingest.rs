@@ -57,17 +57,18 @@ impl Ingest {
         let watch = self.store.watch();
         let matches = self.matches.iter().map(|text| self.match_of(text));
         let matches = matches.collect::<Result<Vec<_>>>()?;
-        let input =
-            Input::new(open_table(&self.path, watch.call())?, self.columns.names([&None; 3]))?;
+        let unsent = |error| self.before_sending(error);
+        let table = open_table(&self.path, watch.call()).map_err(unsent)?;
+        let input = Input::new(table, self.columns.names([&None; 3]))?;
         if let Some(folder) = &self.output {
             let mut outputs = matches.iter().map(|(catalog, _)| pairs_file(folder, catalog));
             outputs.try_for_each(|output| input.table.check_not_overwritten_by(&output))?;
         }
-        let sky = self.store.open_or_create()?;
+        let sky = self.store.open_or_create().map_err(unsent)?;
         let catalogs = match sky.catalogs(watch.call()) {
             // A token may have the right to ingest and not to read.
             Err(Error::Denied(_)) => Vec::new(),
-            listed => listed?,
+            listed => listed.map_err(unsent)?,
         };
         let purpose = match catalogs.iter().find(|catalog| catalog.name == self.catalog) {
             Some(catalog) => Purpose::Append(&catalog.layout),
@@ -131,6 +132,16 @@ impl Ingest {
             }
         });
         Ok(())
+    }
+
+    /// `Unavailable` says that a batch is not stored, but an earlier command may have used its key.
+    fn before_sending(&self, error: Error) -> Error {
+        match (&self.key, error) {
+            (Some(key), error @ Error::Unavailable(_)) => Error::OutcomeUnknown(format!(
+                "key '{key}' may have been used ({error}); send it again"
+            )),
+            (_, error) => error,
+        }
     }
 
     fn match_of(&self, text: &str) -> Result<(String, Radius)> {

@@ -158,6 +158,20 @@ fn a_timeout_is_unavailable() {
 }
 
 #[test]
+fn a_key_that_could_not_be_looked_up_is_left_in_doubt() {
+    let folder = Folder::new();
+    folder.succeed("ingest left left.csv --store sky --key night-1");
+    folder.write("sky/ledger.sqlite", &"damaged".repeat(1000));
+    // These fail at the file, at the store, and at the first call to a gateway.
+    for place in
+        ["--store sky --timeout 0", "--store sky", "--url grpc://127.0.0.1:1 --timeout 0.5"]
+    {
+        folder.fail(&format!("ingest left left.csv --key night-1 {place}"), 7, &["night-1"]);
+        folder.fail(&format!("ingest left left.csv {place}"), 6, &[]);
+    }
+}
+
+#[test]
 fn a_limit_on_file_size_is_a_full_disk_and_leaves_no_file() {
     let folder = Folder::new();
     folder.succeed("synth sky data --scale 0.0002");

@@ -1,0 +1,14 @@
+# `skyweave ingest --key` said that a batch was not stored, without having looked for its key
+
+**How it showed.** A batch was stored under a key. The same command was run again while no gateway could be reached, as a script would do to settle exit code 7.
+It exited with 6, `Unavailable`. For a key of one's own, [that promises](../docs/guarantees.md#what-the-errors-mean) that the ledger does not have the key.
+A script that believed it, and sent the rows later under a new key, would have stored them twice.
+
+**Cause.** The client keeps that promise once it begins to send. But the command first opens the file and the store, and lists the catalogs, and it passed those errors on as they were.
+Python's `ingest` already had the rule.
+
+**Fix.** With `--key`, an `Unavailable` from any of those steps becomes `OutcomeUnknown`, which is exit code 7.
+
+**Test.** `a_key_that_could_not_be_looked_up_is_left_in_doubt`, in `crates/cli/tests/commands/failures.rs`.
+
+**Cost.** A first attempt that fails so early is now in doubt too, though it sent nothing.
