@@ -12,11 +12,13 @@ a row, which is never trimmed, wherever the writer changes. A ledger that has an
 **Cost.** Each entry writes 24 more bytes, which are not synced. Each call reads them, and makes two more look-ups in the ledger. That was not timed.
 The ledger grows for good by about 20 bytes whenever the writer changes.
 
-**What remains.** The check says nothing if the copy's `highest-position` came along with its ledger, as it does when one whole folder is copied over another.
-Nor does it before a store of commit 5aa71dc has taken its first entry from this build. Only the earlier checks are then left.
+**What remains.** Nothing is checked before this build has first opened a store of commit 5aa71dc. Only the earlier checks are then left.
 
 **Independent check.** The first fix remembered a hash of the last entry, and looked at it only on opening. The copy's ledger was still accepted in three cases:
 if both stores had ended with the same retraction, if the copy had folded that entry away, and if the store was open when its ledger was overwritten.
 So writers have taken the place of the hash, and are checked at every call. The test of each case was seen to fail with the first fix.
 Honest use was then tried: four processes that opened and filled a store of 5aa71dc at once, a copy, a move, and a `highest-position` that was stale, half written,
 zeroed, cut short or gone, as a loss of power might leave it. None was refused, and no row was lost.
+
+**Independent check.** A second one found the `writers` table sound, but not the place where the segments remembered its last entry.
+[A copy of the whole folder replaced that too](bug-folder_copied_over_a_store_loses_batches.md). It is now the name of a file, and no longer 24 bytes in one.

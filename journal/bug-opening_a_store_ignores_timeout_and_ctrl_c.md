@@ -15,4 +15,9 @@ and the store was opened again at once. Each stopped within a quarter of a secon
 
 **Cost.** A command whose timeout is shorter than the merging of its store now fails, and the next one goes on with that merging.
 
-**What is left.** `skyweave.open` stops on Ctrl-C, but has no `timeout`. The deleting of garbage that ends the merging cannot be interrupted.
+**Independent check.** The fix covered only one of the four locks that an opening waits for. With `segments/label.lock`, `segments/sweep.lock` or the ledger held, as by a process
+that was paused in a commit, neither the timeout nor Ctrl-C was heeded. Nor were they during the sweep, which copies every pack when a store of commit 5aa71dc is first opened.
+And `skyweave.open` had no `timeout` at all. Now it has one, those steps run on other threads, and a sweep that is given up stops after its current pack.
+It keeps the store to itself until then, for it would take a new batch for garbage. An opening that is given up also unlocks the store, where it used only to close
+its files: a child that had been forked meanwhile would have kept everyone out. The tests are the last two of `tests/embedded/test_opening.py`, and
+`an_opening_that_is_given_up_leaves_no_lock_with_a_forked_child` in `crates/cluster/src/store_lock.rs`.

@@ -17,6 +17,7 @@ def open(
     *,
     rows_per_cell: int | None = None,
     margin: Any = None,
+    timeout: float | None = None,
     progress: bool | None = None,
 ) -> Sky:
     """Opens the embedded store in `folder`, which is made if need be. Other processes may too.
@@ -25,18 +26,21 @@ def open(
         folder: Where the store is kept.
         rows_per_cell: A cell with more rows splits. It tunes speed, and changes no answer.
         margin: The margin of new catalogs, in arcseconds. It changes no answer either.
+        timeout: The timeout of the opening, which may have small batches to merge or another
+            process to wait for, and of calls that give none.
         progress: Whether calls draw a bar. By default they do on a terminal and in a notebook,
             once they have taken a second.
     """
     progress = None if progress is None else flag("progress", progress)
-    with Call("open", timeout=None, progress=False) as call:
+    timeout = timeout_seconds(timeout)
+    with Call("open", timeout, progress=False) as call:
         native = _native.Sky.open(
             _arguments.path("folder", folder),
             None if rows_per_cell is None else integer("rows_per_cell", rows_per_cell, 1, 2**32),
             None if margin is None else radius_arcsec("margin", margin),
             call,
         )
-    return Sky(native, os.fspath(folder), progress)
+    return Sky(native, os.fspath(folder), progress, timeout)
 
 
 def connect(

@@ -1,9 +1,18 @@
 """Opening, tuning and closing an embedded store."""
 
+import fcntl
+import os
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing, contextmanager
+from pathlib import Path
+
 import pytest
 
 import skyweave
 from tests import brute_force
+from tests.cluster.test_stopping_calls import ctrl_c_when
 from tests.skies import crowds, rows_of
 
 LEFT, RIGHT = crowds(1, spread_arcsec=40), crowds(2, spread_arcsec=40)
@@ -47,7 +56,8 @@ def test_deleting_the_lock_of_a_store_in_use_does_no_harm(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("argument", "value"), [("folder", None), ("rows_per_cell", 0), ("margin", -1), ("progress", 1)]
+    ("argument", "value"),
+    [("folder", None), ("rows_per_cell", 0), ("margin", -1), ("timeout", -1), ("progress", 1)],
 )
 def test_open_refuses(tmp_path, argument, value):
     with pytest.raises(skyweave.InvalidInput, match=f"{argument} is "):
@@ -58,3 +68,55 @@ def test_a_file_is_not_a_store(tmp_path):
     (tmp_path / "file").touch()
     with pytest.raises(skyweave.InvalidInput, match="check the path"):
         skyweave.open(tmp_path / "file")
+
+
+@contextmanager
+def held(path):
+    """Holds a lock of a store for as long as the block lasts, as a paused process would."""
+    if path.name == "ledger.sqlite":
+        with closing(sqlite3.connect(path)) as ledger:
+            ledger.execute("BEGIN EXCLUSIVE")
+            yield
+    else:
+        with path.open() as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            yield
+
+
+OPEN_IN_VAIN = """
+import sys, skyweave
+try:
+    skyweave.open(sys.argv[1], timeout=0.5)
+except skyweave.Unavailable as error:
+    print(error)
+"""
+
+
+@pytest.mark.parametrize(
+    "lock", ["lock", "segments/label.lock", "ledger.sqlite", "segments/sweep.lock"]
+)
+def test_opening_heeds_its_timeout_whatever_it_waits_for(tmp_path, lock):
+    skyweave.open(tmp_path).ingest("stars", LEFT)
+    skyweave.open(tmp_path).close()
+    with held(tmp_path / lock):
+        # SQLite would give up by itself after a minute.
+        line = [sys.executable, "-c", OPEN_IN_VAIN, tmp_path]
+        assert "timed out" in subprocess.check_output(line, text=True, timeout=50)
+    assert rows_of(skyweave.open(tmp_path), "stars") == LEFT.sort_by("id")
+
+
+def test_nobody_is_let_in_while_the_sweep_of_an_opening_that_was_given_up_goes_on(tmp_path):
+    """That sweep would take the rows of a new batch for garbage."""
+    skyweave.open(tmp_path).ingest("stars", LEFT)
+    skyweave.open(tmp_path).close()
+    with held(tmp_path / "segments/sweep.lock"):
+        # The sweep has begun once a second descriptor is open on its lock.
+        def is_sweeping():
+            links = [os.path.realpath(link) for link in Path("/proc/self/fd").iterdir()]
+            return links.count(str(tmp_path.resolve() / "segments/sweep.lock")) == 2
+
+        with ctrl_c_when(is_sweeping):
+            skyweave.open(tmp_path)
+        with (tmp_path / "lock").open() as lock, pytest.raises(BlockingIOError):
+            fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    assert rows_of(skyweave.open(tmp_path), "stars") == LEFT.sort_by("id")

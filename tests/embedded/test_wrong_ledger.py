@@ -42,8 +42,9 @@ def assert_refused_and_unharmed(store, spoil, reason):
         assert sky.search("stars").to_arrow().num_rows == rows
 
 
+@pytest.mark.parametrize("has_last_entry", [True, False])
 @pytest.mark.parametrize("is_labelled", [True, False])
-def test_another_stores_ledger_is_refused(tmp_path, is_labelled):
+def test_another_stores_ledger_is_refused(tmp_path, is_labelled, has_last_entry):
     ours, theirs = tmp_path / "ours", tmp_path / "theirs"
     fill(ours, 2)
     fill(theirs, 10)
@@ -52,6 +53,8 @@ def test_another_stores_ledger_is_refused(tmp_path, is_labelled):
         shutil.copy(theirs / "ledger.sqlite", ledger)
         if not is_labelled:
             next(ours.glob("segments/cluster-*")).unlink()
+        if not has_last_entry:
+            shutil.rmtree(ours / "segments/last-entry")
 
     assert_refused_and_unharmed(ours, swap, "were not stored under")
 
@@ -60,6 +63,7 @@ def test_no_new_ledger_is_begun_beside_old_segments(tmp_path):
     def lose(ledger):
         ledger.unlink()
         (tmp_path / "segments/highest-position").unlink()
+        shutil.rmtree(tmp_path / "segments/last-entry")
 
     fill(tmp_path, 2)
     assert_refused_and_unharmed(tmp_path, lose, "were not stored under")
@@ -159,6 +163,74 @@ def test_the_ledger_of_a_copy_is_refused_by_a_store_that_is_open(tmp_path):
         shutil.copy(copy / "ledger.sqlite", ours)
         with pytest.raises(skyweave.Unavailable, match="gone its own way"):
             sky.retract("stars", "e", timeout=2)
+
+
+def go_on(store, retractions):
+    with skyweave.open(store) as sky:
+        for key in "abcd"[:retractions]:
+            sky.retract("stars", key)
+
+
+@pytest.mark.parametrize("retractions", [0, 1, 4], ids=["older", "as long", "longer"])
+def test_a_copy_that_is_copied_over_its_store_is_refused_and_deletes_nothing(tmp_path, retractions):
+    """That replaces the ledger and all else of the same name, and leaves the later packs."""
+    ours, copy = parted(tmp_path)
+    go_on(copy, retractions)
+    right = (ours / "ledger.sqlite").read_bytes()
+    shutil.copytree(copy, ours, dirs_exist_ok=True)
+    for _ in range(2):
+        with pytest.raises(skyweave.Unavailable, match="older or has gone its own way"):
+            skyweave.open(ours)
+
+    # This is how guarantees.md says to undo it.
+    (ours / "ledger.sqlite").write_bytes(right)
+    (ours / "segments/highest-position").unlink()
+    shutil.rmtree(ours / "segments/last-entry")
+    with skyweave.open(ours) as sky:
+        assert sky.search("stars").to_arrow().num_rows == 6
+
+
+def test_a_copy_that_is_copied_over_a_store_in_use_is_refused(tmp_path):
+    ours, copy = parted(tmp_path)
+    go_on(copy, 4)
+    with skyweave.open(ours) as sky:
+        shutil.copytree(copy, ours, dirs_exist_ok=True)
+        with pytest.raises(skyweave.Unavailable, match="gone its own way"):
+            sky.search("stars", timeout=60).count()
+
+
+def test_another_store_that_is_copied_over_this_one_is_refused_and_deletes_nothing(tmp_path):
+    ours, theirs = tmp_path / "ours", tmp_path / "theirs"
+    fill(ours, 2)
+    fill(theirs, 3)
+    shutil.copytree(theirs, ours, dirs_exist_ok=True)
+    packs = set(ours.glob("segments/*.pack"))
+    with pytest.raises(skyweave.InvalidInput, match="mixes the files of several disks"):
+        skyweave.open(ours)
+    assert set(ours.glob("segments/*.pack")) == packs
+
+
+def test_a_store_may_be_copied_over_its_own_earlier_copies(tmp_path):
+    ours, mirror = tmp_path / "ours", tmp_path / "mirror"
+    for copies in range(1, 4):
+        fill(ours, 2)
+        shutil.copytree(ours, mirror, dirs_exist_ok=True)
+        assert count(mirror) == 200 * copies
+    fill(mirror, 1)
+    assert len(list(mirror.glob("segments/last-entry/*"))) == 1
+
+
+def test_a_store_remembers_its_last_entry_once_it_has_been_opened(tmp_path):
+    """An earlier build's store does not, and this build may never add an entry to it."""
+    ours, copy = parted(tmp_path)
+    for store in ours, copy:
+        shutil.rmtree(store / "segments/last-entry")
+        with closing(sqlite3.connect(store / "ledger.sqlite")) as ledger:
+            ledger.execute("DROP TABLE writers")
+    assert count(ours) == 6
+    shutil.copytree(copy, ours, dirs_exist_ok=True)
+    with pytest.raises(skyweave.Unavailable, match="older or has gone its own way"):
+        skyweave.open(ours)
 
 
 def test_a_checkpoint_under_the_wrong_position_is_refused(tmp_path):

@@ -14,11 +14,14 @@ use skyweave_protocol::Connect;
 use skyweave_sky::TilingPolicy;
 use skyweave_store::{Epoch, Scratch, SegmentId, Store, create_folder};
 use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio_util::sync::CancellationToken;
 
 use crate::{Gateway, Limits, Settings, StorageNode, StoreLock, Upkeep, Workers};
 
 const NODE: &str = "embedded";
 const LEDGER_FILE: &str = "ledger.sqlite";
+const SEGMENTS_FOLDER: &str = "segments";
 
 /// Fails if `folder` certainly holds no store.
 pub fn require_embedded(folder: &Path) -> Result<()> {
@@ -47,23 +50,28 @@ pub async fn open_embedded_with(
     limits: Limits,
 ) -> Result<(Arc<Gateway>, Arc<StoreLock>)> {
     let folder = std::path::absolute(folder).map_err(|cause| Error::writing(folder, &cause))?;
-    create_folder(&folder)?;
-    let segments = folder.join("segments");
-    create_folder(&segments)?;
-    let lock = Arc::new(StoreLock::open(&segments, &folder.join("lock"))?);
+    let segments = folder.join(SEGMENTS_FOLDER);
+    let lock = on_disk(&folder, |folder| {
+        let segments = folder.join(SEGMENTS_FOLDER);
+        create_folder(folder)?;
+        create_folder(&segments)?;
+        StoreLock::open(&segments, &folder.join("lock")).map(Arc::new)
+    });
+    let lock = lock.await?;
     let is_alone = lock.try_alone();
     if !is_alone {
         lock.share().await?;
     }
 
     let workers = Workers::default();
-    let store = Arc::new(Store::open(&segments, true)?);
+    let store = on_disk(&segments, |path| Store::open(path, true).map(Arc::new)).await?;
     let no_other: Connect =
         Arc::new(|_| Err(Error::Unavailable("an embedded store has no other copy".into())));
     let spill = Scratch::new(&segments, 0);
     let node = StorageNode::new(NODE, NODE, store.clone(), spill, workers.clone(), no_other, None);
-    let log = EmbeddedLog::open(&folder.join(LEDGER_FILE))?.under(&lock);
-    let ledger = Ledger::new(Arc::new(log.witnessed_by(store.clone())));
+    let log = on_disk(&folder.join(LEDGER_FILE), EmbeddedLog::open).await?.under(&lock);
+    let log = Arc::new(log.witnessed_by(store.clone(), &segments));
+    let ledger = Ledger::new(log.clone());
     let state = read_if_own(&ledger, &store, &folder).await?;
 
     let settings = Settings {
@@ -83,13 +91,23 @@ pub async fn open_embedded_with(
         Gateway::new(ledger, Arc::new(move |_| Ok(node.clone())), scratch, workers, settings);
     if is_alone {
         if state.cluster.is_some()
-            && let Err(error) = tidy(&gateway, &store).await
+            && let Err(error) = tidy(&gateway, store, log, lock.clone()).await
         {
             tracing::warn!(%error, "cannot tidy the store");
         }
         lock.share().await?;
     }
     Ok((gateway, lock))
+}
+
+/// Does `work` at `path` on a thread of its own, so that whoever opens the store can give up. It may
+/// have to wait for a slow disk, or for a lock that a paused process holds.
+async fn on_disk<T: Send + 'static>(
+    path: &Path,
+    work: impl FnOnce(&Path) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let path = path.to_owned();
+    spawn_blocking(move || work(&path)).await.map_err(Error::internal)?
 }
 
 /// The ledger's state, unless the segments were stored under another ledger. Every later step,
@@ -116,8 +134,30 @@ async fn read_if_own(ledger: &Ledger, store: &Store, folder: &Path) -> Result<St
 }
 
 /// With no other process here, whatever is staged and not committed never will be.
-async fn tidy(gateway: &Gateway, store: &Store) -> Result<()> {
+async fn tidy(
+    gateway: &Gateway,
+    store: Arc<Store>,
+    log: Arc<EmbeddedLog>,
+    lock: Arc<StoreLock>,
+) -> Result<()> {
     let state = gateway.steward().tidy_alone().await?;
+    let abandoned = CancellationToken::new();
+    let _when_dropped = abandoned.clone().drop_guard();
+    let sweep = move || {
+        // If the caller gives up, others must still stay out until the sweep has stopped.
+        let _alone = lock;
+        sweep(&store, &log, &state, &abandoned)
+    };
+    spawn_blocking(sweep).await.map_err(Error::internal)?
+}
+
+/// Deletes what `state` has no use for. Once it is `abandoned`, this stops after the current pack.
+fn sweep(
+    store: &Store,
+    log: &EmbeddedLog,
+    state: &State,
+    abandoned: &CancellationToken,
+) -> Result<()> {
     // A ledger that names what is not here may be that of a copy of this store, which has since gone
     // its own way. It would then take for garbage all that this one has been given.
     let live: Vec<_> = state.catalogs.segments().map(|(_, segment)| segment.id).collect();
@@ -127,8 +167,11 @@ async fn tidy(gateway: &Gateway, store: &Store) -> Result<()> {
         )));
     }
     // An earlier ledger needs what is about to go, so none may ever be accepted again.
+    log.confirm_to_store()?;
     store.keep_position(state.position.0)?;
-    store.sweep(Epoch(u64::MAX), &kept_by(&state)).map(drop)
+    store
+        .sweep_with_rests(Epoch(u64::MAX), &kept_by(state), |_| !abandoned.is_cancelled())
+        .map(drop)
 }
 
 fn kept_by(state: &State) -> BTreeSet<SegmentId> {
@@ -154,8 +197,15 @@ mod tests {
         let batch = RecordBatch::try_from_iter(columns).unwrap();
         let heading = Heading { schema: batch.schema(), names: Default::default() };
         let (matches, part, as_of, waited) = Default::default();
-        let ingest =
-            Ingest { catalog: "stars".into(), key: key.into(), matches, part, as_of, waited };
+        let ingest = Ingest {
+            catalog: "stars".into(),
+            key: key.into(),
+            matches,
+            part,
+            as_of,
+            waited,
+            must_repeat: false,
+        };
         let rows = Rows { heading, batches: stream::iter([Ok(batch)]).boxed() };
         gateway.ingest(ingest, rows).await?.gather().await
     }

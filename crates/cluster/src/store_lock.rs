@@ -2,6 +2,7 @@
 
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
@@ -13,7 +14,10 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_millis(10);
 ///
 /// The folder of segments is locked, because it cannot be deleted without the rows. So is a file,
 /// because a network file system may keep a folder's lock to the machine that took it.
-pub struct StoreLock([(PathBuf, File); 2]);
+pub struct StoreLock {
+    files: [(PathBuf, File); 2],
+    is_shared: AtomicBool,
+}
 
 impl StoreLock {
     /// Locks nothing yet.
@@ -22,18 +26,19 @@ impl StoreLock {
         let opened = File::options().read(true).append(true).create(true).open(file);
         let opened = opened.map_err(|cause| Error::writing(file, &cause))?;
         let folder = File::open(segments).map_err(|cause| Error::writing(segments, &cause))?;
-        Ok(Self([(segments.to_owned(), folder), (file.to_owned(), opened)]))
+        let files = [(segments.to_owned(), folder), (file.to_owned(), opened)];
+        Ok(Self { files, is_shared: AtomicBool::new(false) })
     }
 
     /// Whether nobody else uses the store. Either way, others may wait until it is shared.
     pub(crate) fn try_alone(&self) -> bool {
-        self.0.iter().all(|(_, file)| file.try_lock().is_ok())
+        self.files.iter().all(|(_, file)| file.try_lock().is_ok())
     }
 
     /// Lets others in, and waits for anyone who has the store alone. That process may have been
     /// paused, so this does not block, and its caller can give up.
     pub(crate) async fn share(&self) -> Result<()> {
-        for (path, file) in &self.0 {
+        for (path, file) in &self.files {
             while let Err(refusal) = file.try_lock_shared() {
                 match refusal {
                     TryLockError::WouldBlock => sleep(TRY_AGAIN_AFTER).await,
@@ -41,7 +46,20 @@ impl StoreLock {
                 }
             }
         }
+        self.is_shared.store(true, Relaxed);
         Ok(())
+    }
+}
+
+impl Drop for StoreLock {
+    /// An opening that fails or is given up may have the store alone. If the process has forked
+    /// meanwhile, closing the files would leave that lock with the child, and everyone would wait.
+    fn drop(&mut self) {
+        if !*self.is_shared.get_mut() {
+            for (_, file) in &self.files {
+                let _ = file.unlock();
+            }
+        }
     }
 }
 
@@ -56,5 +74,16 @@ mod tests {
         let [ours, theirs] = [&here, &there].map(|of| StoreLock::open(of.path(), &file).unwrap());
         theirs.share().await.unwrap();
         assert!(!ours.try_alone());
+    }
+
+    #[test]
+    fn an_opening_that_is_given_up_leaves_no_lock_with_a_forked_child() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || StoreLock::open(folder.path(), &folder.path().join("lock")).unwrap();
+        let given_up = open();
+        assert!(given_up.try_alone());
+        let _in_child = given_up.files.each_ref().map(|(_, file)| file.try_clone().unwrap());
+        drop(given_up);
+        assert!(open().try_alone());
     }
 }

@@ -16,6 +16,7 @@ use skyweave_store::{NoFork, Store, fresh_id};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::log::check_reached;
+use crate::witness::{Mark, Seen, Witness};
 use crate::{Checkpoint, Log, Position, Stretch, WriteError};
 
 /// A rollback journal holds no lock between transactions. A write-ahead log would save two syncs a
@@ -57,7 +58,7 @@ pub struct EmbeddedLog {
     path: PathBuf,
     database: Arc<Database>,
     lock: Option<Weak<dyn Send + Sync>>,
-    store: Option<Arc<Store>>,
+    witness: Option<Witness>,
     /// Its name among the [`WRITERS`].
     writer: u64,
     /// The entries through here are known to survive a loss of power.
@@ -109,7 +110,7 @@ impl EmbeddedLog {
         }
         let (path, database) = (path.to_owned(), Arc::new(database));
         let writer = fresh_id().as_u64_pair().1;
-        Ok(Self { path, database, lock: None, store: None, writer, synced: AtomicU64::default() })
+        Ok(Self { path, database, lock: None, witness: None, writer, synced: AtomicU64::default() })
     }
 
     /// The same log, whose entries land only while `lock` is held. An append outlives a caller who
@@ -119,12 +120,24 @@ impl EmbeddedLog {
         Self { lock: Some(Arc::downgrade(lock) as _), ..self }
     }
 
-    /// The same log, whose every entry `store` is told of. If the file ever ends before an entry
-    /// that the store has heard of, because it is an old copy or is damaged, the log refuses all use.
-    /// So it does if that entry has another writer, because the file is that of a copy of the store.
+    /// The same log, whose every entry the `store` in `folder` is told of. If the file ever ends
+    /// before an entry that the store has heard of, because it is an old copy or is damaged, the log
+    /// refuses all use. So it does if that entry has another writer, as in a copy of the store.
     #[must_use]
-    pub fn witnessed_by(self, store: Arc<Store>) -> Self {
-        Self { store: Some(store), ..self }
+    pub fn witnessed_by(self, store: Arc<Store>, folder: &Path) -> Self {
+        Self { witness: Some(Witness::new(store, folder)), ..self }
+    }
+
+    /// Tells the store of the last entry, whose writer may have been killed first, or have been of an
+    /// earlier build. The caller has that entry pinned, and is sure that the log is the store's own.
+    pub fn confirm_to_store(&self) -> Result<()> {
+        let Some(witness) = &self.witness else { return Ok(()) };
+        let head = self.database.with(|of| witnessed_head(of, &self.path, Some(witness)));
+        let (head, seen) = head.map_err(|cause| unavailable(&self.path, &cause))??;
+        if seen.marks != [head] {
+            witness.note(head, &seen);
+        }
+        Ok(())
     }
 
     async fn store(&self, Checkpoint { position, state }: Checkpoint) -> Result<()> {
@@ -197,10 +210,10 @@ impl Log for EmbeddedLog {
         let closed = || Error::Unavailable("the store has been closed; open it again".into());
         let lock = self.lock.as_ref().map(|lock| lock.upgrade().ok_or_else(closed)).transpose();
         let (lock, path) = (lock.map_err(WriteError::Refused)?, self.path.clone());
-        let (store, writer) = (self.store.clone(), self.writer);
+        let (witness, writer) = (self.witness.clone(), self.writer);
         let appended = self.with(move |connection| {
             let _held = lock;
-            Ok(insert_entry(connection, &entry, writer, &path, store.as_deref()))
+            Ok(insert_entry(connection, &entry, writer, &path, witness.as_ref()))
         });
         let position = appended.await??;
         self.synced.fetch_max(position.0, Ordering::Relaxed);
@@ -208,12 +221,12 @@ impl Log for EmbeddedLog {
     }
 
     async fn pin(&self) -> Result<Position> {
-        let (path, store) = (self.path.clone(), self.store.clone());
+        let (path, witness) = (self.path.clone(), self.witness.clone());
         let synced = self.synced.load(Ordering::Relaxed);
         let pinned = self.with(move |connection| {
             let sync = |head: Position| if head.0 > synced { sync_journal(&path) } else { Ok(()) };
-            let head = witnessed_head(connection, &path, store.as_deref())?;
-            Ok(head.and_then(|head| sync(head).map(|()| head)))
+            let head = witnessed_head(connection, &path, witness.as_ref())?;
+            Ok(head.and_then(|(head, _)| sync(head.position).map(|()| head.position)))
         });
         let head = pinned.await??;
         self.synced.fetch_max(head.0, Ordering::Relaxed);
@@ -261,21 +274,22 @@ fn insert_entry(
     entry: &[u8],
     writer: u64,
     path: &Path,
-    store: Option<&Store>,
+    witness: Option<&Witness>,
 ) -> Result<Position, WriteError> {
     let refused = |cause| WriteError::Refused(unavailable(path, &cause));
     let transaction = connection.transaction_with_behavior(Immediate).map_err(refused)?;
-    witnessed_head(&transaction, path, store).map_err(refused)?.map_err(WriteError::Refused)?;
+    let head = witnessed_head(&transaction, path, witness).map_err(refused)?;
+    let (head, seen) = head.map_err(WriteError::Refused)?;
     transaction.execute("INSERT INTO log (entry) VALUES (?)", [entry]).map_err(refused)?;
     let position = Position(transaction.last_insert_rowid() as u64);
-    if writer_of(&transaction, position.0).map_err(refused)? != Some(writer) {
+    if head.writer != writer {
         transaction.execute_batch(WRITERS).map_err(refused)?;
         let row = [position.0 as i64, writer as i64];
         transaction.execute("REPLACE INTO writers VALUES (?, ?)", row).map_err(refused)?;
     }
     match transaction.commit() {
         Ok(()) => {
-            store.inspect(|store| store.note_entry(position.0, writer));
+            witness.inspect(|witness| witness.note(Mark { position, writer }, &seen));
             Ok(position)
         }
         Err(cause) if is_rolled_back(&cause) => Err(refused(cause)),
@@ -283,42 +297,32 @@ fn insert_entry(
     }
 }
 
-/// Which of the [`WRITERS`] wrote the entry at `position`, if that is recorded.
-fn writer_of(connection: &Connection, position: u64) -> rusqlite::Result<Option<u64>> {
+/// The entry at `position`, with the one of the [`WRITERS`] who wrote it.
+fn mark_at(connection: &Connection, position: Position) -> rusqlite::Result<Mark> {
     let table = "SELECT 1 FROM sqlite_schema WHERE name = 'writers'";
     if !connection.prepare_cached(table)?.exists([])? {
-        return Ok(None);
+        return Ok(Mark { position, writer: 0 });
     }
     let last = "SELECT writer FROM writers WHERE position <= ? ORDER BY position DESC LIMIT 1";
     let writer = |row: &Row| Ok(row.get::<_, i64>(0)? as u64);
-    connection.prepare_cached(last)?.query_row([position as i64], writer).optional()
+    let writer = connection.prepare_cached(last)?.query_row([position.0 as i64], writer);
+    Ok(Mark { position, writer: writer.optional()?.unwrap_or_default() })
 }
 
-/// The position of the last entry, unless the log lacks one that `store` has heard of.
+/// The last entry and what the `witness` has seen, unless the log lacks some of that.
 fn witnessed_head(
     connection: &Connection,
     path: &Path,
-    store: Option<&Store>,
-) -> rusqlite::Result<Result<Position>> {
-    // The store is asked first, for it hears of an entry only once that is in the log.
-    let (witnessed, noted) =
-        store.map_or((0, None), |of| (of.highest_position(), of.noted_entry()));
+    witness: Option<&Witness>,
+) -> rusqlite::Result<Result<(Mark, Seen)>> {
+    // The witness is asked first, for it hears of an entry only once that is in the log.
+    let seen = witness.map(Witness::seen).unwrap_or_default();
     let head = "SELECT coalesce(max(position), 0) FROM log";
-    let head = connection.prepare_cached(head)?.query_row([], position_in)?;
-    let path = path.display();
-    if let Some((position, writer)) = noted.filter(|(position, _)| *position <= head.0)
-        && writer_of(connection, position)? != Some(writer)
-    {
-        return Ok(Err(Error::Unavailable(format!(
-            "the segments were not stored under {path}, whose entry {position} is not the one that they have seen; it is damaged, or another store's, or that of a copy which has gone its own way, so put back the ledger that belongs with them"
-        ))));
-    }
-    if head.0 < witnessed {
-        return Ok(Err(Error::Unavailable(format!(
-            "the ledger {path} ends at position {head}, but the store has seen {witnessed}; restore its newest copy"
-        ))));
-    }
-    Ok(Ok(head))
+    let head = mark_at(connection, connection.prepare_cached(head)?.query_row([], position_in)?)?;
+    let others = seen.marks.iter().filter(|mark| mark.position < head.position);
+    let own = others.map(|mark| mark_at(connection, mark.position)).chain([Ok(head)]);
+    let own = own.collect::<rusqlite::Result<Vec<_>>>()?;
+    Ok(seen.check(path, head.position, &own).map(|()| (head, seen)))
 }
 
 /// Makes others' commits durable. A commit is the cutting of the journal, and everyone sees it at

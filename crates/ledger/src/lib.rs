@@ -26,6 +26,7 @@ mod segments;
 mod state;
 mod tonight;
 mod version;
+mod witness;
 mod write_error;
 
 pub use calendar::{Beat, Calendar};

@@ -22,9 +22,7 @@ use crate::{
 /// Freeing part of a pack takes room for the rest, so staging leaves a 32nd of a disk, up to this.
 const MOST_RESERVE_BYTES: u64 = 256 << 20;
 
-/// It has a sealed position. That of an embedded store goes on with a sealed entry.
 const POSITION_FILE: &str = "highest-position";
-const ENTRY_OFFSET: u64 = 16;
 
 /// The segments on one disk.
 pub struct Store {
@@ -173,42 +171,21 @@ impl Store {
     /// Remembers that the ledger has reached `position`. This is a last defence, so it is not synced.
     pub fn note_position(&self, position: u64) {
         let _alone = self.noting_position.lock();
-        if position > self.stored_position().unwrap_or(0) {
-            self.write_sealed(&[position], 0);
-        }
-    }
-
-    /// The same, and also that the ledger's entry there was made by this `writer`.
-    pub fn note_entry(&self, position: u64, writer: u64) {
-        self.note_position(position);
-        self.write_sealed(&[position, writer], ENTRY_OFFSET);
-    }
-
-    /// The position and the writer of the entry that was noted last. A ledger that has another writer
-    /// there is that of a copy of the store.
-    pub fn noted_entry(&self) -> Option<(u64, u64)> {
-        self.read_sealed(ENTRY_OFFSET).map(|[position, writer]| (position, writer))
-    }
-
-    fn stored_position(&self) -> Option<u64> {
-        self.read_sealed(0).map(|[position]| position)
-    }
-
-    fn write_sealed(&self, numbers: &[u64], offset: u64) {
-        if self.confirm_label().is_ok()
+        if position > self.stored_position().unwrap_or(0)
+            && self.confirm_label().is_ok()
             && let Ok(file) = self.packs.disk.create(POSITION_FILE)
             && self.confirm_label().is_ok()
         {
-            let _ = file.write_at(&seal(numbers), offset);
+            let _ = file.write_at(&seal(position), 0);
         }
     }
 
-    fn read_sealed<const COUNT: usize>(&self, offset: u64) -> Option<[u64; COUNT]> {
-        let mut bytes = seal(&[0; COUNT]);
-        self.packs.disk.open(POSITION_FILE).ok()?.read_at(&mut bytes, offset).ok()?;
+    fn stored_position(&self) -> Option<u64> {
+        let mut bytes = seal(0);
+        self.packs.disk.open(POSITION_FILE).ok()?.read_at(&mut bytes, 0).ok()?;
         self.confirm_label().ok()?;
-        let numbers = std::array::from_fn(|word| u64::from_le_bytes(bytes.as_chunks().0[word]));
-        (seal(&numbers) == bytes).then_some(numbers)
+        let position = u64::from_le_bytes(bytes.as_chunks().0[0]);
+        (seal(position) == bytes).then_some(position)
     }
 
     /// As [`Store::note_position`], but this outlasts a loss of power, or else fails.
@@ -234,9 +211,9 @@ fn reserve_bytes(space: Space) -> u64 {
     (space.total_bytes / 32).min(MOST_RESERVE_BYTES)
 }
 
-/// Some numbers and their checksum, in eight bytes each.
-fn seal(numbers: &[u64]) -> Vec<u8> {
-    let mut bytes = Vec::from_iter(numbers.iter().flat_map(|number| number.to_le_bytes()));
+/// A position and its checksum, in eight bytes each.
+fn seal(position: u64) -> Vec<u8> {
+    let mut bytes = position.to_le_bytes().to_vec();
     bytes.extend(u64::from(crc32fast::hash(&bytes)).to_le_bytes());
     bytes
 }
