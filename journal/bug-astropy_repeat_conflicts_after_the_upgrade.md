@@ -1,19 +1,23 @@
-# An astropy table with a NaN is a `Conflict` when it is sent again after the upgrade
-
-**This bug is open.** `tests/known_issues/astropy_repeat_conflicts_after_the_upgrade.py` shows it.
+# An astropy table with a NaN was a `Conflict` when it was sent again after the upgrade
 
 **How it showed.** Commit 5aa71dc stored an astropy table that had a NaN and an empty string. This build was sent the same table with the same key, and said
-that the key "was used with other data". Nothing is lost or stored twice, unless the sender takes the message's advice and chooses a new key.
+that the key "was used with other data". A sender who took the message's advice and chose a new key would have stored the rows twice.
 
 **Cause.** [Those values are now null](bug-nan_differs_between_table_and_file.md) in such a table, so its fingerprint has changed.
 The client makes them null, and a gateway cannot tell them from values that were masked.
 
-**What was considered.** None of these was built.
+**Fix.** If such a table is refused, and its caller gave a key, the client reads it once more with those values left as they are (`Table::with_blanks`).
+It sends that with `Ingest::must_repeat`, which lets a gateway compare the rows with the key's batch, but never store them. If they are the same, the caller gets
+the first receipt, and otherwise the first refusal. This covers a table in memory, its Parquet files, and pyarrow's table or stream of those.
 
-- **Hash the stored rows with their blanks as nulls,** much as [for null structures](bug-null_structure_is_a_false_conflict.md). Then a batch with a null
-  would be acknowledged as a repeat of another with a NaN. A false acknowledgement is worse than a false refusal.
-- **After a `Conflict`, have the client send the table again as the old build did.** If the catalog were dropped in between, that would store the NaN as a number.
-- **Do so with a request that can only ask for a repeat, and never stores.** That is sound, and is the fix left to try. It needs a new request, and a second way to read each table.
+**What was not chosen.**
 
-**Meanwhile,** settle every `OutcomeUnknown` [before upgrading](../docs/operations.md#upgrading). Afterwards, `receipt` says whether the key was committed.
-And `dict(table.columns)` is read as the old build read the table: sent with the key, it got the first receipt from a store that 5aa71dc had written.
+- **To hash the stored rows with their blanks as nulls.** A table with a masked value would then be acknowledged as a repeat of one with a NaN.
+- **To send the earlier form as an ordinary batch.** If the catalog were dropped in between, that would store the NaN as a number.
+
+**Test.** `tests/test_earlier_repeats.py`, for a store and a cluster.
+
+**Cost.** An astropy table that is refused is read and sent twice. An embedded store now copies a *stream* that has astropy's notes and a key before it ingests it, to a
+temporary file if it is large, as a cluster's client does with every stream. The protocol's `Ingest` has one more field.
+
+**What stays a `Conflict`.** A table that the old build misread, such as a FITS file with several tables. What is stored under its key really is other data.

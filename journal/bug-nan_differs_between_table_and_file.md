@@ -15,9 +15,8 @@ for bit.
 `tests/files/test_ways_in.py`.
 
 **Cost.** One more pass over the floats and strings of such a table. Rows that are already stored keep their NaN. An
-astropy table or Parquet file with a NaN or an empty string, which an older version stored under a key, is a `Conflict`
-if it is sent again under that key, and no longer a repeat. That is
-[a known issue](bug-astropy_repeat_conflicts_after_the_upgrade.md). Nothing is stored twice, and `receipt` still tells whether the key was committed.
+astropy table or Parquet file with a NaN or an empty string, which an older version stored under a key, was at first a
+`Conflict` if it was sent again under that key. [It is a repeat again](bug-astropy_repeat_conflicts_after_the_upgrade.md).
 
 **Independent check.** Its script passes. A NaN and an empty string were null in a table, a `QTable`, four formats, FITS
 records and pyarrow's reading of the Parquet file.

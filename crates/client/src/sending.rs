@@ -135,8 +135,15 @@ mod tests {
         let (store, _lock) = opened.unwrap();
         let gateway = Peer::<dyn Service>::new("only", store.clone());
         let (matches, part, as_of, waited) = Default::default();
-        let first =
-            Ingest { catalog: "stars".into(), key: "a".into(), matches, part, as_of, waited };
+        let first = Ingest {
+            catalog: "stars".into(),
+            key: "a".into(),
+            matches,
+            part,
+            as_of,
+            waited,
+            must_repeat: false,
+        };
         let before = store.clone().ingest(first.clone(), star()).await.unwrap().receipt.version;
 
         // The rows of the first attempt stall once the gateway has begun to read them.

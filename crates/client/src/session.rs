@@ -242,7 +242,8 @@ mod tests {
         };
         let (catalog, key, part) = ("stars".into(), "load".into(), Part { index: 0, count: 1 });
         let (matches, as_of, waited) = Default::default();
-        let ingest = Ingest { catalog, key, matches, part: Some(part), as_of, waited };
+        let ingest =
+            Ingest { catalog, key, matches, part: Some(part), as_of, waited, must_repeat: false };
         let sent = session.send(&ingest, &Doubt::default(), rows, Some(1), None).await;
         assert_eq!(sent.map(|receipt| receipt.rows), Ok(1));
     }

@@ -111,32 +111,58 @@ impl Sky {
         let may_be_resent = key.is_some();
         let key = key.unwrap_or(spare_key);
         let (as_of, waited) = Default::default();
-        let ingest = Ingest { catalog, key, matches, part, as_of, waited };
+        let ingest = Ingest { catalog, key, matches, part, as_of, waited, must_repeat: false };
         let (session, doubt) = (&self.0.session, Doubt::default());
-        let sent = self.send(&ingest, &doubt, input, call);
-        let sent = sent.or_else(|error| doubt.acknowledged().ok_or(error));
+        let sent = self.send_or_repeat(&ingest, may_be_resent, &doubt, input, call);
         self.0
             .runtime
             .wait(&mut Call::default(), session.conclude(ingest, may_be_resent, doubt, sent))
+    }
+
+    /// Earlier releases kept the NaNs and empty strings of an astropy table as values. So before such a
+    /// table is refused, it is compared in that form too with the batch that has its key.
+    fn send_or_repeat(
+        &self,
+        ingest: &Ingest,
+        may_be_resent: bool,
+        doubt: &Doubt,
+        mut input: Input,
+        mut call: Call,
+    ) -> Result<Receipt> {
+        let with_blanks = |input: &Input| input.table.with_blanks().filter(|_| may_be_resent);
+        if matches!(self.0.session.gateways, Gateways::Remote(..)) || with_blanks(&input).is_some()
+        {
+            input.table = self.wait_for_copy(|| input.table.repeatable(), &mut call)?;
+        }
+        let is_refusal = |of: &Error| matches!(of, Error::Conflict(_) | Error::InvalidInput(_));
+        let sent = self.send(ingest, doubt, &input, &mut call);
+        let Some(table) =
+            sent.as_ref().err().filter(|of| is_refusal(of)).and_then(|_| with_blanks(&input))
+        else {
+            return sent;
+        };
+        let repeat = Ingest { must_repeat: true, ..ingest.clone() };
+        match self.send(&repeat, &Doubt::default(), &Input { table, ..input }, &mut call) {
+            Err(error) if is_refusal(&error) => sent,
+            repeated => repeated,
+        }
     }
 
     fn send(
         &self,
         ingest: &Ingest,
         doubt: &Doubt,
-        mut input: Input,
-        mut call: Call,
+        input: &Input,
+        call: &mut Call,
     ) -> Result<Receipt> {
-        if let Gateways::Remote(..) = self.0.session.gateways {
-            input.table = self.wait_for_copy(|| input.table.repeatable(), &mut call)?;
-        }
-        let progress = call.progress.clone();
+        let (inputs, progress) = (std::slice::from_ref(input), call.progress.clone());
         let rows = || {
-            progress.restart(std::slice::from_ref(&input));
+            progress.restart(inputs);
             input.rows(&progress)
         };
         let sent = self.0.session.send(ingest, doubt, rows, input.table.rows(), call.time_left());
-        locate(self.0.runtime.wait(&mut call, sent), &[input])
+        locate(self.0.runtime.wait(call, sent), inputs)
+            .or_else(|error| doubt.acknowledged().ok_or(error))
     }
 
     /// Opens the links by which the visits of `catalog` go straight to the nodes. Without this, the

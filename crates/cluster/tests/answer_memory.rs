@@ -71,8 +71,15 @@ async fn a_join_never_waits_for_the_memory_of_its_own_unread_side() {
     let folder = TempDir::new().unwrap();
     let gateway = cramped_gateway(&folder);
     let (matches, part, as_of, waited) = Default::default();
-    let ingest =
-        Ingest { catalog: "stars".into(), key: "all".into(), matches, part, as_of, waited };
+    let ingest = Ingest {
+        catalog: "stars".into(),
+        key: "all".into(),
+        matches,
+        part,
+        as_of,
+        waited,
+        must_repeat: false,
+    };
     gateway.clone().ingest(ingest, stars()).await.unwrap();
     let save = Save { name: "copy".into(), key: "once".into(), as_of };
     assert_eq!(count(&gateway, "SELECT * FROM stars", Some(save)).await, Ok(STARS));

@@ -79,8 +79,15 @@ async fn site_with(
     let connect: Connect = Arc::new(move |_| Ok(node.clone()));
     let gateway = Gateway::new(ledger, connect, scratch, workers, settings);
     let (matches, part, as_of, waited) = Default::default();
-    let ingest =
-        Ingest { catalog: "stars".into(), key: "all".into(), matches, part, as_of, waited };
+    let ingest = Ingest {
+        catalog: "stars".into(),
+        key: "all".into(),
+        matches,
+        part,
+        as_of,
+        waited,
+        must_repeat: false,
+    };
     gateway.clone().ingest(ingest, sent(stars)).await.unwrap();
     (gateway, folder)
 }
@@ -200,7 +207,15 @@ async fn many_small_batches_in_a_cell_share_their_requests() {
     let batches = 2500;
     for key in 0..batches {
         let (catalog, (matches, part, as_of, waited)) = ("night".into(), Default::default());
-        let ingest = Ingest { catalog, key: key.to_string(), matches, part, as_of, waited };
+        let ingest = Ingest {
+            catalog,
+            key: key.to_string(),
+            matches,
+            part,
+            as_of,
+            waited,
+            must_repeat: false,
+        };
         gateway.clone().ingest(ingest, sent(stars(2).slice(1, 1))).await.unwrap();
     }
     let night = || Source::Catalog("night".into());
@@ -218,7 +233,7 @@ async fn batches_are_refused_before_their_records_fill_the_gateway() {
         let (part, as_of, waited) = Default::default();
         let (catalog, key) = ("keys".into(), format!("{number:1000}"));
         let matches = (0..matched).map(|name| (name.to_string(), Radius::ZERO)).collect();
-        let ingest = Ingest { catalog, key, matches, part, as_of, waited };
+        let ingest = Ingest { catalog, key, matches, part, as_of, waited, must_repeat: false };
         gateway.clone().ingest(ingest, sent(stars(0))).await.map(drop).map_err(|of| of.to_string())
     };
     assert!(send(0, 101).await.is_err_and(|of| of.contains("with 100 catalogs")));
@@ -237,7 +252,15 @@ async fn batches_are_refused_before_their_records_fill_the_gateway() {
     change(Change::Expire(change(Change::Drop("keys".into())).await)).await;
     let (matches, part, waited) = Default::default();
     let as_of = gateway.clone().version().await.unwrap();
-    let ingest = Ingest { catalog: "new".into(), key: "new".into(), matches, part, as_of, waited };
+    let ingest = Ingest {
+        catalog: "new".into(),
+        key: "new".into(),
+        matches,
+        part,
+        as_of,
+        waited,
+        must_repeat: false,
+    };
     assert!(gateway.clone().ingest(ingest, sent(stars(0))).await.is_ok());
 }
 

@@ -30,7 +30,15 @@ async fn a_save_can_be_ended_for_as_long_as_it_waits_for_its_reader() {
     let folder = tempfile::tempdir().unwrap();
     let (gateway, _lock) = open_embedded(folder.path(), TilingPolicy::default()).await.unwrap();
     let (matches, part, as_of, waited) = Default::default();
-    let ingest = Ingest { catalog: "pile".into(), key: "all".into(), matches, part, as_of, waited };
+    let ingest = Ingest {
+        catalog: "pile".into(),
+        key: "all".into(),
+        matches,
+        part,
+        as_of,
+        waited,
+        must_repeat: false,
+    };
     gateway.clone().ingest(ingest, pile()).await.unwrap();
 
     let save = Some(Save { name: "copy".into(), key: "once".into(), as_of });

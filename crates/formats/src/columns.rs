@@ -17,6 +17,7 @@ use crate::recipe::Column;
 use crate::source::Selection;
 
 /// The columns that one file gives to its table.
+#[derive(Clone)]
 pub(crate) struct FileColumns {
     file: InputFile,
     stored: SchemaRef,
@@ -27,6 +28,12 @@ pub(crate) struct FileColumns {
 impl FileColumns {
     pub(crate) fn new(file: &InputFile, stored: SchemaRef, columns: Vec<Column>) -> Self {
         Self { file: file.clone(), stored, columns }
+    }
+
+    /// As [`Column::all_with_blanks`].
+    pub(crate) fn with_blanks(&self) -> Option<Self> {
+        Column::all_with_blanks(&self.columns)
+            .map(|all| Self::new(&self.file, self.stored.clone(), all))
     }
 
     fn names(&self) -> Vec<String> {

@@ -68,6 +68,11 @@ impl Source for InDegrees {
     fn is_repeatable(&self) -> bool {
         self.source.is_repeatable()
     }
+
+    fn with_blanks(&self) -> Option<Arc<dyn Source>> {
+        let (source, factors) = (self.source.with_blanks()?, self.factors.clone());
+        Some(Arc::new(Self { source, schema: self.schema(), factors }))
+    }
 }
 
 fn multiply(values: &ArrayRef, factor: f64) -> Result<ArrayRef> {

@@ -73,7 +73,8 @@ fn described(stored: &Schema, document: &str) -> Result<Schema> {
 /// Rows in memory or in a stream, read as their Parquet file would be.
 pub(crate) struct AsNoted {
     source: Arc<dyn Source>,
-    noted: Noted,
+    decoded: SchemaRef,
+    columns: Vec<Column>,
     schema: SchemaRef,
 }
 
@@ -88,9 +89,20 @@ impl AsNoted {
             return Ok(source);
         }
         // The notes outlive a sort, so no number of rows shows that a range still fits them.
-        let noted = Noted::new(&stored, None, NAME)?;
-        let fields: Vec<_> = noted.columns.iter().map(|column| column.field.clone()).collect();
-        Ok(Arc::new(Self { source, noted, schema: Arc::new(Schema::new(fields)) }))
+        let Noted { decoded, columns, .. } = Noted::new(&stored, None, NAME)?;
+        Ok(Self::of(source, decoded, columns))
+    }
+
+    /// `source`, with a null for each NaN and each empty string.
+    pub(crate) fn with_blanks_as_nulls(source: Arc<dyn Source>) -> Arc<dyn Source> {
+        let stored = source.schema();
+        let columns = Column::all_stored(&stored).into_iter().map(Column::with_blanks_as_nulls);
+        Self::of(source, stored, columns.collect())
+    }
+
+    fn of(source: Arc<dyn Source>, decoded: SchemaRef, columns: Vec<Column>) -> Arc<dyn Source> {
+        let fields: Vec<_> = columns.iter().map(|column| column.field.clone()).collect();
+        Arc::new(Self { source, decoded, columns, schema: Arc::new(Schema::new(fields)) })
     }
 }
 
@@ -104,7 +116,7 @@ impl Source for AsNoted {
     }
 
     fn read(&self, selection: Selection) -> Result<Batches> {
-        let making = Making::new(NAME, &self.noted.decoded, &self.noted.columns, &selection)?;
+        let making = Making::new(NAME, &self.decoded, &self.columns, &selection)?;
         let needs = Selection::of(&self.source.schema(), making.stored.columns.clone())?;
         Ok(Box::new(self.source.read(needs)?.map(move |batch: Result<RecordBatch>| {
             batch.and_then(|batch| making.make(batch.columns(), batch.num_rows()))
@@ -113,5 +125,10 @@ impl Source for AsNoted {
 
     fn is_repeatable(&self) -> bool {
         self.source.is_repeatable()
+    }
+
+    fn with_blanks(&self) -> Option<Arc<dyn Source>> {
+        let columns = Column::all_with_blanks(&self.columns)?;
+        Some(Self::of(self.source.clone(), self.decoded.clone(), columns))
     }
 }

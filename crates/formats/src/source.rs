@@ -1,6 +1,7 @@
 //! What a table needs from the place where its rows are, and the places that aren't files.
 
 use std::fmt;
+use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchReader};
 use arrow::datatypes::SchemaRef;
@@ -31,6 +32,11 @@ pub(crate) trait Source: Send + Sync {
 
     fn is_repeatable(&self) -> bool {
         true
+    }
+
+    /// The same rows with their NaNs and empty strings as values, if this makes nulls of those.
+    fn with_blanks(&self) -> Option<Arc<dyn Source>> {
+        None
     }
 }
 

@@ -111,7 +111,17 @@ impl Table {
         if self.source.is_repeatable() {
             return Ok(self);
         }
-        Ok(Self::whole(spool::keep(self.schema(), self.read()?)?))
+        // The copy has the blanks, so that it can still be read both ways.
+        Ok(Self::whole(match self.with_blanks() {
+            Some(all) => AsNoted::with_blanks_as_nulls(spool::keep(all.schema(), all.read()?)?),
+            None => spool::keep(self.schema(), self.read()?)?,
+        }))
+    }
+
+    /// The same table with its NaNs and empty strings as values, if it comes from astropy and so has
+    /// nulls for them. That is how earlier releases read it.
+    pub fn with_blanks(&self) -> Option<Self> {
+        Some(Self { source: self.source.with_blanks()?, ..self.clone() })
     }
 
     /// Marks the rows as lying in memory that the caller may edit once its call has returned.

@@ -151,5 +151,6 @@ pub fn ingest(catalog: &str, key: &str) -> Ingest {
         part: None,
         as_of: Version(1),
         waited: Duration::MAX,
+        must_repeat: false,
     }
 }

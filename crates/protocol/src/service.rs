@@ -132,6 +132,9 @@ pub struct Ingest {
     pub as_of: Version,
     /// How long its sender has been at it already. This is only ever shown.
     pub waited: Duration,
+    /// The rows are only to be compared with those that have the key. If none has it, that is a
+    /// `Conflict` too, and they are not stored.
+    pub must_repeat: bool,
 }
 
 /// What a catalog holds.

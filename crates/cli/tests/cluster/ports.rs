@@ -208,8 +208,15 @@ fn served_calls(site: &Site, address: &str, is_encrypted: bool, token: Option<&s
     let query = Query::search(Source::Catalog("optical".into()));
     let run = Run::new(query.clone(), Want::Count);
     let (catalog, key, as_of) = ("new".into(), "k".into(), Version(0));
-    let ingest =
-        Ingest { catalog, key, matches: Vec::new(), part: None, as_of, waited: Default::default() };
+    let ingest = Ingest {
+        catalog,
+        key,
+        matches: Vec::new(),
+        part: None,
+        as_of,
+        waited: Default::default(),
+        must_repeat: false,
+    };
     let heading = Heading { schema: Arc::new(Schema::empty()), names: Default::default() };
     let rows = Rows { heading, batches: Box::pin(futures::stream::empty()) };
     let origin = Origin { cluster: ClusterId::fresh(), version: as_of };

@@ -83,7 +83,8 @@ impl Courier {
         rows: impl Fn() -> Rows,
         row_count: u64,
     ) -> Option<Staged> {
-        if ingest.part.is_some() || !(self.least_rows..=MOST_ROWS_OF_A_VISIT).contains(&row_count) {
+        let has_fitting_size = (self.least_rows..=MOST_ROWS_OF_A_VISIT).contains(&row_count);
+        if ingest.part.is_some() || ingest.must_repeat || !has_fitting_size {
             return None;
         }
         let catalog = &ingest.catalog;

@@ -32,7 +32,8 @@ impl Gateway {
         }
         let Visit { catalog, created, key, matches, .. } = brief.visit.clone();
         let Handover { as_of, waited, .. } = handover;
-        let ingest = Ingest { catalog, key, matches, part: None, as_of, waited };
+        let ingest =
+            Ingest { catalog, key, matches, part: None, as_of, waited, must_repeat: false };
         let segments = all_segments(&brief, &vouchers)?;
         let fingerprint = audit(&brief, &vouchers, &direct.seal)?;
         let mut arrival = self.arrive(self.pace(&ingest).await?).await?;

@@ -73,6 +73,9 @@ impl Gateway {
             let state = self.roster.ledger.known();
             return Ok(Stored { state, version, rows: fingerprint.rows });
         }
+        if ingest.must_repeat {
+            return Err(conflict(&ingest.catalog, &ingest.key));
+        }
         let sorted = self.sort(incoming, &self.scratch).await?;
         stopwatch.lap("sort");
         // A slow sender may have taken any time.

@@ -58,7 +58,7 @@ async fn send_part(
 ) -> Result<Receipt> {
     let (as_of, (matches, waited)) = (site.gateway().version().await?, Default::default());
     let (catalog, key) = (catalog.to_owned(), key.to_string());
-    let ingest = Ingest { catalog, key, matches, part, as_of, waited };
+    let ingest = Ingest { catalog, key, matches, part, as_of, waited, must_repeat: false };
     site.gateway().ingest(ingest, rows).await?.gather().await
 }
 

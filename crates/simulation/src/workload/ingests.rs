@@ -113,6 +113,7 @@ impl Client {
             part: *part,
             as_of,
             waited: Duration::ZERO,
+            must_repeat: false,
         };
         let (doubt, patience) = (Doubt::default(), self.patience());
 
