@@ -5,12 +5,16 @@
 //! behind. So the first answer to any copy stops all of them, and no fence has to be written. That
 //! answer also shows whether another copy got in first, unless the shelf has since been trimmed.
 //! So a copy goes to each of two members, and both must say the same of where the entry is.
+//!
+//! The appends of one handle take turns, a few at a time. A crowd that was sent at once would
+//! overtake itself, and its hedged copies would bury a ledger that was already slow.
 
 use std::cmp::Ordering::{Greater, Less};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
+use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
 
 use super::blob::{Haste, Upload};
@@ -19,8 +23,10 @@ use super::members::{Unanswered, deadline};
 use super::protocol::{Answer, Operation, Range, Test, Transaction};
 use super::values::{Body, Manifest};
 use super::{EtcdLog, lower_head};
-use crate::{Log, Position, WriteError};
+use crate::{Position, WriteError};
 
+/// How many of a handle's appends are with the members at once. It is a small part of [`SLACK`].
+pub(super) const TURNS: usize = 16;
 /// Bounds the size of a page of entries.
 const MOST_INLINE_BYTES: usize = 64 << 10;
 /// A head that was seen longer ago than this may be on a trimmed shelf, where a hedged append
@@ -30,6 +36,7 @@ const HEAD_KEEPS_FOR: Duration = Duration::from_secs(10);
 impl EtcdLog {
     pub(super) async fn append_once(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
         let (body, upload) = self.prepare(&entry).await.map_err(WriteError::Refused)?;
+        let _turn = self.take_turn().await.map_err(WriteError::Refused)?;
         let (name, last_try) = (self.new_name(), deadline());
         // Each shelf gets the full time, so that giving up on a busy ledger leaves no doubt.
         while Instant::now() < last_try {
@@ -68,22 +75,29 @@ impl EtcdLog {
         Err(WriteError::Refused(overtaken()))
     }
 
-    /// Does all that comes before the entry is filed, none of which can put it in the log. Gives
-    /// the value to file, and the blob that it names if the entry is large.
+    /// Gives the value to file, and the blob that it names if the entry is large. Nothing that is
+    /// done here can put the entry in the log.
     async fn prepare(&self, entry: &[u8]) -> Result<(Vec<u8>, Option<Upload>)> {
-        let (body, upload) = if entry.len() <= MOST_INLINE_BYTES {
-            (Body::Inline(entry).encode()?, None)
-        } else {
-            let upload = self.upload(entry, Haste::OF_AN_ENTRY).await?.ok_or_else(overtaken)?;
-            (Body::Blob(upload.blob.clone()).encode()?, Some(upload))
-        };
-        // A member that is paused, cut off or still starting keeps what it is sent and says nothing.
-        // So while the quorum is missed a pin goes first, whose fate does not matter.
-        let is_head_old = self.head_seen.lock().is_none_or(|seen| seen.elapsed() > HEAD_KEEPS_FOR);
-        if self.members.is_quorum_missed() || is_head_old {
-            self.pin().await?;
+        if entry.len() <= MOST_INLINE_BYTES {
+            return Ok((Body::Inline(entry).encode()?, None));
         }
-        Ok((body, upload))
+        let upload = self.upload(entry, Haste::OF_AN_ENTRY).await?.ok_or_else(overtaken)?;
+        Ok((Body::Blob(upload.blob.clone()).encode()?, Some(upload)))
+    }
+
+    /// Waits for as long as the appends ahead are being answered. If they are not, the wait counts
+    /// against this one's own patience, so a long queue is refused as soon as a short one.
+    async fn take_turn(&self) -> Result<SemaphorePermit<'_>> {
+        let patience = deadline();
+        let turn = self.turns.acquire().await.map_err(Error::internal)?;
+        if self.members.is_quorum_missed() {
+            // A member that is paused, cut off or still starting keeps what it is sent and says
+            // nothing. So a pin goes first, whose fate does not matter.
+            self.pin_by(patience).await?;
+        } else if self.head_seen.lock().is_none_or(|seen| seen.elapsed() > HEAD_KEEPS_FOR) {
+            self.pin_by(deadline()).await?;
+        }
+        Ok(turn)
     }
 
     fn filing(&self, shelf: u64, name: &str, body: &[u8]) -> Transaction {

@@ -33,6 +33,13 @@ pub(super) fn deadline() -> Instant {
     Instant::now() + PATIENCE
 }
 
+pub(super) fn no_quorum(last_failure: &str) -> Error {
+    Error::Unavailable(format!(
+        "no quorum of the ledger served a request in {PATIENCE:?} ({last_failure}); \
+         check that most of its members are running and can be reached"
+    ))
+}
+
 /// A request that no member answered.
 pub(super) struct Unanswered {
     pub(super) error: Error,
@@ -162,10 +169,7 @@ impl Members {
             let now = Instant::now();
             let is_winding_up = now + LAST_ANSWERS >= deadline;
             if now >= deadline || (is_winding_up && copies.is_empty()) {
-                break Error::Unavailable(format!(
-                    "no quorum of the ledger served a request in {PATIENCE:?} ({last_failure}); \
-                     check that most of its members are running and can be reached"
-                ));
+                break no_quorum(&last_failure);
             }
             // Waits lengthen, so that copies do not bury a ledger that is only slow.
             let backoff = (now - began) / 16;

@@ -20,12 +20,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use skyweave_error::Result;
-use tokio::time::Instant;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
 use uuid::Uuid;
 
 pub use self::grpc::{EtcdAccess, EtcdTls};
 use self::keys::Keys;
-use self::members::{Agreement, Answered, Members, deadline};
+use self::members::{Agreement, Answered, Members, deadline, no_quorum};
 use self::protocol::{Answer, EtcdMember, Operation, Transaction};
 use crate::log::check_reached;
 use crate::{Checkpoint, Log, Position, Stretch, WriteError};
@@ -40,6 +41,7 @@ pub struct EtcdLog {
     head: AtomicU64,
     /// When a member last said which entry is the newest.
     head_seen: Mutex<Option<Instant>>,
+    turns: Semaphore,
     pins_sent: AtomicU64,
     /// The last pin to succeed: its number among those sent, and its answer.
     last_pin: tokio::sync::Mutex<(u64, Position)>,
@@ -61,6 +63,7 @@ impl EtcdLog {
             names_made: AtomicU64::default(),
             head: AtomicU64::default(),
             head_seen: Mutex::default(),
+            turns: Semaphore::new(append::TURNS),
             pins_sent: AtomicU64::default(),
             last_pin: Default::default(),
             bookmark: Mutex::default(),
@@ -86,6 +89,20 @@ impl EtcdLog {
     fn see_head(&self, head: u64) {
         self.hear_of(head);
         *self.head_seen.lock() = Some(Instant::now());
+    }
+
+    /// Callers that wait together share one write.
+    async fn pin_by(&self, deadline: Instant) -> Result<Position> {
+        let sent_before = self.pins_sent.load(Ordering::SeqCst);
+        let last_pin = timeout_at(deadline, self.last_pin.lock()).await;
+        let mut last_pin = last_pin.map_err(|_| no_quorum("none answered"))?;
+        if last_pin.0 <= sent_before {
+            let number = self.pins_sent.fetch_add(1, Ordering::SeqCst) + 1;
+            let pinned = self.read_newest(&self.keys.head(), deadline, could_follow).await?;
+            *last_pin = (number, Position(pinned.answer.revision_in(0)));
+            self.see_head(lower_head(&pinned));
+        }
+        Ok(last_pin.1)
     }
 
     /// Reads a key beside a write, and so through consensus. A mere read can be stale (etcd#20418).
@@ -127,17 +144,7 @@ impl Log for EtcdLog {
 
     /// Answers with the newest entry's position, so that pins alone give followers nothing to read.
     async fn pin(&self) -> Result<Position> {
-        let deadline = deadline();
-        let sent_before = self.pins_sent.load(Ordering::SeqCst);
-        // The lock is fair, so whoever holds it has an earlier deadline than ours.
-        let mut last_pin = self.last_pin.lock().await;
-        if last_pin.0 <= sent_before {
-            let number = self.pins_sent.fetch_add(1, Ordering::SeqCst) + 1;
-            let pinned = self.read_newest(&self.keys.head(), deadline, could_follow).await?;
-            *last_pin = (number, Position(pinned.answer.revision_in(0)));
-            self.see_head(lower_head(&pinned));
-        }
-        Ok(last_pin.1)
+        self.pin_by(deadline()).await
     }
 
     async fn read(&self, after: Position, through: Position) -> Result<Stretch> {

@@ -94,10 +94,12 @@ async fn an_append_whose_answer_is_lost_learns_its_position() {
         let log = log_at(&[relay.address.clone(), etcd.endpoints[0].clone()], "sky").await;
         log.pin().await.unwrap();
         relay.pass_answers.send_replace(false);
-        let before = etcd.client(0).await.status().await.unwrap().header().unwrap().revision();
         let position = log.append(entry.clone()).await.unwrap();
-        assert_eq!(position.0, before as u64 + 1, "a later copy committed too");
         appended.push((position, entry));
+        // Each copy that commits writes the head. Revisions would also count late copies of the pin.
+        let head = etcd.client(0).await.get("sky/head", None).await.unwrap().take_kvs().remove(0);
+        assert_eq!(head.version() as usize, appended.len(), "a later copy committed too");
+        assert_eq!(head.mod_revision() as u64, position.0);
     }
     let log = etcd.log().await;
     assert_eq!(log.read(Position(0), log.pin().await.unwrap()).await.unwrap().entries, appended);

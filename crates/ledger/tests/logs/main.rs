@@ -4,6 +4,7 @@
 
 mod contract;
 mod embedded_file;
+mod etcd_crowds;
 mod etcd_damage;
 mod etcd_faults;
 mod etcd_folding;
