@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose,
-    date_time_ymd,
+    PKCS_ECDSA_P256_SHA256, date_time_ymd,
 };
 use ring::rand::{SecureRandom, SystemRandom};
 use rustls_pki_types::ServerName;
@@ -62,7 +62,7 @@ fn certificate_files(
         let mut terms = terms(&format!("Skyweave authority for {name}"), &[])?;
         terms.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         terms.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let issuer = CertifiedIssuer::self_signed(terms, KeyPair::generate()?)?;
+        let issuer = CertifiedIssuer::self_signed(terms, new_key()?)?;
         files.push((dir.join(format!("authority/{name}.pem")), issuer.pem()));
         files.push((dir.join(format!("authority/{name}.key")), issuer.key().serialize_pem()));
         Ok::<_, rcgen::Error>(issuer)
@@ -85,12 +85,18 @@ fn certificate_files(
         terms.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         terms.extended_key_usages = uses;
         terms.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         files.push((holder.authority(dir), issuer.pem()));
         files.push((holder.certificate(dir), terms.signed_by(&key, issuer)?.pem()));
         files.push((holder.key(dir), key.serialize_pem()));
     }
     Ok(files.into_iter().map(|(path, pem)| (path, pem.into_bytes())).collect())
+}
+
+/// The library's default is P-384, whose handshakes cost so much that members of the ledger which are
+/// short of processor time can spend it all on calling one another.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
 
 fn terms(subject: &str, names: &[&str]) -> Result<CertificateParams, rcgen::Error> {

@@ -5,6 +5,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use rcgen::{KeyPair, PKCS_ECDSA_P256_SHA256};
 use skyweave_error::Result;
 use skyweave_security::{GatewaySecrets, LedgerSecrets, NodeSecrets, create_secrets};
 use tempfile::TempDir;
@@ -34,6 +35,13 @@ fn only_the_owner_can_read_secrets() {
         let mode = fs::metadata(&path).unwrap().permissions().mode() & 0o777;
         assert_eq!(mode, if path.is_dir() { 0o700 } else { 0o600 }, "{path:?}");
     }
+}
+
+#[test]
+fn keys_are_on_a_curve_whose_handshakes_are_cheap() {
+    let dir = secrets();
+    let key = fs::read_to_string(LedgerSecrets::load(dir.path()).unwrap().key).unwrap();
+    assert_eq!(KeyPair::from_pem(&key).unwrap().algorithm(), &PKCS_ECDSA_P256_SHA256);
 }
 
 #[test]

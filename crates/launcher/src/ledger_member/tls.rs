@@ -8,7 +8,7 @@ use etcd_client::{Certificate, Identity, TlsOptions};
 use skyweave_error::{Result, invalid};
 use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
-use tokio_rustls::rustls::crypto::ring;
+use tokio_rustls::rustls::crypto::ring::{self, kx_group};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
@@ -57,7 +57,10 @@ impl Credentials {
         key: &[u8],
     ) -> Result<Self, Box<dyn std::error::Error>> {
         #[allow(deprecated, reason = "it lacks post-quantum key exchange, and so does etcd 3.4")]
-        let provider = Arc::new(ring::default_provider());
+        let mut provider = ring::default_provider();
+        // The cheapest comes first, for a member that waits calls the others many times a second.
+        provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+        let provider = Arc::new(provider);
         let mut roots = RootCertStore::empty();
         for root in CertificateDer::pem_slice_iter(authority) {
             roots.add(root?)?;
