@@ -6,6 +6,7 @@
  *   .slow-check   the first read that bypasses the cache, as a check of the disk does, takes four seconds more
  *   .stuck-syncs  syncs wait
  *   .stuck-reads  opening a pack for reading waits
+ *   .stuck-pages  a pack that is mapped leaves memory when it is examined, and touching it then waits
  *   .stuck        syncs wait, and so does opening, examining or deleting any file
  *
  * A thread that waits sleeps, as on a real disk, until the marker's lock is let go.
@@ -14,10 +15,12 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <signal.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -95,7 +98,28 @@ int fdatasync(int file) {
     return REAL(fdatasync)(file);
 }
 
+/* A thread that waits for a page cannot be interrupted. Nor can one that waits for a `vfork`. */
+static void fetch_page(int signal, siginfo_t *fault, void *context) {
+    if (!vfork()) {
+        wait_out("stuck-pages");
+        _exit(0);
+    }
+    mprotect((void *)((size_t)fault->si_addr & -(size_t)getpagesize()), 1, PROT_READ);
+}
+
+static void evict(const char *path) {
+    sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = fetch_page, .sa_flags = SA_SIGINFO}, NULL);
+    FILE *maps = fopen("/proc/self/maps", "re");
+    char line[8192];
+    size_t start, end;
+    while (fgets(line, sizeof line, maps))
+        if (strstr(line, strrchr(path, '/')) && sscanf(line, "%zx-%zx", &start, &end) == 2)
+            mprotect((void *)start, end - start, PROT_NONE);
+    fclose(maps);
+}
+
 int statx(int at, const char *path, int flags, unsigned mask, struct statx *out) {
+    if (is_on_disk(path) && strstr(path, ".pack") && has("stuck-pages")) evict(path);
     if (is_on_disk(path)) wait_out("stuck");
     return REAL(statx)(at, path, flags, mask, out);
 }

@@ -142,6 +142,21 @@ def test_a_query_leaves_a_node_whose_reads_hang_though_it_stores_batches(cluster
         sender.result()
 
 
+def test_health_names_a_node_that_waits_for_the_pages_of_a_mapped_file(cluster, sky):
+    def search():
+        assert len(sky.search("stars").to_arrow(timeout=TIMEOUT_SECONDS)) == STARS
+
+    def is_blamed():
+        search()
+        return any("node node-1" in fault for fault in cluster.health()["faulty_disks"])
+
+    # A column is read whole the first time. After that, only the query itself touches its pages.
+    for _ in range(10):
+        search()
+    with disk_fault(cluster, "node-1", "stuck-pages"):
+        eventually(is_blamed)
+
+
 def test_no_call_fails_when_every_disk_is_slow(cluster, sky):
     with ExitStack() as stack:
         for node in cluster.processes(role="node"):

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use skyweave_error::{Error, Result};
 use skyweave_protocol::Priority;
+use skyweave_store::computing;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::timeout;
 
@@ -59,7 +60,7 @@ impl Lane {
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let mut turn = self.wait_for_turn().await?;
-        self.threads.run(self.priority, move || turn.spend_on(work)).await
+        self.threads.run(self.priority, move || turn.spend_on(|| computing(work))).await
     }
 
     /// The same for async work that only computes, and needs a deep stack, as planning SQL does.

@@ -40,4 +40,4 @@ pub use size::{array_bytes, batch_bytes};
 pub use spill::ScratchRows;
 pub use store::{Store, Usage};
 pub use sweep::Progress;
-pub use watchdog::{DiskCondition, watch_own_disk};
+pub use watchdog::{DiskCondition, computing, watch_own_disk};

@@ -94,9 +94,18 @@ pub fn watch_own_disk(folder: &Path) -> Result<()> {
 
 /// Does something that may have to wait for the disk. Another call inside it counts as progress.
 pub(crate) fn using<T>(act: impl FnOnce() -> T) -> T {
+    watched(Activity::begin, act)
+}
+
+/// Computes on rows that may lie in mapped files, and so may wait for the disk at any touch.
+pub fn computing<T>(act: impl FnOnce() -> T) -> T {
+    watched(Activity::begin_computing, act)
+}
+
+fn watched<T>(begin: fn(&Activity) -> UnderWay<'_>, act: impl FnOnce() -> T) -> T {
     // A thread that is ending has lost its activity, and goes unwatched.
     let activity = ACTIVITY.try_with(Option::clone).ok().flatten();
-    let _under_way = activity.as_deref().map(Activity::begin);
+    let _under_way = activity.as_deref().map(begin);
     act()
 }
 
@@ -182,9 +191,10 @@ impl Watchdog {
 #[derive(Default)]
 struct Activity {
     uses_under_way: AtomicU32,
-    /// How many times a use has begun or ended.
+    computations_under_way: AtomicU32,
+    /// How many times either has begun or ended.
     steps: AtomicU64,
-    /// The steps at the last look, and how long the thread has been asleep since they changed.
+    /// How far the thread had come at the last look, and how long it has been asleep there.
     last_seen: Mutex<(u64, Duration)>,
     /// Where Linux says whether the thread is asleep.
     status_file: Option<PathBuf>,
@@ -192,34 +202,75 @@ struct Activity {
 
 impl Activity {
     fn begin(&self) -> UnderWay<'_> {
-        self.steps.fetch_add(1, Relaxed);
-        self.uses_under_way.fetch_add(1, Relaxed);
-        UnderWay(self)
+        UnderWay::begin(&self.steps, &self.uses_under_way)
+    }
+
+    fn begin_computing(&self) -> UnderWay<'_> {
+        UnderWay::begin(&self.steps, &self.computations_under_way)
     }
 
     /// How long it has waited for the disk without getting any further.
     fn look(&self) -> Duration {
-        let (steps, (last_steps, waited)) = (self.steps.load(Relaxed), &mut *self.last_seen.lock());
-        if steps != *last_steps || self.uses_under_way.load(Relaxed) == 0 {
-            (*last_steps, *waited) = (steps, Duration::ZERO);
-        } else if !self.wants_a_core() {
+        let mut progress = self.steps.load(Relaxed);
+        let is_waiting = if self.uses_under_way.load(Relaxed) > 0 {
+            self.status().is_none_or(|status| status.state != RUNNING)
+        } else if self.computations_under_way.load(Relaxed) > 0
+            && let Some(Status { state, work_done }) = self.status()
+        {
+            // A computation takes no steps, and it may rightly sleep for other reasons.
+            progress += work_done;
+            state == WAITING_FOR_A_DEVICE
+        } else {
+            false
+        };
+        let (last_progress, waited) = &mut *self.last_seen.lock();
+        if progress != *last_progress {
+            (*last_progress, *waited) = (progress, Duration::ZERO);
+        } else if is_waiting {
             *waited += LOOK_EVERY;
         }
         *waited
     }
 
-    fn wants_a_core(&self) -> bool {
-        let status = self.status_file.as_ref().and_then(|file| fs::read_to_string(file).ok());
-        status.is_some_and(|of| of.rsplit_once(") ").is_some_and(|(_, of)| of.starts_with('R')))
+    fn status(&self) -> Option<Status> {
+        let line = fs::read_to_string(self.status_file.as_ref()?).ok()?;
+        let fields: Vec<_> = line.rsplit_once(") ")?.1.split(' ').collect();
+        let number = |place: usize| fields.get(place)?.parse::<u64>().ok();
+        let (pages_read, user_ticks, system_ticks) = (number(9)?, number(11)?, number(12)?);
+        let work_done = pages_read + user_ticks + system_ticks;
+        Some(Status { state: fields[0].chars().next()?, work_done })
     }
 }
 
-struct UnderWay<'a>(&'a Activity);
+/// What Linux says of a thread.
+struct Status {
+    state: char,
+    /// This rises whenever it has computed for a while, or has been given a page from a disk.
+    work_done: u64,
+}
+
+/// A thread that only wants a core counts as running.
+const RUNNING: char = 'R';
+const WAITING_FOR_A_DEVICE: char = 'D';
+
+/// Counts as one of those that are under way, until it is dropped.
+struct UnderWay<'a> {
+    steps: &'a AtomicU64,
+    count: &'a AtomicU32,
+}
+
+impl<'a> UnderWay<'a> {
+    fn begin(steps: &'a AtomicU64, count: &'a AtomicU32) -> Self {
+        steps.fetch_add(1, Relaxed);
+        count.fetch_add(1, Relaxed);
+        Self { steps, count }
+    }
+}
 
 impl Drop for UnderWay<'_> {
     fn drop(&mut self) {
-        self.0.uses_under_way.fetch_sub(1, Relaxed);
-        self.0.steps.fetch_add(1, Relaxed);
+        self.count.fetch_sub(1, Relaxed);
+        self.steps.fetch_add(1, Relaxed);
     }
 }
 
@@ -270,6 +321,21 @@ mod tests {
         let activity = watchdog.follow_this_thread();
         let _computing = activity.begin();
         assert_eq!(after_seconds(&watchdog, 100), Sound);
+    }
+
+    #[test]
+    fn a_computation_waits_for_the_disk_only_while_it_cannot_be_woken_and_gets_no_further() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let activity = Activity { status_file: Some(file.path().into()), ..Activity::default() };
+        let _computing = activity.begin_computing();
+        let after_three_looks = |state: char, pages_read: u32| {
+            let status = format!("7 (a) b) {state} 1 1 1 0 -1 0 500 0 {pages_read} 0 30 4 0 0");
+            fs::write(file.path(), status).unwrap();
+            [(); 3].map(|()| activity.look())[2]
+        };
+        assert_eq!(after_three_looks('S', 0), Duration::ZERO);
+        assert_eq!(after_three_looks('D', 0), 3 * LOOK_EVERY);
+        assert_eq!(after_three_looks('D', 1), 2 * LOOK_EVERY);
     }
 
     #[test]
