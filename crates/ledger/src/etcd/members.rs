@@ -16,12 +16,10 @@ use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::hedging::{HEDGE, Hedging};
 use super::protocol::{Answer, EtcdMember, Failure, Range, Transaction};
 
 const PATIENCE: Duration = Duration::from_secs(5);
-/// Silence for this long brings in the next member. A request that went to a leader who then died
-/// is never answered, so this also bounds the time lost after an election.
-const HEDGE: Duration = Duration::from_millis(100);
 const ROLL_CALL: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(10);
 /// No copy is sent this near the deadline. It would be cut off unanswered, and so leave in doubt a
@@ -78,12 +76,13 @@ pub(super) struct Members {
     /// The order in which they are asked. Those that were last believed come first.
     order: Mutex<Vec<usize>>,
     is_quorum_missed: AtomicBool,
+    hedging: Hedging,
 }
 
 impl Members {
     pub(super) fn new(members: Vec<Arc<dyn EtcdMember>>) -> Self {
         let order = Mutex::new((0..members.len()).collect());
-        Self { members, order, is_quorum_missed: false.into() }
+        Self { members, order, is_quorum_missed: false.into(), hedging: Hedging::default() }
     }
 
     /// Whether the last transaction to end went unanswered.
@@ -104,7 +103,17 @@ impl Members {
         transaction: &Transaction,
         agreement: Option<Agreement>,
     ) -> Result<Answered, Unanswered> {
-        let outcome = self.ask(deadline, agreement, |member| member.transact(transaction)).await;
+        let (is_scout, is_answered) = (self.hedging.is_scout_due(), &AtomicBool::new(false));
+        let hedge = || if is_scout { HEDGE } else { self.hedging.patience() };
+        let outcome = self.ask(deadline, agreement, hedge, |member| async move {
+            let sent = Instant::now();
+            let answer = member.transact(transaction).await?;
+            if !is_answered.swap(true, Ordering::Relaxed) {
+                self.hedging.note_answer(sent.elapsed());
+            }
+            Ok(answer)
+        });
+        let outcome = outcome.await;
         self.is_quorum_missed.store(outcome.is_err(), Ordering::Relaxed);
         outcome
     }
@@ -129,7 +138,8 @@ impl Members {
         reached: u64,
         agreement: Option<Agreement>,
     ) -> Result<Answer> {
-        let read = self.ask(deadline(), agreement, |member| async move {
+        let hedge = || HEDGE;
+        let read = self.ask(deadline(), agreement, hedge, |member| async move {
             match member.read(ranges).await? {
                 Answer { revision, .. } if revision < reached => {
                     Err(Failure::Refused(format!("it is at revision {revision}, not {reached}")))
@@ -141,10 +151,12 @@ impl Members {
     }
 
     /// Sends a request to one member after another, withdrawing none, until enough have answered.
+    /// The next is brought in when one fails, or after as long a silence as `hedge` then says.
     async fn ask<'a, F: Future<Output = Result<Answer, Failure>>>(
         &'a self,
         deadline: Instant,
         agreement: Option<Agreement>,
+        hedge: impl Fn() -> Duration,
         request: impl Fn(&'a dyn EtcdMember) -> F,
     ) -> Result<Answered, Unanswered> {
         if self.members.is_empty() {
@@ -161,7 +173,8 @@ impl Members {
             async move { (member, copy.await) }
         };
         let mut copies: FuturesUnordered<_> = (0..needed).map(send).collect();
-        let (mut turn, mut next_copy) = (needed, began + HEDGE);
+        // From when the silence counts, and when a copy is due that replaces one which has failed.
+        let (mut turn, mut silent_since, mut next_retry) = (needed, began, deadline);
         // Each member's last answer, and how many copies have run or may have.
         let (mut heard, mut run) = (Vec::<(usize, Answer)>::new(), 0);
         let mut last_failure = "none answered".to_owned();
@@ -173,24 +186,31 @@ impl Members {
             }
             // Waits lengthen, so that copies do not bury a ledger that is only slow.
             let backoff = (now - began) / 16;
-            if is_winding_up {
-                next_copy = deadline;
-            } else if now >= next_copy {
+            let next_copy =
+                if is_winding_up { deadline } else { next_retry.min(silent_since + hedge()) };
+            if now >= next_copy {
                 copies.push(send(turn));
-                turn += 1;
-                next_copy = now + HEDGE + backoff;
+                (turn, silent_since, next_retry) = (turn + 1, now + backoff, deadline);
+                continue;
             }
             let (member, answer) = tokio::select! {
                 biased;
                 Some(answered) = copies.next() => answered,
-                () = sleep_until(next_copy.min(deadline)) => continue,
+                () = sleep_until(next_copy) => continue,
             };
             let cause = match answer {
                 Ok(answer) => {
                     run += 1;
                     let others_in_doubt = run > needed || !copies.is_empty();
+                    // If those asked first have answered, quicker ones may have been found since.
+                    let is_news = turn > needed || *self.order.lock() == order;
+                    let prefer = |member| {
+                        if is_news {
+                            self.order.lock().sort_by_key(|other| *other != member);
+                        }
+                    };
                     let Some(agreement) = agreement else {
-                        self.prefer(member);
+                        prefer(member);
                         return Ok(Answered { answer, witness: None, others_in_doubt });
                     };
                     heard.retain(|(other, _)| *other != member);
@@ -201,7 +221,7 @@ impl Members {
                     };
                     if let Some(place) = heard.iter().position(agrees) {
                         let (other, earlier) = heard.swap_remove(place);
-                        [member, other].into_iter().for_each(|each| self.prefer(each));
+                        [member, other].into_iter().for_each(prefer);
                         let mut both = [earlier, answer];
                         both.sort_by_key(|each| each.revision);
                         let [witness, answer] = both;
@@ -222,13 +242,9 @@ impl Members {
                 }
             };
             last_failure = format!("{}: {cause}", self.members[member].name());
-            next_copy = next_copy.min(Instant::now() + PAUSE_AFTER_REFUSAL + backoff);
+            next_retry = next_retry.min(Instant::now() + PAUSE_AFTER_REFUSAL + backoff);
         };
         Err(Unanswered { error, in_doubt: run > 0 || !copies.is_empty() })
-    }
-
-    fn prefer(&self, member: usize) {
-        self.order.lock().sort_by_key(|other| *other != member);
     }
 }
 

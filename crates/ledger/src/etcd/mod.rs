@@ -8,6 +8,7 @@ mod append;
 mod blob;
 mod fold;
 mod grpc;
+mod hedging;
 mod keys;
 mod members;
 pub mod protocol;

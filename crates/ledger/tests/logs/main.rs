@@ -9,6 +9,7 @@ mod etcd_damage;
 mod etcd_faults;
 mod etcd_folding;
 mod etcd_members;
+mod etcd_overload;
 mod etcd_sharing;
 mod gate;
 mod relay;
