@@ -115,7 +115,8 @@ impl Session {
             _ => Patience::LONG,
         };
         let sending = Sending::new(ingest, doubt, rows, staged, as_of, began);
-        let is_load = ingest.part.is_some() || row_count > Some(MOST_ROWS_OF_A_VISIT);
+        let is_load =
+            ingest.part.is_some() || row_count.is_none_or(|rows| rows > MOST_ROWS_OF_A_VISIT);
         let persistence = match time_left {
             Some(_) => Persistence::in_all(most_of(time_left).saturating_sub(began.elapsed())),
             None if is_load => {
@@ -216,6 +217,15 @@ mod tests {
 
     #[tokio::test]
     async fn a_part_that_is_refused_after_a_long_upload_is_sent_again() {
+        is_sent_again_after_a_long_upload(Some(Part { index: 0, count: 1 }), Some(1)).await;
+    }
+
+    #[tokio::test]
+    async fn a_table_of_unknown_size_that_is_refused_after_a_long_upload_is_sent_again() {
+        is_sent_again_after_a_long_upload(None, None).await;
+    }
+
+    async fn is_sent_again_after_a_long_upload(part: Option<Part>, row_count: Option<u64>) {
         let folder = tempfile::tempdir().unwrap();
         let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
         let (gateway, _lock) = opened.unwrap();
@@ -240,11 +250,10 @@ mod tests {
             };
             Rows { heading, batches: stream::once(batch).boxed() }
         };
-        let (catalog, key, part) = ("stars".into(), "load".into(), Part { index: 0, count: 1 });
+        let (catalog, key) = ("stars".into(), "load".into());
         let (matches, as_of, waited) = Default::default();
-        let ingest =
-            Ingest { catalog, key, matches, part: Some(part), as_of, waited, must_repeat: false };
-        let sent = session.send(&ingest, &Doubt::default(), rows, Some(1), None).await;
+        let ingest = Ingest { catalog, key, matches, part, as_of, waited, must_repeat: false };
+        let sent = session.send(&ingest, &Doubt::default(), rows, row_count, None).await;
         assert_eq!(sent.map(|receipt| receipt.rows), Ok(1));
     }
 }
