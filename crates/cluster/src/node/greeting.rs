@@ -38,6 +38,7 @@ impl StorageNode {
             Ok(Greeting { name, rack, disk, incarnation, highest_position, usage, condition })
         };
         let greeting = self.workers.blocking(greet).await?;
+        self.is_disk_own.store(true, Relaxed);
         self.fence.fetch_max(hello.fence.0, Relaxed);
         Ok(greeting)
     }
@@ -45,13 +46,34 @@ impl StorageNode {
 
 #[cfg(test)]
 mod tests {
-    use skyweave_protocol::Connect;
+    use arrow::array::Int64Array;
+    use skyweave_protocol::{Connect, Node};
     use skyweave_store::memory::Memory;
-    use skyweave_store::{ClusterId, Scratch, Store};
+    use skyweave_store::{ClusterId, Scratch, StagingId, Store, nameless};
     use tokio::time::sleep;
 
     use super::*;
     use crate::Workers;
+
+    #[tokio::test]
+    async fn a_staging_is_not_settled_on_the_disk_of_another_node() {
+        let store = Arc::new(Store::on(Arc::new(Memory::default())).unwrap());
+        let (cluster, (position, fence)) = (ClusterId::fresh(), Default::default());
+        let (staging, rows) = (StagingId::fresh(), Arc::new(Int64Array::from(vec![1])));
+        store.claim(cluster, "owner").unwrap();
+        store.stage(fence, &[(staging.segment(0), nameless(vec![rows]).unwrap())]).unwrap();
+        for (name, is_owner) in [("stranger", false), ("owner", true)] {
+            let (spill, nobody): (_, Connect) =
+                (Scratch::in_memory(), Arc::new(|_| unreachable!()));
+            let node =
+                StorageNode::new(name, "1", store.clone(), spill, Workers::inline(), nobody, None);
+            assert_eq!(node.greet(Hello { cluster, position, fence }).await.is_ok(), is_owner);
+            node.settle(staging, Some(Position(7)));
+            node.settle(staging, None);
+            assert_eq!(store.highest_position() == 7, is_owner);
+            assert_eq!(store.usage().stored_bytes == 0, is_owner);
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn greetings_share_one_measurement_of_the_disk_until_it_is_old() {

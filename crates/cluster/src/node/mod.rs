@@ -12,7 +12,7 @@ mod traffic;
 mod yielding;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch};
@@ -64,6 +64,8 @@ pub struct StorageNode {
     rack: String,
     incarnation: Arc<Incarnation>,
     store: Arc<Store>,
+    /// Whether a greeting, or a call that names the disk, has shown that the disk is this node's.
+    is_disk_own: AtomicBool,
     workers: Workers,
     fetcher: Fetcher,
     /// Room among the requests that wait for the disk, for each priority.
@@ -108,6 +110,7 @@ impl StorageNode {
             rack: rack.to_owned(),
             incarnation: Arc::new(Incarnation::new()),
             store,
+            is_disk_own: AtomicBool::default(),
             fetcher: Fetcher::new(connect, spill, workers.clone()),
             workers,
             free_kib: [(); 2].map(|()| Arc::new(Semaphore::new(MOST_WAITING_KIB))),
@@ -177,7 +180,11 @@ impl StorageNode {
     }
 
     fn check_disk(&self, disk: DiskId) -> Result<()> {
-        if disk == self.store.disk() { Ok(()) } else { Err(self.other_disk()) }
+        if disk != self.store.disk() {
+            return Err(self.other_disk());
+        }
+        self.is_disk_own.store(true, Relaxed);
+        Ok(())
     }
 
     fn other_disk(&self) -> Error {
@@ -265,6 +272,10 @@ impl Node for StorageNode {
     }
 
     fn settle(&self, staging: StagingId, position: Option<Position>) {
+        // A staging may outlive the process that took it, and this one may have a stranger's disk.
+        if !self.is_disk_own.load(Relaxed) {
+            return;
+        }
         match position {
             Some(position) => self.store.note_position(position.0),
             None => {
