@@ -26,6 +26,9 @@ const LONG_PERSISTENCE: Duration = Duration::from_secs(30);
 /// they are merged, so each of many loaders may have a long wait for its turn.
 const LOAD_PERSISTENCE: Duration = Duration::from_hours(1);
 
+/// Such a part is as cheap to send twice as a usual visit, so it waits no longer for a silent gateway.
+const MOST_ROWS_OF_A_SMALL_PART: u64 = 20_000;
+
 /// An ingest that has failed, even by timing out, may take this long more to look up its key.
 const LAST_LOOK: Duration = Duration::from_millis(500);
 
@@ -112,6 +115,7 @@ impl Session {
         let patience = match row_count {
             _ if staged.is_some() => Patience::SHORT,
             Some(..=MOST_ROWS_OF_A_VISIT) if ingest.part.is_none() => Patience::BRIEF,
+            Some(..=MOST_ROWS_OF_A_SMALL_PART) => Patience::BRIEF,
             _ => Patience::LONG,
         };
         let sending = Sending::new(ingest, doubt, rows, staged, as_of, began);
@@ -212,6 +216,7 @@ mod tests {
     use skyweave_ledger::Part;
     use skyweave_protocol::Heading;
     use skyweave_sky::TilingPolicy;
+    use skyweave_wire::RemoteGateway;
 
     use super::*;
 
@@ -223,6 +228,31 @@ mod tests {
     #[tokio::test]
     async fn a_table_of_unknown_size_that_is_refused_after_a_long_upload_is_sent_again() {
         is_sent_again_after_a_long_upload(None, None).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_small_part_soon_leaves_a_silent_gateway_and_a_large_one_does_not() {
+        let deaf = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = deaf.local_addr().unwrap().to_string();
+        for (row_count, gateways_asked) in [(5_000, 2), (500_000, 1)] {
+            let reach = |()| Arc::new(RemoteGateway::new(&address, None, None).unwrap());
+            let gateways = [(); 2].map(reach).map(|far| Peer::<dyn Service>::new("deaf", far));
+            let (session, doubt) = (Session::with(gateways.to_vec()), Doubt::default());
+            let ingest = ingest_of(Some(Part { index: 0, count: 1 }));
+            tokio::select! {
+                _ = session.send(&ingest, &doubt, || unreachable!(), Some(row_count), None) => panic!(),
+                asked = async {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    gateways.iter().map(|gateway| gateway.calls()).sum::<usize>()
+                } => assert_eq!(asked, gateways_asked),
+            }
+        }
+    }
+
+    fn ingest_of(part: Option<Part>) -> Ingest {
+        let (catalog, key) = ("stars".into(), "load".into());
+        let (matches, as_of, waited) = Default::default();
+        Ingest { catalog, key, matches, part, as_of, waited, must_repeat: false }
     }
 
     async fn is_sent_again_after_a_long_upload(part: Option<Part>, row_count: Option<u64>) {
@@ -250,10 +280,7 @@ mod tests {
             };
             Rows { heading, batches: stream::once(batch).boxed() }
         };
-        let (catalog, key) = ("stars".into(), "load".into());
-        let (matches, as_of, waited) = Default::default();
-        let ingest = Ingest { catalog, key, matches, part, as_of, waited, must_repeat: false };
-        let sent = session.send(&ingest, &Doubt::default(), rows, row_count, None).await;
+        let sent = session.send(&ingest_of(part), &Doubt::default(), rows, row_count, None).await;
         assert_eq!(sent.map(|receipt| receipt.rows), Ok(1));
     }
 }

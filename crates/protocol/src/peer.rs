@@ -25,6 +25,10 @@ const TICK: Duration = Duration::from_millis(100);
 /// After this much silence, a call fails.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 
+/// Where silence only has another peer asked as well, a reply makes up for no more of it than this.
+/// A machine that hardly runs still answers a ping now and then, but a call would take it minutes.
+const FORGIVEN_PER_REPLY: Duration = Duration::from_secs(1);
+
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A peer is asked about its disk this often while a call waits for it, or while it is ailing.
@@ -146,7 +150,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
         let result = tokio::select! {
             biased;
             result = call => result,
-            () = self.silent_for(GIVE_UP_AFTER) => Err(self.silence()),
+            () = self.silent_for(GIVE_UP_AFTER, Duration::MAX) => Err(self.silence()),
             () = self.wait_for_news(&self.has_dead_disk, GIVE_UP_AFTER) => {
                 Err(Error::Unavailable(format!("the disk of {} stands still", self.address)))
             }
@@ -175,7 +179,7 @@ impl<Far: Ping + ?Sized> Peer<Far> {
 
     /// Ends when it has been silent for so long, and is then suspect.
     pub(crate) async fn falls_silent(self: &Arc<Self>, silence: Duration) {
-        self.silent_for(silence).await;
+        self.silent_for(silence, FORGIVEN_PER_REPLY).await;
         self.note_silence(silence);
     }
 
@@ -201,14 +205,16 @@ impl<Far: Ping + ?Sized> Peer<Far> {
         }
     }
 
-    async fn silent_for(self: &Arc<Self>, silence: Duration) {
-        let (mut silent_ticks, mut replies) = (0, self.replies.load(Relaxed));
-        while TICK * silent_ticks < silence {
+    async fn silent_for(self: &Arc<Self>, silence: Duration, forgiven_per_reply: Duration) {
+        let (mut silent, mut replies) = (Duration::ZERO, self.replies.load(Relaxed));
+        while silent < silence {
             sleep(TICK).await;
             let before = std::mem::replace(&mut replies, self.replies.load(Relaxed));
-            silent_ticks = if replies == before { silent_ticks + 1 } else { 0 };
-            if silent_ticks > 0 {
+            if replies == before {
+                silent += TICK;
                 self.probe();
+            } else {
+                silent = silent.saturating_sub(forgiven_per_reply);
             }
         }
     }
@@ -348,6 +354,7 @@ pub(crate) async fn race_until<
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use tokio::time::Instant;
 
     use super::*;
@@ -418,6 +425,27 @@ mod tests {
         let peers = ["4", "0"].map(|name| with_disk(name, DiskCondition::Slow));
         peers.iter().for_each(|peer| peer.note_disk(&DiskCondition::Slow));
         assert_eq!(winner(&peers).await, (Ok("4".into()), 4));
+    }
+
+    /// It takes so long to answer each ping.
+    struct Crawling(Duration);
+
+    #[async_trait]
+    impl Ping for Crawling {
+        async fn ping(&self) -> Result<DiskCondition> {
+            sleep(self.0).await;
+            Ok(DiskCondition::Sound)
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_that_hardly_runs_is_raced_though_it_answers_every_ping_but_is_not_given_up() {
+        let minute = Duration::from_secs(60);
+        for (answer_ms, is_raced) in [(800, false), (2000, true)] {
+            let peer = Peer::new("a", Arc::new(Crawling(Duration::from_millis(answer_ms))));
+            assert_eq!(timeout(minute, peer.overdue(Patience::LONG)).await.is_ok(), is_raced);
+            assert_eq!(peer.watch(sleep(minute).map(Ok)).await, Ok(()));
+        }
     }
 
     /// When a call is overdue, if its peer finishes another each second for so many.
