@@ -20,3 +20,6 @@ A part, or a batch that is known to be larger than a visit, waits out an overloa
 ## What it cost
 
 A loader without a timeout may wait an hour for a cluster that stays overloaded.
+
+**Independent check.** The same bug was left for a table whose size is not known until it has been read, such as a CSV file. It is now tried for as long as a load is.
+The test is `a_table_of_unknown_size_that_is_refused_after_a_long_upload_is_sent_again`, which was seen to fail without that. The cost is that a small CSV file with no timeout may wait an hour too.

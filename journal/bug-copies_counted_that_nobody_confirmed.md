@@ -14,3 +14,7 @@ fewer than the ledger believes, until the next census. Each was reproduced by it
 Each test was seen to fail with its fix taken out.
 
 **The cost.** A release names three more holders, which is six to nine bytes, and `confirm` is 17 bytes longer. Releases of format 9 keep their effect.
+
+**Independent check.** Every entry that names copies was read beside the sweep, for late, repeated and reordered entries, and no fault was found.
+Two loads of 240 parts each were sent to ten nodes, while a rack and one more node were wiped or rolled back 15 times. Their parts were merged meanwhile, and seven commits were renewed.
+Searches and matches then gave just what an embedded store gave for the same rows, and did so again after one load had been retracted and had expired. The three tests were not run again without their fixes.

@@ -17,3 +17,6 @@ Both scripts pass.
 
 **The cost.** An upload may be sent twice. `health` takes a second if one of its gateways is silent, and says nothing of a gateway
 that does not answer within that second. A Flight SQL driver or an HTTP client knows only one gateway, so a call of theirs that is already stuck there stays so until its timeout.
+
+**Independent check.** Both scripts and the test pass. A gateway that waited for [the pages of its scratch files](bug-mapped_pages_are_not_watched.md) was not watched either.
+The same fix covers that, though only the node's case was run.

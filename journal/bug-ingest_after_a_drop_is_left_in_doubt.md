@@ -13,3 +13,6 @@ And a final refusal ends a call only when no other attempt is under way, for tha
 Each was seen to fail without its part of the fix. The night itself was not played again.
 
 **The cost.** A call that is in doubt for good may wait for a silent gateway's five seconds before it says so.
+
+**Independent check.** This was mostly by reading. The verdict was followed through a key that was used before the drop, a name that was dropped twice, a drop of only a load, and a drop that has expired.
+In each, the ledger either proves that no attempt got in or leaves the doubt. The client's test passes, and so does the script of the fix that caused this.

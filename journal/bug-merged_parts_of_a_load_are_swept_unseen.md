@@ -11,3 +11,7 @@ A load is no catalog, and once it is whole, its segments belong to a catalog tha
 **The test** is `the_merged_parts_of_a_load_are_kept_too_whether_or_not_it_is_whole_by_then`. It was seen to fail without the fix.
 
 **The cost.** The steward makes one look-up in each catalog for each such replacement, once for each sweep.
+
+**Independent check.** By reading, a load's first version never names a catalog unless the load has one part, so the look-up cannot go to the wrong one.
+Two loads of 240 parts each were sent to ten nodes, while a rack and one more node were wiped or rolled back 15 times. Their parts were merged meanwhile, and seven commits were renewed.
+Searches and matches then gave just what an embedded store gave for the same rows, and did so again after one load had been retracted and had expired.

@@ -31,3 +31,6 @@ All were seen to fail without the fix.
 
 Lists of flags count for eight times what they did, and so go in smaller segments and pieces. Sound segments that shared a merge with a bad one are left out with it, up to 511 of them.
 Replicas that disagree show in the steward's log, but not in `health`.
+
+**Independent check.** On a cluster of ten nodes, every copy of one segment was deleted, and 149 more batches were sent to its cell. Ten seconds later no segment was unmerged,
+`health` showed one that was unreachable, and a search of that catalog was `Unavailable`. Replicas that differ, and the lists, were only read.

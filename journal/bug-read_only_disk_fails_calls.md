@@ -15,3 +15,5 @@ fails and names it. Each server tries to make a file every two seconds, so that 
 `test_uploads_go_on_beside_a_read_only_gateway_and_health_names_it` fail on `5aa71dc` with `Denied`, and `test_a_gateway_makes_its_folder_again` with `InvalidInput`.
 
 **The cost.** `health --check` fails for as long as a disk is read-only. The node's copies can still be read, so they still count, and they are moved only when it is drained.
+
+**Independent check.** The script passes: none of its 14 calls failed, and `health` did not pass. The three tests pass too. Repair, merging and draining beside such a node were only read, and no fault was found.

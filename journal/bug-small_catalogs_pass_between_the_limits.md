@@ -25,3 +25,6 @@ in `crates/cluster/tests/mishaps/debt.rs`. Both were seen to fail without the fi
 ## What it cost
 
 While a cluster is far past its limit, a batch that scatters over 1,000 small segments across the sky is refused under any name. Compact batches under ever new names are stopped only by the last limit, of 3,000,000.
+
+**Independent check.** This was by reading only. A name that is slowed is always merged with haste, so no refusal for unmerged segments waits for a merge that is not planned.
+A repeat passes every limit. Dividing a cell can still add small segments that no limit stops, but only one for each catalog and cell.

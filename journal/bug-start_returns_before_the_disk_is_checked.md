@@ -12,3 +12,6 @@ programs have written. This race is in `5aa71dc` too. That it is what the two te
 **Test.** `test_starting_a_node_waits_until_it_has_checked_its_disk`, in `tests/cluster/test_faulty_disks.py`, slows the check by four seconds. It fails on `5aa71dc`.
 
 **Cost.** Starting a node that has many gigabytes takes longer. The node serves meanwhile, as before.
+
+**Independent check.** The test passes, and nodes were started again 15 times under load, three at a time, on empty and old disks. By reading, the wait still ends early if `health` gives no answer in six seconds.
+So a caller who needs a healthy cluster must wait for that itself, as the command promises no more.

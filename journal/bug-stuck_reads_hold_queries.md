@@ -14,3 +14,5 @@ A call that waits pings its peer every second, even if that peer is finishing ot
 on `5aa71dc`. The script's two searches now take 3.1 s and 0.1 s.
 
 **The cost.** A few more pings while calls are waiting.
+
+**Independent check.** The script passes, in 2.5 s and 0.3 s. But it stops only the opening of files. A wait for [the pages of a file that is already mapped](bug-mapped_pages_are_not_watched.md) was not seen, and now is.

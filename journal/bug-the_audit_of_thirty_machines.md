@@ -45,6 +45,11 @@ The run was stopped when its 26 minutes were over, because the machine was runni
 - Two watches overlapped, and cancelled each other's queries, for they have the same users. That gave 24 reports of `private`, and each query's id is among the other watch's own cancels.
   A watch now waits for the last one's load to end.
 
+## What has been found since
+
+A ledger that was only slow could be [buried in copies of its requests](bug-copies_of_requests_bury_a_slow_ledger.md). That would turn starved members into just such spells, and it has been fixed.
+The audit's own code was read again too, and nothing was found in it that would fail a sound cluster.
+
 ## What is left
 
 To play it on a machine whose cores are idle, and then on real ones.

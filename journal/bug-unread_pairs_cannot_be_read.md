@@ -13,3 +13,6 @@ own rule, `catalog_for_batch`. That also mends `sky.match(..., batch=key)` and `
 **Test.** `test_unread_pairs_can_be_read_after_closing_and_with_a_catalog_that_came_later`, in `tests/cluster/test_receipts.py`.
 
 **Cost.** None.
+
+**Independent check.** The script passes. On a cluster, both catalogs of a receipt with 13 million unread pairs were dropped and made anew, with the same key and other rows.
+The receipt still gave all 13.2 million pairs. Once its version had expired, reading them raised an error that said so.
