@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Version};
@@ -179,10 +180,29 @@ impl Session {
         let began = Instant::now();
         let as_of = self.insist(time_left, rehearse).await?;
         let time_left = time_left.map(|left| left.saturating_sub(began.elapsed()));
+        self.change_as_of(change, as_of, doubt, time_left).await
+    }
+
+    async fn change_as_of(
+        &self,
+        change: &Change,
+        as_of: Version,
+        doubt: &Doubt,
+        time_left: Option<Duration>,
+    ) -> Result<Version> {
         let attempt = |gateway: GatewayPeer| {
-            doubt.attempt_change(gateway.far.clone().change(change.clone(), as_of))
+            let changed = doubt.attempt_change(gateway.far.clone().change(change.clone(), as_of));
+            changed.map(|changed| match changed {
+                Err(error) if !error.is_overtaken() => Err(error),
+                last => Ok(last),
+            })
         };
-        self.insist(time_left, attempt).await.inspect(|&version| self.hear_of(version))
+        let changed = self.insist(time_left, attempt).await.flatten();
+        // Had an earlier attempt at a retraction landed, this one would have been given its version.
+        if matches!((change, &changed), (Change::Retract { .. }, Err(Error::NotFound(_)))) {
+            doubt.dispel();
+        }
+        changed.inspect(|&version| self.hear_of(version))
     }
 
     /// Saves the next ingest a round trip. An embedded store, which is tried only once, asks anew.
@@ -219,6 +239,13 @@ mod tests {
     use skyweave_wire::RemoteGateway;
 
     use super::*;
+
+    fn star() -> RecordBatch {
+        let degrees = Arc::new(Float64Array::from(vec![1.0])) as ArrayRef;
+        let ids = Arc::new(Int64Array::from(vec![1])) as ArrayRef;
+        let star = [("id", ids), ("ra", degrees.clone()), ("dec", degrees)];
+        RecordBatch::try_from_iter(star).unwrap()
+    }
 
     #[tokio::test]
     async fn a_part_that_is_refused_after_a_long_upload_is_sent_again() {
@@ -260,10 +287,7 @@ mod tests {
         let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
         let (gateway, _lock) = opened.unwrap();
         let session = Session::with(vec![Peer::<dyn Service>::new("only", gateway)]);
-        let degrees = Arc::new(Float64Array::from(vec![1.0])) as ArrayRef;
-        let ids = Arc::new(Int64Array::from(vec![1])) as ArrayRef;
-        let star = [("id", ids), ("ra", degrees.clone()), ("dec", degrees)];
-        let star = RecordBatch::try_from_iter(star).unwrap();
+        let star = star();
 
         let has_been_refused = Arc::new(AtomicBool::new(false));
         let rows = || {
@@ -282,5 +306,47 @@ mod tests {
         };
         let sent = session.send(&ingest_of(part), &Doubt::default(), rows, row_count, None).await;
         assert_eq!(sent.map(|receipt| receipt.rows), Ok(1));
+    }
+
+    /// How the retraction of an unfinished load or of a batch ends, if one attempt is in doubt and
+    /// these changes come before the next.
+    async fn retraction_after(part: Option<Part>, meanwhile: &[Change]) -> Result<Version> {
+        let folder = tempfile::tempdir().unwrap();
+        let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let (gateway, _lock) = opened.unwrap();
+        let session = Session::with(vec![Peer::<dyn Service>::new("only", gateway.clone())]);
+        let (catalog, key, star) = ("stars".into(), "a".into(), star());
+        let (matches, as_of, waited) = Default::default();
+        let ingest = Ingest { catalog, key, matches, part, as_of, waited, must_repeat: false };
+        let heading = Heading { schema: star.schema(), names: Default::default() };
+        let rows = Rows { heading, batches: stream::iter([Ok(star)]).boxed() };
+        gateway.clone().ingest(ingest, rows).await.unwrap();
+
+        let (as_of, doubt) = (gateway.clone().version().await.unwrap(), Doubt::default());
+        assert!(
+            doubt.attempt_change(std::future::pending::<Result<()>>()).now_or_never().is_none()
+        );
+        for change in meanwhile {
+            gateway.clone().change(change.clone(), as_of).await.unwrap();
+        }
+        let for_ever = Some(Duration::from_hours(1));
+        let retracted = session.change_as_of(&retraction(), as_of, &doubt, for_ever).await;
+        retracted.map_err(|error| doubt.conclude_change(error))
+    }
+
+    fn retraction() -> Change {
+        Change::Retract { catalog: "stars".into(), key: "a".into() }
+    }
+
+    #[tokio::test]
+    async fn a_retraction_in_doubt_is_settled_by_its_next_attempt_unless_all_is_forgotten() {
+        let drop = || Change::Drop("stars".into());
+        for part in [None, Some(Part { index: 0, count: 2 })] {
+            assert_eq!(retraction_after(part, &[retraction()]).await, Ok(Version(2)));
+            let overtaken = retraction_after(part, &[drop()]).await;
+            assert!(matches!(&overtaken, Err(Error::NotFound(why)) if why.contains("dropped")));
+        }
+        let all = [retraction(), drop(), Change::Expire(Version(3))];
+        assert!(matches!(retraction_after(None, &all).await, Err(Error::OutcomeUnknown(_))));
     }
 }

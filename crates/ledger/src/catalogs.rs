@@ -386,11 +386,14 @@ impl Catalogs {
     }
 
     /// Retracts what had `key` at `as_of`. Gives the first version without it, and freed segments.
+    ///
+    /// `NotFound` holds for every attempt that knows of `as_of`. Versions before `horizon` are forgotten.
     pub(crate) fn retract(
         &mut self,
         name: &str,
         key: &str,
         as_of: Version,
+        horizon: Version,
     ) -> Result<(Version, Vec<Segment>)> {
         if self.load(name, key).is_some_and(|load| load.created <= as_of) {
             let freed = self.give_up_loads(name, as_of, |other| other == key);
@@ -398,18 +401,32 @@ impl Catalogs {
             self.last_given_up.insert((name.to_owned(), key.to_owned()), version);
             return Ok((version, freed));
         }
-        let catalog = self.at(name, as_of)?;
-        let batch = catalog.batches.get(key).map(|batch| batch.version);
-        let batch = batch.filter(|version| *version <= as_of).ok_or_else(|| {
-            Error::NotFound(format!("catalog '{name}' has no batch '{key}'; check the key"))
-        })?;
+        let catalog = self.at(name, as_of);
+        let batch = catalog.as_ref().ok().and_then(|catalog| catalog.batches.get(key));
+        let Some(batch) = batch.map(|batch| batch.version).filter(|version| *version <= as_of)
+        else {
+            let since = |version: Option<&Version>| version.copied().filter(|at| *at > as_of);
+            if let Some(earlier) = since(self.last_given_up.get(&(name.to_owned(), key.to_owned())))
+            {
+                return Ok((earlier, Vec::new()));
+            }
+            return Err(match (since(self.last_dropped.get(name)), catalog) {
+                (Some(dropped), Err(_)) if as_of < horizon => Error::overtaken(format!(
+                    "catalog '{name}' was dropped at version {dropped}, and has been forgotten since"
+                )),
+                (Some(dropped), _) => dropped_first(name, key, dropped),
+                (None, Err(absent)) => absent,
+                (None, Ok(_)) => {
+                    Error::NotFound(format!("catalog '{name}' has no batch '{key}'; check the key"))
+                }
+            });
+        };
+        let catalog = catalog?;
         if let Some(&earlier) = catalog.retracted.get(&batch) {
             return Ok((earlier, Vec::new()));
         }
         if let Some(dropped) = catalog.dropped {
-            return Err(Error::NotFound(format!(
-                "batch '{key}' was not retracted, for catalog '{name}' was dropped first, at version {dropped}"
-            )));
+            return Err(dropped_first(name, key, dropped));
         }
         let (created, version) = (catalog.created, self.next_version());
         self.by_creation[&created].retracted.insert(batch, version);
@@ -493,6 +510,12 @@ impl Catalogs {
         self.version.0 += 1;
         self.version
     }
+}
+
+fn dropped_first(name: &str, key: &str, dropped: Version) -> Error {
+    Error::NotFound(format!(
+        "batch '{key}' was not retracted, for catalog '{name}' was dropped first, at version {dropped}"
+    ))
 }
 
 fn taken(name: &str) -> Error {

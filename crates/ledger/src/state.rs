@@ -238,7 +238,9 @@ impl State {
 
     fn change(&mut self, change: Change, as_of: Version) -> Result<Version> {
         let (version, freed) = match change {
-            Change::Retract { catalog, key } => self.catalogs.retract(&catalog, &key, as_of)?,
+            Change::Retract { catalog, key } => {
+                self.catalogs.retract(&catalog, &key, as_of, self.calendar.horizon)?
+            }
             Change::Drop(catalog) => {
                 self.catalogs.check_drop_frees(&catalog, as_of)?;
                 self.catalogs.drop(&catalog, as_of)?
