@@ -9,3 +9,7 @@
 **Test.** `a_child_that_is_forked_while_a_value_is_being_made_finds_it_made`, in `crates/store/src/fork.rs`.
 
 **Cost.** A fork may wait for some milliseconds, once. A value that a library makes on first use, outside ours, is not covered.
+
+**Independent check.** In twelve fresh processes, a thread opened a store, ingested, searched, ran statements with aggregates, windows and joins, wrote and read five formats
+and exported HATS, all for the first time, while the main thread forked every few milliseconds. Each of the 693 children then did all the same. None hung or failed.
+A window of microseconds, such as that of a value which a library makes on first use, would not show in so few.

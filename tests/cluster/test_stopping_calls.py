@@ -8,8 +8,10 @@ import shutil
 import signal
 import socket
 import subprocess
+import sys
 import threading
 import time
+import traceback
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -54,10 +56,14 @@ CALLS = {
 
 @contextmanager
 def ctrl_c_when(is_time):
-    """Presses Ctrl-C once `is_time()`, and expects that to end the block."""
+    """Presses Ctrl-C once a call has begun and `is_time()`, and expects that to end the block."""
+
+    def is_in_a_call():
+        frames = traceback.walk_stack(sys._current_frames()[threading.main_thread().ident])
+        return any(frame.f_globals.get("__package__") == "skyweave" for frame, _ in frames)
 
     def press():
-        eventually(lambda: is_over.is_set() or is_time(), every_seconds=0.01)
+        eventually(lambda: is_over.is_set() or (is_in_a_call() and is_time()), every_seconds=0.01)
         if not is_over.is_set():
             signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
 
