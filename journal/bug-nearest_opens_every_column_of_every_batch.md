@@ -17,11 +17,14 @@ A piece of an answer ended when its values were large enough. But each column of
 - A nearest or mutual match first opened every column of every right segment, to see how large a pair might be. An embedded store refuses no batch, so nothing bounded that.
   Now the largest segment stands for the others until the partners are known. Then only their segments are opened, and the piece ends at the left row whose partners
   would open too many columns, or take too many bytes. If one row has too many partners, they are shared out among several pieces.
+- A piece also kept the whole directory of every pack that it had read from, at 64 bytes for each column of each segment in it. That got round the limit on open packs,
+  even for a match that asked for no columns. It now keeps only what it needs to check the columns that it has used.
+  Counting the nearest pairs of one row, among 700 batches of 1,300 columns in eight cells, took 1,791 MiB before that and 295 after.
 
 ## The tests
 
 The six of `crates/query/tests/wide.rs`, which were seen to fail without the fix, and `a_cell_may_have_fewer_unmerged_segments_if_they_have_very_many_columns`
-in `crates/cluster/tests/mishaps/debt.rs`.
+in `crates/cluster/tests/mishaps/debt.rs`. `a_reading_does_not_keep_the_directory_of_its_pack` is in `crates/store/src/reading.rs`.
 
 ## What it cost
 

@@ -87,7 +87,16 @@ impl Column {
 
     /// Succeeds if the values that were used in place, if any, are sound right now.
     pub(crate) fn confirm(&self, file: &Mapping) -> io::Result<()> {
-        if matches!(self.numbers.get(), Some(Some(_))) { self.verify(file) } else { Ok(()) }
+        if self.is_in_place() { self.verify(file) } else { Ok(()) }
+    }
+
+    /// What it takes to [`Column::verify`] it, if its values have been used in place.
+    pub(crate) fn if_in_place(&self) -> Option<Self> {
+        self.is_in_place().then(|| Self::new(self.bytes.clone(), self.checksum))
+    }
+
+    fn is_in_place(&self) -> bool {
+        matches!(self.numbers.get(), Some(Some(_)))
     }
 
     /// Succeeds if the column is sound right now.

@@ -16,6 +16,7 @@ use crate::bus_error::Guarded;
 use crate::pack::damaged;
 
 /// The whole of a finished file, aligned for Arrow. Later damage may or may not show in it.
+#[derive(Clone)]
 pub struct Mapping {
     bytes: Buffer,
     /// A simulated disk has no real file.

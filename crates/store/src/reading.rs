@@ -13,7 +13,7 @@ use crate::pack::{Pack, damaged};
 use crate::packs::{Contents, PackName, Packs};
 use crate::reader::Reader;
 use crate::watchdog::using;
-use crate::{Mapping, SegmentId, Store, Usage};
+use crate::{Mapping, SegmentId, Stamp, Store, Usage};
 
 /// One listing can miss both a pack that another process is rewriting and its successor.
 const LISTINGS_AT_A_MISS: usize = 2;
@@ -25,12 +25,24 @@ pub struct Reading {
     /// Whatever is made of them must be a copy, and is sound only if [`Reading::confirm`] then agrees.
     pub arrays: Vec<ArrayRef>,
     /// None if all the arrays are copies, which have been checked.
-    source: Option<Source>,
+    in_place: Option<InPlace>,
 }
 
 /// The mapping that a reading's arrays point into, which outlives the pack's name.
-struct Source {
+///
+/// A piece may keep readings of thousands of packs. So this does not keep the pack's directory,
+/// which lists every column of every segment.
+struct InPlace {
     packs: Arc<Packs>,
+    name: PackName,
+    number: u32,
+    stamp: Stamp,
+    file: Mapping,
+    columns: Vec<Column>,
+}
+
+/// Some columns of a segment, in a pack that has it.
+struct Source {
     name: PackName,
     pack: Arc<Pack>,
     number: u32,
@@ -41,8 +53,10 @@ impl Reading {
     /// Succeeds if the arrays pass their checksums right now. If not, the next read prefers
     /// another copy.
     pub fn confirm(&self) -> Result<()> {
-        let Some(source @ Source { packs, name, number, .. }) = &self.source else { return Ok(()) };
-        let verified = packs.noting(*name, *number, source.confirm());
+        let Some(in_place @ InPlace { packs, name, number, .. }) = &self.in_place else {
+            return Ok(());
+        };
+        let verified = packs.noting(*name, *number, in_place.confirm());
         verified.map_err(|cause| unreadable(packs, *name, &cause))
     }
 }
@@ -58,15 +72,23 @@ impl Source {
         self.columns().map(|column| using(|| read(column, &self.pack.file))).collect()
     }
 
+    fn in_place(self, packs: Arc<Packs>) -> InPlace {
+        let columns = self.columns().filter_map(Column::if_in_place).collect();
+        let Self { name, pack, number, .. } = self;
+        InPlace { packs, name, number, stamp: pack.stamp, file: pack.file.clone(), columns }
+    }
+}
+
+impl InPlace {
     fn confirm(&self) -> io::Result<()> {
-        let confirmed = self.each(Column::confirm);
+        let confirmed = self.columns.iter().try_for_each(|of| using(|| of.verify(&self.file)));
         // A checksum cannot show that bytes were changed and then changed back, but the stamp can.
         match self.packs.stamp(self.name) {
-            Ok(now) if now.inode == self.pack.stamp.inode && now != self.pack.stamp => {
+            Ok(now) if now.inode == self.stamp.inode && now != self.stamp => {
                 Err(damaged("it changed while it was being read"))
             }
             Err(cause) if cause.kind() != ErrorKind::NotFound => Err(cause),
-            _ => confirmed.map(drop),
+            _ => confirmed,
         }
     }
 }
@@ -76,9 +98,10 @@ impl Store {
     pub fn read(&self, segment: SegmentId, columns: &[usize]) -> Result<Reading> {
         self.find(segment, Some(columns), |source| {
             if Guarded::are_scarce() {
-                return Ok(Reading { arrays: source.each(Column::copy)?, source: None });
+                return Ok(Reading { arrays: source.each(Column::copy)?, in_place: None });
             }
-            Ok(Reading { arrays: source.each(Column::view)?, source: Some(source) })
+            let arrays = source.each(Column::view)?;
+            Ok(Reading { arrays, in_place: Some(source.in_place(self.packs.clone())) })
         })
     }
 
@@ -192,7 +215,7 @@ impl Store {
         if let Some(column) = columns.iter().find(|&&column| column >= count) {
             return Err(io::Error::other(format!("it has no column {column}")));
         }
-        let source = Source { packs: self.packs.clone(), name, pack, number, columns };
+        let source = Source { name, pack, number, columns };
         if is_suspect {
             // These columns may be sound, but they may also be on a bad sector.
             Reader::cached(self.packs.disk.open(&name.to_string())?)?.verify(source.columns())?;
@@ -207,4 +230,27 @@ fn unreadable(packs: &Packs, name: PackName, cause: &io::Error) -> Error {
         "cannot read {}: {cause}; restore the file from a copy",
         path.display()
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::Int64Array;
+
+    use super::*;
+    use crate::memory::Memory;
+    use crate::{Epoch, StagingId, nameless};
+
+    #[test]
+    fn a_reading_does_not_keep_the_directory_of_its_pack() {
+        let (store, id) = (Store::on(Arc::new(Memory::default())).unwrap(), StagingId::fresh());
+        let numbers: ArrayRef = Arc::new(Int64Array::from(vec![1, 2]));
+        store
+            .stage(Epoch(1), &[(id.segment(0), nameless(vec![numbers.clone()]).unwrap())])
+            .unwrap();
+        let reading = store.read(id.segment(0), &[0]).unwrap();
+        let pack = Arc::downgrade(&store.packs.map(store.packs.names()[0]).unwrap());
+        store.discard(id);
+        assert_eq!(pack.strong_count(), 0);
+        assert_eq!((&reading.arrays[0], reading.confirm()), (&numbers, Ok(())));
+    }
 }
