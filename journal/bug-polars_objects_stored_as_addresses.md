@@ -12,5 +12,5 @@ value.
 **Cost.** A catalog that was begun with such a column has it as bytes, and refuses the real values.
 
 **Independent check.** Its script passes. Arrays, ids and a lazy frame gave their values, and quantities were refused.
-If the caller has already called Polars' `to_arrow()`, the addresses arrive as plain bytes with no mark, and are stored.
-That is [still open](bug-polars_to_arrow_gives_addresses.md).
+If the caller has already called Polars' `to_arrow()`, the addresses arrive as plain bytes with no mark, and were stored.
+That is [now refused](bug-polars_to_arrow_gives_addresses.md).

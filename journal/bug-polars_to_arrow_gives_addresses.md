@@ -1,16 +1,19 @@
-# Polars' own to_arrow() hands over the addresses of objects
+# Polars' own to_arrow() handed over the addresses of objects, which were stored
 
-**This is open.** It is what remains of [a bug that is fixed](bug-polars_objects_stored_as_addresses.md) for Polars' own tables.
+It is what remained of [a bug that was fixed](bug-polars_objects_stored_as_addresses.md) for Polars' own tables.
 
-**How it shows.** In `polars_to_arrow_gives_addresses`, the caller converts a Polars table with a column of Python objects to Arrow, and
-sends that. Eight meaningless bytes are stored for each value.
+**How it showed.** In the script `polars_to_arrow_gives_addresses`, which was a known issue, the caller converted a Polars table with a column of
+Python objects to Arrow, and sent that. Eight meaningless bytes were stored for each value.
 
-**Cause.** The values are lost in Polars, before Skyweave is called. What Skyweave is given, it stores exactly.
+**Cause.** The values are lost in Polars, before Skyweave is called. The column is a plain `fixed_size_binary[8]` with no metadata.
 
-**Why it cannot be fixed here.** We looked for a mark in what Polars 2.2 gives, both from `to_arrow()` and as an Arrow stream. The column is a plain
-`fixed_size_binary[8]` with no metadata, and so equals an honest column of the same bytes. To refuse that type would refuse hashes and
-packed ids. To guess from the values would refuse some of those by chance, and to follow them as pointers could crash the caller.
+**Fix.** This entry used to say that no fix was possible, because following the values as pointers could crash the caller. An independent check found that
+this is not so: if the kernel is asked to copy the memory into a pipe, a bad address is only an error. So the first 64 values of such a column are
+followed, and the table is refused if one of them leads to a Python object in this very process (`python/skyweave/_addresses.py`).
+Nine kinds of object were all noticed, in columns of 1 to 100,000 rows, even after the Polars table had been deleted. None of 96,000 random values was.
 
-**Until then.** Pass the Polars table itself.
+**Test.** `test_the_addresses_that_polars_makes_of_objects_are_refused_but_other_bytes_are_not` in `tests/files/test_ways_in.py`, which was seen to fail first.
 
-**Its test** is [`polars_to_arrow_gives_addresses.py`](../tests/known_issues/polars_to_arrow_gives_addresses.py), which is expected to fail.
+**Cost.** A few system calls for each of those values that could be an address, and nothing for any other table. An honest value is refused if it happens to be the
+address of an object. With ten million objects, that is about one in ten million of the values between 2³² and 2⁴⁷, and none outside them.
+Only a table is looked at. Once the caller has made a stream or a file of the addresses, they are stored as the bytes that they are.

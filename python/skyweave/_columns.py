@@ -130,9 +130,17 @@ def _from_numpy(column: Any) -> pa.Array:
     values = np.asarray(getattr(column, "unmasked", column))
     if values.ndim == 0:
         raise TypeError("it is one value")
-    flat = values.astype(values.dtype.newbyteorder("="), copy=False).reshape(-1)
     mask = getattr(column, "mask", None)
+    if values.dtype.kind == "c":
+        values, mask = np.stack([values.real, values.imag], -1), np.expand_dims(mask, -1)
+    if not values.dtype.isnative:
+        values = values.astype(values.dtype.newbyteorder("="))
+    flat = values.reshape(-1)
     is_null = np.broadcast_to(mask, values.shape).reshape(-1) if np.any(mask) else None
+    if flat.dtype.kind in "mM":
+        # pyarrow would read steps of `10s` as seconds and, beside a mask, a NaT as a time.
+        flat = flat.astype(f"{flat.dtype.kind}8[{np.datetime_data(flat.dtype)[0]}]", copy=False)
+        is_null = None if is_null is None else is_null | np.isnat(flat)
     array = pa.array(flat, mask=is_null)
     if values.dtype.kind == "S":
         array = array.cast(pa.string())

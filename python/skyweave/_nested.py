@@ -1,11 +1,14 @@
 """The masks and units of the arrays inside a column of Python objects, which pyarrow overlooks.
 
 A column of light curves is the usual case. Each row is a NumPy array of its own length, and may be
-a masked array or an astropy quantity.
+a masked array or an astropy quantity. pyarrow also forces times into the type of the first, and any
+that this changes is refused here.
 """
 
 from collections.abc import Iterable
+from datetime import datetime
 from itertools import chain, compress, islice
+from numbers import Real
 from typing import Any
 
 import pyarrow as pa
@@ -13,11 +16,16 @@ import pyarrow as pa
 from skyweave.errors import InvalidInput
 
 
+def may_have_changed(kind: pa.DataType) -> bool:
+    """Whether pyarrow may have lost something as it made Python objects into this type."""
+    return pa.types.is_nested(kind) or pa.types.is_temporal(kind)
+
+
 def restore(name: str, column: Any, converted: Any) -> tuple[Any, Any]:
     """What pyarrow has `converted` of `column`, with nulls where it was masked, and its unit."""
     unit = getattr(column, "unit", None)
     has_objects = str(getattr(column, "dtype", "object")) == "object"
-    if converted is column or not (has_objects and pa.types.is_nested(converted.type)):
+    if converted is column or not (has_objects and may_have_changed(converted.type)):
         return converted, unit
     rows, units = iter(column), set()
     chunks = converted.chunks if isinstance(converted, pa.ChunkedArray) else [converted]
@@ -42,7 +50,23 @@ def _with_nulls(name: str, array: pa.Array, rows: Iterable[Any], units: set[Any]
         return pa.FixedSizeListArray.from_arrays(items, type=array.type)
     if pa.types.is_struct(array.type) and array.type.num_fields:
         return _structures_with_nulls(name, array, list(rows))
+    if pa.types.is_temporal(array.type):
+        _check_times(name, array, rows)
     return array
+
+
+def _check_times(name: str, array: pa.Array, rows: Iterable[Any]) -> None:
+    is_coarse = getattr(array.type, "unit", "ns") != "ns"
+    for value in compress(rows, array.is_valid().to_pylist()):
+        if pa.types.is_date(array.type) and isinstance(value, datetime):
+            problem = "has both dates and times; make them all datetimes"
+        elif isinstance(value, Real) and not type(value).__name__.startswith("timedelta"):
+            problem = f"has the number {value} among its times; write None for a missing one"
+        elif is_coarse and (getattr(value, "nanosecond", 0) or getattr(value, "nanoseconds", 0)):
+            problem = "has objects whose nanoseconds would be lost; give a NumPy array of its times"
+        else:
+            continue
+        raise InvalidInput(f"column '{name}' {problem}")
 
 
 def _lists_with_nulls(name: str, array: pa.Array, rows: Iterable[Any], units: set[Any]) -> pa.Array:

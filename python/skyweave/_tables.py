@@ -8,7 +8,7 @@ from weakref import WeakSet
 
 import pyarrow as pa
 
-from skyweave import _arguments, _astropy, _columns, _native, _nested
+from skyweave import _addresses, _arguments, _astropy, _columns, _native, _nested
 from skyweave._arguments import is_instance
 from skyweave._call import Call
 from skyweave._feeder import Feeder
@@ -52,6 +52,7 @@ def sending(
     try:
         rows = _to_arrow(argument, table, names, known_names)
         if isinstance(rows, pa.Table):
+            _addresses.check_has_none(rows)
             native, feeder = _native.Table.of_memory(rows.schema, rows.to_batches(), names), None
         elif rows in _begun:
             raise InvalidInput(f"the stream given as {argument} has been read from; make a new one")
@@ -168,7 +169,7 @@ def _from_pandas(frame: Any) -> pa.Table:
     frame = frame.reset_index(named)
     table = pa.Table.from_pandas(frame, preserve_index=False)
     for position, field in enumerate(table.schema):
-        if pa.types.is_nested(field.type):
+        if _nested.may_have_changed(field.type):
             rows = frame.iloc[:, position].array
             values, unit = _nested.restore(field.name, rows, table[position])
             labelled = field if unit is None else field.with_metadata({"unit": str(unit)})

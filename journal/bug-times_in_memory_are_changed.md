@@ -1,0 +1,14 @@
+# Some times in a list or a NumPy array were changed on their way in
+
+**How it showed.** In a list or a column of objects, a datetime after a date lost its time of day, a `-99` among datetimes became a time in 1969, and pandas'
+`Timestamp`s lost their nanoseconds. An array of `datetime64[10s]` was read as seconds, and a `NaT` in a masked array was stored as a time. All that was silent.
+NumPy's complex numbers and its `StringDType` were refused, though a file's complex numbers are read. It has no script.
+
+**Cause.** pyarrow forces every object into the type of the first, and overlooks the count in a unit of time. It looks for a `NaT` only if it is given no mask.
+
+**Fix.** An object that the column's type would change is refused (`python/skyweave/_nested.py`). NumPy's arrays are put in a form that pyarrow reads rightly
+(`python/skyweave/_columns.py`).
+
+**Test.** `test_times_that_the_type_of_the_first_would_change_are_refused` and `test_the_rarer_types_of_numpy_keep_their_values` in `tests/files/test_ways_in.py`, which were seen to fail first.
+
+**Cost.** A column of Python's dates or times is gone through once more, in Python. A batch that had such a changed value is refused, or is a `Conflict`, if it is sent again with its key.
