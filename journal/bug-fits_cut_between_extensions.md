@@ -20,3 +20,6 @@ accept the one and refuse the other. `CHECKSUM` and `DATASUM` do not help, becau
 **Until then.** Gzip such files before they are copied, give them `NEXTEND`, or compare the receipt's rows with what you expect.
 
 **Its test** is [`fits_cut_between_extensions.py`](../tests/known_issues/fits_cut_between_extensions.py), which is expected to fail.
+
+**Independent check.** The argument holds. The script was run again, and the cut file is byte for byte the file that astropy writes for the first table alone. So a reader that
+refused it would have to refuse every ordinary FITS table, and nothing outside the file, such as its name or its time, tells the two apart.

@@ -14,3 +14,7 @@ The test after it shows that a gap alone is not refused.
 
 **Cost.** A file with a gap costs one more read of at most 1 MiB each time its footer is read. The seam is missed if the last file itself has
 over 1 MiB before its footer that the footer does not describe.
+
+**Independent check.** Files of 0 to 200,000 rows from pyarrow, Polars, DuckDB and Skyweave were joined in 576 pairs. Every pair was refused, and every file was read by itself.
+With a line break between the two, the file was still read without a word. The next file may now start anywhere after the end of the one before, and
+`test_parquet_files_that_are_joined_with_line_breaks_are_refused` was seen to fail first.

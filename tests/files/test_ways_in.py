@@ -1,5 +1,8 @@
 """A table has one meaning, whether it comes as a file, a folder, a pattern or an object."""
 
+import uuid
+from datetime import datetime, timedelta
+
 import astropy.units as u
 import numpy as np
 import pandas as pd
@@ -162,6 +165,58 @@ def test_the_objects_of_polars_are_stored_by_their_values(load):
         load(pl.DataFrame(PLACES).with_columns(x=pl.Series([object()] * 4, dtype=pl.Object)))
 
 
+def test_the_addresses_that_polars_makes_of_objects_are_refused_but_other_bytes_are_not(load):
+    objects = pl.Series([None, "Vega" * len(ROWS), uuid.uuid4(), 2.5], dtype=pl.Object)
+    frame = pl.DataFrame(PLACES).with_columns(x=objects)
+    for table in [frame.to_arrow(), PLACES | {"x": objects.to_arrow()}]:
+        with pytest.raises(InvalidInput, match="column 'x' holds the addresses"):
+            load(table)
+    # The last two could be addresses. One leads nowhere, and the other to what is no object.
+    zeros = np.zeros(9)
+    words = [word.to_bytes(8, "little") for word in (8, 2**64 - 8, 2**55, zeros.ctypes.data)]
+    honest = PLACES | {"x": pa.array(words, pa.binary(8))}
+    assert load(honest).to_arrow()["x"].to_pylist() == words
+
+
+NOON = datetime(2021, 1, 1, 12)
+
+
+@pytest.mark.parametrize("kind", [dict, pd.DataFrame])
+@pytest.mark.parametrize(
+    ("values", "words"),
+    [
+        ([NOON.date(), NOON], "both dates and times"),
+        ([NOON, -99], "the number -99"),
+        ([NOON, pd.Timestamp("2021-01-01 00:00:00.000000001")], "nanoseconds would be lost"),
+    ],
+)
+def test_times_that_the_type_of_the_first_would_change_are_refused(load, kind, values, words):
+    with pytest.raises(InvalidInput, match=words):
+        load(kind(PLACES | {"x": pd.Series([*values, None, None], dtype=object)}))
+
+
+SECONDS = [timedelta(seconds=each) for each in (10, 20, 30, 40)]
+
+
+@pytest.mark.parametrize(
+    ("column", "values"),
+    [
+        (np.array([1, 2, 3, 4], "timedelta64[10s]"), SECONDS),
+        (list(np.array(SECONDS, "timedelta64[s]")), SECONDS),
+        ([NOON.date()] * 3 + [None], [NOON.date()] * 3 + [None]),
+        (
+            np.ma.array(np.array([NOON, NOON, "NaT", NOON], "datetime64[s]"), mask=[1, 0, 0, 0]),
+            [None, NOON, None, NOON],
+        ),
+        (np.array(list("abcd"), np.dtypes.StringDType()), list("abcd")),
+        (np.array([1 + 2j] * 4, ">c8"), [[1, 2]] * 4),
+        (np.ma.array([2j] * 4, mask=[1, 0, 0, 0]), [[None, None]] + [[0, 2]] * 3),
+    ],
+)
+def test_the_rarer_types_of_numpy_keep_their_values(load, column, values):
+    assert load(PLACES | {"x": column}).to_arrow()["x"].to_pylist() == values
+
+
 def test_a_column_that_is_a_dict_or_a_set_is_refused(load):
     for table in [pd.DataFrame(PLACES).to_dict(), PLACES | {"id": {1, 2, 3, 4}}]:
         with pytest.raises(InvalidInput, match=r"column 'id' .* a list or an array"):
@@ -176,6 +231,13 @@ def test_parquet_files_that_are_joined_end_to_end_are_refused(select, tmp_path, 
         pq.write_table(pa.table(ROWS)[:rows], path, **options)
         joined += path.read_bytes()
     path.write_bytes(joined)
+    with pytest.raises(InvalidInput, match="several Parquet files in one"):
+        select(path).to_arrow()
+
+
+def test_parquet_files_that_are_joined_with_line_breaks_are_refused(select, tmp_path):
+    pq.write_table(pa.table(ROWS), path := tmp_path / "a.parquet")
+    path.write_bytes(b"\n".join([path.read_bytes()] * 2))
     with pytest.raises(InvalidInput, match="several Parquet files in one"):
         select(path).to_arrow()
 

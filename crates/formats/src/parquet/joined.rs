@@ -17,8 +17,11 @@ const MOST_UNDESCRIBED_BYTES: u64 = 1 << 20;
 
 const SHORTEST_FOOTER_BYTES: u32 = 16;
 
-/// The zero that ends a footer, its length, and the marks that end one file and start the next.
-const SEAM_BYTES: usize = 13;
+/// What a file starts and ends with.
+const MARK: &[u8] = b"PAR1";
+
+/// The zero that ends a footer, its length, and the mark.
+const ENDING_BYTES: usize = 9;
 
 /// `opened` has the footer of `file`, from which `metadata` was read.
 pub(super) fn check_is_one_file(
@@ -38,14 +41,16 @@ pub(super) fn check_is_one_file(
     let near = gap.saturating_sub(MOST_UNDESCRIBED_BYTES)..gap + 4;
     let mut bytes = vec![0; (near.end - near.start) as usize];
     file.open_parts(Some(near.clone()))?.read_exact_at(&mut bytes, near.start).map_err(failed)?;
-    let is_seam = |seam: &[u8]| match *seam {
-        [0, a, b, c, d, ref marks @ ..] if marks == b"PAR1PAR1" => {
+    let is_ending = |ending: &[u8]| match *ending {
+        [0, a, b, c, d, ref mark @ ..] if mark == MARK => {
             let length = u32::from_le_bytes([a, b, c, d]);
             length >= SHORTEST_FOOTER_BYTES && u64::from(length) < gap
         }
         _ => false,
     };
-    if bytes.windows(SEAM_BYTES).any(is_seam) {
+    // A line break or some padding may lie between the end of one file and the start of the next.
+    let next_start = bytes.windows(MARK.len()).rposition(|mark| mark == MARK).unwrap_or(0);
+    if bytes[..next_start].windows(ENDING_BYTES).any(is_ending) {
         return Err(invalid!(
             "{file} is several Parquet files in one; put them in a folder instead"
         ));
