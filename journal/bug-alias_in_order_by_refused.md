@@ -17,5 +17,5 @@ just an alias is replaced with its place in the select list (`sql/src/exact/reph
 **Independent check.** Aggregates with `FILTER`, and over a join with `USING`, had DuckDB's order. But the statement was still refused if the
 column came from a subquery with no name that selects a table's column, or if there was a `HAVING` too. Such a subquery is now named before
 any name is looked up (`sql/src/exact/unnamed.rs`), and the statements under "An alias does not hide a column of a subquery with no name" in
-`tests/test_forms.sql` test it. `SELECT -id AS n, n AS id FROM t ORDER BY t.n, t.id` is refused as ambiguous, as it was in 5aa71dc.
+`tests/test_forms.sql` test it. `SELECT -id AS n, n AS id FROM t ORDER BY t.n, t.id` was refused as ambiguous, which is [mended](bug-order_by_a_hidden_column_refused.md).
 An alias could also be [taken for an aggregate](bug-alias_is_taken_for_an_aggregate.md).

@@ -13,3 +13,7 @@ fail first, and the refusals "could be taken for" in `tests/test_forms.py`, whos
 
 **Cost.** An alias like `"mean t.mag"` is refused if the query groups by something computed from `mag` that it does not select, and sorts by
 something computed. The message asks for a name without a dot.
+
+**Independent check.** About 25 such aliases were tried against DuckDB: in `HAVING`, `QUALIFY` and windows, beside the same aggregate under another alias, and for plain
+columns. The order was still wrong if the function was called by another of its names, as in `AS "avg(a.id)" ... ORDER BY mean(id)`. The fix now goes by the function's
+own name, and two more statements in `tests/test_forms.sql`, which were seen to fail first, test that. An alias such as `"a.id"` is refused if the query also sorts by that column.

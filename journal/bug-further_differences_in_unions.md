@@ -13,3 +13,6 @@ traced one by one. Whether any of the first 17 was that bug cannot be known.
 **Test.** The nested unions of `tests/random_sql/richer.py`, and the tests that those entries name.
 
 **Cost.** None.
+
+**Independent check.** Unions with exchanged names were tried by hand with `BY NAME`, `EXCEPT`, `INTERSECT`, `WITH`, groups, and limits on one side. All had DuckDB's answer,
+and so had the nested unions of [a new long run](richer-random-statements.md). The 2,000 statements above were not run again.

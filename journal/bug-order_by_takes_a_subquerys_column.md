@@ -19,4 +19,4 @@ both](bug-alias_in_order_by_refused.md).
 
 **Independent check.** Exchanged names were tried with `DISTINCT`, `WITH`, `VALUES`, a union, two subqueries, a subquery within another,
 and a key in brackets or given by its place. All had DuckDB's order, and five of them are wrong in 5aa71dc. Two subqueries with no name that
-both compute a column `p` cannot be joined until one is named, as in 5aa71dc.
+both compute a column `p` could not be joined, which is [mended](bug-unnamed_subquery_hides_outer_table.md).

@@ -11,3 +11,8 @@ so a comparison with it could not show this. It has no script.
 **Test.** `test_text_beside_a_decimal_is_not_rounded_to_its_places` in `tests/test_decimals.py`, which was seen to fail first.
 
 **Cost.** `coalesce(mag, '17.355')` has three places, where it had two. With a column of text it has 38, and is slower.
+
+**Independent check.** About 50 forms were tried, with signs, spaces, 38 places, columns of text, subqueries, `USING` and `EXCEPT`. Text with an exponent is refused, and so is a
+constant that needs over 38 digits together with the other value. Text in a `VALUES` beside a decimal was still rounded. That is mended, and the last statement of
+"A column of text keeps its time of day" in `tests/test_forms.sql` was seen to fail first. In a `CASE` or a `UNION` the decimal becomes text, and keeps its digits. The same fault was
+[found for dates](bug-date_against_text_or_a_number.md).

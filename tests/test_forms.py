@@ -111,6 +111,11 @@ REFUSED_VALUES = {
     _FRAME("band RANGE 1"): "does not suit",
     "f <> true IN (true, false)": "needs brackets",
     "f = true BETWEEN false AND true": "needs brackets",
+    "mag ^ 2": "write power(x, 2)",
+    "10 ^ CAST(mag AS DECIMAL(4, 2))": "write power(x, 2)",
+    "CAST(t AS DATE) > 2021-01-01": "write a date in quotes",
+    "CAST(t AS DATE) BETWEEN 59000 AND 60000": "write a date in quotes",
+    "CAST(t AS DATE) IN (SELECT n FROM b)": "write a date in quotes",
     "n XOR 3": "cannot use 'XOR'",
     "CAST(mag AS FLOAT(53))": "cannot use 'FLOAT(53)'",
     "CAST(mag AS DECIMAL(261, 2))": "cannot use 'DECIMAL",
@@ -129,6 +134,9 @@ REFUSED_VALUES = {
     "5/60 AS radius": "write 5.0 / 60",
 }
 REFUSALS = {f"SELECT {value} FROM a": words for value, words in REFUSED_VALUES.items()} | {
+    "SELECT id FROM a JOIN b ON a.n = b.n WHERE EXISTS (SELECT 1 FROM a JOIN b USING (id))": (
+        "Ambiguous"
+    ),
     "SELECT id FROM a FOR UPDATE": "no FOR UPDATE",
     "SELECT id FROM a FOR JSON AUTO": "no FOR JSON",
     "SELECT id FROM a FETCH FIRST 3 ROWS ONLY": "write LIMIT",

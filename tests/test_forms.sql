@@ -596,3 +596,61 @@ SELECT band, -sum(p) AS p FROM (SELECT band, id AS p FROM a) GROUP BY band HAVIN
 SELECT -id AS id FROM (SELECT id FROM a) ORDER BY rank() OVER (ORDER BY id)
 SELECT -n AS n, count(*) FROM (SELECT n FROM a) JOIN b USING (n) GROUP BY n HAVING n > 3
 SELECT -id AS id FROM (SELECT id FROM a) JOIN b USING (id) QUALIFY row_number() OVER (ORDER BY id) < 3
+
+-- An alias is not taken for an aggregate that is called by another of its names.
+SELECT band, -max(id) AS "avg(a.id)" FROM a GROUP BY band ORDER BY mean(id)
+SELECT band, -max(id) AS "stddev(a.id)" FROM a GROUP BY band ORDER BY stddev_samp(id), band
+
+-- A table's name means that table, and not one inside a subquery with no name.
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM (SELECT id, n FROM a WHERE f) WHERE n = a.n + 1)
+SELECT id, (SELECT count(*) FROM (SELECT band FROM a WHERE f) WHERE band = a.band) FROM a
+SELECT a.id FROM b a WHERE EXISTS (SELECT 1 FROM (SELECT * FROM (SELECT * FROM a)) WHERE n = a.id)
+SELECT id FROM a WHERE id IN (SELECT id FROM c UNION SELECT 99) OR EXISTS (SELECT 1 FROM (SELECT n FROM a) WHERE n > a.n + 5)
+
+-- Subqueries with no name may read the same table, or compute columns of the same name.
+SELECT n, m FROM a JOIN (SELECT band, avg(mag) AS m FROM a GROUP BY band) USING (band)
+SELECT * FROM (SELECT id FROM a) JOIN (SELECT id, n FROM a) USING (id)
+SELECT * FROM (SELECT max(mag) AS p FROM a), (SELECT max(n) AS p FROM b)
+SELECT * FROM (SELECT count(*) FROM a), (SELECT count(*) FROM b), (VALUES (1)), (VALUES (2))
+SELECT p FROM (SELECT id + 1 AS p FROM a) JOIN (SELECT id AS p FROM b UNION SELECT id FROM c) USING (p)
+
+-- An ORDER BY may name a table's column, though an alias has that name too.
+SELECT -id AS n, n AS id FROM a ORDER BY a.n, a.id
+SELECT round(mag) AS mag, id FROM a ORDER BY a.mag DESC, id LIMIT 9 OFFSET 2
+SELECT a.id, a.mag - b.mag AS mag FROM a JOIN b ON a.n = b.n ORDER BY mag, a.mag, b.id, a.id
+SELECT max(id) AS n FROM a GROUP BY n ORDER BY -a.n
+SELECT count(*) AS n FROM a JOIN b ON a.id = b.id GROUP BY b.n, abs(a.n) ORDER BY abs(a.n), 1
+SELECT * FROM (SELECT -id AS id FROM a ORDER BY a.id LIMIT 3) q
+SELECT * FROM ((SELECT -id AS id FROM a ORDER BY a.id) LIMIT 3) q
+  -- SELECT * FROM (SELECT -id FROM a ORDER BY a.id LIMIT 3) q
+WITH w AS (SELECT -id AS id FROM a ORDER BY a.id LIMIT 3) SELECT * FROM w UNION ALL (SELECT n AS id FROM b ORDER BY b.id LIMIT 2)
+SELECT id FROM b WHERE id IN (SELECT id + 1 AS id FROM a ORDER BY a.id DESC LIMIT 20)
+
+-- A USING in a subquery takes no column out of another query's *.
+SELECT * FROM a JOIN b ON a.n = b.n WHERE a.id IN (SELECT a.id FROM a JOIN b USING (id))
+WITH w AS (SELECT id AS k FROM a JOIN b USING (id)) SELECT * FROM a JOIN b ON a.n = b.n JOIN w ON k = a.id
+SELECT * FROM (SELECT x.id FROM a x JOIN b y USING (id)) x JOIN (SELECT id FROM b) y ON x.id = y.id + 1
+SELECT * FROM (SELECT a.id, b.id FROM a JOIN b USING (id))
+SELECT * FROM a JOIN b ON a.n = b.n WHERE a.id > ALL (SELECT a.n FROM a JOIN b USING (n)) AND EXISTS (SELECT * FROM a NATURAL JOIN (SELECT 1 AS id) b)
+SELECT id FROM c WHERE EXISTS (SELECT DISTINCT a.n FROM a JOIN b USING (id) WHERE b.n = c.n)
+SELECT id FROM c WHERE n > ANY (SELECT DISTINCT a.n FROM a JOIN b USING (id) WHERE b.band = c.band)
+SELECT id FROM c WHERE EXISTS (SELECT 1 FROM a JOIN b USING (id) WHERE b.n = c.n LIMIT 1)
+SELECT id, (SELECT count(*) FROM a JOIN b USING (id) WHERE b.n = c.n) FROM c
+
+-- Aggregates, windows and groups that differ only in their subqueries
+SELECT count(*) FILTER (WHERE id IN (SELECT id FROM b)) p, count(*) FILTER (WHERE id IN (SELECT id FROM c)) q FROM a
+SELECT sum(CASE WHEN id IN (SELECT id FROM b) THEN 1 END), sum(CASE WHEN n IN (SELECT id FROM b) THEN 1 END) FROM a
+SELECT sum(n - (SELECT max(id) FROM b)) FROM a HAVING sum(n - (SELECT max(id) FROM b WHERE id < 9)) > -1000
+SELECT id, sum(n - (SELECT max(id) FROM b)) OVER () p, sum(n - (SELECT max(id) FROM b WHERE id < 9)) OVER () q FROM a
+SELECT id IN (SELECT id FROM b) p, id IN (SELECT id FROM c) q, count(*) FROM a GROUP BY 1, 2 ORDER BY p, q
+SELECT n > (SELECT avg(n) FROM b) p, count(*) FROM a GROUP BY n > (SELECT avg(n) FROM b WHERE n < 4), n > (SELECT avg(n) FROM b)
+SELECT (SELECT count(*) FROM a), (SELECT count(*) FROM b), (SELECT count(*) FROM c)
+SELECT band, bit_xor(DISTINCT n), bit_xor(n), avg(mag) FROM a GROUP BY band
+
+-- A column of text keeps its time of day beside a date, and a constant its places among the decimals of a VALUES.
+SELECT id FROM a WHERE CAST(t AS TEXT) > DATE '2021-01-01'
+  -- SELECT id FROM a WHERE t > '2021-01-01'
+SELECT id FROM a WHERE CAST(t AS DATE) BETWEEN '20210101' AND '9999-12-31'
+  -- SELECT id FROM a WHERE t >= '2021-01-01'
+VALUES (CAST(1.5 AS DECIMAL(3, 1))), ('17.355')
+  -- VALUES (1.5), (17.355)

@@ -71,3 +71,10 @@ def test_a_name_whose_meaning_is_in_doubt_is_refused(ask, text):
 def test_what_is_computed_from_a_subquery_with_no_name_is_named_by_its_columns_alone(sky):
     found = sky.sql("SELECT max(n), n + 1, n FROM (SELECT 1 AS n) GROUP BY n")
     assert found.schema.names == ["max(n)", "n + Int64(1)", "n"]
+
+
+def test_the_answer_shows_no_name_that_was_made_up_for_planning(sky):
+    two = "(SELECT 1 AS n, 2 AS m), (SELECT 3 AS n)"
+    assert sky.sql(f"SELECT * FROM {two}").schema.names == ["subquery_1_n", "m", "subquery_2_n"]
+    assert sky.sql(f"SELECT max(m) FROM {two}").schema.names == ["max(m)"]
+    assert sky.sql("SELECT -n AS n FROM (SELECT 1 AS n) t ORDER BY t.n").schema.names == ["n"]

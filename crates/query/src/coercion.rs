@@ -35,10 +35,25 @@ fn settle(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
         return parts.map_children(|part| settle(part, schema).map(Transformed::yes)).data();
     }
     let mut operation = widen_decimals(operation, schema)?;
+    check_is_no_power(&operation, schema)?;
     meet_as_doubles(&mut operation, schema)?;
     make_room(&mut operation, schema)?;
     let operation = TypeCoercionRewriter::new(schema).f_up(operation)?.data;
     keep_type_of_rounding(operation, schema)
+}
+
+/// Whoever writes `parallax ^ 2` means a square. DataFusion would drop the fraction and flip a bit.
+fn check_is_no_power(operation: &Expr, schema: &DFSchema) -> Result<()> {
+    if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::BitwiseXor, right }) = operation {
+        for operand in [right, left] {
+            if is_float(operand, schema) || has_fraction(operand, schema)? {
+                return plan_err!(
+                    "^ is exclusive or, and takes only integers; write power(x, 2) for a square"
+                );
+            }
+        }
+    }
+    Ok(())
 }
 
 /// An `IN` or a `BETWEEN` as two tests, if one float in it would round a long number for all of its
@@ -137,15 +152,30 @@ fn count_terms(value: &Expr) -> Result<usize> {
     Ok(terms)
 }
 
-/// As [`types_to_meet_in`], but text beside a decimal is read as a decimal with ample places.
-/// DataFusion would round it to the places of the other.
-pub fn types_to_compare_in(types: &[DataType]) -> Vec<DataType> {
+/// As [`types_to_meet_in`], but text keeps all that it says. DataFusion would round it to the places
+/// of a decimal, and would drop its time of day beside a date.
+pub fn types_to_compare_in(types: &[DataType]) -> Result<Vec<DataType>> {
+    let has = |is_such: fn(&DataType) -> bool| types.iter().map(unpacked).any(is_such);
+    // DataFusion would count days since 1970, and an unquoted 2021-01-01 is the number 2019.
+    if has(is_date) && has(DataType::is_numeric) {
+        return plan_err!(
+            "a date cannot be compared with a number; write a date in quotes, as in '2021-01-01'"
+        );
+    }
+    if has(is_date) && has(DataType::is_string) && !has(|of| matches!(of, DataType::Timestamp(..)))
+    {
+        return Ok(vec![DataType::Timestamp(TimeUnit::Microsecond, None); types.len()]);
+    }
     let has_decimal = make_decimal(types);
     let as_number = |own: &DataType| match has_decimal && unpacked(own).is_string() {
         true => DataType::Decimal256(DECIMAL256_MAX_PRECISION, 38),
         false => own.clone(),
     };
-    types_to_meet_in(&Vec::from_iter(types.iter().map(as_number)))
+    Ok(types_to_meet_in(&Vec::from_iter(types.iter().map(as_number))))
+}
+
+fn is_date(of: &DataType) -> bool {
+    matches!(of, DataType::Date32 | DataType::Date64)
 }
 
 /// A `uint64` and a signed integer make a decimal too.
@@ -225,24 +255,26 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
             Ok(())
         }
         Expr::BinaryExpr(BinaryExpr { left, op, right }) if is_comparison(*op) => {
-            compare([&mut **left, right], schema)
+            give_comparable_types([&mut **left, right], schema)
         }
         Expr::BinaryExpr(BinaryExpr { left, right, .. }) => meet([&mut **left, right], schema),
         Expr::Between(range) => {
-            compare([&mut *range.expr, &mut range.low, &mut range.high], schema)
+            give_comparable_types([&mut *range.expr, &mut range.low, &mut range.high], schema)
         }
-        Expr::InList(among) => compare(among.list.iter_mut().chain([&mut *among.expr]), schema),
+        Expr::InList(among) => {
+            give_comparable_types(among.list.iter_mut().chain([&mut *among.expr]), schema)
+        }
         Expr::Case(case) => {
             let choices = case.when_then_expr.iter_mut().map(|(when, then)| (when, then));
             let (whens, thens): (Vec<_>, Vec<_>) = choices.unzip();
             if let Some(value) = &mut case.expr {
-                compare(whens.into_iter().chain([value]).map(Box::as_mut), schema)?;
+                give_comparable_types(whens.into_iter().chain([value]).map(Box::as_mut), schema)?;
             }
             meet(thens.into_iter().chain(&mut case.else_expr).map(Box::as_mut), schema)
         }
         Expr::ScalarFunction(call) => match call.func.name() {
             "coalesce" | "greatest" | "least" | "nullif" | "nanvl" => {
-                compare(&mut call.args, schema)
+                give_comparable_types(&mut call.args, schema)
             }
             // These would keep only as many places as their first argument has.
             "power" | "log" => as_doubles(&mut call.args, schema),
@@ -251,7 +283,7 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
         Expr::InSubquery(InSubquery { expr, subquery, .. })
         | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
             let theirs = subquery.subquery.schema().field(0).data_type().clone();
-            let wanted = types_to_compare_in(&[expr.get_type(schema)?, theirs]);
+            let wanted = types_to_compare_in(&[expr.get_type(schema)?, theirs])?;
             **expr = take(&mut **expr).cast_to(&wanted[0], schema)?;
             *subquery = cast_subquery(subquery.clone(), &wanted[1])?;
             Ok(())
@@ -307,21 +339,34 @@ fn is_comparison(operator: Operator) -> bool {
 }
 
 fn meet<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
-    cast_together(values, schema, types_to_meet_in)
+    cast_together(values, schema, |types| Ok(types_to_meet_in(types)))
 }
 
-fn compare<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
+/// Casts `values` to their [`types_to_compare_in`].
+pub fn give_comparable_types<'a>(
+    values: impl IntoIterator<Item = &'a mut Expr>,
+    schema: &DFSchema,
+) -> Result<()> {
     cast_together(values, schema, types_to_compare_in)
 }
 
 fn cast_together<'a>(
     values: impl IntoIterator<Item = &'a mut Expr>,
     schema: &DFSchema,
-    choose: fn(&[DataType]) -> Vec<DataType>,
+    choose: fn(&[DataType]) -> Result<Vec<DataType>>,
 ) -> Result<()> {
     let values = Vec::from_iter(values);
-    let types = values.iter().map(|value| value.get_type(schema)).collect::<Result<Vec<_>>>()?;
-    for ((value, own), wanted) in values.into_iter().zip(&types).zip(choose(&types)) {
+    let mut types =
+        values.iter().map(|value| value.get_type(schema)).collect::<Result<Vec<_>>>()?;
+    // As in PostgreSQL, a constant beside a date is a date.
+    if types.iter().map(unpacked).any(is_date) {
+        for (value, own) in values.iter().zip(&mut types) {
+            if constant_text(value).is_some() {
+                *own = DataType::Date32;
+            }
+        }
+    }
+    for ((value, own), wanted) in values.into_iter().zip(&types).zip(choose(&types)?) {
         if *own != wanted {
             let exact = decimal_that_fits(value).filter(|_| wanted.is_decimal());
             *value = cast(take(value), exact.unwrap_or(wanted));
@@ -330,9 +375,13 @@ fn cast_together<'a>(
     Ok(())
 }
 
+fn constant_text(value: &Expr) -> Option<&str> {
+    value.as_literal()?.try_as_str()?
+}
+
 /// If `value` is a short constant text, a type with room for all of its digits and no more places.
 fn decimal_that_fits(value: &Expr) -> Option<DataType> {
-    let text = value.as_literal()?.try_as_str()??.trim().trim_start_matches(['+', '-']);
+    let text = constant_text(value)?.trim().trim_start_matches(['+', '-']);
     let (whole, places) = text.split_once('.').unwrap_or((text, ""));
     let digits = u8::try_from(whole.len() + places.len()).ok()?;
     let fits = (1..=DECIMAL128_MAX_PRECISION).contains(&digits);

@@ -26,10 +26,11 @@ mod question;
 mod schedule;
 mod task;
 mod unit;
+mod xor;
 
 pub use answer::PIECE_BYTES;
 pub use backlog::{Assignment, Backlog};
-pub use coercion::{coerce, types_to_compare_in, types_to_meet_in};
+pub use coercion::{coerce, give_comparable_types, types_to_compare_in, types_to_meet_in};
 pub use effort::Efforts;
 pub use failure::{broke, carry, explain};
 pub use functions::{Positions, SkyFunction};

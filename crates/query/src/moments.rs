@@ -17,10 +17,13 @@ use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, Signature,
 };
 
+use crate::xor::Xor;
+
 /// DataFusion's aggregates, with ours in the places of those that they replace.
 pub fn aggregates() -> Vec<Arc<AggregateUDF>> {
     let replace = |theirs: Arc<AggregateUDF>| match Statistic::called(theirs.name()) {
         Some(statistic) => Arc::new(AggregateUDF::new_from_impl(Function { statistic, theirs })),
+        None if theirs.name() == "bit_xor" => Arc::new(AggregateUDF::new_from_impl(Xor(theirs))),
         None => theirs,
     };
     SessionStateDefaults::default_aggregate_functions().into_iter().map(replace).collect()

@@ -193,6 +193,8 @@ fn analyse(
     exact::qualify_shared_columns(&mut statement).map_err(carry)?;
     exact::rephrase(&mut statement).map_err(carry)?;
     exact::name_subqueries_in_sorts(&mut statement).map_err(carry)?;
+    exact::select_hidden_sort_keys(&mut statement).map_err(carry)?;
+    exact::name_subqueries_apart(&mut statement);
     exact::name_apart(&mut statement);
     exact::sign_ranks(&mut statement);
     checkpoint().map_err(carry)?;
@@ -217,15 +219,23 @@ fn plainly(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
     if schema.fields().is_empty() {
         return Err(carry(invalid!("the statement selects no columns; select at least one")));
     }
-    let unnamed = format!("{}.", exact::UNNAMED);
-    let name_of = |field: &Arc<Field>| field.name().replace(&unnamed, "");
+    let name_of = |field: &Arc<Field>| exact::without_given_names(field.name());
     let (mut seen, mut shared) = (HashSet::new(), HashSet::new());
     shared.extend(schema.fields().iter().map(name_of).filter(|name| !seen.insert(name.clone())));
     let mut columns = Vec::new();
     for (column, field) in schema.columns().into_iter().zip(schema.fields()) {
         let mut name = name_of(field);
+        if exact::is_sort_key(&name) {
+            continue;
+        }
         if let Some(table) = column.relation.as_ref().filter(|_| shared.contains(&name)) {
-            name = format!("{}_{name}", table.table().replace(exact::UNNAMED, "subquery"));
+            let table = match table.table() {
+                given if given.starts_with("(subquery") => {
+                    given.trim_matches(['(', ')']).replace(' ', "_")
+                }
+                own => own.to_owned(),
+            };
+            name = format!("{table}_{name}");
             while !seen.insert(name.clone()) {
                 name.push('_');
             }

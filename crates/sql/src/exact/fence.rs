@@ -10,7 +10,7 @@ use datafusion::common::{Result, TableReference};
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection, SubqueryAlias};
 
 /// The name of a table that has none. It is taken out of the names of an answer's columns again.
-pub(crate) const UNNAMED: &str = "(subquery)";
+const UNNAMED: &str = "(subquery)";
 
 /// The same rows, as a table with a name.
 pub(super) fn fenced(rows: Arc<LogicalPlan>) -> Result<Arc<LogicalPlan>> {

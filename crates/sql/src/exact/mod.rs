@@ -1,8 +1,10 @@
 //! Rules that keep values and their order right where DataFusion's own would not.
 
+mod alike;
 mod distinct;
 mod fence;
 mod filters;
+mod hidden;
 mod keys;
 mod names;
 mod peers;
@@ -23,9 +25,11 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::{Optimizer, OptimizerRule};
 
+pub(crate) use alike::name_subqueries_apart;
 use distinct::GroupDistinct;
-pub(crate) use fence::{UNNAMED, fence_off};
+pub(crate) use fence::fence_off;
 use filters::PushFilters;
+pub(crate) use hidden::{is_sort_key, select_hidden_sort_keys};
 use keys::ExactKeys;
 pub(crate) use names::{NAMED, Named, call, name_apart};
 pub(crate) use peers::WaitForPeers;
@@ -36,8 +40,8 @@ pub(crate) use simplify::rewrite_keeping_names;
 pub(crate) use sorts::name_subqueries_in_sorts;
 pub(crate) use spelling::spell_names;
 pub(crate) use types::SettleTypes;
-pub(crate) use unnamed::name_subqueries;
-pub(crate) use using::qualify_shared_columns;
+pub(crate) use unnamed::{name_subqueries, without_given_names};
+pub(crate) use using::{forget_using, qualify_shared_columns};
 
 /// Puts ours in the places of those that they replace.
 pub(crate) fn replace_rules(rules: &mut [Arc<dyn OptimizerRule + Send + Sync>]) {

@@ -56,7 +56,11 @@ fn name_apart_from_aliases(value: &mut Expr, body: &SetExpr) -> ControlFlow<Erro
     else {
         return Continue(());
     };
-    let start = format!("{}(", name.to_string().trim_matches('"').to_lowercase());
+    // It goes by the function's own name, which for `mean` is `avg`.
+    let Ok((own_name, _)) = find_function(&name.to_string(), over.is_some()) else {
+        return Continue(());
+    };
+    let start = format!("{own_name}(");
     let brackets_of_a_twin = |item: &SelectItem| {
         let SelectItem::ExprWithAlias { alias: Ident { value: alias, .. }, .. } = item else {
             return None;
@@ -188,7 +192,7 @@ struct Arguments<'a> {
     open_queries: usize,
 }
 
-fn takes_many_rows(value: &Expr) -> bool {
+pub(super) fn takes_many_rows(value: &Expr) -> bool {
     let Expr::Function(call) = value else { return false };
     let found = find_function(&call.name.to_string(), call.over.is_some());
     found.is_ok_and(|(_, kind)| kind != Kind::Scalar)

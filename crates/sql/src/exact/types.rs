@@ -14,7 +14,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
-use skyweave_query::{coerce, types_to_compare_in, types_to_meet_in};
+use skyweave_query::{coerce, give_comparable_types, types_to_compare_in, types_to_meet_in};
 
 use super::fence::fenced;
 
@@ -83,7 +83,7 @@ fn settle(mut operator: LogicalPlan, schema: &DFSchema, around: &DFSchema) -> Re
 fn prepare_keys(Join { left, right, on, .. }: &mut Join) -> Result<()> {
     let (left, right) = (left.schema(), right.schema());
     for (ours, theirs) in on {
-        let wanted = types_to_compare_in(&[ours.get_type(left)?, theirs.get_type(right)?]);
+        let wanted = types_to_compare_in(&[ours.get_type(left)?, theirs.get_type(right)?])?;
         *ours = take(ours).cast_to(&wanted[0], left)?;
         *theirs = take(theirs).cast_to(&wanted[1], right)?;
     }
@@ -94,18 +94,14 @@ fn prepare_keys(Join { left, right, on, .. }: &mut Join) -> Result<()> {
 fn settle_values(Values { values, .. }: &Values) -> Result<LogicalPlan> {
     let (mut rows, nothing) = (values.clone(), DFSchema::empty());
     for column in 0..rows[0].len() {
-        let mut types = Vec::new();
         for value in rows.iter_mut().map(|row| &mut row[column]) {
             // A cast that the statement has itself is inside a function, which names it.
             *value = match take(value) {
                 Expr::Cast(cast) => coerce(*cast.expr, &nothing)?,
                 other => coerce(other, &nothing)?,
             };
-            types.push(value.get_type(&nothing)?);
         }
-        for (row, wanted) in rows.iter_mut().zip(types_to_meet_in(&types)) {
-            row[column] = take(&mut row[column]).cast_to(&wanted, &nothing)?;
-        }
+        give_comparable_types(rows.iter_mut().map(|row| &mut row[column]), &nothing)?;
     }
     LogicalPlanBuilder::values(rows)?.build()
 }

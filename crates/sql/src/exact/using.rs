@@ -3,46 +3,81 @@
 //! DataFusion finds it in both tables. In a `WHERE` it then calls it ambiguous, and in a subquery it
 //! silently takes a column of that name from the statement around. So the first table's name is put
 //! in front where that is surely right, and a subquery with any other is refused.
+//!
+//! DataFusion also looks for a `USING` in every subquery, and so would leave `b.id` out of the `*` in
+//! `SELECT * FROM a JOIN b ON ... WHERE EXISTS (SELECT 1 FROM a JOIN b USING (id))`. It is therefore
+//! made to forget each `USING` once the query that has it is planned.
 
 use std::convert::Infallible;
 use std::ops::ControlFlow::{self, Break, Continue};
 
+use datafusion::logical_expr::{self, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
     Expr, Ident, Join, JoinConstraint, JoinOperator, Query, Select, Statement, TableFactor,
     TableWithJoins, VisitMut, VisitorMut,
 };
 use skyweave_error::{Error, Result, invalid};
 
+use super::rephrase::select_all_from;
+
 pub(crate) fn qualify_shared_columns(statement: &mut Statement) -> Result<()> {
-    statement.visit(&mut Selects { expressions_around: 0 }).break_value().map_or(Ok(()), Err)
+    statement.visit(&mut Selects::default()).break_value().map_or(Ok(()), Err)
 }
 
+/// For each operator of a table in a `FROM`, whose own names have all been found by then.
+pub(crate) fn forget_using(mut operator: LogicalPlan) -> LogicalPlan {
+    if let LogicalPlan::Join(join) = &mut operator {
+        join.join_constraint = logical_expr::JoinConstraint::On;
+    }
+    operator
+}
+
+#[derive(Default)]
 struct Selects {
-    expressions_around: usize,
+    /// For each open expression, whether a join that shares columns has been seen in it.
+    expressions_around: Vec<bool>,
 }
 
 impl VisitorMut for Selects {
     type Break = Error;
 
     fn pre_visit_expr(&mut self, _: &mut Expr) -> ControlFlow<Error> {
-        self.expressions_around += 1;
+        self.expressions_around.push(false);
         Continue(())
     }
 
-    fn post_visit_expr(&mut self, _: &mut Expr) -> ControlFlow<Error> {
-        self.expressions_around -= 1;
-        Continue(())
+    fn post_visit_expr(&mut self, value: &mut Expr) -> ControlFlow<Error> {
+        if self.expressions_around.pop() != Some(true) {
+            return Continue(());
+        }
+        make_into_table(value).map_or_else(Break, Continue)
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         qualify(select);
-        if self.expressions_around > 0 && may_have_bare_shared_column(select) {
+        let Some(has_sharing_join) = self.expressions_around.last_mut() else {
+            return Continue(());
+        };
+        let joins = sharing_joins(select);
+        *has_sharing_join |= !joins.is_empty();
+        if may_have_bare_shared_column(select, &joins) {
             return Break(invalid!(
                 "in this subquery a column that a join shares needs its table's name; write 'a.id', and USING in place of NATURAL"
             ));
         }
         Continue(())
     }
+}
+
+/// Puts the subquery of `value` in the `FROM` of another, so that it is given to [`forget_using`].
+fn make_into_table(value: &mut Expr) -> Result<()> {
+    let (Expr::Subquery(subquery)
+    | Expr::Exists { subquery, .. }
+    | Expr::InSubquery { subquery, .. }) = value
+    else {
+        return Ok(());
+    };
+    select_all_from(*subquery.clone(), "").map(|around| **subquery = around)
 }
 
 /// Only if every join shares a column is it certain that no other column has its name. The other
@@ -57,7 +92,8 @@ fn qualify(select: &mut Select) {
     for_bare_names(&mut select.selection, &mut qualify);
 }
 
-fn may_have_bare_shared_column(select: &mut Select) -> bool {
+/// Each `USING` and `NATURAL` in the `FROM` of `select`.
+fn sharing_joins(select: &Select) -> Vec<JoinConstraint> {
     let (mut pending, mut joins) = (Vec::from_iter(&select.from), Vec::new());
     while let Some(tables) = pending.pop() {
         joins.extend(&tables.joins);
@@ -67,7 +103,11 @@ fn may_have_bare_shared_column(select: &mut Select) -> bool {
             }
         }
     }
-    let joins = Vec::from_iter(joins.into_iter().filter_map(constraint).cloned());
+    let shares = |it: &&_| matches!(it, JoinConstraint::Using(_) | JoinConstraint::Natural);
+    joins.into_iter().filter_map(constraint).filter(shares).cloned().collect()
+}
+
+fn may_have_bare_shared_column(select: &mut Select, joins: &[JoinConstraint]) -> bool {
     let mut is_found = false;
     for_bare_names(select, &mut |name| {
         is_found |= joins.iter().any(|it| *it == JoinConstraint::Natural || lists(it, name));
@@ -76,7 +116,7 @@ fn may_have_bare_shared_column(select: &mut Select) -> bool {
     is_found
 }
 
-fn name_of(table: &TableFactor) -> Option<&Ident> {
+pub(super) fn name_of(table: &TableFactor) -> Option<&Ident> {
     match table {
         TableFactor::Table { alias: Some(alias), .. }
         | TableFactor::Derived { alias: Some(alias), .. } => Some(&alias.name),

@@ -47,7 +47,7 @@ impl Flat {
 
     /// The same, for a use to which it is all one how often a row comes.
     pub(super) fn of_set(plan: &LogicalPlan) -> Result<Self> {
-        match plan {
+        match without_renaming(plan) {
             LogicalPlan::Distinct(Distinct::All(input)) if is_correlated(plan) => Self::of(input),
             _ => Self::of(plan),
         }
@@ -130,6 +130,19 @@ fn check_outer(column: &Column, assumed: &DataType, outer: &DFSchema) -> Result<
     Err(carry(invalid!(
         "a subquery can use only the rows of the query just around it, and {column} is not in them; write a join"
     )))
+}
+
+/// The same rows and columns, below any steps that only rename them, as a `SELECT * FROM` does.
+pub(super) fn without_renaming(plan: &LogicalPlan) -> &LogicalPlan {
+    match plan {
+        LogicalPlan::SubqueryAlias(alias) => without_renaming(&alias.input),
+        LogicalPlan::Projection(Projection { expr, input, .. }) => {
+            let theirs = input.schema().columns().into_iter().map(Expr::Column);
+            let is_renaming = expr.iter().map(|own| own.clone().unalias()).eq(theirs);
+            if is_renaming { without_renaming(input) } else { plan }
+        }
+        _ => plan,
+    }
 }
 
 pub(super) fn is_correlated(plan: &LogicalPlan) -> bool {

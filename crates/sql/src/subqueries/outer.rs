@@ -9,7 +9,7 @@ use datafusion::logical_expr::{
     Expr, FetchType, LogicalPlan, LogicalPlanBuilder, Operator, SkipType, binary_expr, lit, when,
 };
 
-use super::flat::{Flat, is_correlated};
+use super::flat::{Flat, is_correlated, without_renaming};
 use super::grouped::grouped;
 
 pub(super) struct Outer<'a> {
@@ -144,7 +144,7 @@ impl Any {
 
 /// What has a row if, and only if, `subquery` has.
 fn existing(subquery: &LogicalPlan) -> Result<Flat> {
-    if let LogicalPlan::Limit(limit) = subquery
+    if let LogicalPlan::Limit(limit) = without_renaming(subquery)
         && matches!(limit.get_skip_type()?, SkipType::Literal(0))
         && matches!(limit.get_fetch_type()?, FetchType::Literal(Some(1..)))
     {
