@@ -1,12 +1,15 @@
 # An ORDER BY could not name a table's column if an alias had that name
 
 **How it showed.** `SELECT round(mag) AS mag FROM a ORDER BY a.mag` was refused as ambiguous, and so was `SELECT -id AS n, n AS id FROM t ORDER BY t.n, t.id`.
-It was found by [an independent check](bug-alias_in_order_by_refused.md), and has no script.
+`SELECT DISTINCT floor(mag) FROM a ORDER BY floor(mag)` was refused too, as if its key were not selected.
+The first was found by [an independent check](bug-alias_in_order_by_refused.md), and has no script.
 
 **Cause.** DataFusion puts the missing column beside the selected ones, and then refuses to have both `a.mag` and `mag`.
 
 **Fix.** The key is selected under a name of its own, and is left out again once the rows are sorted (`sql/src/exact/hidden.rs`).
+A key that a `DISTINCT` selects, written in the same way, is replaced with its place (`sql/src/exact/rephrase.rs`).
 
-**Test.** The statements under "An ORDER BY may name a table's column" in `tests/test_forms.sql`. All but the one with `abs` were seen to fail first.
+**Test.** The statements under "An ORDER BY may name a table's column" in `tests/test_forms.sql`. All but the one with `abs` were seen to fail first,
+and so was the first under "A DISTINCT may be sorted".
 
 **Cost.** `(sort key 0)` may show in an `EXPLAIN`. A column that the statement itself calls so is left out of the answer.

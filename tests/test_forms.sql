@@ -626,11 +626,19 @@ SELECT * FROM ((SELECT -id AS id FROM a ORDER BY a.id) LIMIT 3) q
 WITH w AS (SELECT -id AS id FROM a ORDER BY a.id LIMIT 3) SELECT * FROM w UNION ALL (SELECT n AS id FROM b ORDER BY b.id LIMIT 2)
 SELECT id FROM b WHERE id IN (SELECT id + 1 AS id FROM a ORDER BY a.id DESC LIMIT 20)
 
+-- A DISTINCT may be sorted by what it computes.
+SELECT DISTINCT floor(mag) FROM a ORDER BY floor(mag) DESC
+SELECT DISTINCT band, a.n % 2 AS n FROM a ORDER BY band, a.n % 2
+SELECT DISTINCT -n AS n FROM a ORDER BY -n
+  -- SELECT DISTINCT -n AS k FROM a ORDER BY -k
+
 -- A USING in a subquery takes no column out of another query's *.
 SELECT * FROM a JOIN b ON a.n = b.n WHERE a.id IN (SELECT a.id FROM a JOIN b USING (id))
 WITH w AS (SELECT id AS k FROM a JOIN b USING (id)) SELECT * FROM a JOIN b ON a.n = b.n JOIN w ON k = a.id
 SELECT * FROM (SELECT x.id FROM a x JOIN b y USING (id)) x JOIN (SELECT id FROM b) y ON x.id = y.id + 1
 SELECT * FROM (SELECT a.id, b.id FROM a JOIN b USING (id))
+SELECT * FROM a JOIN b ON a.n = b.n WHERE a.id IN (SELECT a.id FROM a LEFT SEMI JOIN b USING (id))
+  -- SELECT * FROM a JOIN b ON a.n = b.n WHERE a.id IN (SELECT id FROM b)
 SELECT * FROM a JOIN b ON a.n = b.n WHERE a.id > ALL (SELECT a.n FROM a JOIN b USING (n)) AND EXISTS (SELECT * FROM a NATURAL JOIN (SELECT 1 AS id) b)
 SELECT id FROM c WHERE EXISTS (SELECT DISTINCT a.n FROM a JOIN b USING (id) WHERE b.n = c.n)
 SELECT id FROM c WHERE n > ANY (SELECT DISTINCT a.n FROM a JOIN b USING (id) WHERE b.band = c.band)
@@ -654,3 +662,15 @@ SELECT id FROM a WHERE CAST(t AS DATE) BETWEEN '20210101' AND '9999-12-31'
   -- SELECT id FROM a WHERE t >= '2021-01-01'
 VALUES (CAST(1.5 AS DECIMAL(3, 1))), ('17.355')
   -- VALUES (1.5), (17.355)
+
+-- A * has a column that a join shares in the first table's place, whatever the tables are called.
+SELECT * FROM b JOIN a USING (id)
+SELECT * FROM (SELECT id, n FROM a) z JOIN (SELECT id, dec FROM b) y USING (id) UNION ALL SELECT * FROM (SELECT id, n FROM a) x JOIN (SELECT id, dec FROM c) y USING (id)
+SELECT * FROM c JOIN (SELECT id FROM b) USING (id) JOIN (SELECT id + 0 AS id, n AS k FROM a) USING (id)
+SELECT * FROM (SELECT id, n FROM c) z NATURAL JOIN (SELECT id, mag FROM b) y
+SELECT * FROM c JOIN (b JOIN a USING (id)) USING (id)
+SELECT * EXCLUDE (id, mag) FROM b JOIN (SELECT id, n AS k FROM a) a USING (id)
+SELECT * FROM b RIGHT SEMI JOIN a USING (id)
+  -- SELECT * FROM a WHERE id IN (SELECT id FROM b)
+SELECT a.n FROM a JOIN b USING (id) JOIN c USING (id) ORDER BY id
+SELECT id FROM a WHERE n IN (SELECT a.n FROM a JOIN b USING (id) ORDER BY id LIMIT 3)

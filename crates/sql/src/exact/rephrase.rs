@@ -5,7 +5,7 @@ use std::mem::replace;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    CastKind, CharacterLength, DataType, Distinct, Expr, Function, NamedWindowExpr, OrderBy,
+    CastKind, CharacterLength, DataType, Distinct, Expr, Function, Ident, NamedWindowExpr, OrderBy,
     OrderByKind, Query, Select, SelectItem, SetExpr, Statement, TableFactor, TypedString,
     UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound, WindowFrameUnits, WindowSpec,
     WindowType, visit_expressions_mut,
@@ -15,6 +15,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use skyweave_error::{Error, Result};
 
 use super::call;
+use super::using::for_bare_names;
 
 /// The name of [`NumberFunction::RangeKey`](skyweave_query::NumberFunction::RangeKey).
 pub(crate) const RANGE_KEY: &str = "range_key";
@@ -97,6 +98,7 @@ impl VisitorMut for Rephrasing {
 /// Replaces each key of an `ORDER BY` that is a name given by `AS` with its place in the select list.
 ///
 /// If two of a subquery's tables had that name too, it would be looked for in the query around.
+/// Likewise for a computed key that a `DISTINCT` selects, which DataFusion would say is not selected.
 fn sort_by_places(query: &mut Query) {
     let (SetExpr::Select(select), Some(OrderBy { kind: OrderByKind::Expressions(keys), .. })) =
         (&*query.body, &mut query.order_by)
@@ -107,15 +109,28 @@ fn sort_by_places(query: &mut Query) {
         return;
     }
     // The places after a `*` are not known yet.
-    let aliases = select.projection.iter().map_while(|item| match item {
-        SelectItem::ExprWithAlias { alias, .. } => Some(Some(&alias.value)),
-        SelectItem::UnnamedExpr(_) => Some(None),
+    let items = select.projection.iter().map_while(|item| match item {
+        SelectItem::ExprWithAlias { expr, alias } => Some((expr, Some(&alias.value))),
+        SelectItem::UnnamedExpr(expr) => Some((expr, None)),
         _ => None,
     });
+    let is_alias = |name: &Ident| {
+        select.projection.iter().any(|item| {
+            matches!(item, SelectItem::ExprWithAlias { alias, .. } if alias.value == name.value)
+        })
+    };
     for key in keys {
-        if let Expr::Identifier(name) = &key.expr
-            && let Some(place) = aliases.clone().position(|alias| alias == Some(&name.value))
-        {
+        let mut has_alias = false;
+        for_bare_names(&mut key.expr, &mut |name| {
+            has_alias |= is_alias(name);
+            None
+        });
+        let place = items.clone().position(|(value, alias)| match &key.expr {
+            Expr::Identifier(name) => alias == Some(&name.value),
+            Expr::Value(_) => false,
+            key => select.distinct == Some(Distinct::Distinct) && !has_alias && key == value,
+        });
+        if let Some(place) = place {
             key.expr = Expr::value(Value::Number((place + 1).to_string(), false));
         }
     }

@@ -5,7 +5,7 @@
 //! in any case and from the innermost query outwards, and is given the spelling of what it finds.
 
 use std::collections::HashMap;
-use std::mem::replace;
+use std::mem::{replace, take};
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use arrow::datatypes::SchemaRef;
@@ -13,6 +13,7 @@ use datafusion::sql::sqlparser::ast::{
     ExcludeSelectItem, Expr, Ident, JoinConstraint, JoinOperator, ObjectName, ObjectNamePart,
     OrderBy, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, SetQuantifier,
     Statement, TableAlias, TableAliasColumnDef, TableFactor, TableWithJoins, VisitMut, VisitorMut,
+    WildcardAdditionalOptions,
 };
 use skyweave_error::{Error, Result, invalid};
 
@@ -75,7 +76,11 @@ impl Names {
 #[derive(Clone, Default)]
 struct Relation {
     name: Option<String>,
+    /// Its name with all its parts, as in `TAP_UPLOAD.targets`.
+    full_name: Option<ObjectName>,
     columns: Names,
+    /// The columns that a join has made one with those of an earlier table.
+    merged: Names,
     /// It is no table, but the columns that a query selects.
     is_selected: bool,
     /// How the table spells its columns, if a `USING` has given some of them another case.
@@ -113,11 +118,36 @@ impl Scope {
 
     /// The table and the column that `name` means, if there is only one, or a join makes them one.
     fn in_full(&self, name: &Ident) -> Option<Vec<Ident>> {
-        let found = self.meant_by(name);
-        let is_one = found.len() == 1 || !self.shared.meant_by(name).is_empty();
-        let column = *found.first().filter(|_| is_one)?;
-        let relation = self.relations.iter().find(|it| !it.columns.meant_by(name).is_empty())?;
+        let own = self.relations.iter().filter(|it| it.merged.meant_by(name).is_empty());
+        let found =
+            own.flat_map(|it| it.columns.meant_by(name).into_iter().map(move |of| (it, of)));
+        let [(relation, column)] = Vec::from_iter(found)[..] else { return None };
         Some(vec![Ident::new(relation.name.as_deref()?), Ident::new(column)])
+    }
+
+    /// A `*` as `a.*, b.* EXCLUDE (id)`, if a join shares columns. DataFusion would keep the `id` of
+    /// whichever table comes first in the alphabet, so the sides of a `UNION` might not line up.
+    fn star_by_tables(&self, item: &mut SelectItem) -> Option<Vec<SelectItem>> {
+        let SelectItem::Wildcard(options) = item else { return None };
+        self.shared.iter().next()?;
+        let excluded = excluded(options).iter_mut().filter_map(last_part);
+        let excluded = Names::of(excluded.map(|name| &name.value));
+        let has = |relation: &Relation, name: &String| relation.columns.iter().any(|it| it == name);
+        if !excluded.iter().all(|name| self.relations.iter().any(|it| has(it, name))) {
+            return None;
+        }
+        let star = |relation: &Relation| {
+            let mut left_out = relation.merged.clone();
+            left_out.extend(excluded.iter().filter(|name| has(relation, name)));
+            let mut names = Vec::from_iter(left_out.iter());
+            names.sort();
+            let names = Vec::from_iter(names.into_iter().map(|name| Ident::new(name).into()));
+            let opt_exclude = (!names.is_empty()).then_some(ExcludeSelectItem::Multiple(names));
+            let table = SelectItemQualifiedWildcardKind::ObjectName(relation.full_name.clone()?);
+            let options = WildcardAdditionalOptions { opt_exclude, ..Default::default() };
+            Some(SelectItem::QualifiedWildcard(table, options))
+        };
+        self.relations.iter().map(star).collect()
     }
 
     /// The table that `name` stands for. The very same spelling comes first.
@@ -189,6 +219,10 @@ impl Speller<'_> {
             speller.clause(&mut select.projection)?;
             speller.selected(&mut select.projection, &from)
         })?;
+        let items = take(&mut select.projection).into_iter();
+        select.projection.extend(
+            items.flat_map(|mut item| from.star_by_tables(&mut item).unwrap_or_else(|| vec![item])),
+        );
         // In these clauses a name is that of a table's column, or else of something selected.
         // DataFusion would prefer the latter to a column that a join shares.
         let others = named_by_as(&select.projection)
@@ -213,6 +247,10 @@ impl Speller<'_> {
         let aliases = Names::of(named_by_as(&select.projection).map(|(alias, _)| alias));
         qualify_arguments(order, &|name| {
             from.in_full(name).filter(|_| !aliases.meant_by(name).is_empty())
+        });
+        for_bare_names(order, &mut |name| {
+            let is_shared = !from.shared.meant_by(name).is_empty();
+            from.in_full(name).filter(|_| is_shared && columns.meant_by(name).is_empty())
         });
         let mut hiding = columns.clone();
         for (name, spellings) in &from.columns().0 {
@@ -255,12 +293,7 @@ impl Speller<'_> {
                 }
                 _ => continue,
             };
-            let excluded = match &mut options.opt_exclude {
-                Some(ExcludeSelectItem::Single(name)) => std::slice::from_mut(name),
-                Some(ExcludeSelectItem::Multiple(names)) => names,
-                None => &mut [],
-            };
-            for name in excluded.iter_mut().filter_map(last_part) {
+            for name in excluded(options).iter_mut().filter_map(last_part) {
                 self.spell(name, &all.meant_by(name))?;
                 if let Some(spellings) = all.0.get_mut(&name.value.to_lowercase()) {
                     spellings.retain(|spelling| *spelling != name.value);
@@ -295,6 +328,13 @@ impl Speller<'_> {
                 let shared = self.shared(constraint, &left, &right)?;
                 self.rename_to_share(&shared, &mut join.relation, &mut right)?;
                 left.shared.extend(shared.iter());
+                let is_alone = right.relations.len() == 1;
+                for Relation { columns, merged, .. } in
+                    right.relations.iter_mut().filter(|_| keeps_left)
+                {
+                    let has = |name: &&String| is_alone || columns.iter().any(|own| own == *name);
+                    merged.extend(shared.iter().filter(has));
+                }
             }
             if !keeps_left {
                 left = Scope::default();
@@ -347,6 +387,7 @@ impl Speller<'_> {
             relation.own_spellings = replace(&mut relation.columns, Names::of(names.clone()));
             let columns = names.map(TableAliasColumnDef::from_name).collect();
             let name = Ident::new(relation.name.clone().unwrap_or_default());
+            relation.full_name = Some(name.clone().into());
             *alias = Some(TableAlias { explicit: true, name, columns, at: None });
             return Ok(());
         }
@@ -361,13 +402,14 @@ impl Speller<'_> {
             TableFactor::Derived { subquery, alias, .. } => (None, self.query(subquery)?, alias),
             TableFactor::Table { name, alias, .. } => {
                 let columns = self.columns_of(name)?;
-                (last_part(name).map(|name| name.value.clone()), columns, alias)
+                (Some(name.clone()), columns, alias)
             }
             _ => return Ok(Scope::default()),
         };
-        let name = alias.as_ref().map(|alias| alias.name.value.clone()).or(name);
-        let relation =
-            Relation { name, columns: renamed(columns, alias.as_ref()), ..Relation::default() };
+        let mut full_name = alias.as_ref().map(|alias| alias.name.clone().into()).or(name);
+        let name = full_name.as_mut().and_then(last_part).map(|name| name.value.clone());
+        let columns = renamed(columns, alias.as_ref());
+        let relation = Relation { name, full_name, columns, ..Relation::default() };
         Ok(Scope { relations: vec![relation], shared: Names::default() })
     }
 
@@ -500,6 +542,14 @@ impl VisitorMut for Clause<'_, '_> {
             _ => return Continue(()),
         };
         self.speller.path(parts).map_or_else(Break, Continue)
+    }
+}
+
+fn excluded(options: &mut WildcardAdditionalOptions) -> &mut [ObjectName] {
+    match &mut options.opt_exclude {
+        Some(ExcludeSelectItem::Single(name)) => std::slice::from_mut(name),
+        Some(ExcludeSelectItem::Multiple(names)) => names,
+        None => &mut [],
     }
 }
 

@@ -6,6 +6,7 @@
 //!
 //! An alias could also hide such a column in a `HAVING`, in a `QUALIFY`, and in an aggregate or a
 //! window of an `ORDER BY`. Later steps tell it from the alias by putting its table's name in front.
+//! They need that name for a `*` over a join that shares columns, too.
 
 use std::cell::Cell;
 use std::convert::Infallible;
@@ -17,7 +18,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::sorts::qualify_arguments;
-use super::using::name_of;
+use super::using::{has_sharing_join, name_of};
 
 pub(crate) fn name_subqueries(statement: &mut Statement) {
     let Continue(()) = statement.visit(&mut Naming::default());
@@ -45,7 +46,7 @@ struct Naming {
     open_selects: Vec<(Vec<Shown>, usize)>,
 }
 
-/// A name by which DataFusion finds some columns of a table in a `FROM`, in lower case.
+/// A name by which DataFusion finds some columns of a table in a `FROM`.
 #[derive(Clone)]
 enum Shown {
     Table(String),
@@ -57,7 +58,9 @@ impl Shown {
     fn clashes_with(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Table(ours), Self::Table(theirs))
-            | (Self::Computed(Some(ours)), Self::Computed(Some(theirs))) => ours == theirs,
+            | (Self::Computed(Some(ours)), Self::Computed(Some(theirs))) => {
+                ours.to_lowercase() == theirs.to_lowercase()
+            }
             (Self::Computed(_), Self::Computed(_)) => true,
             _ => false,
         }
@@ -66,7 +69,7 @@ impl Shown {
     fn by_table(table: &mut TableFactor) -> Vec<Self> {
         match table {
             TableFactor::Derived { alias: None, subquery, .. } => Self::by_rows(&mut subquery.body),
-            _ => Vec::from_iter(name_of(table).map(|name| Self::Table(name.value.to_lowercase()))),
+            _ => Vec::from_iter(name_of(table).map(|name| Self::Table(name.value.clone()))),
         }
     }
 
@@ -82,7 +85,7 @@ impl Shown {
         let mut shown = Vec::from_iter(tables_of(select).into_iter().flat_map(Self::by_table));
         shown.extend(select.projection.iter().filter_map(|item| match item {
             SelectItem::ExprWithAlias { alias, .. } => {
-                Some(Self::Computed(Some(alias.value.to_lowercase())))
+                Some(Self::Computed(Some(alias.value.clone())))
             }
             SelectItem::UnnamedExpr(Expr::Identifier(_)) => None,
             SelectItem::UnnamedExpr(_) => Some(Self::Computed(None)),
@@ -105,16 +108,25 @@ fn tables_of(select: &mut Select) -> Vec<&mut TableFactor> {
 }
 
 impl Naming {
-    fn name_if_unnamed(&mut self, table: &mut TableFactor) {
+    /// With no `name`, one is made up.
+    fn name_if_unnamed(&mut self, table: &mut TableFactor, name: Option<String>) {
         if let TableFactor::Derived { alias: alias @ None, .. } = table {
             self.names_given += 1;
-            let name = Ident::new(format!("(subquery {})", self.names_given));
+            let name =
+                Ident::new(name.unwrap_or_else(|| format!("(subquery {})", self.names_given)));
             *alias = Some(TableAlias { explicit: true, name, columns: vec![], at: None });
         }
     }
 
+    /// None clashes by now. So one that reads a single table takes its name, as its columns have.
     fn name_all(&mut self, select: &mut Select) {
-        tables_of(select).into_iter().for_each(|table| self.name_if_unnamed(table));
+        for table in tables_of(select) {
+            let mut shown = Shown::by_table(table);
+            shown.retain(|name| matches!(name, Shown::Table(_)));
+            let name =
+                if let [Shown::Table(name)] = &shown[..] { Some(name.clone()) } else { None };
+            self.name_if_unnamed(table, name);
+        }
     }
 
     /// Names each subquery that shows a name which another table in sight shows too. Gives what the
@@ -128,7 +140,7 @@ impl Naming {
             let beside = shown[..place].iter().chain(&shown[place + 1..]).flatten();
             let mut others = beside.chain(&around);
             if others.any(|other| shown[place].iter().any(|own| own.clashes_with(other))) {
-                self.name_if_unnamed(table);
+                self.name_if_unnamed(table, None);
             }
         }
         tables.into_iter().flat_map(Shown::by_table).collect()
@@ -166,7 +178,11 @@ impl VisitorMut for Naming {
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
         self.open_selects.pop();
-        if select.having.is_some() || select.qualify.is_some() {
+        let has_star = select.projection.iter().any(|it| matches!(it, SelectItem::Wildcard(_)));
+        if select.having.is_some()
+            || select.qualify.is_some()
+            || has_star && has_sharing_join(select)
+        {
             self.name_all(select);
         }
         Continue(())

@@ -55,12 +55,11 @@ impl VisitorMut for Selects {
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         qualify(select);
-        let Some(has_sharing_join) = self.expressions_around.last_mut() else {
+        let Some(has_seen_one) = self.expressions_around.last_mut() else {
             return Continue(());
         };
-        let joins = sharing_joins(select);
-        *has_sharing_join |= !joins.is_empty();
-        if may_have_bare_shared_column(select, &joins) {
+        *has_seen_one |= has_sharing_join(select);
+        if may_have_bare_shared_column(select) {
             return Break(invalid!(
                 "in this subquery a column that a join shares needs its table's name; write 'a.id', and USING in place of NATURAL"
             ));
@@ -92,8 +91,8 @@ fn qualify(select: &mut Select) {
     for_bare_names(&mut select.selection, &mut qualify);
 }
 
-/// Each `USING` and `NATURAL` in the `FROM` of `select`.
-fn sharing_joins(select: &Select) -> Vec<JoinConstraint> {
+/// Every join in the `FROM` of `select`, even inside brackets.
+fn joins_of(select: &Select) -> Vec<&Join> {
     let (mut pending, mut joins) = (Vec::from_iter(&select.from), Vec::new());
     while let Some(tables) = pending.pop() {
         joins.extend(&tables.joins);
@@ -103,11 +102,21 @@ fn sharing_joins(select: &Select) -> Vec<JoinConstraint> {
             }
         }
     }
-    let shares = |it: &&_| matches!(it, JoinConstraint::Using(_) | JoinConstraint::Natural);
-    joins.into_iter().filter_map(constraint).filter(shares).cloned().collect()
+    joins
 }
 
-fn may_have_bare_shared_column(select: &mut Select, joins: &[JoinConstraint]) -> bool {
+pub(super) fn has_sharing_join(select: &Select) -> bool {
+    use JoinOperator as J;
+    let mut constraints =
+        joins_of(select).into_iter().filter_map(|join| match &join.join_operator {
+            J::LeftSemi(it) | J::LeftAnti(it) | J::RightSemi(it) | J::RightAnti(it) => Some(it),
+            _ => constraint(join),
+        });
+    constraints.any(|it| matches!(it, JoinConstraint::Using(_) | JoinConstraint::Natural))
+}
+
+fn may_have_bare_shared_column(select: &mut Select) -> bool {
+    let joins = Vec::from_iter(joins_of(select).into_iter().filter_map(constraint).cloned());
     let mut is_found = false;
     for_bare_names(select, &mut |name| {
         is_found |= joins.iter().any(|it| *it == JoinConstraint::Natural || lists(it, name));
