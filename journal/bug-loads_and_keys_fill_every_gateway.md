@@ -23,4 +23,5 @@ dropped or the gateways are given more memory. One commit in 2,048 waits for the
 takes about 500 bytes, so the reference night uses a two-thousandth of the limit. Expiry frees a record's matches and
 footprint, but its key and the rest stay until its catalog has been dropped and has expired. So a cluster that is full,
 and can drop nothing, needs gateways with more memory. Drops and expiry are not refused meanwhile. The fingerprints of
-the parts of a load count only once it is whole.
+the parts of a load counted only once it was whole, so a million of them in each of thousands of loads had no bound. They now count
+from the start, as `the_parts_of_an_unfinished_load_count_among_the_records` shows.

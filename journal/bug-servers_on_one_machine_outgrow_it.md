@@ -1,12 +1,13 @@
-# A gateway and a node that share a machine of 4 GiB can together outgrow it
+# A gateway and a node that shared a machine of 4 GiB could together outgrow it
 
-**This is still open.**
+**How it showed.** Three users sent the largest things allowed to every entrance. A gateway, a node and a member of the ledger together reached 4,948 MiB.
 
-**How it showed.** `tests/known_issues/servers_on_one_machine_outgrow_it.py`: three users send the largest things
-allowed to every entrance.
+**Cause.** Each process had [a budget](bug-slow_readers_kill_gateway.md) of 4 GiB, and knew nothing of its neighbours.
 
-**Cause.** Each process has [a budget](bug-slow_readers_kill_gateway.md) of 4 GiB, and knows nothing of its neighbours.
+**Fix.** Ten times a second, and fifty while memory is tight, a server asks Linux what the machine has left, and its budget shrinks to that (`look_at_the_machine`, in `store/budget.rs`).
+So that another large program cannot stop it altogether, a server may always hold 512 MiB and still take queries. The same flood now reaches about 3,000 MiB.
 
-**What could fix it.** The budget could also heed the memory that the machine has left. That was not built: a server
-beside any other large program would then refuse all queries, and no test here can give a process a small machine. Until
-then, give such a machine 8 GiB.
+**Tests.** The script became `test_a_gateway_a_node_and_the_ledger_fit_one_machine_of_4_gib`, in `tests/sharing/test_small_machine.py`, which was seen to fail without the fix.
+Its machine is not real: a preloaded library makes `/proc/meminfo` report 3,700 MiB less what the three processes have. A second test there leaves the servers nothing at all.
+
+**Cost.** Availability: on a machine with under 1 GiB left, a server that holds over 512 MiB refuses queries as `overloaded`, whoever has taken the rest. The limit of a container is not heeded.

@@ -29,7 +29,7 @@ sure of a little. The last two were found by reading, and tests in `sharing/shed
 last three. A node's budget is now 4 GiB however many cores it has. `test_no_process_passes_4_gib_and_no_visit_fails`
 puts three users at every entrance beside visits. Other routes were [small
 batches](bug-small_batches_keep_their_messages.md), and [servers that share a
-machine](bug-servers_on_one_machine_outgrow_it.md), which is open.
+machine](bug-servers_on_one_machine_outgrow_it.md).
 
 **A second check, of the tests that were changed.**
 

@@ -16,5 +16,5 @@ coverage maps at a time. Further ones are tried again.
 
 **Independent check.** Both scripts pass, and the second makes sure that its message is still understood. Its test failed on 5aa71dc.
 Padding still earned a header room to repeat itself, and one message took a node from 90 to 464 MiB. A message may now have 16 MiB of schemas and
-2 million arrays, as `test_a_pass_does_not_get_a_long_note_or_schema_decoded` shows for the first. A note of 31 MiB that lists empty names still takes a gateway
-750 MiB for a moment, though it is charged only 256.
+2 million arrays, as `test_a_pass_does_not_get_a_long_note_or_schema_decoded` shows for the first. A note of 31 MiB that lists empty names also took a gateway
+750 MiB for a moment, which is [a bug of its own](bug-empty_names_fill_a_gateway.md).

@@ -2,6 +2,7 @@
 
 import os
 import re
+import subprocess
 import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -57,13 +58,24 @@ def own_mib(process):
     return 0
 
 
+def processor_seconds(process):
+    fields = Path(f"/proc/{process['pid']}/stat").read_text().rpartition(") ")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def preloadable(name, folder):
+    """Compiles one of the C files here, for `LD_PRELOAD`."""
+    source, library = Path(__file__).with_name(f"{name}.c"), f"{folder}/{name}.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+    return library
+
+
 def are_nodes_idle(cluster):
     """Whether, for a second, no node gets a unit and together they use under a fifth of a core."""
 
     def read():
-        stats = (Path(f"/proc/{node['pid']}/stat") for node in cluster.processes(role="node"))
-        ticks = sum(int(field) for stat in stats for field in stat.read_text().split()[13:15])
-        return cluster.counter("skyweave_units_total"), ticks / os.sysconf("SC_CLK_TCK")
+        seconds = sum(map(processor_seconds, cluster.processes(role="node")))
+        return cluster.counter("skyweave_units_total"), seconds
 
     units_before, cpu_before_s = read()
     time.sleep(1)

@@ -12,7 +12,7 @@ import requests
 import skyweave
 from tests.brute_force import assert_same, match
 from tests.local_cluster import Cluster
-from tests.sharing.crowd import STARS, peak_mib
+from tests.sharing.crowd import STARS, peak_mib, preloadable
 from tests.skies import all_sky
 
 MIB = 1 << 20
@@ -174,3 +174,16 @@ def test_a_gateway_of_one_core_never_holds_all_of_such_an_upload(tmp_path):
         before_mib = peak_mib(gateway)
         match_large_upload(cluster.connect(), "right", {})
         assert peak_mib(gateway) - before_mib < 1200
+
+
+def test_nor_does_a_gateway_of_many_cores(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", preloadable("many_cores", tmp_path))
+        # Freed memory goes back at once, as it does in a gateway that is short of it.
+        patch.setenv("MIMALLOC_PURGE_DELAY", "0")
+        with Cluster(tmp_path / "cluster", "--gateways=1") as cluster:
+            [gateway] = cluster.processes(role="gateway")
+            before_mib = peak_mib(gateway)
+            match_large_upload(cluster.connect(), "right", {})
+            print(grown_mib := peak_mib(gateway) - before_mib)
+            assert grown_mib < MOST_MIB

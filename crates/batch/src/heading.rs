@@ -4,6 +4,8 @@
 //! a statement's plan. They are checked where a table is first seen, so a catalog that is already
 //! stored is never refused.
 
+use std::collections::HashMap;
+
 use arrow::datatypes::{DataType, Field, Schema};
 use skyweave_error::{Result, invalid};
 
@@ -46,6 +48,15 @@ pub fn check_heading(schema: &Schema) -> Result<()> {
 /// About how much memory the names, types and descriptions of the columns take.
 pub fn heading_bytes(schema: &Schema) -> usize {
     schema.fields().iter().map(|field| field_bytes(field)).sum()
+}
+
+/// The number of the first column of each name.
+///
+/// Use this to look for many names. `Schema::index_of` passes every column for each, and writes all
+/// of them into its error if the name is not there. For a wide table, that adds up to seconds.
+pub fn columns_by_name(schema: &Schema) -> HashMap<&str, usize> {
+    let fields = schema.fields().iter().enumerate().rev();
+    fields.map(|(column, field)| (field.name().as_str(), column)).collect()
 }
 
 fn field_bytes(field: &Field) -> usize {

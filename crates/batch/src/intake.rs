@@ -10,6 +10,7 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Fingerprint, Layout};
 use skyweave_sky::{Position, Radius};
 
+use crate::heading::columns_by_name;
 use crate::layout::{FROM_SEXAGESIMAL, check_fits, check_values_fit, new_layout, not_degrees};
 use crate::types::stored_type;
 use crate::{
@@ -73,9 +74,9 @@ impl Intake {
         if given.fields().len() > MOST_COLUMNS {
             return Err(invalid!("the table has over {MOST_COLUMNS} columns; leave some out"));
         }
-        let fields = given.fields().iter().enumerate();
+        let (mut fields, columns) = (given.fields().iter().enumerate(), columns_by_name(given));
         if let Some((_, twice)) =
-            fields.clone().find(|(index, field)| given.index_of(field.name()).ok() != Some(*index))
+            fields.find(|(index, field)| columns[field.name().as_str()] != *index)
         {
             return Err(invalid!(
                 "the table has two columns called '{}'; rename one",
@@ -90,8 +91,8 @@ impl Intake {
                 layout.clone()
             }
         };
-        let sources =
-            layout.schema.fields().iter().map(|field| given.index_of(field.name()).ok()).collect();
+        let source = |field: &FieldRef| columns.get(field.name().as_str()).copied();
+        let sources = layout.schema.fields().iter().map(source).collect();
         Ok(Self { layout, sources, given: given.clone() })
     }
 

@@ -13,7 +13,7 @@ use crate::frames::check_frame;
 use crate::names::Role;
 use crate::types::{id_type, stored_type};
 use crate::units::{clashing_units, is_degrees, unit_of};
-use crate::{ColumnNames, check_heading};
+use crate::{ColumnNames, check_heading, columns_by_name};
 
 /// The column that stands in for the ids of an upload that has none.
 const ROW_NUMBER: &str = "row_number";
@@ -67,16 +67,16 @@ pub(crate) fn check_fits(given: &Schema, names: &ColumnNames, layout: &Layout) -
     }
     let remedy =
         format!("send the catalog's columns ({}), or use a new catalog", layout.column_names());
+    let (stored_columns, given_columns) = (columns_by_name(&layout.schema), columns_by_name(given));
     if let Some(extra) =
-        given.fields().iter().find(|field| layout.schema.index_of(field.name()).is_err())
+        given.fields().iter().find(|field| !stored_columns.contains_key(field.name().as_str()))
     {
         return Err(invalid!("the catalog has no column '{}'; {remedy}", extra.name()));
     }
     for (column, stored) in layout.schema.fields().iter().enumerate() {
         let (name, known) = (stored.name(), stored.data_type());
-        let field = given
-            .field_with_name(name)
-            .map_err(|_| invalid!("the table has no column '{name}'; {remedy}"))?;
+        let field = (given_columns.get(name.as_str()).map(|&column| given.field(column)))
+            .ok_or_else(|| invalid!("the table has no column '{name}'; {remedy}"))?;
         if field.data_type().is_null() {
             continue;
         }

@@ -28,7 +28,7 @@ pub use beneath::convertible;
 pub use cut::{Cut, Cuts, LARGEST_SEGMENT_BYTES, Sharing};
 pub use fingerprint::stored_fingerprint;
 pub use frames::{OTHER_FRAME, check_frame};
-pub use heading::{check_heading, heading_bytes};
+pub use heading::{check_heading, columns_by_name, heading_bytes};
 pub use intake::{Chunk, Intake, Purpose};
 pub use keyless::{with_keys, without_keys};
 pub use names::{ColumnNames, has_twin_names};

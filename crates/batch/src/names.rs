@@ -73,7 +73,8 @@ impl Role {
             Self::Id => likeliest(),
             Self::Ra => match named(Self::Dec) {
                 Some(dec) => self.companion(dec, schema),
-                None => (self.candidates(schema).into_iter())
+                // Each try passes every column, and a name can be spelled in thousands of ways.
+                None => (self.candidates(schema).into_iter().take(16))
                     .find(|&ra| Self::Dec.partner(ra, schema).is_some())
                     .or_else(likeliest),
             },

@@ -31,6 +31,11 @@ impl Run {
         Ok(as_keys(&self.rows.load_column(key_column(self.rows.num_columns()))?))
     }
 
+    /// How much of it is on disk.
+    pub fn spilled_bytes(&self) -> usize {
+        if self.rows.is_spilled() { self.rows.bytes() } else { 0 }
+    }
+
     /// How many of its rows are at home in `cell`.
     pub fn rows_in(&self, cell: Cell) -> u64 {
         rows_in(&self.keys, cell.keys()).len() as u64

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{RecvTimeoutError, channel};
-use std::thread;
 
 use skyweave_error::{Error, Result};
+use skyweave_store::spawn_detached;
 
 use crate::{Call, Table};
 
@@ -29,7 +29,7 @@ pub fn on_own_thread<T: Send + 'static>(
 ) -> Result<T> {
     let (sender, done) = channel();
     let work = move || drop(sender.send(work()));
-    thread::Builder::new().name(name.into()).spawn(work).map_err(|cause| {
+    spawn_detached(name, work).map_err(|cause| {
         Error::Unavailable(format!("cannot start a thread ({cause}); raise the limits"))
     })?;
     loop {

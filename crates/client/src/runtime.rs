@@ -3,6 +3,7 @@
 use std::pin::pin;
 
 use skyweave_error::{Error, Result};
+use skyweave_store::wind_up;
 use tokio::runtime::{Builder, Handle};
 
 use crate::Call;
@@ -66,10 +67,10 @@ impl Runtime {
 
 impl Drop for Runtime {
     fn drop(&mut self) {
-        // Nothing waits for the threads: one may be reading a caller's stream, and after a fork
+        // The caller does not wait for the threads: one may be reading a caller's stream, and after a fork
         // they do not exist.
         match self.threads.take() {
-            Some(threads) if std::process::id() == self.process => threads.shutdown_background(),
+            Some(threads) if std::process::id() == self.process => wind_up(threads),
             threads => std::mem::forget(threads),
         }
     }

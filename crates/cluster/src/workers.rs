@@ -8,7 +8,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_protocol::Priority;
-use skyweave_store::NoFork;
+use skyweave_store::{NoFork, spawn_detached};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
@@ -102,7 +102,7 @@ impl Workers {
         }
         // A thread cannot take its priority back, so this is not one of the pool's.
         let (sender, result) = tokio::sync::oneshot::channel();
-        let thread = std::thread::Builder::new().name("background".into()).spawn(|| {
+        let thread = spawn_detached("background", || {
             // Only on Linux is a priority the thread's own, and not the whole process's.
             #[cfg(target_os = "linux")]
             let _ = rustix::process::nice(BACKGROUND_NICENESS);
@@ -205,17 +205,6 @@ pub(crate) fn runtime_for_statements() -> Result<Runtime> {
     }
     builder.thread_name("aside").thread_stack_size(ASIDE_STACK_BYTES).enable_time();
     builder.build().map_err(Error::internal)
-}
-
-/// Ends the threads of `runtime`, and has another thread wait for them.
-///
-/// They must be joined. `shutdown_background` would detach each just as it exits, and glibc's
-/// `pthread_detach` can then read a stack that has been unmapped, which kills the process.
-pub(crate) fn wind_up(runtime: Runtime) {
-    match aside_runtime() {
-        Ok(aside) => drop(aside.spawn_blocking(|| drop(runtime))),
-        Err(_) => runtime.shutdown_background(),
-    }
 }
 
 /// Starts `work` now, whether or not the result is being polled. Dropping the result stops it.

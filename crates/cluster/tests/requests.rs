@@ -9,7 +9,7 @@ use arrow::compute::take_record_batch;
 use arrow::datatypes::Int64Type;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_cluster::{Gateway, Limits, Settings, StorageNode, Upkeep, Workers};
-use skyweave_ledger::{Change, EmbeddedLog, Ledger, Version};
+use skyweave_ledger::{Change, EmbeddedLog, Ledger, Part, Version};
 use skyweave_protocol::{Connect, Heading, Ingest, Reply, Rows, Run, Save, Service, Want};
 use skyweave_query::{Find, PIECE_BYTES, Query, Question, Source, Statement};
 use skyweave_sky::{Radius, TilingPolicy};
@@ -262,6 +262,25 @@ async fn batches_are_refused_before_their_records_fill_the_gateway() {
         must_repeat: false,
     };
     assert!(gateway.clone().ingest(ingest, sent(stars(0))).await.is_ok());
+}
+
+#[tokio::test]
+async fn the_parts_of_an_unfinished_load_count_among_the_records() {
+    let limits = Limits { record_bytes: 3000, ..Limits::default() };
+    let (gateway, _folder) = site_with(stars(1), limits, Scratch::in_memory()).await;
+    let send = async |index| {
+        let (matches, as_of, waited) = Default::default();
+        let (catalog, key, part) =
+            ("load".into(), "load".into(), Some(Part { index, count: 1000 }));
+        let ingest = Ingest { catalog, key, matches, part, as_of, waited, must_repeat: false };
+        gateway.clone().ingest(ingest, sent(stars(0))).await.map(drop).map_err(|of| of.to_string())
+    };
+    let mut stored = 0;
+    while stored < 100 && send(stored).await.is_ok() {
+        stored += 1;
+    }
+    assert!((10..60).contains(&stored), "{stored}");
+    assert!(send(stored).await.is_err_and(|of| of.contains("records of all batches")));
 }
 
 #[tokio::test]

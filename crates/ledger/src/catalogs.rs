@@ -39,6 +39,12 @@ pub struct Load {
 }
 
 impl Load {
+    /// About how much memory the fingerprints of the parts that are in take. The nodes of their map
+    /// are about half full.
+    pub fn bytes_of_parts(&self) -> usize {
+        2 * self.parts.len() * size_of::<(u32, Version, Fingerprint)>()
+    }
+
     /// How many parts are still to come.
     pub fn parts_awaited(&self) -> u32 {
         self.count - self.parts.len() as u32

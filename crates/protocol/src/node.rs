@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_batch::Recipe;
 use skyweave_error::Result;
 use skyweave_ledger::{NodeId, Position, Segment};
-use skyweave_query::{Piece, Task, Unit};
+use skyweave_query::{Binding, Piece, Task, Unit};
 use skyweave_store::{ClusterId, DiskCondition, DiskId, Epoch, SegmentId, StagingId, Usage};
 
 use crate::{Delivered, Delivery, Errand, Made, Ping, SegmentList, Stock, Sweep, User};
@@ -40,6 +40,11 @@ pub trait Node: Ping {
     /// Says how a staging ended: with a commit that the ledger had by this position, or with none
     /// and no chance of one. Nothing depends on this arriving.
     fn settle(&self, staging: StagingId, position: Option<Position>);
+
+    /// Makes the task of a request that has come over a link, and that holds `held_bytes` meanwhile.
+    async fn compile(&self, binding: Binding, _: &User, _held_bytes: usize) -> Result<Arc<Task>> {
+        Task::new(binding).map(Arc::new)
+    }
 
     /// Answers units from exactly the segments that they name, or fails.
     async fn answer(&self, work: Work) -> Result<Piece>;

@@ -10,6 +10,7 @@ use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::prelude::{Expr, SessionConfig};
 use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr as Sql, ExprWithAlias};
+use skyweave_batch::columns_by_name;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Layout;
 use skyweave_store::Lazy;
@@ -104,7 +105,8 @@ impl Filter {
         });
         let mut names: Vec<_> =
             fields.map(|(column, field)| (column, field.as_ref().clone())).collect();
-        names.extend(prefixed.filter(|(_, field)| layout.schema.index_of(field.name()).is_err()));
+        let taken = columns_by_name(&layout.schema);
+        names.extend(prefixed.filter(|(_, field)| !taken.contains_key(field.name().as_str())));
         let schema_of = |names: &[_]| {
             let fields: Vec<_> =
                 names.iter().map(|(_, field): &(usize, Field)| field.clone()).collect();

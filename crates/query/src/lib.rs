@@ -15,6 +15,7 @@ mod filter;
 mod functions;
 mod grammar;
 mod ids;
+mod lists;
 mod moments;
 mod numbers;
 mod pace;

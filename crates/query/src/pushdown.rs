@@ -91,6 +91,15 @@ pub struct Pushdown {
     pub stage: Option<Stage>,
 }
 
+impl Pushdown {
+    /// How much a node has to decode.
+    pub(crate) fn encoded_bytes(&self) -> usize {
+        let tests = self.filters.iter().map(|(_, test)| test).chain(&self.pair_test);
+        let stage_bytes = self.stage.as_ref().map_or(0, |stage| stage.0.len());
+        stage_bytes + tests.map(|test| test.encoded.len()).sum::<usize>()
+    }
+}
+
 /// A condition, and the columns that it reads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Test {

@@ -23,8 +23,10 @@ pub struct Query {
     ///
     /// For a match, the columns to add after `left_id`, `right_id` and `sep_arcsec`: `left_mag`,
     /// `right_mag`, or `mag` for each side that has one. `*` stands for every column.
+    #[serde(deserialize_with = "crate::lists::bounded")]
     pub columns: Vec<String>,
     /// Rows take part only if they meet all of these.
+    #[serde(deserialize_with = "crate::lists::bounded")]
     pub conditions: Vec<Condition>,
     /// The snapshot to ask; the latest if none.
     pub at: Option<Version>,

@@ -1,10 +1,11 @@
 //! A query bound to the columns of its sources: all that a node needs, besides a unit.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
-use skyweave_batch::heading_bytes;
+use skyweave_batch::{columns_by_name, heading_bytes};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Layout, Version};
 use skyweave_sky::Radius;
@@ -16,6 +17,15 @@ use crate::{Pushdown, Query, Side, Slice, Source, Stage, Unit};
 
 /// A request is in memory as it was planned, as it is packed and as it is sent.
 const COPIES_OF_A_REQUEST: usize = 3;
+
+/// Enough to name every column of both sides.
+const MOST_COLUMN_NAMES: usize = 1 << 15;
+
+/// So much is compiled in a few milliseconds at most: conditions of this length on this many columns
+/// in all, or this much of a statement.
+const QUICK_CONDITION_BYTES: usize = 80;
+const QUICK_COLUMNS: usize = 500;
+const QUICK_PUSHDOWN_BYTES: usize = 16 << 10;
 
 /// A query and the facts that fix its meaning. The same binding gives the same task everywhere.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +40,26 @@ pub struct Binding {
     pub is_count: bool,
     /// Set if the query is part of a statement.
     pub pushdown: Option<Pushdown>,
+}
+
+impl Binding {
+    /// About how much memory a request for `units` takes, besides any uploaded rows in it.
+    pub fn request_bytes(&self, units: &[Unit]) -> usize {
+        let Self { query, layouts, .. } = self;
+        let cells = units.iter().map(|unit| unit.left.keys.clone());
+        let region = query.region.as_ref().map_or(0, |region| region.bytes_in(cells));
+        let headings: usize = layouts.iter().map(|layout| heading_bytes(&layout.schema)).sum();
+        naming_bytes(units) + COPIES_OF_A_REQUEST * (region + headings)
+    }
+
+    /// Whether making its task could take long. That is then no work for a thread that serves calls.
+    pub fn is_slow_to_compile(&self) -> bool {
+        let text_bytes: usize = self.query.conditions.iter().map(|of| 1 + of.sql.len()).sum();
+        let columns: usize = self.layouts.iter().map(|of| of.schema.fields().len()).sum();
+        text_bytes > QUICK_CONDITION_BYTES
+            || (text_bytes > 0 && columns > QUICK_COLUMNS)
+            || self.pushdown.as_ref().is_some_and(|of| of.encoded_bytes() > QUICK_PUSHDOWN_BYTES)
+    }
 }
 
 /// A checked query, ready to answer units.
@@ -78,7 +108,13 @@ fn separation_field() -> Field {
 
 impl Task {
     /// Checks the query's columns and conditions against the layouts.
-    pub fn new(binding: Binding) -> Result<Self> {
+    pub fn new(mut binding: Binding) -> Result<Self> {
+        if binding.query.columns.len() > MOST_COLUMN_NAMES {
+            return Err(invalid!("over {MOST_COLUMN_NAMES} columns are named; name each once"));
+        }
+        // A name that is repeated adds no column, and need not go to the nodes.
+        let mut named = HashSet::new();
+        binding.query.columns.retain(|name| named.insert(name.clone()));
         let Binding { query, layouts, .. } = &binding;
         if layouts.len() != query.sources().count() {
             return Err(Error::internal("a source has no layout"));
@@ -147,15 +183,6 @@ impl Task {
         let cells = units.iter().map(|unit| unit.left.keys.clone());
         binding.query.region = binding.query.region.map(|region| region.for_use_in(cells));
         binding
-    }
-
-    /// About how much memory a request for `units` takes, besides any uploaded rows in it.
-    pub fn request_bytes(&self, units: &[Unit]) -> usize {
-        let Binding { query, layouts, .. } = &self.binding;
-        let cells = units.iter().map(|unit| unit.left.keys.clone());
-        let region = query.region.as_ref().map_or(0, |region| region.bytes_in(cells));
-        let headings: usize = layouts.iter().map(|layout| heading_bytes(&layout.schema)).sum();
-        naming_bytes(units) + COPIES_OF_A_REQUEST * (region + headings)
     }
 
     /// Whether this is for the matches of a batch whose sender is waiting. Anybody else who wants
@@ -235,14 +262,16 @@ impl Task {
 
 fn choose_columns(query: &Query, sides: &[(Side, &Layout)]) -> Result<Vec<(Output, Field)>> {
     let mut chosen: Vec<(Output, Field)> = Vec::new();
+    let mut taken: HashMap<String, Output> = HashMap::new();
     let mut choose = |output: Output, mut field: Field| {
-        while let Some((other, _)) = chosen.iter().find(|(_, of)| of.name() == field.name()) {
+        while let Some(other) = taken.get(field.name()) {
             if *other == output {
                 return;
             }
             // A column called "id" that is not the catalog's id would otherwise be a second "left_id".
             field.set_name(format!("{}_", field.name()));
         }
+        taken.insert(field.name().clone(), output);
         chosen.push((output, field));
     };
     if query.join.is_some() {
@@ -254,8 +283,9 @@ fn choose_columns(query: &Query, sides: &[(Side, &Layout)]) -> Result<Vec<(Outpu
     }
     let everything = ["*".to_owned()];
     let is_bare_search = query.join.is_none() && query.columns.is_empty();
+    let by_name: Vec<_> = sides.iter().map(|(_, layout)| columns_by_name(&layout.schema)).collect();
     for name in if is_bare_search { &everything[..] } else { &query.columns } {
-        let columns = columns_called(name, sides);
+        let columns = columns_called(name, sides, &by_name);
         if columns.is_empty() {
             let known: Vec<_> = sides.iter().map(|(_, layout)| layout.column_names()).collect();
             return Err(invalid!(
@@ -276,15 +306,20 @@ fn choose_columns(query: &Query, sides: &[(Side, &Layout)]) -> Result<Vec<(Outpu
 }
 
 /// The columns that a name stands for: `mag`, `left_mag`, `left.mag`, or any of those with `*`.
-fn columns_called<'a>(name: &str, sides: &[(Side, &'a Layout)]) -> Vec<(Side, usize, &'a Field)> {
+fn columns_called<'a>(
+    name: &str,
+    sides: &[(Side, &'a Layout)],
+    by_name: &[HashMap<&str, usize>],
+) -> Vec<(Side, usize, &'a Field)> {
     let mut found = Vec::new();
-    for &(side, layout) in sides {
+    for (&(side, layout), by_name) in sides.iter().zip(by_name) {
         let unprefixed =
             name.strip_prefix(&side.to_string()).and_then(|rest| rest.strip_prefix(['_', '.']));
-        let bare = unprefixed.filter(|_| layout.schema.index_of(name).is_err()).unwrap_or(name);
-        let fields = layout.schema.fields().iter().enumerate();
-        let called = fields.filter(|(_, field)| bare == "*" || field.name() == bare);
-        found.extend(called.map(|(column, field)| (side, column, field.as_ref())));
+        let called = match unprefixed.filter(|_| !by_name.contains_key(name)).unwrap_or(name) {
+            "*" => 0..layout.schema.fields().len(),
+            bare => by_name.get(bare).map_or(0..0, |&column| column..column + 1),
+        };
+        found.extend(called.map(|column| (side, column, layout.schema.field(column))));
     }
     found
 }

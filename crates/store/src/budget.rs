@@ -3,8 +3,11 @@
 //! Each kind of thing that callers can make a server hold has a stock of its own, which its users
 //! share. No stock knows how full the others are, and each only estimates what its things take. So
 //! the allocator counts what the whole process really holds, and every stock heeds that count.
+//!
+//! A machine may have other servers on it, so the budget also shrinks to what that machine has left.
 
 use std::alloc::{GlobalAlloc, Layout};
+use std::fs::read_to_string;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// The memory of the machines that the default settings suit.
@@ -19,7 +22,16 @@ const KEPT_FROM_VISITS_BYTES: usize = 1024 << 20;
 /// With less than this left, there is no room for an allocator to keep freed memory for later.
 const ROOM_FOR_FREED_BYTES: usize = 2560 << 20;
 
+/// What the system takes of a budget. It is already missing from what a machine says it has left.
+const SYSTEM_BYTES: usize = 512 << 20;
+
+/// However little its neighbours leave, a server may hold 512 MiB and still take on queries.
+const LEAST_BYTES: usize = KEPT_FROM_QUERIES_BYTES + (512 << 20);
+
 static BUDGET_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
+
+/// The largest budget that the machine had room for at the last look.
+static ROOM_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 
 /// What is held, spread over counters by address, so that threads seldom meet at one.
 static HELD: [Counter; 32] = [const { Counter(AtomicUsize::new(0)) }; 32];
@@ -31,6 +43,21 @@ struct Counter(AtomicUsize);
 /// Gives this process a budget. Without one, it is never short of memory.
 pub fn set(bytes: usize) {
     BUDGET_BYTES.store(bytes, Relaxed);
+}
+
+/// Fits the budget to the memory that this process has and that its machine has left. Only Linux
+/// says what those are. If a look fails, the last one stands.
+pub fn look_at_the_machine() {
+    let bytes = |path, label| {
+        let text = read_to_string(path).ok()?;
+        let kib: usize = text.split_once(label)?.1.split_whitespace().next()?.parse().ok()?;
+        Some(kib << 10)
+    };
+    if let Some(own) = bytes("/proc/self/status", "RssAnon:")
+        && let Some(left) = bytes("/proc/meminfo", "MemAvailable:")
+    {
+        ROOM_BYTES.store((own + left + SYSTEM_BYTES).max(LEAST_BYTES), Relaxed);
+    }
 }
 
 /// What the process holds, if its allocator is [`Counted`].
@@ -59,7 +86,8 @@ pub fn is_spent() -> bool {
 }
 
 fn beyond(kept_bytes: usize) -> usize {
-    (held_bytes() + kept_bytes).saturating_sub(BUDGET_BYTES.load(Relaxed))
+    let budget_bytes = BUDGET_BYTES.load(Relaxed).min(ROOM_BYTES.load(Relaxed));
+    (held_bytes() + kept_bytes).saturating_sub(budget_bytes)
 }
 
 /// An allocator whose memory counts against the budget.

@@ -25,6 +25,7 @@ mod size;
 mod spill;
 mod store;
 mod sweep;
+mod threads;
 mod watchdog;
 
 pub use column::{detach, nameless};
@@ -40,4 +41,5 @@ pub use size::{array_bytes, batch_bytes};
 pub use spill::ScratchRows;
 pub use store::{Store, Usage};
 pub use sweep::Progress;
+pub use threads::{spawn_detached, wind_up};
 pub use watchdog::{DiskCondition, computing, watch_own_disk};

@@ -198,8 +198,9 @@ impl Gateway {
         let (task, units) = (&job.plan.task, &bundle.units);
         let uploads = Uploaded::named_by(units, &job);
         let piece_bytes = if task.is_receipt() { task.piece_bytes(units) } else { 0 };
-        let room =
-            window.room(task.request_bytes(units) + uploads.moving_bytes() + piece_bytes).await;
+        let room = window
+            .room(task.binding().request_bytes(units) + uploads.moving_bytes() + piece_bytes)
+            .await;
         start(self.answer(job, window, bundle, uploads, room))
     }
 

@@ -284,7 +284,7 @@ impl Service for Gateway {
         let ticket = self.desk.unlisted_ticket(&run);
         let _place = self.desk.admit(&ticket, true).await?;
         match run.question {
-            Question::Query(query) => self.prepare_query(query, &uploads).await,
+            Question::Query(query) => self.prepare_query(query, &uploads, &ticket).await,
             Question::Statement(statement) => {
                 self.prepare_statement(statement, &uploads, ticket).await
             }

@@ -1,16 +1,17 @@
 //! The path of a query: pin a version, bind it to its columns, take in its uploads, and plan.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use skyweave_batch::{Intake, Purpose};
+use skyweave_batch::{Intake, Purpose, columns_by_name};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Batch, Catalog, Holders, Layout, SegmentIndex, Snapshot, State, Version};
 use skyweave_protocol::{Heading, Prepared, Reply, Rows, Run, Save, Stopwatch, Want};
 use skyweave_query::{Binding, Find, Plan, Query, Side, Source, Task};
-use skyweave_sky::{Cell, Key, Radius, Tiling};
+use skyweave_sky::{Cell, Key, Radius, Region, Tiling};
 use skyweave_store::StagingId;
 use tokio_util::sync::CancellationToken;
 
@@ -43,20 +44,18 @@ impl Gateway {
         &self,
         query: Query,
         uploads: &[Heading],
+        ticket: &Ticket,
     ) -> Result<Prepared> {
         let (state, version) = self.pin_query(&query).await?;
-        let (task, intakes) = self.bind(query, uploads, &state, version, Want::Rows)?;
+        let (task, intakes) =
+            self.bind(query, uploads, (&state, version), Want::Rows, ticket).await?;
         let columns = |(number, heading): (usize, &Heading)| {
             let sides = [Side::Left, Side::Right].into_iter().zip(task.binding().query.sources());
             let ours = sides.filter(|(_, source)| **source == Source::Upload(number));
-            let read: Vec<usize> = ours.flat_map(|(side, _)| task.columns_read(side)).collect();
-            let is_read = |name: &String| {
-                intakes[number]
-                    .layout
-                    .schema
-                    .index_of(name)
-                    .is_ok_and(|column| read.contains(&column))
-            };
+            let read: HashSet<usize> = ours.flat_map(|(side, _)| task.columns_read(side)).collect();
+            let by_name = columns_by_name(&intakes[number].layout.schema);
+            let is_read =
+                |name: &String| by_name.get(name.as_str()).is_some_and(|of| read.contains(of));
             heading
                 .schema
                 .fields()
@@ -89,7 +88,7 @@ impl Gateway {
         let (state, version) = self.pin_query(&query).await?;
         stopwatch.lap("pin");
         let headings: Vec<_> = uploads.iter().map(|rows| rows.heading.clone()).collect();
-        let (task, _) = self.bind(query, &headings, &state, version, run.want)?;
+        let (task, _) = self.bind(query, &headings, (&state, version), run.want, &ticket).await?;
         let task = Arc::new(task);
         if place.is_for_small && !are_small([task.clone()], &state, version) {
             place = self.desk.readmit(&ticket, place).await?;
@@ -207,14 +206,18 @@ impl Gateway {
         state.check_version(own).map(|()| (state, own))
     }
 
-    fn bind(
+    /// Checks a query and compiles it. If that could take long, it is done in its user's turn.
+    async fn bind(
         &self,
         query: Query,
         uploads: &[Heading],
-        state: &State,
-        version: Version,
+        (state, version): (&State, Version),
         want: Want,
+        ticket: &Ticket,
     ) -> Result<(Task, Vec<Arc<Intake>>)> {
+        if uploads.len() > 2 {
+            return Err(invalid!("a query has two sides; send no more tables than that with it"));
+        }
         let intakes = self.intakes(&query, uploads)?;
         let layouts = layouts(&query, &intakes, state, version)?;
         let binding = Binding {
@@ -224,7 +227,15 @@ impl Gateway {
             is_count: want != Want::Rows,
             pushdown: None,
         };
-        Ok((Task::new(binding)?, intakes))
+        let is_slow = binding.is_slow_to_compile() || binding.query.has_costly_region();
+        let compile = move || {
+            binding.query.region.iter().try_for_each(Region::check)?;
+            Ok((Task::new(binding)?, intakes))
+        };
+        if !is_slow {
+            return compile();
+        }
+        self.workers.lane(false).on_behalf_of(&ticket.asker()).compute(compile).await
     }
 
     pub(super) fn intakes(&self, query: &Query, uploads: &[Heading]) -> Result<Vec<Arc<Intake>>> {

@@ -1,11 +1,12 @@
 //! Bounding the memory that the records of all batches take, for every gateway keeps them all.
 //!
-//! Even an empty batch has a record, which holds its key for as long as its catalog is kept. As
+//! Even an empty batch has a record, which holds its key for as long as its catalog is kept, and
+//! each part of an unfinished load has a fingerprint. As
 //! with [columns](super::headings), it is the gateways that refuse, and the ledger takes what it is given.
 
 use parking_lot::Mutex;
 use skyweave_error::{Result, invalid};
-use skyweave_ledger::{Batch, Catalogs, Position};
+use skyweave_ledger::{Batch, Catalogs, Load, Position};
 
 use super::Gateway;
 
@@ -56,7 +57,9 @@ impl Gateway {
 
 fn bytes_of_all(catalogs: &Catalogs) -> usize {
     let batches = catalogs.kept().flat_map(|catalog| catalog.batches.iter());
-    batches.map(|(key, batch)| BYTES_PER_NAME + key.len() + bytes_of(batch)).sum()
+    let loads = catalogs.loads().filter_map(|(name, key)| catalogs.load(name, key));
+    let of_batches = batches.map(|(key, batch)| BYTES_PER_NAME + key.len() + bytes_of(batch));
+    of_batches.chain(loads.map(Load::bytes_of_parts)).sum()
 }
 
 fn bytes_of(batch: &Batch) -> usize {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use futures::future::{ready, try_join_all};
+use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_batch::{Chunk, Cuts, Intake, Run, Sharing};
 use skyweave_error::Result;
@@ -21,7 +21,8 @@ use crate::workers::start;
 /// number of runs that each cell gathers from in the hundreds.
 const CHUNK_BYTES: std::ops::RangeInclusive<usize> = (256 << 10)..=(32 << 20);
 
-/// At its peak, sorting a chunk holds about this many copies of it.
+/// At its peak, sorting a chunk holds about this many copies of it. So does reading it back from the
+/// disk to copy its margins.
 const COPIES_WHILE_SORTING: usize = 3;
 
 /// With fewer cells than this for each node, they cannot be spread evenly.
@@ -94,12 +95,16 @@ impl Gateway {
             Ok(policy.refine(&tiling, new_rows, |cell| state.estimate_rows(cell)))
         };
         let tiling = lane.compute(refine).await?;
-        let share = |run: &Run| {
-            let (run, tiling, margin, scratch) =
-                (run.clone(), tiling.clone(), sorted.margin, sorted.scratch.clone());
-            lane.compute(move || Sharing::new(&run, &tiling, margin, &scratch))
+        let share = |run: Run| {
+            let (tiling, margin, scratch) = (tiling.clone(), sorted.margin, sorted.scratch.clone());
+            async move {
+                let memory = lane.reserve(COPIES_WHILE_SORTING * run.spilled_bytes()).await?;
+                let share = move || Sharing::new(&run, &tiling, margin, &scratch);
+                lane.compute(move || share().inspect(|_| drop(memory))).await
+            }
         };
-        let sharings = try_join_all(sorted.runs.iter().map(share)).await?;
+        let sharings = stream::iter(sorted.runs.clone()).map(share);
+        let sharings = sharings.buffered(2 * self.workers.cores()).try_collect().await?;
         // A cell that is just full enough not to split still fits in one segment, margin and all.
         let most_rows = (policy.rows_per_cell + policy.rows_per_cell / 2) as usize;
         lane.compute(move || Ok(Arc::new(Cuts::new(sharings, most_rows)))).await

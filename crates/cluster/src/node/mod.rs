@@ -1,6 +1,7 @@
 //! A node: it stores segments and answers units from them.
 
 mod chores;
+mod compiling;
 mod delivery;
 mod fetch;
 mod greeting;
@@ -26,7 +27,7 @@ use skyweave_protocol::{
     Connect, Delivered, Delivery, Destination, Errand, Greeting, Hedge, Hello, Made, Node, Ping,
     Priority, Seal, SegmentList, Stage, Stock, Sweep, User, Wanted, Work,
 };
-use skyweave_query::{Piece, units_in_a_turn};
+use skyweave_query::{Binding, Piece, Task, units_in_a_turn};
 use skyweave_sky::Cell;
 use skyweave_store::{
     DiskCondition, DiskId, Epoch, Scratch, SegmentId, StagingId, Store, batch_bytes,
@@ -34,6 +35,7 @@ use skyweave_store::{
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 use self::chores::Unmergeable;
+use self::compiling::Compiler;
 use self::fetch::Fetcher;
 use self::greeting::Greetings;
 use self::incarnation::Incarnation;
@@ -73,6 +75,7 @@ pub struct StorageNode {
     seal: Option<Seal>,
     guards: Guards,
     queue: Queue,
+    compiler: Compiler,
     /// The latest fence that a gateway has told it of.
     fence: AtomicU64,
     passing_on: Hedge,
@@ -117,6 +120,7 @@ impl StorageNode {
             seal,
             guards: Guards::new(),
             queue: Queue::new(),
+            compiler: Compiler::default(),
             fence: AtomicU64::default(),
             passing_on: delivery::hedge(),
             traffic: Traffic::default(),
@@ -214,17 +218,15 @@ impl StorageNode {
     }
 
     /// Gateways limit the receipts that they ask for. An embedded store's queries have nowhere else to go.
-    fn join_queue(&self, work: &Work) -> Result<Option<Holding<User>>> {
+    fn join_queue(&self, user: &User, bytes: usize) -> Result<Option<Holding<User>>> {
         if Priority::current() == Priority::High {
             return Ok(None);
         }
-        let carried_bytes: usize = work.carried.values().map(batch_bytes).sum();
-        let bytes = work.task.request_bytes(&work.units) + carried_bytes;
-        if let Some(room) = self.queue.join(&work.user, bytes) {
+        if let Some(room) = self.queue.join(user, bytes) {
             return Ok(Some(room));
         }
         metrics::counter!("skyweave_overloads_total").increment(1);
-        let (name, user) = (&self.name, &work.user);
+        let name = &self.name;
         Err(Error::overloaded(format!(
             "node {name} has too much work waiting for {user}; try again, or send less at once"
         )))
@@ -285,8 +287,18 @@ impl Node for StorageNode {
         }
     }
 
+    async fn compile(&self, binding: Binding, user: &User, held_bytes: usize) -> Result<Arc<Task>> {
+        if !binding.is_slow_to_compile() {
+            return Task::new(binding).map(Arc::new);
+        }
+        let _room = self.join_queue(user, held_bytes)?;
+        self.compiler.task(binding, user, self.workers.lane(false)).await
+    }
+
     async fn answer(&self, work: Work) -> Result<Piece> {
-        let _room = self.join_queue(&work)?;
+        let carried_bytes: usize = work.carried.values().map(batch_bytes).sum();
+        let held_bytes = work.task.binding().request_bytes(&work.units) + carried_bytes;
+        let _room = self.join_queue(&work.user, held_bytes)?;
         let began = work.destination.and_then(|_| self.workers.clock());
         metrics::counter!("skyweave_units_total").increment(work.units.len() as u64);
         if work.task.is_receipt() {

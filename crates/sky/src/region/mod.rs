@@ -36,7 +36,8 @@ enum Shape {
     Moc(Moc),
 }
 
-/// Checks a shape that was deserialized. Polygons and maps have checked themselves.
+/// Checks a shape that was deserialized. Polygons and maps have checked themselves, but see
+/// [`Region::check`].
 impl TryFrom<Shape> for Region {
     type Error = Error;
 
@@ -89,7 +90,7 @@ impl Region {
     /// A polygon with great-circle edges, convex or not, that fits in a hemisphere and neither
     /// crosses nor touches itself. The last vertex may repeat the first.
     pub fn polygon(vertices: &[Position]) -> Result<Self> {
-        Ok(Self(Shape::Polygon(vertices.to_vec().try_into()?)))
+        Ok(Self(Shape::Polygon(Polygon::new(vertices)?)))
     }
 
     /// A multi-order coverage map: the union of half-open ranges of keys.
@@ -117,6 +118,15 @@ impl Region {
         match &self.0 {
             Shape::Moc(moc) => moc.bytes_touching(parts),
             _ => 0,
+        }
+    }
+
+    /// What was too slow to check while a region was deserialized: that a polygon does not cross
+    /// itself. This takes a tenth of a second for the largest.
+    pub fn check(&self) -> Result<()> {
+        match &self.0 {
+            Shape::Polygon(polygon) => polygon.check_edges(),
+            _ => Ok(()),
         }
     }
 

@@ -18,10 +18,13 @@ const TOUCHING: f64 = 1e-13;
 /// Every node that gets the polygon compares each edge with each other, and each row with them all.
 const MOST_VERTICES: usize = 4096;
 
+/// Every vertex is at least this far above the plane that bounds the polygon's hemisphere.
+const LEAST_HEIGHT: f64 = 1e-3;
+
 /// Seen from the centre of the sphere, the polygon is a flat one on the plane that touches the
 /// sphere at `middle`, for great circles project to straight lines.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(try_from = "Vec<Position>", into = "Vec<Position>")]
+#[serde(try_from = "Outline", into = "Outline")]
 pub(super) struct Polygon {
     corners: Vec<Position>,
     vertices: Vec<Vector>,
@@ -29,46 +32,70 @@ pub(super) struct Polygon {
     axes: [Vector; 2],
 }
 
-impl TryFrom<Vec<Position>> for Polygon {
+/// A polygon as it is sent: its corners and its middle.
+///
+/// Messages are read on the threads that serve connections, so reading one must be quick. To find a
+/// middle can take seconds, but one that is given is soon checked. The edges are checked later.
+type Outline = (Vec<Position>, Vector);
+
+impl TryFrom<Outline> for Polygon {
     type Error = Error;
 
-    fn try_from(corners: Vec<Position>) -> Result<Self> {
-        let mut vertices: Vec<Vector> = corners.iter().map(|corner| corner.unit_vector()).collect();
-        vertices.dedup_by(|next, kept| chord(*next, *kept) <= TOUCHING);
-        while let [first, .., last] = vertices[..]
-            && chord(first, last) <= TOUCHING
-        {
-            vertices.pop();
-        }
-        if !(3..=MOST_VERTICES).contains(&vertices.len()) {
-            return Err(invalid!(
-                "the polygon has {} distinct vertices; give 3 to {MOST_VERTICES}, or a MOC",
-                vertices.len()
-            ));
-        }
-        let middle = hemisphere_around(&vertices).ok_or_else(|| {
-            invalid!("the polygon does not fit in a hemisphere; divide it, or give a MOC")
-        })?;
-        let aside = if middle[2].abs() < 0.5 { [0.0, 0.0, 1.0] } else { [1.0, 0.0, 0.0] };
-        let first_axis = unit(cross(aside, middle));
-        let polygon =
-            Self { corners, vertices, middle, axes: [first_axis, cross(middle, first_axis)] };
-        if !polygon.is_simple() {
-            return Err(invalid!(
-                "the polygon crosses or touches itself; give its vertices in order, once around it, or give a MOC"
-            ));
-        }
-        Ok(polygon)
+    fn try_from((corners, middle): Outline) -> Result<Self> {
+        let is_middle = |vertices: &[Vector]| {
+            (dot(middle, middle) - 1.0).abs() < 1e-9
+                && vertices.iter().all(|vertex| dot(*vertex, middle) > LEAST_HEIGHT / 2.0)
+        };
+        Self::around(&corners, |vertices| is_middle(vertices).then_some(middle))
     }
 }
 
-impl From<Polygon> for Vec<Position> {
+impl From<Polygon> for Outline {
     fn from(polygon: Polygon) -> Self {
-        polygon.corners
+        (polygon.corners, polygon.middle)
     }
 }
 
 impl Polygon {
+    pub(super) fn new(corners: &[Position]) -> Result<Self> {
+        let polygon = Self::around(corners, hemisphere_around)?;
+        polygon.check_edges().map(|()| polygon)
+    }
+
+    fn around(corners: &[Position], middle: impl Fn(&[Vector]) -> Option<Vector>) -> Result<Self> {
+        let touch = |a: Position, b: Position| chord(a.unit_vector(), b.unit_vector()) <= TOUCHING;
+        let mut corners = corners.to_vec();
+        corners.dedup_by(|next, kept| touch(*next, *kept));
+        while let [first, .., last] = corners[..]
+            && touch(first, last)
+        {
+            corners.pop();
+        }
+        if !(3..=MOST_VERTICES).contains(&corners.len()) {
+            return Err(invalid!(
+                "the polygon has {} distinct vertices; give 3 to {MOST_VERTICES}, or a MOC",
+                corners.len()
+            ));
+        }
+        corners.shrink_to_fit();
+        let vertices: Vec<Vector> = corners.iter().map(|corner| corner.unit_vector()).collect();
+        let middle = middle(&vertices).ok_or_else(|| {
+            invalid!("the polygon does not fit in a hemisphere; divide it, or give a MOC")
+        })?;
+        let aside = if middle[2].abs() < 0.5 { [0.0, 0.0, 1.0] } else { [1.0, 0.0, 0.0] };
+        let first_axis = unit(cross(aside, middle));
+        Ok(Self { corners, vertices, middle, axes: [first_axis, cross(middle, first_axis)] })
+    }
+
+    pub(super) fn check_edges(&self) -> Result<()> {
+        if !self.is_simple() {
+            return Err(invalid!(
+                "the polygon crosses or touches itself; give its vertices in order, once around it, or give a MOC"
+            ));
+        }
+        Ok(())
+    }
+
     pub(super) fn edges(&self) -> usize {
         self.vertices.len()
     }
@@ -165,7 +192,7 @@ fn hemisphere_around(vertices: &[Vector]) -> Option<Vector> {
     let mut sum = vertices.iter().copied().fold([0.0; 3], plus);
     for _ in 0..100_000 {
         let farthest = *vertices.iter().min_by(|a, b| dot(**a, sum).total_cmp(&dot(**b, sum)))?;
-        if dot(farthest, unit(sum)) > 1e-3 {
+        if dot(farthest, unit(sum)) > LEAST_HEIGHT {
             return Some(unit(sum));
         }
         sum = plus(sum, farthest);

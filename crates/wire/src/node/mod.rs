@@ -1,7 +1,6 @@
 //! Calls to a node, always over TLS, in which gateways and nodes show their certificates.
 
 mod client;
-mod compiling;
 mod server;
 mod work;
 

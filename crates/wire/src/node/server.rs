@@ -12,7 +12,6 @@ use tokio::net::TcpListener;
 use tonic::service::Routes;
 
 use super::Request;
-use super::compiling::Compiler;
 use super::work::PieceNote;
 use crate::door::{self, Caller, Calls, Door, Identity};
 use crate::exchange::{self, Handler, Inbox, Outbox, single};
@@ -30,8 +29,7 @@ pub async fn serve_node(
     secrets: &NodeSecrets,
 ) -> Result<()> {
     let (tls, passes) = (Some(secrets.server_tls()?), secrets.passes());
-    let routes = Routes::new(exchange::service(Port(node, passes.clone(), Compiler::default())))
-        .into_axum_router();
+    let routes = Routes::new(exchange::service(Port(node, passes.clone()))).into_axum_router();
     // Only senders are charged, and they have the same memory on either kind of connection.
     let calls = Calls::new(routes, Inflow::of_a_node());
     let identify = Box::new(move |pass: Option<&str>| {
@@ -42,7 +40,7 @@ pub async fn serve_node(
         .await
 }
 
-struct Port(Arc<dyn Node>, Passes, Compiler);
+struct Port(Arc<dyn Node>, Passes);
 
 #[async_trait]
 impl Handler for Port {
@@ -105,7 +103,7 @@ impl Handler for Port {
             Request::Sweep(sweep) => single(&self.0.sweep(sweep).await?, &[]),
             Request::Metrics => single(&self.0.metrics().await?, &[]),
             Request::Answer(work) => {
-                let work = work.join(batches, &self.2).await?;
+                let work = work.join(batches, &*self.0).await?;
                 let (piece, batches) = PieceNote::split(self.0.answer(work).await?);
                 single(&piece, &batches)
             }

@@ -8,11 +8,9 @@ use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 use skyweave_ledger::Segment;
-use skyweave_protocol::{Addresses, Destination, User, Work};
+use skyweave_protocol::{Addresses, Destination, Node, User, Work};
 use skyweave_query::{Binding, Piece, Slice, Unit};
-use skyweave_store::SegmentId;
-
-use super::compiling::Compiler;
+use skyweave_store::{SegmentId, batch_bytes};
 
 /// All of a [`Work`] but its rows.
 #[derive(Serialize, Deserialize)]
@@ -38,21 +36,15 @@ impl WorkNote {
         )
     }
 
-    pub(super) async fn join(self, batches: Vec<RecordBatch>, compiler: &Compiler) -> Result<Work> {
+    pub(super) async fn join(self, batches: Vec<RecordBatch>, node: &dyn Node) -> Result<Work> {
         let Self { binding, units, carried, addresses, user, job, expected_time, destination } =
             self;
-        let task = compiler.task(binding).await?;
+        let (units, carried_bytes) =
+            (units.apart(), batches.iter().map(batch_bytes).sum::<usize>());
+        let held_bytes = binding.request_bytes(&units) + carried_bytes;
+        let task = node.compile(binding, &user, held_bytes).await?;
         let carried = carried.into_iter().zip(batches).collect();
-        Ok(Work {
-            task,
-            units: units.apart(),
-            carried,
-            addresses,
-            user,
-            job,
-            expected_time,
-            destination,
-        })
+        Ok(Work { task, units, carried, addresses, user, job, expected_time, destination })
     }
 }
 

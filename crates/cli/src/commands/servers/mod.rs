@@ -15,7 +15,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 use skyweave_cluster::telemetry;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::Priority;
-use skyweave_store::budget;
+use skyweave_store::{budget, wind_up};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
@@ -29,7 +29,7 @@ pub(super) use self::serve::Serve;
 const FEWEST_THREADS: usize = 2;
 const MOST_THREADS: usize = 6;
 
-/// Between looks at the budget, and between returns of freed memory while it is tight.
+/// Between looks at the memory, and between returns of freed memory while it is tight.
 const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 const TIME_BETWEEN_RETURNS: Duration = Duration::from_millis(20);
 
@@ -81,24 +81,27 @@ fn on_divided_threads(server: impl Future<Output = Result<()>>) -> Result<()> {
         .enable_all()
         .build()
         .map_err(Error::internal)?;
-    let returning = thread::Builder::new().name("returning".into());
-    returning.spawn(keep_returning_memory).map_err(Error::internal)?;
+    let watching = thread::Builder::new().name("memory".into());
+    watching.spawn(keep_watching_memory).map_err(Error::internal)?;
     let served = runtime.block_on(async {
         telemetry::install()?;
         Priority::divide()?;
         server.await
     });
-    runtime.shutdown_background();
+    wind_up(runtime);
     served
 }
 
-/// The allocator keeps freed memory for some seconds, in which a busy server frees over a gigabyte.
-fn keep_returning_memory() {
+/// Keeps the budget within what the machine has left, and gives freed memory back while it is tight.
+/// The allocator would keep that for some seconds, in which a busy server frees over a gigabyte.
+fn keep_watching_memory() {
     loop {
-        thread::sleep(TIME_BETWEEN_LOOKS);
-        while budget::is_tight() {
+        budget::look_at_the_machine();
+        if budget::is_tight() {
             mimalloc::collect(true);
             thread::sleep(TIME_BETWEEN_RETURNS);
+        } else {
+            thread::sleep(TIME_BETWEEN_LOOKS);
         }
     }
 }

@@ -10,9 +10,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use skyweave_error::Result;
 use skyweave_protocol::User;
+use skyweave_store::wind_up;
 use tokio::runtime::{Handle, Runtime};
 
-use crate::workers::{runtime_for_statements, wind_up};
+use crate::workers::runtime_for_statements;
 
 /// The threads of the users who have statements under way.
 #[derive(Default)]

@@ -1,0 +1,13 @@
+# Ten messages with a polygon in them stopped a gateway's visits for half a minute
+
+**How it showed.** A sender, who had no right to read, sent ten queries of 64 KiB on the connection for visits. Each had a polygon of 4,000 vertices round the equator. Another user's visit then failed after 37 s. This has no script.
+
+**Cause.** A polygon was checked while its message was decoded. That is before rights are checked, and on the threads that serve the connection. To find that this one fits in no hemisphere took 4 s. A node decodes
+the message of anybody who has a pass in the same way, and it checked an honest polygon again for every request.
+
+**Fix.** A polygon now travels with the middle of its hemisphere, which is soon verified (`sky/region/polygon.rs`). That it does not cross itself is checked once by the gateway, in its user's turn.
+The same visit then took 0.03 s.
+
+**Test.** `test_a_polygon_is_quick_to_read_and_is_still_checked`, in `tests/sharing/test_slow_questions.py`.
+
+**Cost.** The protocol: a polygon is 24 bytes longer.
