@@ -26,3 +26,7 @@ were answered wholly on the gateway. All agreed with brute force.
 5.3 GiB and fails the match. Making the large pieces one at a time changed nothing, and was taken out. So the test now has a bound of its own, of 2.25 GiB.
 An independent check found no promise broken, but noted that this bound would pass a gateway that kept the whole upload. A second test therefore holds a gateway
 of one core below the upload's own size, 1,200 MiB. It grew by 930 to 990 MiB in three runs, which is too near 1 GiB for that to be the bound.
+
+**The growth was traced later.** Part of it was [a fault](bug-cutting_reads_back_every_run_at_once.md). The rest is the upload's own 341 MiB of working memory, two segments that are being built, the
+messages on their way in, and 400 to 700 MiB of freed memory, which the allocator keeps for some seconds unless the budget is tight. That last part varies by chance, so this test keeps its bound. A third test has
+the allocator keep nothing, and holds a gateway of 32 cores to the first bound of 1 GiB.

@@ -12,6 +12,7 @@ import stat
 import struct
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -158,7 +159,10 @@ def test_three_hundred_users_may_call_from_one_address(cluster):
     with ExitStack() as stack:
         token = cluster.token("institute")
         address = one(cluster, "gateway")["address"]
-        links = [stack.enter_context(Link(address, token)) for _ in range(900)]
+        # All are strangers at once, which none may stay for long. In turn, they would take too long
+        # on a busy machine, for each handshake waits for a thread that gives way to all others.
+        with ThreadPoolExecutor(50) as pool:
+            links = list(pool.map(lambda _: stack.enter_context(Link(address, token)), range(900)))
         calls = [link.start("DoExchange", field(3, bytes(3))) for link in links]
         assert all(
             b"protocol" in link.finish(call) for link, call in zip(links, calls, strict=True)

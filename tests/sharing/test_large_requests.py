@@ -185,5 +185,4 @@ def test_nor_does_a_gateway_of_many_cores(tmp_path, monkeypatch):
             [gateway] = cluster.processes(role="gateway")
             before_mib = peak_mib(gateway)
             match_large_upload(cluster.connect(), "right", {})
-            print(grown_mib := peak_mib(gateway) - before_mib)
-            assert grown_mib < MOST_MIB
+            assert peak_mib(gateway) - before_mib < MOST_MIB
