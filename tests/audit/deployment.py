@@ -30,6 +30,7 @@ class Deployment:
         for process in self._processes:
             process["host"] = self.network.address(process["name"])
             process["address"] = f"{process['host']}:{PORTS[process['role']]}"
+            process["dir"] = folder / "data" / process["name"]
 
     def __enter__(self):
         with ExitStack() as stack:
@@ -89,5 +90,5 @@ class Deployment:
             "ledger": [f"--name={name}", "--found", peer_listen, *members],
         }[role]
         options += [f"--listen={process['address']}", f"--secrets={self.folder / 'secrets'}"]
-        options += [f"--dir={self.folder / 'data' / name}"]
-        return self.network.line(name, self.binary, role, *options)
+        options += ["--dir", process["dir"]]
+        return self.network.line(process.get("machine", name), self.binary, role, *options)

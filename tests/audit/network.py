@@ -49,6 +49,10 @@ class Network:
     def line(self, machine, *command):
         return ["ip", "netns", "exec", self._namespace(machine), *command]
 
+    def ends_of_link(self, machine):
+        """The machine and the device at each end of its link."""
+        return [(machine, "uplink"), ("router", f"port{list(self.subnets).index(machine)}")]
+
     @contextmanager
     def losing(self, links, calls_only=False):
         """Loses in silence what each (sender, receiver) sends, or only the calls that it makes."""

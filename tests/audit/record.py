@@ -20,10 +20,10 @@ FLOODER = "flooder"
 
 @dataclass(frozen=True)
 class Question:
-    """A match or, with no `right`, a search. `left` is a catalog's name or uploaded rows."""
+    """A match or, with no `right`, a search. Each side is a catalog's name or uploaded rows."""
 
     left: str | np.ndarray
-    right: str | None = None
+    right: str | np.ndarray | None = None
     radius_arcsec: float | None = None
     find: str = "all"
     k: int | None = None
@@ -38,6 +38,12 @@ class Question:
     @property
     def catalogs(self):
         return {side for side in (self.left, self.right) if isinstance(side, str)}
+
+    @property
+    def is_a_self_match(self):
+        return (
+            isinstance(self.left, str) and isinstance(self.right, str) and self.left == self.right
+        )
 
 
 @dataclass(kw_only=True)

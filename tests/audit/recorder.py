@@ -8,7 +8,7 @@ import pyarrow as pa
 
 import skyweave
 from tests.audit import text_ids
-from tests.audit.record import Drop, Expire, Ingest, Lookup, Query, Retract
+from tests.audit.record import Drop, Expire, Ingest, Lookup, Query, Question, Retract
 from tests.audit.reference import NO_PARTNER, PAIR
 from tests.audit.rows import ROW
 
@@ -37,7 +37,7 @@ def _note_receipt(call, receipt):
 
 
 def _read(result, query):
-    dtype = PAIR if query.question.right else ROW
+    dtype = ROW if query.question.right is None else PAIR
     if query.question.reading == "count":
         return result.count()
     if query.question.reading == "table":
@@ -115,6 +115,25 @@ class Recorder:
             call.answer = _read(result, call)
         return call
 
+    def rematch(self, visit, right, radius_arcsec, is_sent_again):
+        """A stored visit's pairs with another catalog: those of its rows, at its version."""
+        call = Query(question=Question(visit.rows, right, radius_arcsec, at=visit.version))
+        options = {"timeout": call.timeout_seconds}
+        with self._recording(call):
+            if is_sent_again:
+                options |= {"key": visit.key, "radius": {right: radius_arcsec}}
+                try:
+                    receipt = self.sky.ingest(visit.catalog, _table(visit.rows), **options)
+                    call.version, pairs = receipt.version, receipt.matches[right]
+                except skyweave.OutcomeUnknown as error:
+                    raise skyweave.Unavailable(str(error)) from error
+            else:
+                options |= {"batch": visit.key}
+                result = self.sky.match(visit.catalog, right, radius_arcsec, **options)
+                call.version, pairs = result.version, result.to_arrow()
+            call.answer = _array(pairs, PAIR)
+        return call
+
     def _result(self, question, timeout_seconds):
         options = {
             "region": question.cone and skyweave.Cone(*question.cone),
@@ -129,7 +148,10 @@ class Recorder:
         }
         if question.right is None:
             return self.sky.search(question.left, where=where.get("left"), **options)
-        left = question.left if isinstance(question.left, str) else _table(question.left)
+        left, right = (
+            side if isinstance(side, str) else _table(side)
+            for side in (question.left, question.right)
+        )
         options |= {"find": question.find, "k": question.k, "keep": question.keep}
         options["where"] = where or None
-        return self.sky.match(left, question.right, question.radius_arcsec, **options)
+        return self.sky.match(left, right, question.radius_arcsec, **options)

@@ -66,7 +66,7 @@ def answer(question, left, right, missing):
         pairs = pairs_within(chosen, right, question.radius_arcsec)
     if question.find == "nearest":
         pairs = _nearest(pairs, question.k)
-    elif isinstance(question.left, str) and question.left == question.right:
+    elif question.is_a_self_match:
         pairs = once_each(pairs) if question.keep == "matched" else pairs
     if question.keep == "matched":
         return pairs

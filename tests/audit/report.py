@@ -4,6 +4,8 @@ from collections import Counter
 from dataclasses import replace
 from datetime import datetime, timezone
 
+import numpy as np
+
 from tests.audit.history import grouped
 from tests.audit.record import (
     PATIENT_SECONDS,
@@ -23,7 +25,9 @@ from tests.audit.record import (
 def subject(call):
     if isinstance(call, Query | Prepare):
         question = call.question if isinstance(call, Query) else call.source
-        return question if isinstance(question.left, str) else replace(question, left="a table")
+        sides = {"left": question.left, "right": question.right}
+        uploads = {name: "a table" for name, side in sides.items() if isinstance(side, np.ndarray)}
+        return replace(question, **uploads)
     if isinstance(call, Select):
         return call.statement
     if isinstance(call, Listing | Cancel):

@@ -20,6 +20,7 @@ from tests.audit.direct import nights as direct
 from tests.audit.failing_disks import FAILING_DISKS
 from tests.audit.full_disks import FULL_DISKS
 from tests.audit.partitions import PARTITIONS
+from tests.audit.rough import nights as rough
 from tests.audit.run import run_local, run_on_ext4, run_on_small_disks, run_partitioned
 from tests.audit.staging import STAGING
 from tests.audit.strangers import STRANGERS
@@ -56,6 +57,10 @@ NIGHTS = {
         f"direct: {name}": (partial(_direct, night), night.faults + night.more_faults)
         for name, night in (direct.NIGHTS | direct.EXTRA_NIGHTS).items()
     },
+    **{
+        f"rough: {name}": (partial(rough.audit, night), list(night.faults))
+        for name, night in rough.NIGHTS.items()
+    },
     "full disks": (partial(_small, run_on_small_disks), list(FULL_DISKS)),
     "failing disks": (partial(_small, run_on_ext4), list(FAILING_DISKS)),
     "staging": (partial(_small, run_local), list(STAGING)),
@@ -78,6 +83,8 @@ def account(name, seed, folder):
     counts.update({f"steward's {noun} begun during faults": each for noun, each in upkeep.items()})
     if name == "web":
         counts.update(web.tally(record))
+    if name.startswith("rough"):
+        counts.update(rough.tally(record))
     waits = (wait.ended - wait.began for wait in record.waits if wait.goal == "health")
     return counts, max(waits, default=0), violations
 
