@@ -1,11 +1,10 @@
 """Opening, tuning and closing an embedded store."""
 
 import fcntl
-import os
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -83,6 +82,15 @@ def held(path):
             yield
 
 
+def open_files():
+    """The file of each of this process's descriptors. Other threads may close some meanwhile."""
+    files = []
+    for link in Path("/proc/self/fd").iterdir():
+        with suppress(FileNotFoundError):
+            files.append(link.readlink())
+    return files
+
+
 OPEN_IN_VAIN = """
 import sys, skyweave
 try:
@@ -112,8 +120,7 @@ def test_nobody_is_let_in_while_the_sweep_of_an_opening_that_was_given_up_goes_o
     with held(tmp_path / "segments/sweep.lock"):
         # The sweep has begun once a second descriptor is open on its lock.
         def is_sweeping():
-            links = [os.path.realpath(link) for link in Path("/proc/self/fd").iterdir()]
-            return links.count(str(tmp_path.resolve() / "segments/sweep.lock")) == 2
+            return open_files().count(tmp_path.resolve() / "segments/sweep.lock") == 2
 
         with ctrl_c_when(is_sweeping):
             skyweave.open(tmp_path)
