@@ -1,15 +1,18 @@
-# On loopback, whoever takes a dead member's port can crash the rest of the ledger
+# On loopback, whoever took a dead member's port could crash the rest of the ledger
 
-**This bug is open.**
+**How it showed.** `impostor_on_loopback_kills_ledger` kills one member of a local cluster, listens at its peer port, and answers with
+a chain that ends in a key of no known kind. The other four members panicked. Their disks were not harmed.
 
-**How it shows.** `impostor_on_loopback_kills_ledger` kills one member of a local cluster, listens at its peer port, and answers with
-a chain that ends in a key of no known kind. The other four members panic. Their disks are not harmed.
+**The cause.** etcd checks that chain with a Go library that crashes on it (CVE-2024-24783). etcd's calls [go out through its front](bug-stranger_kills_ledger.md),
+as through a proxy, which mends this between machines. But Go never uses a proxy for a loopback address, and has no setting for that.
 
-**The cause.** etcd checks that chain with a Go library that crashes on it (CVE-2024-24783).
+**The fix.** The ledger lists a member on loopback under an alias, `ledger.skyweave.internal:PORT`. Every member's certificate already has that name, Go sends it to the proxy,
+and the front knows which address it stands for. The fronts change the list as soon as the ledger has a quorum, so one that was founded by an earlier build is mended too.
+Only addresses change, and no member or vote. The launcher knows a member by either form, so an old disk is still recognised. The code is `ledger_member/alias.rs`.
 
-**What was tried.** etcd's calls now [go out through its front](bug-stranger_kills_ledger.md), as through a proxy, which mends this between
-machines. But Go never uses a proxy for a loopback address, and has no setting for that. The rest needs an etcd that was built with a newer Go.
+**The test.** `whoever_takes_a_members_port_on_loopback_cannot_crash_the_others`, in `crates/launcher/tests/ledger_members/front.rs`. The script now ends with all four alive, after a thousand calls to the impostor.
 
-**Who meets it.** Only a cluster whose members name one another by loopback addresses, on a machine that has a hostile user.
+**What is left.** Until a new or upgraded ledger has first had a quorum, its members still call one another directly. So does a member for the moment in which it replays that part
+of its log, which it stops keeping after about a thousand writes.
 
-**The test.** `tests/known_issues/impostor_on_loopback_kills_ledger.py`, which is expected to fail.
+**The cost.** On loopback a message between members now passes two fronts and not one, as it does between machines. An earlier build cannot start a member of such a ledger.

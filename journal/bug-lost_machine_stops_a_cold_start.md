@@ -25,8 +25,23 @@ that e holds, with only two disks old. Waiting longer does not help, for e can b
 - Today they can only stop the gateways afterwards (P25). By then the four have a leader, and e replaces its disk with their copy when it returns.
 
 **Other ways.** If a write needed four members, four disks would be enough, but the ledger would stop when a rack and a machine are down.
-The four could vote e out while they still have a quorum, and then a write on three of four would survive two old disks. That would help when the machine was lost well before the
-power, and not when it is lost with the power or just before, as in the script. It would also mean changing etcd's members with nobody watching. It has not been built.
+
+**What if e has been gone for weeks?** The four have had a quorum all that time, and could record that e is lost, or vote it out. Neither keeps both promises, however long e has been silent.
+
+Take any design at all, and any run in which e falls silent, time passes, the power fails, and a, b, c and d then serve again without e. Call the moment of the failure T.
+Make a second run that is the same until T, but in which e was only paused or cut off. The four cannot tell those apart, so they have recorded and voted just the same, and their disks at T are the same.
+In the second run, at T:
+
+1. a and b lose their power, and e is heard again. That is two faults.
+2. c, d and e run and reach each other, so by P61 they acknowledge a write.
+3. They lose their power too. c and d return on their disks of T, and a and b on their own, which have not changed since T. That is two old disks. e is slow to boot.
+
+Now a, b, c and d have the same bytes and hear the same silence as in the first run. So they serve again, without the write, which breaks P24.
+
+A design can escape only by refusing step 2. To record that e is lost does not do that, for etcd would still count e's vote, so it would lose data. To vote e out does: c and d are then two of four.
+But that gives up P61 for every member that was paused or cut off for long enough, as one with a full disk is, until it has been voted in again. etcd also ends a member that finds itself voted out,
+and takes it back only under a new identity, which is [what the launcher gave up](0017-ledger-members-that-return.md) so that an old disk can still complete a quorum. It would trade an outage after two
+faults for another, and bring a new way to lose entries, so it was not built.
 
 **The setting.** With `skyweave ledger --presume-lost-after SECONDS` on every member, one that has been the only absent member for that long is presumed lost, and the others start.
 It counts as one of P24's two disks, so such a start survives one more old, damaged or empty disk, and not two. Two absent members are never presumed lost without a person:
@@ -39,5 +54,5 @@ The script that first showed the bug was also run with `--presume-lost-after 10`
 adapted first: it took a member's addresses from etcd's `--listen` flags, which now name local sockets.
 
 **Independent check.** This was by reading only. The two stories do leave the same bytes on four disks, as long as three members may acknowledge. So nothing can help when the machine is lost
-with the power. For one that was lost long before, voting it out is an untried fix, and not an impossible one. No order of starts was found in which `--presume-lost-after` loses a write
+with the power. For one that was lost long before, voting it out is an untried fix, and not an impossible one. (The argument above, that it would cost P61, was added later, and has not been checked.) No order of starts was found in which `--presume-lost-after` loses a write
 with one old disk among five, even if members disagree on who is absent. With three members it leaves no disk to spare.

@@ -1,17 +1,19 @@
-# With three of the ledger's disks lost, it waits for ever though two current copies run
+# With three of the ledger's disks lost, it waited for ever though two current copies ran
 
-**This is open.** It is beyond what is [promised](../docs/guarantees.md#the-ledger), which is two disks.
+This is beyond what is [promised](../docs/guarantees.md#the-ledger), which is two disks.
 
-**How it shows.** In `three_lost_disks_end_the_ledger`, three members come back on empty folders while the other two keep running.
-They wait for "a quorum of sound disks", even when all three are named in `--presume-lost`. The cluster answers nothing, though every row is on its nodes.
+**How it showed.** In `three_lost_disks_end_the_ledger`, three members come back on empty folders while the other two keep running.
+They waited for "a quorum of sound disks", even when all three were named in `--presume-lost`. The cluster answered nothing, though every row was on its nodes.
 
-**Cause.** A returning member copies the ledger only after a quorum has committed a write without it, and two members are no quorum.
+**The cause.** A returning member copies the ledger only after a quorum has committed a write without it, and two members are no quorum.
 
-**Why it was not fixed.** It cannot be cured automatically. A write is acknowledged once any three members have it, so it may have been on just the
-three that were lost, and nothing can show that the other two are current. To resume could then undo a receipt or a retraction without a word.
-An operator could accept that risk. But that needs a new way to make a member's files without the write that tells their term, and a mistake there could
-lose entries within the promised faults. That was not tried.
+**The fix.** It cannot be cured without a person, for an acknowledged write may have been on just the three that were lost. But an operator can now accept that, by naming them all in `--presume-lost`.
+The first of those named then starts under its old identity with no entries at all. It cannot stand for election, and only lends its vote. The three make a bare quorum, so the leader is
+whichever of the other two has the newer disk. The rest then take a copy as usual. The rule is `plan_rescue` in `ledger_member/plan.rs`.
 
-**Until then.** [Restore a back-up](../docs/backup.md) into a new cluster.
+Nothing of this can happen within the promised faults, because it needs a majority of the members to be named by a person. `--presume-lost-after` does not count towards that.
 
-**Its test** is [`three_lost_disks_end_the_ledger.py`](../tests/known_issues/three_lost_disks_end_the_ledger.py), which is expected to fail.
+**The tests.** `told_that_three_disks_are_lost_the_ledger_goes_on_from_the_newer_of_the_other_two`, in `crates/launcher/tests/ledger_members/main.rs`, with the two running and with the two stopped.
+A unit test in `plan.rs` lists the cases in which no vote may be lent. The script's search now succeeds.
+
+**The cost.** Nothing. If entries were lost, P25 is the only defence, as [the page on clusters](../docs/cluster.md#when-members-of-the-ledger-return) says.

@@ -18,9 +18,10 @@ use futures::stream::FuturesUnordered;
 use skyweave_error::{Error, Result, invalid};
 use tokio::time::timeout;
 
+use super::alias::PeerUrls;
 use super::disk::{Disk, Identity};
 use super::tls::Credentials;
-use super::{LedgerMember, Member, leader, url};
+use super::{LedgerMember, Member, leader};
 
 const BARRIER: &str = "skyweave-launcher/barrier";
 /// Giving up on a member only means asking again.
@@ -38,7 +39,8 @@ pub(super) struct Barrier {
 
 /// The other members, as etcd's clients see them.
 pub(super) struct Others {
-    peer_url: String,
+    me: PeerUrls,
+    peer_address: String,
     clients: Vec<Client>,
 }
 
@@ -58,7 +60,11 @@ impl Others {
                 |cause| invalid!("{address} is not a member's address ({cause}); give host:port"),
             )?);
         }
-        Ok(Self { peer_url: url(&me.peer_address), clients })
+        Ok(Self {
+            me: me.peer_urls(&member.members),
+            peer_address: me.peer_address.clone(),
+            clients,
+        })
     }
 
     pub(super) async fn commit_barrier(&self) -> Result<Barrier> {
@@ -80,9 +86,9 @@ impl Others {
         let writing = |cause| Error::writing(&disk.data(), &cause);
         let mut source = self.sound_source(barrier).await?;
         let list = ask(PATIENCE, source.member_list()).await?;
-        let me = list.members().iter().find(|listed| listed.peer_urls().contains(&self.peer_url));
+        let me = list.members().iter().find(|listed| self.me.are_among(listed.peer_urls()));
         let me = me.ok_or_else(|| {
-            invalid!("no member was founded at {}; give it its first address", self.peer_url)
+            invalid!("no member was founded at {}; give it its first address", self.peer_address)
         })?;
         let ledger = list.header().ok_or_else(incomplete)?.cluster_id();
 

@@ -22,13 +22,14 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use uuid::Uuid;
 
-use super::disk::{Contents, Disk, is_disk_fault};
+use super::alias::PeerUrls;
+use super::disk::{Contents, Disk, Identity, is_disk_fault};
 use super::plan::Seen;
 use super::tls::Credentials;
-use super::{LedgerMember, Member, POLL, TlsFiles, url};
+use super::{LedgerMember, Member, POLL, TlsFiles};
 
 const PATIENCE: Duration = Duration::from_secs(1);
-/// How often a disk that has failed to read is tried again.
+/// How often a disk that has failed to read or to write is tried again.
 const RETRY_DISK_AFTER: Duration = Duration::from_secs(3);
 /// A running etcd takes this for a passing failure, and cannot mistake what follows for its JSON.
 const NOT_STARTED: &str = "HTTP/1.0 503 Not Started\r\n\r\nnot started ";
@@ -38,6 +39,27 @@ struct Answer {
     /// The id of the ledger that the member's disk belongs to.
     ledger: Option<u64>,
     seen: Seen,
+    /// The members, if it is running.
+    #[serde(skip)]
+    list: Vec<Listed>,
+}
+
+impl Answer {
+    fn new(ledger: Option<u64>, seen: Seen) -> Self {
+        Self { ledger, seen, list: Vec::new() }
+    }
+}
+
+/// A member, as a running etcd has it.
+#[derive(Clone, Default, Deserialize)]
+#[serde(default)]
+struct Listed {
+    id: u64,
+    #[serde(rename = "peerURLs")]
+    peer_urls: Vec<String>,
+    /// A member publishes these through the log, so they prove that there has been a quorum.
+    #[serde(rename = "clientURLs")]
+    client_urls: Vec<String>,
 }
 
 pub(super) struct Census<'a> {
@@ -58,7 +80,7 @@ impl<'a> Census<'a> {
     ) -> Result<Self> {
         drop(listen(member.listen, member, me, credentials).await?);
         let listener = listen(member.peer_listen, member, me, credentials).await?;
-        let (own, published) = watch::channel(Answer { ledger: None, seen: Seen::Absent });
+        let (own, published) = watch::channel(Answer::new(None, Seen::Absent));
         let census = Self { member, credentials, own, failed_at: Cell::default() };
         census.examine(me, disk)?;
         let acceptor = credentials.acceptor.clone();
@@ -75,11 +97,17 @@ impl<'a> Census<'a> {
     }
 
     fn examine(&self, me: &Member, disk: &Disk) -> Result<()> {
-        let (ledger, contents) = disk.examine(&url(&me.peer_address))?;
+        let (ledger, contents) = disk.examine(&me.peer_urls(&self.member.members))?;
         let has_said = self.failed_at.take().is_some();
         let seen = match contents {
             Contents::Nothing => Seen::Blank(Uuid::new_v4().to_string()),
-            Contents::Intact(position, digests) => Seen::Waiting(position, digests),
+            Contents::Intact(position, digests) if disk.probe().is_ok() => {
+                Seen::Waiting(position, digests)
+            }
+            Contents::Intact(position, _) => {
+                self.failed_at.set(Some(Instant::now()));
+                Seen::ReadOnly(position)
+            }
             Contents::Damaged(cause) => {
                 if !has_said {
                     let news = format!("this disk is damaged ({cause}), and will be replaced");
@@ -89,7 +117,7 @@ impl<'a> Census<'a> {
                 Seen::Damaged
             }
         };
-        self.own.send_replace(Answer { ledger, seen });
+        self.own.send_replace(Answer::new(ledger, seen));
         Ok(())
     }
 
@@ -103,13 +131,13 @@ impl<'a> Census<'a> {
     pub(super) async fn take(&self) -> Result<Vec<(String, Seen)>> {
         let own = self.own.borrow().clone();
         let members = &self.member.members;
-        let unheard =
-            |other: &Member| (other.name.clone(), Answer { ledger: None, seen: Seen::Absent });
+        let unheard = |other: &Member| (other.name.clone(), Answer::new(None, Seen::Absent));
         let mut answers: BTreeMap<_, _> = members.iter().map(unheard).collect();
         answers.insert(self.member.name.clone(), own.clone());
         let others = members.iter().filter(|other| other.name != self.member.name);
-        let mut replies: FuturesUnordered<_> =
-            others.map(async |other| (&other.name, ask(self.credentials, other).await)).collect();
+        let mut replies: FuturesUnordered<_> = others
+            .map(async |other| (&other.name, ask(self.credentials, other, members).await))
+            .collect();
         let mut running = Vec::new();
         while let Some((name, reply)) = replies.next().await {
             let Some(answer) = reply else { continue };
@@ -140,10 +168,22 @@ impl<'a> Census<'a> {
         Ok(answers.into_iter().map(|(name, answer)| (name, seen(answer))).collect())
     }
 
+    /// Who `me` is in the ledger of the members that are running, if they all say the same.
+    pub(super) async fn identity(&self, me: &Member) -> Option<Identity> {
+        let all = &self.member.members;
+        let answers = join_all(all.iter().map(|other| ask(self.credentials, other, all))).await;
+        let mut said =
+            answers.into_iter().flatten().filter_map(|Answer { ledger, list, .. }| {
+                let listed = list.iter().find(|it| me.peer_urls(all).are_among(&it.peer_urls))?;
+                Some(Identity { member: listed.id, ledger: ledger? })
+            });
+        said.next().filter(|first| said.all(|other| other == *first))
+    }
+
     /// Changes what the others are told, and returns what they were told before.
     pub(super) fn publish(&self, seen: Seen) -> Seen {
         let ledger = self.own.borrow().ledger;
-        self.own.send_replace(Answer { ledger, seen }).seen
+        self.own.send_replace(Answer::new(ledger, seen)).seen
     }
 }
 
@@ -151,7 +191,7 @@ impl<'a> Census<'a> {
 pub fn voters(members: &[Member], tls: &TlsFiles) -> Result<Vec<String>> {
     let credentials = Credentials::read(tls)?;
     let name_if_voter = async |member: &Member| {
-        (ask(&credentials, member).await?.seen == Seen::Voter).then(|| member.name.clone())
+        (ask(&credentials, member, members).await?.seen == Seen::Voter).then(|| member.name.clone())
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     let names =
@@ -173,7 +213,7 @@ async fn listen(
             Ok(listener) => return Ok(listener),
             Err(cause) => cause,
         };
-        if ask(credentials, me).await.is_some() {
+        if ask(credentials, me, &member.members).await.is_some() {
             return Err(Error::Unavailable(format!(
                 "this member is running already, at {}; end it before starting it again",
                 me.peer_address
@@ -195,11 +235,11 @@ async fn answer(acceptor: TlsAcceptor, caller: TcpStream, own: Answer) -> io::Re
     tokio::io::copy(&mut caller, &mut tokio::io::sink()).await.map(drop)
 }
 
-async fn ask(credentials: &Credentials, member: &Member) -> Option<Answer> {
-    timeout(PATIENCE, request(credentials, member)).await.ok()?.ok()
+async fn ask(credentials: &Credentials, member: &Member, all: &[Member]) -> Option<Answer> {
+    timeout(PATIENCE, request(credentials, member, all)).await.ok()?.ok()
 }
 
-async fn request(credentials: &Credentials, member: &Member) -> io::Result<Answer> {
+async fn request(credentials: &Credentials, member: &Member, all: &[Member]) -> io::Result<Answer> {
     let address = member.peer_address.as_str();
     let mut peer = credentials.greet(address, TcpStream::connect(address).await?).await?;
     peer.write_all(b"GET /members HTTP/1.0\r\n\r\n").await?;
@@ -207,32 +247,22 @@ async fn request(credentials: &Credentials, member: &Member) -> io::Result<Answe
     // etcd leaves the connection open for seconds, so the reply is over when it makes sense.
     let (mut peer, mut reply) = (peer.take(1 << 20), Vec::new());
     while peer.read_buf(&mut reply).await? > 0 {
-        if let Some(answer) = interpret(&String::from_utf8_lossy(&reply), member) {
+        if let Some(answer) = interpret(&String::from_utf8_lossy(&reply), &member.peer_urls(all)) {
             return Ok(answer);
         }
     }
     Err(io::ErrorKind::UnexpectedEof.into())
 }
 
-fn interpret(reply: &str, member: &Member) -> Option<Answer> {
-    #[derive(Default, Deserialize)]
-    #[serde(default)]
-    struct Listed {
-        #[serde(rename = "peerURLs")]
-        peer_urls: Vec<String>,
-        /// A member publishes these through the log, so they prove that there has been a quorum.
-        #[serde(rename = "clientURLs")]
-        client_urls: Vec<String>,
-    }
-
+fn interpret(reply: &str, member: &PeerUrls) -> Option<Answer> {
     if let Some(answer) = reply.strip_prefix(NOT_STARTED) {
         return serde_json::from_str(answer).ok();
     }
     let (headers, body) = reply.split_once("\r\n\r\n")?;
     let ledger = headers.lines().find_map(|line| line.strip_prefix("X-Etcd-Cluster-Id: "))?;
     let list: Vec<Listed> = serde_json::from_str(body).ok()?;
-    list.iter().find(|listed| listed.peer_urls.contains(&url(&member.peer_address)))?;
+    list.iter().find(|listed| member.are_among(&listed.peer_urls))?;
     let is_new = list.iter().all(|listed| listed.client_urls.is_empty());
     let seen = if is_new { Seen::Founder } else { Seen::Voter };
-    Some(Answer { ledger: u64::from_str_radix(ledger, 16).ok(), seen })
+    Some(Answer { ledger: u64::from_str_radix(ledger, 16).ok(), seen, list })
 }

@@ -6,12 +6,13 @@
 //!
 //! The same chain would crash an etcd that was shown it by a member that it had called. So the front is
 //! also etcd's proxy for those calls: it answers etcd with the members' own certificate, and checks the
-//! far end's itself. Go never uses a proxy for loopback, so members that call one another there go direct.
+//! far end's itself. For members on loopback that takes a detour, which `alias.rs` explains.
 //!
 //! The front is the member's child, so that the member's own process can be etcd itself. The two hold
 //! the ends of a **lifeline** as their standard input, and when either ends, so does the other. A member
 //! therefore runs only while its ports are held, which is how a second start finds out about the first.
 
+use std::collections::HashMap;
 use std::fs::{self, Permissions};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Read, Write};
@@ -37,8 +38,9 @@ use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::server::Acceptor;
 use tokio_rustls::{LazyConfigAcceptor, client, server};
 
+use super::alias::adopt_aliases;
 use super::tls::Credentials;
-use super::{LedgerMember, hang_up};
+use super::{LedgerMember, Member, hang_up};
 
 /// etcd makes its sockets in its working folder, and wants their names to look like addresses.
 pub(super) const CLIENT_SOCKET: &str = "clients:0";
@@ -118,6 +120,7 @@ async fn serve(member: &LedgerMember, sockets: &Path) -> Result<()> {
         found.push((port, sockets.join(name)));
     }
     let sockets = sockets.to_owned();
+    let aliases = adopt_aliases(member.clone(), credentials.for_etcd);
     tokio::spawn(async move {
         for (port, path) in found {
             let socket = Socket::wait_for(&path).await;
@@ -131,6 +134,7 @@ async fn serve(member: &LedgerMember, sockets: &Path) -> Result<()> {
             let _ = set_parent_process_death_signal(Some(Signal::KILL));
             let _ = fs::remove_dir_all(sockets);
         }
+        aliases.await
     });
     let held = async {
         let lifeline = Lifeline::from(io::stdin().as_fd().try_clone_to_owned()?);
@@ -177,8 +181,8 @@ impl Socket {
 
 struct Port {
     credentials: Credentials,
-    /// The only addresses that the front calls.
-    peers: Vec<String>,
+    /// The only addresses that the front calls, by the names that etcd may have for them.
+    peers: HashMap<String, String>,
     /// Empty until etcd listens.
     etcd: OnceLock<Socket>,
     queues: [Semaphore; QUEUES],
@@ -187,7 +191,11 @@ struct Port {
 
 impl Port {
     fn new(member: &LedgerMember, credentials: Credentials) -> Self {
-        let peers = member.members.iter().map(|other| other.peer_address.clone()).collect();
+        let names = |other: &Member| {
+            let real = other.peer_address.clone();
+            other.peer_addresses(&member.members).into_iter().map(move |name| (name, real.clone()))
+        };
+        let peers = member.members.iter().flat_map(names).collect();
         let queues = [(); QUEUES].map(|()| Semaphore::new(GREETED_AT_ONCE));
         Self { credentials, peers, etcd: OnceLock::new(), queues, dealer: RandomState::new() }
     }
@@ -238,8 +246,8 @@ impl Port {
         }
         let request = String::from_utf8_lossy(&request);
         let address = request.strip_prefix(CONNECT).and_then(|rest| rest.split(' ').next());
-        let is_listed = |address: &&str| self.peers.iter().any(|peer| peer == address);
-        let address = address.filter(is_listed).ok_or(io::ErrorKind::InvalidData)?;
+        let address = address.and_then(|name| self.peers.get(name));
+        let address = address.ok_or(io::ErrorKind::InvalidData)?;
         // This comes first, for etcd calls a dead member many times a second, and a handshake is costly.
         let link = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
         tune(&link)?;

@@ -6,6 +6,7 @@
 //! quorum do disks count, and then all the members compare theirs first (`plan.rs`).
 
 mod absence;
+mod alias;
 mod catch_up;
 mod census;
 mod disk;
@@ -64,7 +65,8 @@ pub struct LedgerMember {
     /// Whether it may help to found a new, empty ledger. Set it for the first start only.
     pub found: bool,
     /// Members that a cold start is not to wait for. Their disks then count as lost, and if more
-    /// than a minority are lost or old, acknowledged writes may be too.
+    /// than a minority are lost or old, acknowledged writes may be too. If they are a majority, the
+    /// ledger goes on from what the others have.
     pub presumed_lost: Vec<String>,
     /// If it is set, a member that alone has been absent for this long is presumed lost too. A cold
     /// start then needs no person, but is safe only if at most one other disk is old, damaged or empty.
@@ -128,12 +130,11 @@ impl LedgerMember {
         loop {
             census.retry_disk(me, disk)?;
             let members = &census.take().await?;
-            let Self { name, found, .. } = self;
+            let Self { name, found, presumed_lost, .. } = self;
             let overdue = absence.overdue(members, Instant::now());
-            let presumed_lost = &[&self.presumed_lost, overdue.as_slice()].concat();
-            let awaited = match (Situation { name, may_found: *found, presumed_lost, members })
-                .plan()
-            {
+            let overdue = overdue.as_deref();
+            let situation = Situation { name, may_found: *found, presumed_lost, overdue, members };
+            let awaited = match situation.plan() {
                 Plan::Found(token) => {
                     self.say("founding a new ledger");
                     etcd::found(etcd, &token);
@@ -144,7 +145,16 @@ impl LedgerMember {
                     Err(obstacle) => format!("a copy of the ledger ({obstacle})"),
                 },
                 // It remembers how far this log once went, and etcd dies if told that it is shorter.
-                Plan::Resume if others.have_a_leader().await => "the leader to step down".into(),
+                Plan::Resume | Plan::LendVote if others.have_a_leader().await => {
+                    "the leader to step down".into()
+                }
+                Plan::LendVote => match census.identity(me).await {
+                    Some(identity) => {
+                        self.warn("most disks are presumed lost; the ledger goes on from the rest");
+                        return disk.prepare_empty(identity).and_then(|()| disk.adopt());
+                    }
+                    None => "the running members to agree on who this one is".into(),
+                },
                 Plan::Resume => {
                     if let Some(lost) = overdue {
                         self.warn(&format!("presuming {lost} lost, by --presume-lost-after"));
@@ -171,6 +181,8 @@ impl LedgerMember {
     }
 
     async fn catch_up(&self, census: &Census<'_>, others: &Others, disk: &Disk) -> Result<()> {
+        // Every try has the others write, and read their whole databases, so none is made in vain.
+        disk.probe().map_err(|cause| Error::writing(&self.dir, &cause))?;
         // A cold start must count this member as running from before its barrier, or it could
         // start one member more than a bare quorum.
         let before = census.publish(Seen::CatchingUp);

@@ -8,6 +8,9 @@
 //! erase the write. So only a bare quorum starts, with the newest disks. A leader then needs every
 //! vote, that of the newest disk included, and Raft gives that vote only to a log that is as new.
 //! The rest catch up once there is a leader.
+//!
+//! A disk that is read-only cannot start, but it may hold that last copy. So the others start only
+//! if one of them is as new, and that one goes last, for a running member no longer tells how new it is.
 
 use std::fmt;
 
@@ -26,6 +29,8 @@ pub(super) enum Seen {
     Damaged,
     /// It has yet to start, and its disk's log ends here.
     Waiting(Position, Digests),
+    /// The same, but it cannot start, for its disk cannot be written.
+    ReadOnly(Position),
     /// It may have its barrier, and so may start at any moment.
     CatchingUp,
     /// It is running in a new ledger that has never had a quorum.
@@ -43,6 +48,9 @@ impl fmt::Display for Seen {
             Self::Waiting(Position { term, index }, _) => {
                 return write!(out, "waiting at entry {index} of term {term}");
             }
+            Self::ReadOnly(Position { term, index }) => {
+                return write!(out, "read-only at entry {index} of term {term}");
+            }
             Self::CatchingUp => "catching up",
             Self::Founder | Self::Voter => "running",
         })
@@ -57,6 +65,8 @@ pub(super) enum Plan {
     CatchUp,
     /// Start from the disk as it is.
     Resume,
+    /// Start with no entries, only to give a vote to the few members that still have the ledger.
+    LendVote,
     /// Tell the others that this disk is damaged.
     Disown,
     /// Wait for this.
@@ -68,6 +78,8 @@ pub(super) struct Situation<'a> {
     pub(super) may_found: bool,
     /// The members that the operator has said not to wait for.
     pub(super) presumed_lost: &'a [String],
+    /// A member that has been waited for long enough, by the site's standing setting.
+    pub(super) overdue: Option<&'a str>,
     /// Every member, this one included, in the order of their names.
     pub(super) members: &'a [(String, Seen)],
 }
@@ -99,10 +111,13 @@ impl Situation<'_> {
 
     fn plan_cold_start(&self) -> Plan {
         let (mut disks, mut absent) = (Vec::new(), Vec::new());
+        let mut read_only = None;
         for (name, seen) in self.members {
             match seen {
                 Seen::Waiting(position, digests) => disks.push((position, &**name, digests)),
-                Seen::Absent if !self.presumed_lost.contains(name) => absent.push(&**name),
+                Seen::ReadOnly(position) => read_only = read_only.max(Some((position, &**name))),
+                Seen::Absent if self.presumed_lost.contains(name) => {}
+                Seen::Absent if self.overdue != Some(name) => absent.push(&**name),
                 _ => {}
             }
         }
@@ -128,11 +143,52 @@ impl Situation<'_> {
                 absent.join(",")
             ))
         } else if disks.len() < places {
-            wait("a quorum of sound disks; if they are gone, restore from a back-up")
-        } else if disks[..places].iter().any(|(_, name, _)| *name == self.name) {
-            Plan::Resume
+            self.plan_rescue()
+        } else if let Some(((end, name), newest)) = read_only.zip(disks.first())
+            && end > newest.0
+        {
+            Plan::Wait(format!(
+                "the disk of {name} to be writable, for the last copy of an acknowledged write may \
+                 be there. If it cannot be mended, start {name} on a copy of its folder"
+            ))
         } else {
-            wait("the members with the newest disks to form a quorum")
+            let goes_last = usize::from(read_only.is_some() && places > 1);
+            if disks[goes_last..places].iter().any(|(_, name, _)| *name == self.name) {
+                Plan::Resume
+            } else {
+                wait("the members with the newest disks to form a quorum")
+            }
+        }
+    }
+
+    /// Too few disks are left for a quorum, so acknowledged writes may be gone. The ledger goes on
+    /// only if an operator accepts that, by naming all the members that have lost theirs.
+    ///
+    /// The first of those lend their votes, and no more than make a bare quorum. With no entries they
+    /// cannot stand for election, so the newest disk that is left becomes the leader's.
+    fn plan_rescue(&self) -> Plan {
+        let (lost, kept): (Vec<_>, Vec<_>) =
+            self.members.iter().partition(|(name, _)| self.presumed_lost.contains(name));
+        let is_accepted = (1..self.quorum()).contains(&kept.len())
+            && kept.iter().all(|(_, seen)| matches!(seen, Seen::Waiting(..) | Seen::Voter))
+            && !lost.iter().any(|(_, seen)| matches!(seen, Seen::Waiting(..) | Seen::ReadOnly(_)));
+        if !is_accepted {
+            return wait(
+                "a quorum of sound disks. If they are gone, restore from a back-up. Or, to accept \
+                 that acknowledged writes may have gone with them, restart the waiting members \
+                 with --presume-lost and the names of just those that have no sound disk",
+            );
+        }
+        let lenders = lost[..self.quorum() - kept.len()].iter().map(|(name, _)| &**name);
+        let lenders = Vec::from_iter(lenders);
+        if kept.iter().any(|(name, _)| name == self.name) {
+            Plan::Resume
+        } else if kept.iter().any(|(_, seen)| *seen != Seen::Voter) {
+            wait("the members that have disks to start")
+        } else if lenders.contains(&self.name) {
+            Plan::LendVote
+        } else {
+            Plan::Wait(format!("{} to complete a quorum, on an empty folder", lenders.join(",")))
         }
     }
 
@@ -162,7 +218,9 @@ mod tests {
         let members: Vec<_> = "abcde".chars().map(String::from).zip(seen.clone()).collect();
         let presumed_lost = &presumed_lost.chars().map(String::from).collect::<Vec<_>>();
         let has_plan = |name: &&str| {
-            Situation { name, may_found: false, presumed_lost, members: &members }.plan() == *plan
+            Situation { name, may_found: false, presumed_lost, overdue: None, members: &members }
+                .plan()
+                == *plan
         };
         members.iter().map(|(name, _)| &**name).filter(has_plan).collect()
     }
@@ -182,6 +240,32 @@ mod tests {
         let seen = [at(2, 1), at(2, 1), at(2, 1), Absent, Absent];
         assert_eq!(who(&Plan::Resume, &seen, "d"), "");
         assert_eq!(who(&Plan::Resume, &seen, "de"), "abc");
+    }
+
+    #[test]
+    fn a_read_only_disk_is_passed_over_only_for_one_as_new_which_goes_last() {
+        let read_only = |index| Seen::ReadOnly(Position { term: 2, index });
+        let resume = |seen| who(&Plan::Resume, &seen, "");
+        assert_eq!(resume([read_only(9), at(2, 9), at(2, 7), at(2, 6), at(2, 8)]), "ce");
+        assert_eq!(resume([read_only(9), at(2, 9), Voter, at(2, 6), at(2, 8)]), "e");
+        assert_eq!(resume([read_only(9), at(2, 9), Voter, at(2, 6), Voter]), "b");
+        assert_eq!(resume([read_only(9), at(2, 8), at(2, 8), at(2, 8), read_only(1)]), "");
+        assert_eq!(resume([read_only(9), Voter, Voter, at(2, 8), at(2, 8)]), "");
+    }
+
+    #[test]
+    fn votes_are_lent_only_once_all_who_lack_a_disk_are_named_and_only_for_a_bare_quorum() {
+        let lend = |seen, named| who(&Plan::LendVote, &seen, named);
+        assert_eq!(lend([Voter, Damaged, Voter, Damaged, Absent], "bde"), "b");
+        assert_eq!(lend([Voter, Absent, Voter, Damaged, Damaged], "bde"), "b");
+        assert_eq!(lend([Damaged, Damaged, Voter, Damaged, Damaged], "abde"), "ab");
+        assert_eq!(lend([Voter, Damaged, Voter, Damaged, Damaged], "bd"), "");
+        assert_eq!(lend([Voter, Damaged, Absent, Damaged, Damaged], "bde"), "");
+        assert_eq!(lend([Voter, Damaged, at(2, 1), Damaged, Damaged], "bde"), "");
+        assert_eq!(lend([Voter, Damaged, Damaged, Damaged, at(2, 1)], "bcde"), "");
+        assert_eq!(lend([Voter, Damaged, Voter, Damaged, at(2, 1)], "bde"), "");
+        assert_eq!(lend([const { Damaged }; 5], "abcde"), "");
+        assert_eq!(who(&Plan::Resume, &[at(2, 1), Damaged, at(2, 2), Absent, Absent], "bde"), "ac");
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::process::Command;
 use futures::future::join_all;
 use skyweave_ledger::Log;
 
-use crate::members::{ALL, Members, connect, until};
+use crate::members::{ALL, Members, TESTED_VERSION, connect, until};
 
 /// Flips a bit in every occurrence of `text`, in the member's newest file with this `ending`.
 fn spoil(members: &Members, member: usize, ending: &str, text: &str) {
@@ -124,6 +124,53 @@ async fn a_cold_start_goes_on_when_disks_that_failed_can_be_read_again() {
     members.start(&ALL, false);
     members.until_said(0, "a quorum of sound disks").await;
     mends.into_iter().for_each(|mend| mend());
+    all_are_sound(&mut members).await;
+}
+
+/// No file can be made where the member tries its disk, and its etcd would die as it started.
+fn make_read_only(members: &mut Members, member: usize) -> impl FnOnce() + use<> {
+    let probe = members.settings[member].dir.join("etcd.probe");
+    fs::create_dir(&probe).unwrap();
+    let real = members.settings[member].etcd.clone().unwrap();
+    let script = format!("[ ! -d {} ] && exec {} \"$@\"", probe.display(), real.display());
+    members.replace_etcd(member, TESTED_VERSION, &script);
+    move || fs::remove_dir(probe).unwrap()
+}
+
+#[tokio::test]
+async fn a_read_only_disk_neither_blocks_a_cold_start_nor_asks_for_copies() {
+    let mut members = Members::founded().await;
+    members.kill(&[0, 1]);
+    members.append().await;
+    // Its disk is among the three newest, and the two that outlive it are no older.
+    let roll_back = members.back_up(4);
+    members.append().await;
+    members.kill(&ALL);
+    roll_back();
+    let mend = make_read_only(&mut members, 4);
+    members.start(&ALL, false);
+    members.until_voting(&ALL[..4]).await;
+    members.check().await;
+    members.until_said(4, "waiting for a copy of the ledger").await;
+    assert_eq!(members.times_said(4, "taking a copy"), 0);
+    mend();
+    all_are_sound(&mut members).await;
+}
+
+#[tokio::test]
+async fn a_cold_start_waits_for_a_read_only_disk_that_has_the_last_copy_of_a_write() {
+    let mut members = Members::founded().await;
+    let roll_backs = [2, 3].map(|member| members.back_up(member));
+    members.kill(&[0, 1]);
+    members.append().await;
+    members.kill(&ALL);
+    roll_backs.into_iter().for_each(|roll_back| roll_back());
+    let mend = make_read_only(&mut members, 4);
+    members.start(&ALL, false);
+    for member in ALL {
+        members.until_said(member, "the disk of m4 to be writable").await;
+    }
+    mend();
     all_are_sound(&mut members).await;
 }
 

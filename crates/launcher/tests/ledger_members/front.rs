@@ -10,7 +10,7 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 
 use rustix::process::{Pid, Signal, kill_process};
-use skyweave_security::{LedgerSecrets, create_secrets};
+use skyweave_security::{LEDGER_NAME, LedgerSecrets, create_secrets};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
@@ -24,10 +24,10 @@ use crate::members::{Members, until};
 const FAR_HOST: &str = "0.0.0.0";
 
 /// A server whose chain, which anybody can make, ends in a key of no known kind (CVE-2024-24783).
-fn impostor() -> TlsAcceptor {
+fn impostor(host: String) -> TlsAcceptor {
     const KNOWN_KIND: &[u8] = b"\x2a\x86\x48\xce\x3d\x02\x01";
     let folder = TempDir::new().unwrap();
-    create_secrets(folder.path(), &[FAR_HOST.into()]).unwrap();
+    create_secrets(folder.path(), &[host]).unwrap();
     let LedgerSecrets { authority, certificate, key } = LedgerSecrets::load(folder.path()).unwrap();
     let [own, authority] =
         [certificate, authority].map(|path| CertificateDer::from_pem_file(path).unwrap());
@@ -50,21 +50,44 @@ fn impostor() -> TlsAcceptor {
 async fn whoever_takes_a_members_address_cannot_crash_the_others() {
     let mut members = Members::unstarted_at(FAR_HOST.into()).await;
     for settings in &mut members.settings {
-        settings.members.truncate(3);
         settings.listen.set_ip(Ipv4Addr::LOCALHOST.into());
         settings.peer_listen.set_ip(Ipv4Addr::LOCALHOST.into());
     }
+    found_three(&mut members).await;
+    outlast_an_impostor(members, FAR_HOST.into()).await;
+}
+
+#[tokio::test]
+async fn whoever_takes_a_members_port_on_loopback_cannot_crash_the_others() {
+    let mut members = Members::unstarted().await;
+    found_three(&mut members).await;
+    for member in [0, 1] {
+        let mut client = members.client(member).await;
+        until("all are listed under aliases", async || {
+            let Ok(list) = client.member_list().await else { return false };
+            list.members().iter().all(|listed| listed.peer_urls()[0].contains(LEDGER_NAME))
+        })
+        .await;
+    }
+    let host = members.settings[2].peer_listen.ip().to_string();
+    outlast_an_impostor(members, host).await;
+}
+
+async fn found_three(members: &mut Members) {
+    members.settings.iter_mut().for_each(|settings| settings.members.truncate(3));
     members.start(&[0, 1, 2], true);
     members.until_voting(&[0, 1, 2]).await;
-    members.kill(&[2]);
+}
 
+async fn outlast_an_impostor(mut members: Members, host: String) {
+    members.kill(&[2]);
     let (address, mut listener) = (members.settings[2].peer_listen, None);
     until("the port is free", async || {
         listener = TcpListener::bind(address).await.ok();
         listener.is_some()
     })
     .await;
-    let (impostor, mut calls) = (impostor(), 0);
+    let (impostor, mut calls) = (impostor(host), 0);
     until("the others call the impostor again and again", async || {
         let (caller, _) = listener.as_ref().unwrap().accept().await.unwrap();
         assert!(impostor.accept(caller).await.is_err());

@@ -173,6 +173,30 @@ async fn with_the_standing_setting_four_start_cold_by_themselves_though_one_has_
 }
 
 #[tokio::test]
+async fn told_that_three_disks_are_lost_the_ledger_goes_on_from_the_newer_of_the_other_two() {
+    let mut members = Members::founded().await;
+    for is_cold in [false, true] {
+        // The last member misses some entries, and may not hear of them before the three are lost.
+        members.pause(&[4]);
+        members.append().await;
+        members.kill(&[0]);
+        members.append().await;
+        let restarted = if is_cold { &ALL[..] } else { &ALL[..3] };
+        members.kill(restarted);
+        members.signal(&[4], Signal::CONT);
+        (0..3).for_each(|member| members.wipe(member));
+        for settings in &mut members.settings {
+            settings.presumed_lost = vec!["m0".into(), "m1".into(), "m2".into()];
+        }
+        members.start(restarted, false);
+        members.until_voting(&ALL).await;
+        members.check().await;
+    }
+    members.kill(&[3, 4]);
+    members.check().await;
+}
+
+#[tokio::test]
 async fn a_stale_member_can_be_the_third_of_a_cold_quorum() {
     let mut members = Members::founded().await;
     members.kill(&[4]);

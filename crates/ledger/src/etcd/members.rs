@@ -14,7 +14,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::hedging::{HEDGE, Hedging};
 use super::protocol::{Answer, EtcdMember, Failure, Range, Transaction};
@@ -118,12 +118,30 @@ impl Members {
         outcome
     }
 
-    /// The names of the members that do not answer a read, as one without a leader does not.
+    /// The names of the members that are of no use to a quorum. One without a leader refuses a read.
+    /// One whose disk is stuck still answers, but it is behind the others, and it does not move.
     pub(super) async fn failing(&self, ranges: &[Range]) -> Vec<String> {
-        let reads = self.members.iter().map(|member| timeout(ROLL_CALL, member.read(ranges)));
-        let answers = self.members.iter().zip(join_all(Vec::from_iter(reads)).await);
-        let failed = answers.filter(|(_, answer)| !matches!(answer, Ok(Ok(_))));
-        failed.map(|(member, _)| member.name().to_owned()).collect()
+        let revision_of = async |member: usize| {
+            let answer = timeout(ROLL_CALL, self.members[member].read(ranges)).await;
+            Some(answer.ok()?.ok()?.revision)
+        };
+        let first = join_all((0..self.members.len()).map(&revision_of)).await;
+        let mut revisions = Vec::from_iter(first.iter().flatten().copied());
+        revisions.sort_unstable();
+        // The highest may be that of a damaged member.
+        let reached = revisions.iter().rev().nth(1).copied().unwrap_or(0);
+        let name_if_failing = async |member: usize| {
+            let moves = async {
+                let at_first = first[member]?;
+                while at_first < reached && revision_of(member).await? == at_first {
+                    sleep(HEDGE).await;
+                }
+                Some(())
+            };
+            let is_failing = timeout(ROLL_CALL, moves).await != Ok(Some(()));
+            is_failing.then(|| self.members[member].name().to_owned())
+        };
+        join_all((0..first.len()).map(name_if_failing)).await.into_iter().flatten().collect()
     }
 
     /// Reads from two members that have `reached` the revision given, and have the same pages.

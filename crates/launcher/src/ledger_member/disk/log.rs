@@ -36,7 +36,7 @@ pub(crate) struct Position {
 }
 
 /// Whose log it is. Both numbers are drawn when a ledger is founded, and never change.
-#[derive(Clone, Copy, Message)]
+#[derive(Clone, Copy, PartialEq, Eq, Message)]
 pub(crate) struct Identity {
     #[prost(uint64, tag = 1)]
     pub(crate) member: u64,

@@ -20,6 +20,7 @@ use skyweave_error::{Error, Result};
 use self::database::Database;
 pub(super) use self::database::Digests;
 pub(super) use self::log::{Identity, Position};
+use super::alias::PeerUrls;
 
 const LOG: &str = "member/wal";
 const SNAPSHOTS: &str = "member/snap";
@@ -57,10 +58,10 @@ impl Disk {
     /// Which ledger the disk belongs to, if that can be told, and what it holds. First this finishes
     /// or undoes a replacement that was interrupted, so the member must not be running.
     ///
-    /// A disk that is not that of the member at `peer_url` counts as damaged, and so does one with a
+    /// A disk that is not that of the member called `me` counts as damaged, and so does one with a
     /// bad sector. Any other failure to read says nothing about the disk, and is an error.
-    pub(super) fn examine(&self, peer_url: &str) -> Result<(Option<u64>, Contents)> {
-        self.recover().and_then(|()| self.contents(Some(peer_url))).map(|(log, contents)| {
+    pub(super) fn examine(&self, me: &PeerUrls) -> Result<(Option<u64>, Contents)> {
+        self.recover().and_then(|()| self.contents(me)).map(|(log, contents)| {
             let ledger = log.identity.map(|identity| identity.ledger);
             (ledger.filter(|_| !matches!(contents, Contents::Nothing)), contents)
         }).map_err(|cause| {
@@ -73,15 +74,15 @@ impl Disk {
         })
     }
 
-    fn contents(&self, peer_url: Option<&str>) -> io::Result<(log::Summary, Contents)> {
+    fn contents(&self, me: &PeerUrls) -> io::Result<(log::Summary, Contents)> {
         let mut log = log::Summary::default();
-        match self.read(&mut log, peer_url) {
+        match self.read(&mut log, me) {
             Err(cause) if is_damage(&cause) => Ok((log, Contents::Damaged(cause))),
             contents => Ok((log, contents?)),
         }
     }
 
-    fn read(&self, log: &mut log::Summary, peer_url: Option<&str>) -> io::Result<Contents> {
+    fn read(&self, log: &mut log::Summary, me: &PeerUrls) -> io::Result<Contents> {
         let (data, snapshots) = (self.data(), self.data().join(SNAPSHOTS));
         if !data.join(LOG).try_exists()? {
             return Ok(Contents::Nothing);
@@ -101,20 +102,41 @@ impl Disk {
         let agree = (base.index..=log.end().index).contains(&database.applied_index);
         require(agree, "the database and the log do not meet")?;
         let mut members = database.members.iter();
-        let me = members.find(|listed| listed.peer_urls.iter().any(|url| Some(&**url) == peer_url));
+        let me = members.find(|listed| me.are_among(&listed.peer_urls));
         let is_mine = me.zip(log.identity).is_none_or(|(me, writer)| me.id == writer.member);
         require(is_mine, "it is a copy of another member's")?;
         Ok(Contents::Intact(log.end(), database.digests))
     }
 
+    /// Fails if no file can be made in the folder, as when an error has left its disk read-only.
+    pub(super) fn probe(&self) -> io::Result<()> {
+        let probe = self.folder.join("etcd.probe");
+        File::create(&probe).and_then(|_| fs::remove_file(probe))
+    }
+
+    /// Prepares the files of a member that has heard of no entry at all, for [`Self::adopt`].
+    pub(super) fn prepare_empty(&self, identity: Identity) -> Result<()> {
+        let prepare = || {
+            self.make_incoming()?;
+            log::create(&self.incoming().join(LOG), identity, Position::default())?;
+            self.sync_incoming()
+        };
+        prepare().map_err(|cause| Error::writing(&self.folder, &cause))
+    }
+
     /// An empty file for another member's database. The disk is as it was until [`Self::adopt`].
     pub(super) fn receive(&self) -> io::Result<File> {
+        self.make_incoming()?;
+        File::create(self.incoming().join(SNAPSHOTS).join("db"))
+    }
+
+    fn make_incoming(&self) -> io::Result<()> {
         unless_absent(fs::remove_dir_all(self.incoming()))?;
         // Like etcd's own folders, these are for their owner alone.
         for part in [LOG, SNAPSHOTS] {
             DirBuilder::new().recursive(true).mode(0o700).create(self.incoming().join(part))?;
         }
-        File::create(self.incoming().join(SNAPSHOTS).join("db"))
+        Ok(())
     }
 
     /// Gives the received database the files of a member that has applied just what it has, the last
@@ -132,10 +154,13 @@ impl Disk {
         let position = Position { term, index: database.applied_index };
         snapshot::create(&incoming.join(SNAPSHOTS), position, members, &database.etcd_version)?;
         log::create(&incoming.join(LOG), identity, position)?;
-        for part in ["member/snap/db", SNAPSHOTS, LOG, "member", "."] {
-            File::open(incoming.join(part))?.sync_all()?;
-        }
-        Ok(())
+        File::open(received)?.sync_all()?;
+        self.sync_incoming()
+    }
+
+    fn sync_incoming(&self) -> io::Result<()> {
+        let sync = |part| File::open(self.incoming().join(part))?.sync_all();
+        [SNAPSHOTS, LOG, "member", "."].into_iter().try_for_each(sync)
     }
 }
 

@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 
 use skyweave_error::{Error, Result};
 
-use super::{Contents, Disk, LOG, is_damage, log, unless_absent};
+use super::{Contents, Disk, LOG, PeerUrls, is_damage, log, unless_absent};
 
 impl Disk {
     /// Puts the completed copy in place of the member's data, and keeps that.
@@ -83,7 +83,7 @@ impl Disk {
             Err(cause) if is_damage(&cause) => false,
             read => read.map(|()| !log.has_entries())?,
         };
-        Ok(is_unused && !matches!(self.contents(None)?.1, Contents::Intact(..)))
+        Ok(is_unused && !matches!(self.contents(&PeerUrls::default())?.1, Contents::Intact(..)))
     }
 
     fn previous(&self) -> PathBuf {
