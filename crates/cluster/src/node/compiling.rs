@@ -18,9 +18,13 @@ use crate::turns::Asker;
 
 type Compiled = OnceCell<Arc<Task>>;
 
-/// The tasks that requests are waiting for, by the bytes of their users and bindings.
 #[derive(Default)]
-pub(super) struct Compiler(Mutex<BTreeMap<Vec<u8>, Weak<Compiled>>>);
+pub(super) struct Compiler {
+    /// The tasks that requests are waiting for, by the bytes of their users and bindings.
+    awaited: Mutex<BTreeMap<Vec<u8>, Weak<Compiled>>>,
+    /// This one is kept among them, for its query is likely to send more requests.
+    latest: Mutex<Arc<Compiled>>,
+}
 
 impl Compiler {
     /// The task of `binding`. One user's requests that have the same one wait for it together.
@@ -34,11 +38,13 @@ impl Compiler {
             self.shared(postcard::to_stdvec(&(user, &binding)).map_err(Error::internal)?);
         let lane = lane.on_behalf_of(&Asker { user: user.clone(), ..Asker::default() });
         let compile = || lane.compute(|| Task::new(binding).map(Arc::new));
-        compiled.get_or_try_init(compile).await.cloned()
+        let task = compiled.get_or_try_init(compile).await?.clone();
+        *self.latest.lock() = compiled;
+        Ok(task)
     }
 
     fn shared(&self, binding: Vec<u8>) -> Arc<Compiled> {
-        let mut awaited = self.0.lock();
+        let mut awaited = self.awaited.lock();
         awaited.retain(|_, compiled| compiled.strong_count() > 0);
         let place = awaited.entry(binding).or_default();
         let compiled = place.upgrade().unwrap_or_default();
@@ -81,6 +87,7 @@ mod tests {
         drop(cores);
         let (first, same, other) = tasks.await.unwrap();
         assert!(Arc::ptr_eq(&first, &same) && !Arc::ptr_eq(&first, &other));
+        assert!(Arc::ptr_eq(&task(3).await.unwrap(), &task(3).await.unwrap()));
     }
 
     /// They are given back when the result is dropped.
