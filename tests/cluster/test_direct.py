@@ -247,3 +247,16 @@ def test_a_visit_may_respell_a_unit_but_not_change_it(sky, name):
     assert is_direct(sky.ingest(name, visit_in("Jy sr-1")))
     with pytest.raises(skyweave.InvalidInput, match="'mag' is in 'mJy / sr'"):
         sky.ingest(name, visit_in("mJy / sr"))
+
+
+def test_a_visit_whose_matches_have_megabytes_of_descriptions_is_relayed(sky, name):
+    """Its orders would repeat them all, and a gateway makes orders among everybody's visits."""
+    notes = {"description": "x" * 16_000}
+    columns = [pa.field(f"c{number}", pa.float32(), metadata=notes) for number in range(120)]
+    wide = [f"{name}-{number}" for number in range(3)]
+    for catalog in wide:
+        sky.ingest(catalog, pa.schema([*STARS.schema, *columns]).empty_table())
+    prepare(sky, name, VISIT)
+    eventually(lambda: is_direct(sky.ingest(name, VISIT, match=wide[:2], radius=1)))
+    receipt = sky.ingest(name, VISIT, match=wide, radius=1)
+    assert not is_direct(receipt) and sorted(receipt.matches) == wide

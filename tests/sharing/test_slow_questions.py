@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 
 from tests.local_cluster import Cluster
-from tests.sharing.by_hand import parcel, sized, varint
+from tests.sharing.by_hand import field, parcel, sized, varint
 from tests.sharing.crowd import processor_seconds
 from tests.sharing.test_gate import (
     MIB,
@@ -108,3 +108,14 @@ def test_a_long_list_of_empty_names_is_not_read(cluster):
         with growing_less_than(256, one(cluster, "gateway")):
             note = prepare_note(columns=varint(31 * MIB) + bytes(31 * MIB))
             assert b"garbled" in link.ask(parcel(protocol, note))
+
+
+@pytest.mark.parametrize(("command", "number"), [(b"GetTables", 3), (b"GetDbSchemas", 2)])
+def test_a_long_pattern_of_names_is_not_compiled(cluster, command, number):
+    def ask(pattern):
+        kind = field(1, b"type.googleapis.com/arrow.flight.protocol.sql.Command" + command)
+        return link.finish(link.start("DoGet", field(1, kind + field(2, field(number, pattern)))))
+
+    with link_to_gateway(cluster, "eve") as link, growing_less_than(100, one(cluster, "gateway")):
+        assert b"db_schema_name" in ask(b"%a_" * 100)
+        assert ask(b"%a_" * MIB) == b""

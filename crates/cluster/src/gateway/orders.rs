@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use skyweave_batch::heading_bytes;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Catalog, Members, NodeId, Nodes, Segment, Snapshot, State};
 use skyweave_protocol::{
@@ -23,6 +24,9 @@ const LEAST_ROWS_PER_ORDER: u64 = 250;
 
 /// A route is planned among the visits, so it must be quick. No telescope's field has so many cells.
 const MOST_CUTS: usize = 10_000;
+
+/// A brief has the columns of every catalog that the visit is matched with, and goes with each order.
+const MOST_HEADING_BYTES: usize = 4 << 20;
 
 /// A visit's segments, by their cells' own nodes and the stops that they are to go to.
 type Groups<'a> = BTreeMap<(&'a Nodes, Nodes), Vec<Segment>>;
@@ -109,6 +113,10 @@ impl Gateway {
         }
 
         let rights = matched_on_nodes(state, &visit)?;
+        let headings = rights.iter().flatten().map(|right| heading_bytes(&right.layout.schema));
+        if headings.sum::<usize>() > MOST_HEADING_BYTES {
+            return Ok(Route::default());
+        }
         let brief = Brief {
             visit,
             staging,

@@ -4,9 +4,12 @@ use arrow::array::RecordBatch;
 use arrow_flight::error::Result as FlightResult;
 use arrow_flight::sql::metadata::{SqlInfoData, SqlInfoDataBuilder};
 use arrow_flight::sql::{Command, SqlInfo, SqlSupportedTransaction};
+use futures::FutureExt;
 use futures::stream::{self, StreamExt};
-use skyweave_error::Error;
+use prost::Message;
+use skyweave_error::{Error, invalid};
 use skyweave_protocol::CatalogSummary;
+use tokio::task::yield_now;
 use tonic::Status;
 
 use super::rows::Table;
@@ -18,6 +21,10 @@ const SCHEMA: &str = "";
 
 const TABLE_TYPE: &str = "TABLE";
 
+/// For all the patterns and lists of one question. A table's name has at most 128 bytes. A pattern is
+/// compiled for each table, which takes hundreds of times its length in memory.
+const MOST_ASKED_BYTES: usize = 1024;
+
 /// The whole answer. Tables may come with all their columns, so they are listed one at a time.
 pub(super) fn listing(command: Command, tables: Vec<CatalogSummary>) -> Result<Table, Status> {
     let without_tables = answer(command.clone(), &[])?;
@@ -25,11 +32,26 @@ pub(super) fn listing(command: Command, tables: Vec<CatalogSummary>) -> Result<T
     if !matches!(command, Command::CommandGetTables(_)) {
         return Ok((schema, stream::iter([Ok(without_tables)]).boxed()));
     }
-    let describe = move |table| answer(command.clone(), &[table]).map_err(Error::internal);
-    Ok((schema, stream::iter(tables).map(describe).boxed()))
+    let describe = move |table| {
+        let rows = answer(command.clone(), &[table]).map_err(Error::internal);
+        // There may be thousands, and this thread serves other calls too.
+        yield_now().map(|()| rows)
+    };
+    Ok((schema, stream::iter(tables).then(describe).boxed()))
 }
 
 pub(super) fn answer(command: Command, tables: &[CatalogSummary]) -> Result<RecordBatch, Status> {
+    let asked_bytes = match &command {
+        Command::CommandGetDbSchemas(asked) => asked.encoded_len(),
+        Command::CommandGetTables(asked) => asked.encoded_len(),
+        Command::CommandGetSqlInfo(asked) => asked.encoded_len(),
+        _ => 0,
+    };
+    if asked_bytes > MOST_ASKED_BYTES {
+        return Err(status(invalid!(
+            "a question about the tables is over {MOST_ASKED_BYTES} bytes long; shorten its patterns"
+        )));
+    }
     let rows = match command {
         Command::CommandGetCatalogs(asked) => {
             let mut rows = asked.into_builder();
