@@ -13,3 +13,6 @@ segments that are fetched from other nodes go to disk then too.
 **Test.** `a_piece_reads_only_so_much_text_while_memory_is_short`.
 
 **Cost.** A match whose ties have gigabytes of ids is refused as `overloaded`.
+
+**Independent check.** Six users at once asked for the nearest of 440 tied rows whose ids had 4 MB. Four got the right row, and two were refused as `overloaded`. The node's own memory
+reached 2,850 MiB, where one such match alone takes 1,758. The test was not run without the fix.

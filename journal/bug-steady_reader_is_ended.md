@@ -18,3 +18,6 @@ already received. They count as reading whenever they take more from the network
 
 **A second check.** The test now gives each reader a thread and a user, with the same limits. It was seen to fail on
 5aa71dc, and to pass with the fix on a very busy machine.
+
+**Independent check.** With `--end-idle-after=5`, a reader who took one batch in every four seconds was kept. The word that it is still reading was then sent by hand. From the query's own
+user it kept the query, and from another user it did not. So a user can keep a query that nobody reads, as they could by reading slowly. By reading, that word does not spare it when memory is short.
