@@ -1,7 +1,7 @@
 # The scripts that had to be adapted
 
-Each bug of commit 5aa71dc came with a script. Twelve of them were changed, in a copy, because a fix had changed something that they rely on.
-No limit, wait, workload or verdict was loosened. An independent check read every difference, and ran eleven of the copies against 5aa71dc.
+Each bug of commit 5aa71dc came with a script. Thirteen of them were changed, in a copy, because a fix had changed something that they rely on.
+No limit, wait, workload or verdict was loosened. An independent check read every difference but the last, and ran eleven of the copies against 5aa71dc.
 
 ## Where a member of the ledger listens
 
@@ -32,3 +32,7 @@ So on such a machine its passing proves nothing, and [the fix's own test](bug-fl
 `sender_corrupts_other_batches` speaks the protocol by hand, and the original now gets no route. The copy names the cluster, declares the true fingerprint, and asks for its
 second rows to be stored under the name that was vouched for. It is stricter in one way: it gives up, where the original passed, if no visit was committed.
 On 5aa71dc it committed six visits, and the honest batch then lost and repeated over 80,000 pairs.
+
+`one_sender_shuts_out_visits` begins its idle batches by hand, and that request has since gained [one byte](bug-astropy_repeat_conflicts_after_the_upgrade.md).
+The original's requests lack it, so **its passing proves nothing**. The copy adds the byte, and gives up unless the gateway understands such a request. It passes.
+The same attack is in `tests/sharing/test_gate.py`.
