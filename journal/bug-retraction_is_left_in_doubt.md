@@ -12,3 +12,6 @@ One doubt remains, and is true: if the catalog has been dropped and has also exp
 **Test.** `a_retraction_in_doubt_is_settled_by_its_next_attempt_unless_all_is_forgotten`, in `crates/client/src/session.rs`.
 
 **Cost.** None. These entries changed nothing before either, so old logs build the same state.
+
+**Independent check.** By reading, `NotFound` does hold for every attempt: whatever an earlier one did is still on record, unless its catalog is forgotten, and that case has its own answer.
+But `NotFound` was also given for [a load that had just become whole](bug-retraction_misses_a_load_that_becomes_whole.md), which a race showed, and which is now fixed.

@@ -174,30 +174,43 @@ impl Session {
         doubt: &Doubt,
         time_left: Option<Duration>,
     ) -> Result<Version> {
-        // What would be refused is refused here, where a gateway that fails leaves no doubt. And an
-        // attempt that lands late must not touch a catalog that has taken the name since.
-        let rehearse = |gateway: GatewayPeer| gateway.far.clone().rehearse(change.clone());
         let began = Instant::now();
-        let as_of = self.insist(time_left, rehearse).await?;
+        let as_of = self.rehearse(change, time_left).await?;
         let time_left = time_left.map(|left| left.saturating_sub(began.elapsed()));
         self.change_as_of(change, as_of, doubt, time_left).await
+    }
+
+    /// What would be refused is refused here, where a gateway that fails leaves no doubt. And an
+    /// attempt that lands late must not touch a catalog that has taken the name since this version.
+    async fn rehearse(&self, change: &Change, time_left: Option<Duration>) -> Result<Version> {
+        self.insist(time_left, |gateway| gateway.far.clone().rehearse(change.clone())).await
     }
 
     async fn change_as_of(
         &self,
         change: &Change,
-        as_of: Version,
+        mut as_of: Version,
         doubt: &Doubt,
         time_left: Option<Duration>,
     ) -> Result<Version> {
-        let attempt = |gateway: GatewayPeer| {
-            let changed = doubt.attempt_change(gateway.far.clone().change(change.clone(), as_of));
-            changed.map(|changed| match changed {
-                Err(error) if !error.is_overtaken() => Err(error),
-                last => Ok(last),
-            })
+        let began = Instant::now();
+        let time_left = || time_left.map(|left| left.saturating_sub(began.elapsed()));
+        let changed = loop {
+            let attempt = |gateway: GatewayPeer| {
+                let changed = gateway.far.clone().change(change.clone(), as_of);
+                doubt.attempt_change(changed).map(|changed| match changed {
+                    Err(error) if !error.is_overtaken() && !error.is_outdated() => Err(error),
+                    last => Ok(last),
+                })
+            };
+            let changed = self.insist(time_left(), attempt).await.flatten();
+            if !changed.as_ref().is_err_and(Error::is_outdated) {
+                break changed;
+            }
+            // The load that was to be given up has become a batch, so that is retracted instead.
+            doubt.dispel();
+            as_of = self.rehearse(change, time_left()).await?;
         };
-        let changed = self.insist(time_left, attempt).await.flatten();
         // Had an earlier attempt at a retraction landed, this one would have been given its version.
         if matches!((change, &changed), (Change::Retract { .. }, Err(Error::NotFound(_)))) {
             doubt.dispel();
@@ -332,6 +345,26 @@ mod tests {
         let for_ever = Some(Duration::from_hours(1));
         let retracted = session.change_as_of(&retraction(), as_of, &doubt, for_ever).await;
         retracted.map_err(|error| doubt.conclude_change(error))
+    }
+
+    #[tokio::test]
+    async fn a_load_that_becomes_whole_while_it_is_being_retracted_is_retracted_all_the_same() {
+        let folder = tempfile::tempdir().unwrap();
+        let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
+        let (gateway, _lock) = opened.unwrap();
+        let session = Session::with(vec![Peer::<dyn Service>::new("only", gateway.clone())]);
+        let send_part = async |index| {
+            let heading = Heading { schema: star().schema(), names: Default::default() };
+            let rows = Rows { heading, batches: stream::iter([Ok(star())]).boxed() };
+            let part = ingest_of(Some(Part { index, count: 2 }));
+            gateway.clone().ingest(Ingest { key: "a".into(), ..part }, rows).await.unwrap();
+        };
+        let (change, for_ever) = (retraction(), Some(Duration::from_hours(1)));
+        send_part(0).await;
+        let as_of = session.rehearse(&change, for_ever).await.unwrap();
+        send_part(1).await;
+        let retracted = session.change_as_of(&change, as_of, &Doubt::default(), for_ever).await;
+        assert_eq!(retracted, Ok(Version(3)));
     }
 
     fn retraction() -> Change {

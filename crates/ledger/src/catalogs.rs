@@ -421,6 +421,9 @@ impl Catalogs {
                     "catalog '{name}' was dropped at version {dropped}, and has been forgotten since"
                 )),
                 (Some(dropped), _) => dropped_first(name, key, dropped),
+                (None, _) if self.has_whole_load(name, key) => Error::outdated(format!(
+                    "load '{key}' of catalog '{name}' has just become whole; retract it again"
+                )),
                 (None, Err(absent)) => absent,
                 (None, Ok(_)) => {
                     Error::NotFound(format!("catalog '{name}' has no batch '{key}'; check the key"))
@@ -437,6 +440,11 @@ impl Catalogs {
         let (created, version) = (catalog.created, self.next_version());
         self.by_creation[&created].retracted.insert(batch, version);
         Ok((version, Vec::new()))
+    }
+
+    fn has_whole_load(&self, name: &str, key: &str) -> bool {
+        let batch = self.get(name).and_then(|catalog| catalog.batches.get(key));
+        batch.is_some_and(|batch| !batch.parts.is_empty())
     }
 
     /// Refuses a drop of an unfinished load whose name a catalog has taken since `as_of`. The drop

@@ -1,0 +1,13 @@
+# A retraction said that there was no such batch, and left its rows, if the load had just become whole
+
+**How it showed.** An independent check of [the fix for retractions in doubt](bug-retraction_is_left_in_doubt.md) retracted a load of two parts while its last part was being sent. It has no script.
+In 38 of 200 tries the retraction ended as `NotFound`, though the key had been there all along, and the rows stayed visible. A script that took that to mean "already gone" would have kept bad rows.
+
+**Cause.** A retraction first learns the latest version, and then touches only what had the key at that version, so that a late attempt can do no harm.
+If the last part came between those two steps, the unfinished load was gone, and the batch was too new.
+
+**Fix.** The ledger now says that such an attempt is outdated. No attempt with that version can ever take effect, so the client begins again with a newer one, and retracts the whole batch.
+
+**Test.** `a_load_that_becomes_whole_while_it_is_being_retracted_is_retracted_all_the_same`, in `crates/client/src/session.rs`.
+
+**Cost.** Two more round trips in that race. Such an entry changed nothing before either, so old logs build the same state.
