@@ -21,3 +21,7 @@ the first receipt, and otherwise the first refusal. This covers a table in memor
 temporary file if it is large, as a cluster's client does with every stream. The protocol's `Ingest` has one more field.
 
 **What stays a `Conflict`.** A table that the old build misread, such as a FITS file with several tables. What is stored under its key really is other data.
+
+**Independent check.** 5aa71dc stored eight kinds of astropy table, each in four forms, in an embedded store. Each was sent again with its key, and so were five variants that differed in one value or in their order.
+No variant was acknowledged. Every table in memory and every Parquet file got its first receipt, and so did a part of an unfinished load. But pyarrow's table or stream of such a file is still refused
+if a column is of bytes, has a mask, or is in radians. The old build ignored astropy's notes in those two forms, so it stored other values.

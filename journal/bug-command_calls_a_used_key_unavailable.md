@@ -12,3 +12,5 @@ Python's `ingest` already had the rule.
 **Test.** `a_key_that_could_not_be_looked_up_is_left_in_doubt`, in `crates/cli/tests/commands/failures.rs`.
 
 **Cost.** A first attempt that fails so early is now in doubt too, though it sent nothing.
+
+**Independent check.** It was only read. Each of the three steps before the sending passes its error through the new rule.

@@ -8,7 +8,7 @@ It was the same if the copy had gone its own way meanwhile. A process that had t
 that name too, so the copying replaced the ledger and its witness together.
 
 **Fix.** The last entry is remembered as the *name* of an empty file in `segments/last-entry` (`crates/ledger/src/witness.rs`). Copying adds the copy's name and leaves ours.
-A ledger must have every entry that is named there, which each call checks. So a newer copy may still be copied over an older one, as a mirror is.
+A ledger must have every entry that is named there, which each call checks. So a newer copy may still be copied over an older one that has not changed.
 A store of commit 5aa71dc gets its name when it is first opened alone, once its ledger has passed the other checks.
 
 **Tests.** The five from `test_a_copy_that_is_copied_over_its_store_is_refused_and_deletes_nothing` on, in `tests/embedded/test_wrong_ledger.py`.
@@ -18,3 +18,8 @@ Two of them passed before the fix: an unrelated store was already refused, and a
 
 **What it cannot do.** The copying itself destroys the store's ledger, so the later batches come back only if that was kept somewhere. And a tool that also deletes, such as
 `rsync --delete`, leaves exactly the older store, with nothing to tell it by.
+
+**Independent check.** Three writers at once were killed at random, in ten rounds, on a store that 5aa71dc had begun. After some rounds `last-entry` was given its stale names back, or only a stale one,
+or was deleted, as a loss of power might leave it. The store was never refused, and kept all 741 acknowledged batches. One honest use is now refused, and that is a further cost. A mirror that is only read
+still merges its small batches when it is opened, and so goes its own way. One of 300 batches did, and was refused after the next copying, with nothing deleted. That refusal was kept, for to overlook merges would weaken the check.
+The guarantees now say to keep a mirror with a tool that also deletes.

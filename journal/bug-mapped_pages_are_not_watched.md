@@ -13,3 +13,5 @@ So it counts as waiting for the disk only while Linux says that it cannot be wok
 for no real disk was made to hang. A unit test beside the watchdog pins what does not count.
 
 **The cost.** Twice a second, the watchdog reads one small file of `/proc` for each thread that is computing. Other systems than Linux do not have this part of the watchdog.
+
+**Independent check.** Its cluster test passed eight times of eight on an overloaded machine, and the node that it blames was read from in each of three more clusters. The rule itself was only read.

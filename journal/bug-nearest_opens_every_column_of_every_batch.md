@@ -30,3 +30,7 @@ in `crates/cluster/tests/mishaps/debt.rs`. `a_reading_does_not_keep_the_director
 
 The senders of a wide catalog are slowed sooner. A match with over half a million columns in the segments of one cell is answered in more pieces, and its small left segments are joined one by one, which is far slower.
 A nearest match searches again for the left rows that did not fit, which happens if a small segment has much longer values than the largest.
+
+**Independent check.** Sixty nearest, mutual and unmatched queries agreed with brute force, pair for pair and in the values that came with them. The right side had 15 batches, and the small ones had notes of up to 4 MB,
+so that the largest segment was a bad guide to the size of a pair. They had k up to 90, every `keep`, conditions on both sides, self-matches and two margins, and lay at a corner of cells and near a pole among other places.
+Then one bit of a pack was flipped under an open store, 100 times, with the file's time put back. Each search was refused or was right. The memory was not measured again.

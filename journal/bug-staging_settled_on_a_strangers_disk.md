@@ -10,3 +10,5 @@ What it deleted could never have been committed, so no rows were lost.
 **The test** is `a_staging_is_not_settled_on_the_disk_of_another_node`, in `crates/cluster/src/node/greeting.rs`. It was seen to fail without the fix. The night was not played again for this entry.
 
 **The cost.** Garbage that is discarded just as a node starts stays until a sweep.
+
+**Independent check.** It was only read. A gateway discards only a whole staging that can never commit, so word that reaches the wrong node cannot delete a copy that counts. Word that is ignored leaves only garbage.

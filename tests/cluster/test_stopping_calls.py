@@ -63,7 +63,7 @@ def ctrl_c_when(is_time):
         return any(frame.f_globals.get("__package__") == "skyweave" for frame, _ in frames)
 
     def press():
-        eventually(lambda: is_over.is_set() or (is_in_a_call() and is_time()), every_seconds=0.01)
+        eventually(lambda: is_over.is_set() or (is_time() and is_in_a_call()), every_seconds=0.01)
         if not is_over.is_set():
             signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
 
