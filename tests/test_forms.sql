@@ -674,3 +674,11 @@ SELECT * FROM b RIGHT SEMI JOIN a USING (id)
   -- SELECT * FROM a WHERE id IN (SELECT id FROM b)
 SELECT a.n FROM a JOIN b USING (id) JOIN c USING (id) ORDER BY id
 SELECT id FROM a WHERE n IN (SELECT a.n FROM a JOIN b USING (id) ORDER BY id LIMIT 3)
+
+-- A subquery may use a column that the outer query's join shares.
+SELECT n FROM a JOIN b USING (n) WHERE EXISTS (SELECT 1 FROM (SELECT id FROM c) q WHERE q.id = n + 20)
+SELECT n, (SELECT count(*) FROM (SELECT n AS k FROM c) q WHERE k = n) FROM b JOIN a USING (n, band)
+SELECT b.id FROM b JOIN a USING (n) WHERE b.id IN (SELECT n + 20 FROM (SELECT c.n, c.id AS k FROM (SELECT * FROM c)) q)
+  -- SELECT b.id FROM b JOIN a USING (n) WHERE b.id IN (SELECT n + 20 FROM c)
+SELECT b.id FROM b JOIN a USING (n) WHERE b.id IN (SELECT n + 20 FROM (SELECT 1 AS k, c.* FROM (SELECT * FROM c)) q)
+  -- SELECT b.id FROM b JOIN a USING (n) WHERE b.id IN (SELECT n + 20 FROM c)

@@ -112,6 +112,11 @@ impl Scope {
         Names::of(self.relations.iter().flat_map(|relation| relation.columns.iter()))
     }
 
+    /// Those of the subqueries with no name, which DataFusion lets keep their own tables' names.
+    fn unnamed_columns(&self) -> impl Iterator<Item = &String> {
+        self.relations.iter().filter(|it| it.name.is_none()).flat_map(|it| it.columns.iter())
+    }
+
     fn meant_by(&self, name: &Ident) -> Vec<&String> {
         self.relations.iter().flat_map(|relation| relation.columns.meant_by(name)).collect()
     }
@@ -279,7 +284,10 @@ impl Speller<'_> {
                     options,
                 ) => {
                     let Some(name) = last_part(table) else { continue };
-                    let Some(relation) = from.relation(name) else { continue };
+                    let Some(relation) = from.relation(name) else {
+                        columns.extend(from.unnamed_columns());
+                        continue;
+                    };
                     name.value = relation.name.clone().unwrap_or_default();
                     (relation.columns.clone(), options)
                 }
@@ -499,6 +507,18 @@ impl Speller<'_> {
         Ok(())
     }
 
+    /// The table and the column that `name` means, if a join of a query around this one shares it.
+    /// DataFusion would find it twice there, and so not at all.
+    fn shared_around(&self, name: &Ident) -> Option<Vec<Ident>> {
+        let depth = self.scopes.iter().rposition(|scope| !scope.meant_by(name).is_empty())?;
+        let scope = &self.scopes[depth];
+        // The columns of `information_schema` are not known here, and might have the name.
+        let mut within = self.scopes[depth + 1..].iter().flat_map(|scope| &scope.relations);
+        let is_around = depth + 1 < self.scopes.len()
+            && within.all(|it| it.is_selected || it.columns.iter().next().is_some());
+        scope.in_full(name).filter(|_| is_around && !scope.shared.meant_by(name).is_empty())
+    }
+
     /// Gives `name` the spelling of the columns that it has `found`, unless one is spelled as it is.
     fn spell(&self, name: &mut Ident, found: &[&String]) -> Result<()> {
         let Some(&first) = found.first().filter(|_| !found.contains(&&name.value)) else {
@@ -535,6 +555,11 @@ impl VisitorMut for Clause<'_, '_> {
     }
 
     fn post_visit_expr(&mut self, value: &mut Expr) -> ControlFlow<Error> {
+        if let (0, Expr::Identifier(name)) = (self.open_queries, &*value)
+            && let Some(in_full) = self.speller.shared_around(name)
+        {
+            *value = Expr::CompoundIdentifier(in_full);
+        }
         let parts = match value {
             _ if self.open_queries > 0 => return Continue(()),
             Expr::Identifier(name) => std::slice::from_mut(name),
@@ -567,7 +592,9 @@ fn column_name<'a>(value: &'a Expr, from: &Scope) -> Option<&'a String> {
         Expr::Identifier(name) => Some(&name.value),
         Expr::CompoundIdentifier(parts) => {
             let [.., table, name] = &parts[..] else { return None };
-            from.relation(table).map(|_| &name.value)
+            let is_from_unnamed = from.meant_by(table).is_empty()
+                && from.unnamed_columns().any(|own| *own == name.value);
+            (from.relation(table).is_some() || is_from_unnamed).then_some(&name.value)
         }
         _ => None,
     }

@@ -1,0 +1,13 @@
+# A subquery could not use a column that the outer query's join shares
+
+**How it showed.** `SELECT n FROM a JOIN b USING (n) WHERE EXISTS (SELECT 1 FROM q WHERE q.id = n)` failed with "No field named n". Two of
+[the random statements](richer-random-statements.md) found it, with the seeds 20202118 and 20312338 in the worlds 2020 and 2031. It has no script.
+
+**Cause.** DataFusion finds the name in both tables of the join, and takes that for not finding it.
+
+**Fix.** Such a name is given the first table's (`shared_around` in `sql/src/exact/spelling.rs`).
+
+**Test.** The statements under "A subquery may use a column that the outer query's join shares" in `tests/test_forms.sql`, of which the first two were seen to fail first.
+The others show that the subquery's own column still comes first, which a first form of the fix got wrong.
+
+**Cost.** None.
