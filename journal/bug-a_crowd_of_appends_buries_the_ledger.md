@@ -13,6 +13,8 @@ counts against its own five seconds, so a long queue is refused as soon as a sho
 
 **The cost.** One gateway commits at most 16 entries in the time of one commit, which is 3,200 a second if that is 5 ms.
 
+**What is left.** When a request has been answered, its other copies are withdrawn, and etcd logs "failed to write status" for each. That does no harm.
+
 **A test that was wrong.** `an_append_whose_answer_is_lost_learns_its_position` also failed once. It took any revision between its own look and the entry for a second commit of that entry.
 But a pin that takes more than 100 ms is sent again, and the late copy makes a revision too, which is harmless. With each of etcd's syncs delayed by 150 ms, it failed in three runs of three.
 It now counts the writes of the head, which every commit of an entry makes and nothing else does, and it passes with the same delay.

@@ -12,3 +12,5 @@ restarting a member all begin with a write, and Skyweave has no command that dis
 **Test.** `a_database_that_has_been_large_does_not_stop_the_ledger`, in `crates/launcher/tests/ledger_members/growth.rs`.
 
 **Cost.** Only the disk limits the database. An alarm that an older build has already raised, or one in a site's own etcd, still needs `etcdctl alarm disarm`.
+
+**Independent check.** Its test fails with the launcher of 5aa71dc, where a member never gets its vote, and passes now. Nothing else was run.

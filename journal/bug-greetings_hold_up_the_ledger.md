@@ -12,3 +12,6 @@ wait was then 0.6 s. The port that a member holds before it becomes etcd now has
 Before, all 100 callers were put through.
 
 **The cost.** A new connection waits behind a flood if its address is dealt into the same queue.
+
+**Independent check.** Both ports of all five members were sent bursts of 500 greetings from 200 addresses, so that every queue had its share, for half a minute. The longest ingest took 0.6 s.
+A member that was killed half-way came back during the flood. That was with [the cheaper keys](bug-handshakes_starve_the_ledger.md). It was not tried with secrets from an earlier build.

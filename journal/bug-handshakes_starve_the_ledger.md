@@ -11,4 +11,5 @@ of those tests, that arithmetic alone took a quarter of all samples, without cou
 **The test.** `keys_are_on_a_curve_whose_handshakes_are_cheap`, in `crates/security/tests/folder.rs`.
 
 **The cost.** The keys have 128 bits of strength and not 192, as most of the web's do. Secrets that were made earlier keep their keys, and go on working.
-A machine that is starved badly enough still loses its leader.
+[The aliases on loopback](bug-impostor_on_loopback_kills_ledger.md) later took back part of the saving.
+A machine that is starved badly enough still loses its leader: with an eighth of a core for each ledger of five, half of the members' tests fail.

@@ -11,8 +11,10 @@ and the front knows which address it stands for. The fronts change the list as s
 Only addresses change, and no member or vote. The launcher knows a member by either form, so an old disk is still recognised. The code is `ledger_member/alias.rs`.
 
 **The test.** `whoever_takes_a_members_port_on_loopback_cannot_crash_the_others`, in `crates/launcher/tests/ledger_members/front.rs`. The script now ends with all four alive, after a thousand calls to the impostor.
+A cluster that 5aa71dc had made came up with its rows and its aliases, and did so again with two disks wiped and one put back to its copy from before.
 
 **What is left.** Until a new or upgraded ledger has first had a quorum, its members still call one another directly. So does a member for the moment in which it replays that part
 of its log, which it stops keeping after about a thousand writes.
 
-**The cost.** On loopback a message between members now passes two fronts and not one, as it does between machines. An earlier build cannot start a member of such a ledger.
+**The cost.** On loopback a message between members now passes two fronts and not one, as it does between machines. Eight of the members' tests, which
+mostly start and restart members, took 88 s of processor time in place of 59. An earlier build cannot start a member of such a ledger.

@@ -14,3 +14,6 @@ also outlived its member, and kept the ports from the next start. The kernel now
 in `crates/launcher/tests/ledger_members/front.rs`. Both failed before.
 
 **The cost.** Nothing.
+
+**Independent check.** On a busy machine, three ledgers of one member were started 416 times in all, and killed at random moments of their first 1.5 s. None ended by itself,
+and no front or guard was left behind. So few starts could not show a race as rare as this one, so the cause is still only inferred.

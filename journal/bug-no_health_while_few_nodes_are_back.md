@@ -12,3 +12,6 @@ and `health` itself records every start before it says that the cluster is healt
 **The test** is `a_roll_succeeds_though_too_few_nodes_are_back_for_a_start_to_be_recorded`. The case above was played with real processes before the fix and after it.
 
 **The cost.** None.
+
+**Independent check.** Five nodes and the gateway were killed, and only one node and the gateway were started again. `health` answered that the cluster was not healthy,
+the catalogs were listed, and an ingest was refused with nothing applied.
