@@ -17,4 +17,4 @@ A cluster that 5aa71dc had made came up with its rows and its aliases, and did s
 of its log, which it stops keeping after about a thousand writes.
 
 **The cost.** On loopback a message between members now passes two fronts and not one, as it does between machines. Eight of the members' tests, which
-mostly start and restart members, took 88 s of processor time in place of 59. An earlier build cannot start a member of such a ledger.
+mostly start and restart members, took 88 s of processor time in place of 59, without counting the fronts' own. An earlier build cannot start a member of such a ledger.
