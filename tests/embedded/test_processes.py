@@ -49,20 +49,21 @@ def test_a_forked_child_is_told_to_open_the_store_again_and_can(tmp_path):
         from tests.skies import crowds
 
         sky = skyweave.open(arguments[0])
-        sky.ingest("stars", crowds(1))
+        sky.ingest("stars", crowds(1), key="first")
         sky.sql("select 1").count()
         if os.fork() == 0:
-            try:
-                sky.catalogs()
-            except skyweave.Unavailable as error:
-                print("open it again" in str(error))
+            for call in (sky.catalogs, lambda: sky.ingest("stars", crowds(1), key="first")):
+                try:
+                    call()
+                except skyweave.InvalidInput as error:
+                    print("open it again" in str(error))
             sky = skyweave.open(arguments[0])
             sky.ingest("stars", crowds(2).to_reader())
             sky.sql("select * from stars", timeout=60).count()
             sys.exit()
         print(os.wait()[1], sky.search("stars").count())
     """
-    assert child.run(program, tmp_path).split() == ["True", "0", "1400"]
+    assert child.run(program, tmp_path).split() == ["True", "True", "0", "1400"]
 
 
 READER = """

@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use skyweave_error::{Error, Result};
+use skyweave_error::{Error, Result, invalid};
 use skyweave_store::wind_up;
 use tokio::runtime::{Builder, Handle};
 
@@ -47,9 +47,8 @@ impl Runtime {
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         if std::process::id() != self.process {
-            return Err(Error::Unavailable(
-                "this was opened before the process forked; open it again here".into(),
-            ));
+            // `Unavailable` would invite the caller to try again, and would say that its key is unused.
+            return Err(invalid!("this was opened before the process forked; open it again here"));
         }
         let mut work = pin!(work);
         loop {
