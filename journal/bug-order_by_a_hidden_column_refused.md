@@ -12,4 +12,4 @@ A key that a `DISTINCT` selects, written in the same way, is replaced with its p
 **Test.** The statements under "An ORDER BY may name a table's column" in `tests/test_forms.sql`. All but the one with `abs` were seen to fail first,
 and so was the first under "A DISTINCT may be sorted".
 
-**Cost.** `(sort key 0)` may show in an `EXPLAIN`. A column that the statement itself calls so is left out of the answer.
+**Cost.** `(sort key 0)` may show in an `EXPLAIN`. That name has a character in it that Unicode never assigns, because a first form of the fix dropped a column that was called just so.

@@ -9,5 +9,6 @@ of two such queries then put one side's ids under the other side's values, witho
 column. An `ORDER BY` may now name one after several joins, or in a subquery.
 
 **Test.** The statements under "A * has a column that a join shares" in `tests/test_forms.sql`, of which all but the semi join were seen to fail first.
+A first form of the fix took `EXCLUDE (b.mag)` for every table's `mag`. That is refused again, as `tests/test_forms.py` shows.
 
 **Cost.** Some answers have their columns in another order than before.

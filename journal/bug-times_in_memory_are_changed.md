@@ -10,5 +10,6 @@ NumPy's complex numbers and its `StringDType` were refused, though a file's comp
 (`python/skyweave/_columns.py`).
 
 **Test.** `test_times_that_the_type_of_the_first_would_change_are_refused` and `test_the_rarer_types_of_numpy_keep_their_values` in `tests/files/test_ways_in.py`, which were seen to fail first.
+A first form of the fix gave every column of pandas' times its precision as a unit, and missed steps of `10s` in a list and a time of day with a zone. Those are mended and tested there too.
 
 **Cost.** A column of Python's dates or times is gone through once more, in Python. A batch that had such a changed value is refused, or is a `Conflict`, if it is sent again with its key.

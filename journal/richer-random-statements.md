@@ -28,3 +28,19 @@ those statements were run again, and 814 new ones on a cluster of ten nodes. Non
 is of too many terms. sql.md announces each, and each is excused only in a statement with the feature that earns it. No wrong answer is excused. The
 oracle's new factor, the sine of the distance from the pole, was within 3e-16 of the cosine at 100,001 declinations, and is exactly 0 at the poles.
 So it is as strict as before. The long run was not repeated.
+
+## A second long run
+
+It was played on commit 0969a38, which had every fix of SQL until then, with new data and new seeds. The worlds were 2001 to 2041, and world `w` had
+the 2,500 seeds from `10000 * w`.
+
+| statements | what came of them |
+|---|---|
+| 101,586 | They had DuckDB's answer, which had rows in 55,577 of them. |
+| 2 | They were [wrongly refused](bug-outer_shared_column_refused.md). Both now have DuckDB's answer. |
+| 773 | They were refused as sql.md says. |
+| 139 | DuckDB refused them, or they took too long or had too many rows. |
+
+None had a wrong answer. Yet another search on the same commit found three, in forms that these statements never have:
+[a table's name inside a subquery with no name](bug-unnamed_subquery_hides_outer_table.md), and [two](bug-using_in_a_subquery_drops_a_column.md)
+[faults](bug-star_moves_a_shared_column.md) of `*` beside a `USING`. The whole run was not repeated after those were fixed.

@@ -137,6 +137,7 @@ REFUSALS = {f"SELECT {value} FROM a": words for value, words in REFUSED_VALUES.i
     "SELECT id FROM a JOIN b ON a.n = b.n WHERE EXISTS (SELECT 1 FROM a JOIN b USING (id))": (
         "Ambiguous"
     ),
+    "SELECT * EXCLUDE (b.mag) FROM b JOIN a USING (id)": "multi-part",
     "SELECT id FROM a FOR UPDATE": "no FOR UPDATE",
     "SELECT id FROM a FOR JSON AUTO": "no FOR JSON",
     "SELECT id FROM a FETCH FIRST 3 ROWS ONLY": "write LIMIT",

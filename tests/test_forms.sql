@@ -682,3 +682,6 @@ SELECT b.id FROM b JOIN a USING (n) WHERE b.id IN (SELECT n + 20 FROM (SELECT c.
   -- SELECT b.id FROM b JOIN a USING (n) WHERE b.id IN (SELECT n + 20 FROM c)
 SELECT b.id FROM b JOIN a USING (n) WHERE b.id IN (SELECT n + 20 FROM (SELECT 1 AS k, c.* FROM (SELECT * FROM c)) q)
   -- SELECT b.id FROM b JOIN a USING (n) WHERE b.id IN (SELECT n + 20 FROM c)
+
+-- A column is not taken for a key that was selected only to be sorted by.
+SELECT id AS "(sort key 0)", -n AS n FROM a ORDER BY a.n, 1

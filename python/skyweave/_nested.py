@@ -5,8 +5,9 @@ a masked array or an astropy quantity. pyarrow also forces times into the type o
 that this changes is refused here.
 """
 
+import re
 from collections.abc import Iterable
-from datetime import datetime
+from datetime import datetime, time
 from itertools import chain, compress, islice
 from numbers import Real
 from typing import Any
@@ -24,6 +25,9 @@ def may_have_changed(kind: pa.DataType) -> bool:
 def restore(name: str, column: Any, converted: Any) -> tuple[Any, Any]:
     """What pyarrow has `converted` of `column`, with nulls where it was masked, and its unit."""
     unit = getattr(column, "unit", None)
+    if isinstance(unit, str):
+        # pandas' times have a `unit` too, which is only their precision.
+        unit = None
     has_objects = str(getattr(column, "dtype", "object")) == "object"
     if converted is column or not (has_objects and may_have_changed(converted.type)):
         return converted, unit
@@ -64,6 +68,10 @@ def _check_times(name: str, array: pa.Array, rows: Iterable[Any]) -> None:
             problem = f"has the number {value} among its times; write None for a missing one"
         elif is_coarse and (getattr(value, "nanosecond", 0) or getattr(value, "nanoseconds", 0)):
             problem = "has objects whose nanoseconds would be lost; give a NumPy array of its times"
+        elif isinstance(value, time) and value.tzinfo is not None:
+            problem = "has a time of day whose zone would be lost; give it in UTC, with no zone"
+        elif re.search(r"\[\d", str(getattr(value, "dtype", ""))):
+            problem = f"has a time in steps of several units, {value.dtype}; give it in plain ones"
         else:
             continue
         raise InvalidInput(f"column '{name}' {problem}")

@@ -1,7 +1,7 @@
 """A table has one meaning, whether it comes as a file, a folder, a pattern or an object."""
 
 import uuid
-from datetime import datetime, timedelta
+from datetime import datetime, timedelta, timezone
 
 import astropy.units as u
 import numpy as np
@@ -186,6 +186,8 @@ NOON = datetime(2021, 1, 1, 12)
     ("values", "words"),
     [
         ([NOON.date(), NOON], "both dates and times"),
+        ([np.timedelta64(1, "10s")] * 2, "steps of several units"),
+        ([NOON.time(), NOON.time().replace(tzinfo=timezone.utc)], "zone would be lost"),
         ([NOON, -99], "the number -99"),
         ([NOON, pd.Timestamp("2021-01-01 00:00:00.000000001")], "nanoseconds would be lost"),
     ],
@@ -193,6 +195,11 @@ NOON = datetime(2021, 1, 1, 12)
 def test_times_that_the_type_of_the_first_would_change_are_refused(load, kind, values, words):
     with pytest.raises(InvalidInput, match=words):
         load(kind(PLACES | {"x": pd.Series([*values, None, None], dtype=object)}))
+
+
+def test_the_precision_of_pandas_times_is_not_taken_for_a_unit(load):
+    frame = pd.DataFrame(PLACES | {"x": pd.to_datetime([NOON] * 4)})
+    assert not load(frame).schema.field("x").metadata
 
 
 SECONDS = [timedelta(seconds=each) for each in (10, 20, 30, 40)]

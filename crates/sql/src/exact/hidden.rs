@@ -17,7 +17,8 @@ use skyweave_error::{Error, Result};
 use super::rephrase::select_all_from;
 use super::sorts::takes_many_rows;
 
-const SORT_KEY: &str = "(sort key ";
+/// It has a character that Unicode never assigns, so that no honest column is called so.
+const SORT_KEY: &str = "(sort key\u{ffff} ";
 
 /// The outermost query keeps its keys, and whoever reads it must leave out each that [`is_sort_key`].
 pub(crate) fn select_hidden_sort_keys(statement: &mut Statement) -> Result<()> {

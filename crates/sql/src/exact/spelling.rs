@@ -135,6 +135,10 @@ impl Scope {
     fn star_by_tables(&self, item: &mut SelectItem) -> Option<Vec<SelectItem>> {
         let SelectItem::Wildcard(options) = item else { return None };
         self.shared.iter().next()?;
+        // DataFusion refuses `EXCLUDE (b.mag)`, which must not be read as every table's `mag`.
+        if excluded(options).iter().any(|name| name.0.len() > 1) {
+            return None;
+        }
         let excluded = excluded(options).iter_mut().filter_map(last_part);
         let excluded = Names::of(excluded.map(|name| &name.value));
         let has = |relation: &Relation, name: &String| relation.columns.iter().any(|it| it == name);
