@@ -13,3 +13,6 @@ names for columns, however often it was repeated, was also compared with all the
 The first was not run without it, but it has ten terms like the one above.
 
 **Cost.** Those three limits.
+
+**Independent check.** Two thousand spellings of 1 KiB each still cost 8 s, and ten such messages delayed another user's visit by 22 s. Each name was stripped of its underscores anew for every comparison.
+That is now done once for each search (`Name`, in `batch/names.rs`), and the second test has those names too.

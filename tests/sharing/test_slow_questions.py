@@ -73,16 +73,27 @@ def test_a_catalog_of_ten_thousand_columns_can_be_searched(cluster):
             assert found.num_columns == 9903
 
 
-def test_thousands_of_spellings_of_ra_are_soon_refused(cluster):
+def short_spellings():
     gaps = itertools.product(range(20), repeat=3)
-    names = ["_" * a + "r" + "_" * b + "a" + "_" * c for a, b, c in gaps]
+    return ["_" * a + "r" + "_" * b + "a" + "_" * c for a, b, c in gaps]
+
+
+def long_spellings():
+    words = itertools.product(["radeg", "decj2000"], range(1, 990))
+    return ["_" * gap + word[0] + "_" * (1000 - gap) + word[1:] for word, gap in words]
+
+
+@pytest.mark.parametrize("spellings", [short_spellings, long_spellings])
+def test_thousands_of_spellings_of_ra_are_soon_refused(cluster, spellings):
+    names = spellings()
     schema = pa.schema([(name, pa.string()) for name in ["id", *names]]).serialize().to_pybytes()
     note = ingest_note("a", schema).replace(b"stars", b"other", 1)
     with (
-        computing_less_than(5, one(cluster, "gateway")),
+        computing_less_than(2, one(cluster, "gateway")),
         link_to_gateway(cluster, "eve", "ingest", is_for_visits=True) as link,
     ):
-        assert b"no column 'dec'" in link.ask(parcel(link.protocol(), note))
+        refusal = link.ask(parcel(link.protocol(), note))
+        assert b"no column 'dec'" in refusal or b"name both ra and dec" in refusal
 
 
 def test_a_polygon_is_quick_to_read_and_is_still_checked(cluster):

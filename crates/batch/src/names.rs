@@ -26,10 +26,9 @@ impl ColumnNames {
 
 /// Whether two columns are named as the halves of a position are, like `TARGET_RA` and `TARGET_DEC`.
 pub fn has_twin_names(schema: &Schema) -> bool {
-    let may_be_ra = |name: String| AXES.iter().any(|(word, _)| name.contains(word));
-    (0..schema.fields().len())
-        .filter(|&column| may_be_ra(plain(schema.field(column).name())))
-        .any(|ra| Role::Dec.partner(ra, schema).is_some())
+    let may_be_ra = |name: &Name<'_>| AXES.iter().any(|(word, _)| name.plain.contains(word));
+    let all = Name::each_in(schema);
+    (0..all.len()).any(|ra| may_be_ra(&all[ra]) && Role::Dec.partner(ra, &all).is_some())
 }
 
 /// The words for RA and declination in which the two names of one position may differ.
@@ -67,19 +66,20 @@ impl Role {
             return schema.index_of(name).ok();
         }
         let named = |role: Self| schema.index_of(role.given(names)?).ok();
-        let likeliest = || self.candidates(schema).first().copied();
+        let all = &Name::each_in(schema);
+        let likeliest = || self.candidates(all).first().copied();
         // RA and declination are never guessed apart, for a table may have several pairs of them.
         match self {
             Self::Id => likeliest(),
             Self::Ra => match named(Self::Dec) {
-                Some(dec) => self.companion(dec, schema),
+                Some(dec) => self.companion(dec, all),
                 // Each try passes every column, and a name can be spelled in thousands of ways.
-                None => (self.candidates(schema).into_iter().take(16))
-                    .find(|&ra| Self::Dec.partner(ra, schema).is_some())
+                None => (self.candidates(all).into_iter().take(16))
+                    .find(|&ra| Self::Dec.partner(ra, all).is_some())
                     .or_else(likeliest),
             },
             Self::Dec => match Self::Ra.find(names, schema) {
-                Some(ra) => self.companion(ra, schema),
+                Some(ra) => self.companion(ra, all),
                 None => likeliest(),
             },
         }
@@ -87,7 +87,7 @@ impl Role {
 
     /// The columns that have one of the usual names, whatever its case and underscores, with the
     /// likeliest first.
-    fn candidates(self, schema: &Schema) -> Vec<usize> {
+    fn candidates(self, all: &[Name<'_>]) -> Vec<usize> {
         let usual = match self {
             Self::Id => {
                 "id diasourceid sourceid diaobjectid objectid objid oid designation source hip name"
@@ -97,10 +97,10 @@ impl Role {
                 "dec decdeg dedeg decicrs deicrs decj2000 dej2000 coorddec deltaj2000 decmean decl declination de"
             }
         };
-        let ranked = schema.fields().iter().enumerate().filter_map(|(column, field)| {
-            let name = plain(field.name());
-            let rank = usual.split(' ').position(|usual| usual == name)?;
-            Some((rank, field.name() != self.argument(), column))
+        let usual: Vec<_> = usual.split(' ').collect();
+        let ranked = all.iter().enumerate().filter_map(|(column, name)| {
+            let rank = usual.iter().position(|usual| *usual == name.plain)?;
+            Some((rank, name.given != self.argument(), column))
         });
         let mut ranked: Vec<_> = ranked.collect();
         ranked.sort_unstable();
@@ -114,20 +114,19 @@ impl Role {
 
     /// The column in this role that goes with `other`, which holds the other half of the position.
     /// Failing a like name, it is the only usual one, unless that could belong to another column.
-    fn companion(self, other: usize, schema: &Schema) -> Option<usize> {
-        self.partner(other, schema).or_else(|| {
-            let [only] = self.candidates(schema)[..] else { return None };
-            let rivals = self.opposite().candidates(schema);
+    fn companion(self, other: usize, all: &[Name<'_>]) -> Option<usize> {
+        self.partner(other, all).or_else(|| {
+            let [only] = self.candidates(all)[..] else { return None };
+            let rivals = self.opposite().candidates(all);
             rivals.iter().all(|&rival| rival == other).then_some(only)
         })
     }
 
     /// The column in this role whose name is most like that of `other`, as `DEJ2000` is like `RAJ2000`.
-    fn partner(self, other: usize, schema: &Schema) -> Option<usize> {
-        let other = schema.field(other).name();
-        let ranked = schema.fields().iter().enumerate().filter_map(|(column, field)| {
-            let (ra, dec) =
-                if self == Self::Ra { (field.name(), other) } else { (other, field.name()) };
+    fn partner(self, other: usize, all: &[Name<'_>]) -> Option<usize> {
+        let other = &all[other];
+        let ranked = all.iter().enumerate().filter_map(|(column, name)| {
+            let (ra, dec) = if self == Self::Ra { (name, other) } else { (other, name) };
             Some((unlikeness(ra, dec)?, column))
         });
         ranked.min().map(|(_, column)| column)
@@ -159,7 +158,7 @@ impl Role {
         };
         if let (Self::Ra | Self::Dec, None) = (self, self.given(names))
             && let Some(other) = self.opposite().find(names, schema)
-            && !self.candidates(schema).is_empty()
+            && !self.candidates(&Name::each_in(schema)).is_empty()
         {
             let other = schema.field(other).name();
             return invalid!(
@@ -172,19 +171,29 @@ impl Role {
     }
 }
 
-fn plain(name: &str) -> String {
-    name.replace('_', "").to_lowercase()
+/// A column's name, and the same in lower case without its underscores. That is worked out once,
+/// for a name may be compared with thousands of others.
+struct Name<'a> {
+    given: &'a str,
+    plain: String,
+}
+
+impl<'a> Name<'a> {
+    fn each_in(schema: &'a Schema) -> Vec<Self> {
+        let plain = |name: &str| String::from_iter(name.chars().filter(|&of| of != '_'));
+        let names = schema.fields().iter().map(|field| field.name());
+        names.map(|given| Self { given, plain: plain(given).to_lowercase() }).collect()
+    }
 }
 
 /// How much two names differ in style, if they differ in nothing else but their words for the axes.
-fn unlikeness(ra: &str, dec: &str) -> Option<(bool, bool, usize)> {
+fn unlikeness(ra: &Name<'_>, dec: &Name<'_>) -> Option<(bool, bool, usize)> {
+    let [(ra, plain_ra), (dec, plain_dec)] = [ra, dec].map(|of| (of.given, of.plain.as_bytes()));
     // VizieR marks the positions that it has computed with a leading underscore.
     if ra.starts_with('_') != dec.starts_with('_') {
         return None;
     }
-    let [plain_ra, plain_dec] = [ra, dec].map(|name| plain(name).into_bytes());
-    let shared =
-        plain_ra.iter().zip(&plain_dec).take_while(|(ours, theirs)| ours == theirs).count();
+    let shared = plain_ra.iter().zip(plain_dec).take_while(|(ours, theirs)| ours == theirs).count();
     let spelling = AXES.iter().position(|(ra_word, dec_word)| {
         let rest = plain_ra[shared..].strip_prefix(ra_word.as_bytes());
         rest.is_some() && rest == plain_dec[shared..].strip_prefix(dec_word.as_bytes())
