@@ -9,3 +9,5 @@
 **Test.** The refusals "write power(x, 2)" in `tests/test_forms.py`, which were seen to fail first.
 
 **Cost.** Flags that are stored as floats must be cast before `^`. For two integers it is still exclusive or.
+
+**Independent check.** `^` of an integer and of a null still works. The rest was only read.

@@ -14,5 +14,8 @@ for it together, and count against the node's queue meanwhile. The latest is kep
 **Cost.** A query whose conditions have over 80 bytes, or are on over 500 columns, waits for one more turn on the gateway and for each request. So does a request with over 16 KiB of a statement. That has not been timed.
 
 **Independent check.** The first fix only moved a node's compiling to another thread. A gateway still compiled on the threads that serve queries, and while one reader had twelve such calls under way, another could not
-connect. The last test above failed in that way. By reading, a node also began any number of these threads, outside its fair turns and its queue, and began again whenever the first caller left. The fix above is the second,
-and nobody else has checked it. The check also found [wide tables](bug-wide_tables_block_a_gateway.md) and [polygons](bug-reading_a_polygon_stops_visits.md) that did the same harm.
+connect. The last test above failed in that way. By reading, a node also began any number of these threads, outside its fair turns and its queue, and began again whenever the first caller left. The fix above is the second.
+The check also found [wide tables](bug-wide_tables_block_a_gateway.md) and [polygons](bug-reading_a_polygon_stops_visits.md) that did the same harm.
+
+**A second independent check.** Of fourteen conditions of up to 80 bytes, written to be slow on 497 columns, none took over 25 ms. Longer ones were answered beside visits on servers of one core.
+The last test above was run ten times on a busy machine. Each time the other user was served before the second of the 24 slow calls had ended.

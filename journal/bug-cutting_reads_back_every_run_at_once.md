@@ -10,3 +10,5 @@ So the leap grew with the number of cores, and nothing bounded it.
 **Test.** `test_nor_does_a_gateway_of_many_cores`, in `tests/sharing/test_large_requests.py`. A preloaded library tells the gateway that it has 32 cores. It grew by about 750 MiB, and without the fix by 1,200 to 1,700.
 
 **Cost.** Only eight such runs are read back at once. That has not been timed.
+
+**Independent check.** The fix was read. Its test was run nine times on a release build on a busy machine, and the gateway grew by 741 to 838 MiB. The test was not run without the fix.

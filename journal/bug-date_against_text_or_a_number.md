@@ -12,3 +12,6 @@ For a column of dates, `night > 2021-01-01` without quotes kept every row, and `
 to fail first, but for the one with `BETWEEN`, which shows what still works.
 
 **Cost.** A column of text like `20210101` must now be cast to `DATE` before it is compared with one.
+
+**Independent check.** Dates were compared with constants, times and columns of text, in `BETWEEN`, `IN`, `CASE` and joins. DuckDB differed only where it drops the time of day of a column of text, or a constant's offset.
+The cost is real: 5aa71dc compared columns like `20210101` and `2021-1-1` with a date, and they are now refused. A `where` has no `CAST`, so such a question must be asked in SQL. The test was not run without the fix.

@@ -9,3 +9,5 @@
 **Test.** `test_a_long_list_of_empty_names_is_not_read`, in `tests/sharing/test_slow_questions.py`.
 
 **Cost.** A question with so long a list is told only that its message is garbled.
+
+**Independent check.** The fix was only read, and its test was run ten times.

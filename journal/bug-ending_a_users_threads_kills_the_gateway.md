@@ -13,4 +13,6 @@ were ended with `shutdown_background`. That detaches each thread just as it exit
 **Cost.** Closing a client starts one short-lived thread.
 
 **Independent check.** The first fix covered only a user's threads, and had no test. Both of the tests above failed with it. A gateway also detached the short thread that lists its catalogs,
-and a client the thread that opens a file and those of its runtime. Nobody else has checked the present fix. A member of the ledger still detaches the thread that looks up names, once, as it starts.
+and a client the thread that opens a file and those of its runtime. A member of the ledger still detaches the thread that looks up names, once, as it starts.
+
+**A second independent check.** The present fix was only read, and both tests were run ten times.

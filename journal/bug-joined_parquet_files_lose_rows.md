@@ -18,3 +18,5 @@ over 1 MiB before its footer that the footer does not describe.
 **Independent check.** Files of 0 to 200,000 rows from pyarrow, Polars, DuckDB and Skyweave were joined in 576 pairs. Every pair was refused, and every file was read by itself.
 With a line break between the two, the file was still read without a word. The next file may now start anywhere after the end of the one before, and
 `test_parquet_files_that_are_joined_with_line_breaks_are_refused` was seen to fail first.
+
+**A second independent check.** Files that were joined with a carriage return, 4 KiB of zeros or a line of text between them were refused, and so were three of which one was empty. A file with a page index was read.

@@ -10,3 +10,5 @@ That six such calls at once would take it past 4 GiB is inferred. This has no sc
 **Test.** `test_a_long_pattern_of_names_is_not_compiled`, in `tests/sharing/test_slow_questions.py`.
 
 **Cost.** That limit. A table's name has at most 128 bytes.
+
+**Independent check.** The fix was only read, and its test was run once.

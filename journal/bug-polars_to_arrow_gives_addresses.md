@@ -17,3 +17,6 @@ Nine kinds of object were all noticed, in columns of 1 to 100,000 rows, even aft
 **Cost.** A few system calls for each of those values that could be an address, and nothing for any other table. An honest value is refused if it happens to be the
 address of an object. With ten million objects, that is about one in ten million of the values between 2³² and 2⁴⁷, and none outside them.
 Only a table is looked at. Once the caller has made a stream or a file of the addresses, they are stored as the bytes that they are.
+
+**Independent check.** The addresses were refused in a record batch too. Honest eight-byte values in the range of addresses were stored. If the Arrow table is then turned into a pandas one,
+the addresses become Python `bytes` of no fixed length, and are still stored as such. The test was not run without the fix.

@@ -11,3 +11,6 @@ The same visit then took 0.03 s.
 **Test.** `test_a_polygon_is_quick_to_read_and_is_still_checked`, in `tests/sharing/test_slow_questions.py`.
 
 **Cost.** The protocol: a polygon is 24 bytes longer.
+
+**Independent check.** Polygons of 3 to 4,096 vertices, some all but a hemisphere, with and without their first vertex repeated, selected as many rows in a cluster as in an embedded store.
+By reading, a polygon's new form is never stored, and each query that a gateway takes passes the check of its edges. The test was not run without the fix.

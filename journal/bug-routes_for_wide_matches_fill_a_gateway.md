@@ -10,3 +10,5 @@ and spent 5 s of the cores that everybody's visits wait for. This has no script.
 **Test.** `test_a_visit_whose_matches_have_megabytes_of_descriptions_is_relayed`, in `tests/cluster/test_direct.py`.
 
 **Cost.** Such a visit is slower.
+
+**Independent check.** The fix and its test were only read.

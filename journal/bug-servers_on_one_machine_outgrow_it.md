@@ -11,3 +11,6 @@ So that another large program cannot stop it altogether, a server may always hol
 Its machine is not real: a preloaded library makes `/proc/meminfo` report 3,700 MiB less what the three processes have. A second test there leaves the servers nothing at all.
 
 **Cost.** Availability: on a machine with under 1 GiB left, a server that holds over 512 MiB refuses queries as `overloaded`, whoever has taken the rest. The limit of a container is not heeded.
+
+**Independent check.** On the same pretended machine, eight visits of 400,000 rows and nine queries were sent at once to a catalog of four million. All were answered, with 3,700 MiB and with none.
+During the flood, 39 more such visits each took under a second. The test passed five times, with peaks of 2,894 to 3,148 MiB, always on a busy machine. No real machine of 4 GiB was tried.

@@ -21,3 +21,6 @@ readers stay strangers, so a flood from their own address can end their download
 **Independent check.** Both scripts pass, and the first test failed on 5aa71dc. The limit of a dozen addresses at the HTTP port (L27) is covered by
 the last test. `test_a_gateway_that_starts_gets_into_ports_that_are_full_of_strangers` was added, to show that the cluster's own new
 connections get in too. Handshakes that are begun in bulk [held up the ledger](bug-greetings_hold_up_the_ledger.md), which is now fixed.
+
+**A changed test.** `test_three_hundred_users_may_call_from_one_address` now opens its connections fifty at a time, since a stranger may stay for only 30 s. An independent check found it as strict as before.
+There are still 900 strangers from one address at once, and each must be answered. It passed ten times on a busy machine.

@@ -12,3 +12,6 @@ in a `FROM` (`sql/src/exact/using.rs`).
 were seen to fail first. Those show that such a subquery may still use the outer row.
 
 **Cost.** None that was seen.
+
+**Independent check.** Among [265 statements](bug-star_moves_a_shared_column.md), a `USING` stood inside `EXISTS`, `IN`, `NOT IN`, `ANY`, `ALL` and subqueries that count, many of them tied to the outer row.
+None was answered wrongly. Some were refused, such as one with an `OFFSET` or a `GROUP BY` above its use of the outer row. The test was not run without the fix.

@@ -16,3 +16,5 @@ The first was not run without it, but it has ten terms like the one above.
 
 **Independent check.** Two thousand spellings of 1 KiB each still cost 8 s, and ten such messages delayed another user's visit by 22 s. Each name was stripped of its underscores anew for every comparison.
 That is now done once for each search (`Name`, in `batch/names.rs`), and the second test has those names too.
+
+The same check then saw one such message cost 0.12 s. With ten of them, on a very busy machine, the visit took 4 s. Thousands of spellings of the declination or the id cost under half a second.
