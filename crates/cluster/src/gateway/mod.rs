@@ -12,6 +12,7 @@ mod membership;
 mod orders;
 mod overview;
 mod pacing;
+mod piece_copies;
 mod query;
 mod receipt;
 mod records;

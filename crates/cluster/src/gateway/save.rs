@@ -1,8 +1,10 @@
 //! The path of a saved result: answer, store each piece where it was made, copy it, and commit.
 //!
 //! It is staged and committed as any batch is, so it has the same promises. But its rows stay off
-//! the gateway, unless a piece is too small to be a segment or the gateway made them itself.
+//! the gateway, unless a piece is too small to be a segment, the gateway made them itself, or
+//! [the nodes cannot reach one another](super::piece_copies).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -28,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Gateway;
 use super::ingest::check_names;
+use super::piece_copies::Copying;
 use super::sharing::Ticket;
 use super::staging::Staging;
 use crate::peers::NodePeer;
@@ -59,6 +62,8 @@ pub(super) struct Saving {
     numbers: AtomicU32,
     pub(super) efforts: Mutex<Efforts>,
     stored: Mutex<Vec<Segment>>,
+    /// For each node, a token that is cancelled once a piece could not pass between it and another.
+    cut_off: Mutex<BTreeMap<NodeId, CancellationToken>>,
 }
 
 impl Saving {
@@ -117,6 +122,7 @@ impl Gateway {
             numbers: AtomicU32::default(),
             efforts: Mutex::default(),
             stored: Mutex::default(),
+            cut_off: Mutex::default(),
             save,
             layout,
             state,
@@ -212,23 +218,21 @@ impl Gateway {
         // Once the only copy is out of reach, asking one stand-in after another would be in vain.
         let is_lost = CancellationToken::new();
         let copy = |taker: NodeId, taker_peer: NodePeer, _: &[usize]| {
-            let (maker, is_lost, id) = (peer.clone(), is_lost.clone(), segment.id);
-            let addresses = vec![(node, members.get(node).address.clone())];
-            let (disk, items) = (members.get(taker).disk, vec![segment.clone()]);
-            async move {
-                if taker_peer
-                    .far
-                    .copy(Errand { disk, epoch, items, addresses, is_pressing: false })
-                    .await?
-                    == [true]
-                {
-                    return Ok(());
-                }
-                if maker.watch(maker.far.holds(vec![(id, None)])).await != Ok(vec![true]) {
-                    is_lost.cancel();
-                }
-                Err(Error::Unavailable("a node could not fetch a piece from another".into()))
-            }
+            let copying = Copying {
+                errand: Errand {
+                    disk: members.get(taker).disk,
+                    epoch,
+                    items: vec![segment.clone()],
+                    addresses: vec![(node, members.get(node).address.clone())],
+                    is_pressing: false,
+                },
+                maker: peer.clone(),
+                taker: taker_peer,
+                are_cut_off: [node, taker]
+                    .map(|of| saving.cut_off.lock().entry(of).or_default().clone()),
+                is_lost: is_lost.clone(),
+            };
+            copying.run(self.workers.lane(false))
         };
         let secured = self.secure(staging, vec![segment.clone()], state, COPYING_PATIENCE, copy);
         let secured = is_lost.run_until_cancelled(secured).await.ok_or_else(|| {

@@ -1,5 +1,6 @@
 //! A gateway and a node or a few, on a log that can be made to misbehave.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -91,6 +92,8 @@ pub(crate) struct Site {
     log: Arc<UnreliableLog>,
     /// Each node's disk, and the store on it.
     pub(crate) disks: Vec<(Memory, Arc<Store>)>,
+    /// Set this before any node has called another, and none of them can.
+    pub(crate) are_nodes_apart: Arc<AtomicBool>,
     _folder: TempDir,
 }
 
@@ -113,9 +116,15 @@ impl Site {
             disk.state().total_bytes = 1 << 40;
             (disk.clone(), Arc::new(Store::on(Arc::new(disk)).unwrap()))
         }));
+        let are_nodes_apart = Arc::new(AtomicBool::new(false));
+        let (are_apart, reach) = (are_nodes_apart.clone(), connect.clone());
+        let between_nodes: Connect = Arc::new(move |name| match are_apart.load(Relaxed) {
+            true => Err(Error::Unavailable("the link is cut".into())),
+            false => reach(name),
+        });
         let start = |(name, (_, store)): (&String, &(Memory, Arc<Store>))| {
             let (store, spill) = (store.clone(), Scratch::in_memory());
-            StorageNode::new(name, name, store, spill, workers.clone(), connect.clone(), None)
+            StorageNode::new(name, name, store, spill, workers.clone(), between_nodes.clone(), None)
         };
         nodes.get_or_init(|| names.iter().zip(&disks).map(start).collect());
         let mut settings = Settings {
@@ -134,7 +143,7 @@ impl Site {
         let ledger = Ledger::new(log.clone());
         adjust(&mut settings);
         let gateway = Gateway::new(ledger, connect, Scratch::in_memory(), workers, settings);
-        Self { gateway, log, disks, _folder: folder }
+        Self { gateway, log, disks, are_nodes_apart, _folder: folder }
     }
 
     /// A site whose catalog "stars" has one batch, with the key "first".

@@ -1,0 +1,14 @@
+# Large saves timed out while some nodes could reach the gateways, but not the other nodes
+
+**How it showed.** In a rough night of the audit, a rack and one more machine were cut off from the other nodes only. Ingests and queries went on, but nine large saves timed out at 60 s.
+That broke P60 of [the promises](../docs/promises.md). The night is `python -m tests.audit.rough links --seed 716 --only "each node" "losing their calls"`.
+
+**The cause.** A piece of a saved result stays on the node that made it, and two others fetch it from there. If they could not, one stand-in after another was asked to, each for seconds and in vain.
+The maker still answered the gateway, so the piece was not made elsewhere either.
+
+**The fix** is in `crates/cluster/src/gateway/piece_copies.rs`. If a node cannot fetch a piece that the gateway can read, the gateway carries it there. It then carries the other pieces of that save
+that are to leave or reach either node, without waiting for them to fail too.
+
+**The test** is `the_gateway_carries_the_pieces_of_a_save_that_nodes_cannot_fetch`, in `crates/cluster/tests/mishaps/cut_links.rs`. It was seen to fail without the fix.
+
+**The cost.** Under such a fault, each save first waits some seconds for a fetch to fail, and much of it then passes through one gateway. `skyweave_pieces_carried_total` counts those pieces.
