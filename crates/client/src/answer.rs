@@ -4,11 +4,12 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::Path;
-use std::time::Instant;
+use std::pin::pin;
+use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use futures::future::ready;
+use futures::future::{FutureExt, ready};
 use futures::stream::{
     self, BoxStream, FuturesUnordered, SelectAll, StreamExt, TryStreamExt, select_all,
 };
@@ -18,6 +19,7 @@ use skyweave_ledger::Version;
 use skyweave_protocol::{Reply, Run, Want};
 use skyweave_query::Question;
 use skyweave_sky::Key;
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::call::{SharedProgress, time_left};
@@ -28,6 +30,9 @@ use crate::pulse::Pulse;
 use crate::save::Names;
 use crate::stripes::left_out;
 use crate::{Call, Doubt, Input, Sky};
+
+/// More than the gateways of one rack and one more machine, in the reference cluster.
+const MOST_SURVEYS: usize = 4;
 
 type Replies = BoxStream<'static, Result<Reply>>;
 
@@ -89,9 +94,39 @@ impl Answer {
 
     /// Leaves out the cells that depend on data that is unreachable now, and lists them in
     /// [`Answer::missing`]. Without this, such an answer is an error.
-    pub fn allow_partial(mut self, call: Call) -> Result<Self> {
-        self.missing = self.whole(Want::Survey, call)?.missing;
+    pub fn allow_partial(mut self, mut call: Call) -> Result<Self> {
+        let mut missing = self.whole(Want::Survey, &mut call)?.missing;
+        if !missing.is_empty() && self.sky.0.session.gateways.all().len() > 1 {
+            let surveys = self.survey_again(missing, call.deadline);
+            missing = self.sky.0.runtime.wait(&mut call, surveys.map(Ok))?;
+        }
+        self.missing = missing;
         Ok(self)
+    }
+
+    /// The least that any of a few gateways finds missing. The one that found the `least` so far
+    /// may itself be cut off from the nodes. This takes at most half of the time that is left.
+    async fn survey_again(
+        &self,
+        mut least: Vec<Range<Key>>,
+        deadline: Option<Instant>,
+    ) -> Vec<Range<Key>> {
+        let survey = async |gateway: GatewayPeer| {
+            let run = self.for_one_reading().to_run(Want::Survey, deadline);
+            let replies = self.send(&gateway, run, &SharedProgress::default());
+            gateway.watch(replies.map_ok(|reply| reply.missing).try_concat()).await
+        };
+        let gateways = self.sky.0.session.gateways.in_order().into_iter().take(MOST_SURVEYS);
+        let patience = time_left(deadline).map_or(Duration::MAX, |left| left / 2);
+        let surveys: FuturesUnordered<_> = gateways.map(survey).collect();
+        let mut surveys = pin!(surveys.take_until(sleep(patience)));
+        let keys = |ranges: &[Range<Key>]| ranges.iter().map(|of| of.end - of.start).sum::<Key>();
+        while !least.is_empty()
+            && let Some(surveyed) = surveys.next().await
+        {
+            least = surveyed.ok().filter(|other| keys(other) < keys(&least)).unwrap_or(least);
+        }
+        least
     }
 
     /// The snapshot that this is exactly the answer for.
@@ -110,13 +145,13 @@ impl Answer {
     }
 
     /// Counts the rows, without building or sending them.
-    pub fn count(&self, call: Call) -> Result<u64> {
-        Ok(self.whole(Want::Count, call)?.rows)
+    pub fn count(&self, mut call: Call) -> Result<u64> {
+        Ok(self.whole(Want::Count, &mut call)?.rows)
     }
 
     /// All the rows, in memory. If a gateway fails half-way, this begins again on another.
-    pub fn collect(&self, call: Call) -> Result<Vec<RecordBatch>> {
-        Ok(contiguous(self.whole(Want::Rows, call)?.batches))
+    pub fn collect(&self, mut call: Call) -> Result<Vec<RecordBatch>> {
+        Ok(contiguous(self.whole(Want::Rows, &mut call)?.batches))
     }
 
     /// The rows, computed only as fast as they are read. Once some have come, a failure is final.
@@ -155,7 +190,7 @@ impl Answer {
     }
 
     /// All the replies, as one. A stripe whose gateway fails begins again on another.
-    fn whole(&self, want: Want, mut call: Call) -> Result<Reply> {
+    fn whole(&self, want: Want, call: &mut Call) -> Result<Reply> {
         let (session, deadline, time_left) = (&self.sky.0.session, call.deadline, call.time_left());
         let add = |mut whole: Reply, reply: Reply| {
             whole.rows += reply.rows;
@@ -171,7 +206,7 @@ impl Answer {
         };
         let stripes: FuturesUnordered<_> =
             self.for_one_reading().stripes(want, &call.progress).into_iter().map(read).collect();
-        let whole = self.sky.0.runtime.wait(&mut call, stripes.try_fold(Reply::default(), add));
+        let whole = self.sky.0.runtime.wait(call, stripes.try_fold(Reply::default(), add));
         locate(whole, &self.uploads)
     }
 
@@ -310,5 +345,61 @@ impl Iterator for Rows {
             self.pulse.beat(id, &self.answer.sky.0.runtime);
         }
         self.batches.pop_front().map(Ok)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use skyweave_cluster::{Gateway, Limits, Settings, Upkeep, Workers};
+    use skyweave_formats::Table;
+    use skyweave_ledger::{EmbeddedLog, Ledger};
+    use skyweave_protocol::{Peer, Service};
+    use skyweave_query::{Query, Source};
+    use skyweave_store::Scratch;
+
+    use super::*;
+    use crate::runtime::Runtime;
+    use crate::{Batch, Session};
+
+    /// A gateway that follows the ledger of the store in `folder`, and can reach no node.
+    fn cut_off(folder: &Path) -> GatewayPeer {
+        let log = EmbeddedLog::open(&folder.join("ledger.sqlite")).unwrap();
+        let settings = Settings {
+            name: "cut off".into(),
+            nodes: Vec::new(),
+            tiling: Default::default(),
+            upkeep: Upkeep::default(),
+            most_batches: 1,
+            limits: Limits::default(),
+            accepts_weaker_promise: true,
+            direct: None,
+        };
+        let (ledger, scratch) = (Ledger::new(Arc::new(log)), Scratch::in_memory());
+        let nobody = Arc::new(|_: &str| Err(Error::Unavailable("the link is cut".into())));
+        let gateway = Gateway::new(ledger, nobody, scratch, Workers::default(), settings);
+        Peer::<dyn Service>::new("cut off", gateway)
+    }
+
+    #[test]
+    fn no_sky_is_missing_that_another_gateway_can_reach() {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, file) = (Sky::open(folder.path()).unwrap(), folder.path().join("stars.csv"));
+        std::fs::write(&file, "id,ra,dec\n1,10.5,20.5\n").unwrap();
+        store.ingest(Batch::new("stars", Table::open(&file).unwrap()), Call::default()).unwrap();
+        let missing_through = |gateways| {
+            let sky = Sky::new(Session::with(gateways), Runtime::new().unwrap(), None);
+            // The gateways take turns, so at least one of these surveys begins with the first.
+            [(); 2].map(|()| {
+                let query = Query::search(Source::Catalog("stars".into()));
+                let answer = store.query(query, Vec::new(), Call::default()).unwrap();
+                let answer = Answer { sky: sky.clone(), ..answer };
+                answer.allow_partial(Call::default()).unwrap().missing().len()
+            })
+        };
+        let sound = store.0.session.gateways.all()[0].clone();
+        assert_eq!(missing_through(vec![cut_off(folder.path()), sound]), [0, 0]);
+        assert_eq!(missing_through([(); 2].map(|()| cut_off(folder.path())).into()), [1, 1]);
     }
 }

@@ -84,7 +84,7 @@ impl Sky {
         Ok(Self::new(Session::new(gateways).with_courier(courier), runtime, None))
     }
 
-    fn new(session: Session, runtime: Runtime, lock: Option<Arc<StoreLock>>) -> Self {
+    pub(crate) fn new(session: Session, runtime: Runtime, lock: Option<Arc<StoreLock>>) -> Self {
         Self(Arc::new(Connection { session, runtime, _lock: lock }))
     }
 

@@ -1,0 +1,12 @@
+# A gateway that was cut off from the nodes gave a partial answer, though the others could give it all
+
+**How it showed.** In [the same rough night](bug-saves_fail_when_nodes_cannot_reach_each_other.md), a query with `allow_partial` had 52 ranges missing while only a rack and one more machine were cut off from the nodes.
+The answer said what it lacked, and the rest was right. But within the promised faults nothing should be missing.
+
+**The cause.** One gateway surveyed what was unreachable, and the client believed it. That gateway was among the machines that were cut off.
+
+**The fix.** If a survey finds anything missing, the client asks up to four gateways to survey as well, and takes the least that any finds. It stops at the first that finds nothing missing.
+
+**The test** is `no_sky_is_missing_that_another_gateway_can_reach`, in `crates/client/src/answer.rs`. It was seen to fail without the fix.
+
+**The cost.** When sky really is missing, such a query is surveyed five times, sends its uploads as often, and begins up to one survey later. A client that knows only one gateway has only its word.
