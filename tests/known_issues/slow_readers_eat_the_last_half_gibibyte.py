@@ -1,6 +1,6 @@
 """A gateway should leave 512 MiB of its 4 GiB to the system, however slowly its users read.
 
-This has shown only once in four runs, on a machine that was very busy.
+The gateway comes near that bound in every run of this, but passes it only in some.
 """
 
 import time
