@@ -18,3 +18,6 @@ counts against its own five seconds, so a long queue is refused as soon as a sho
 **A test that was wrong.** `an_append_whose_answer_is_lost_learns_its_position` also failed once. It took any revision between its own look and the entry for a second commit of that entry.
 But a pin that takes more than 100 ms is sent again, and the late copy makes a revision too, which is harmless. With each of etcd's syncs delayed by 150 ms, it failed in three runs of three.
 It now counts the writes of the head, which every commit of an entry makes and nothing else does, and it passes with the same delay.
+
+**Independent check.** The replaced test is as strict as the old one, and would also see a copy that committed after the answer. With the test of the entry's key taken out of the transaction, it failed with "a later copy committed too".
+The turns were only read, and their two tests run. An append that waits has sent nothing that could commit, so it is rightly refused and not left in doubt.

@@ -14,3 +14,5 @@ When answers stop, it is 100 ms again. One transaction every two seconds never w
 The other two show that slow and silent members are still left.
 
 **The cost.** If a member falls silent while the ledger is slow, it may be left up to a second later. That this caused the audit's spells is likely, and not proved.
+
+**Independent check.** It was only read. It changes when copies are sent and who is asked first, but not which answers are believed or when a request is in doubt.

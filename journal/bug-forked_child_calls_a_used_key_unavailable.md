@@ -11,3 +11,5 @@ This was seen on `5aa71dc`.
 **Test.** `test_a_forked_child_is_told_to_open_the_store_again_and_can`, in `tests/embedded/test_processes.py`. It used to expect `Unavailable`, and now also repeats a key.
 
 **Cost.** A program that caught `Unavailable` in order to open the store again must catch `InvalidInput`.
+
+**Independent check.** It was only read. The changed test is as strict as before: it still asks for one kind of error and for its advice, and now does so for a second call. Nothing else in the code or the tests looks for that message.

@@ -13,3 +13,5 @@ of those tests, that arithmetic alone took a quarter of all samples, without cou
 **The cost.** The keys have 128 bits of strength and not 192, as most of the web's do. Secrets that were made earlier keep their keys, and go on working.
 [The aliases on loopback](bug-impostor_on_loopback_kills_ledger.md) later took back part of the saving.
 A machine that is starved badly enough still loses its leader: with about an eighth of a core for each ledger of five, half of the members' tests fail.
+
+**Independent check.** It was read, and nothing was measured again. A cluster whose secrets 5aa71dc had made went on serving while its members were upgraded one at a time, and after a cold start.

@@ -10,3 +10,5 @@ An operator would then have restarted another member, or lost a rack, with less 
 **The test.** `a_member_that_answers_but_stays_behind_is_absent_and_one_that_is_only_slow_is_not`, in `crates/ledger/tests/logs/etcd_roll_call.rs`.
 
 **The cost.** `health` takes two seconds longer while a member is stuck, and a tenth of a second if one is a little behind.
+
+**Independent check.** It was only read. A member is named only if it stays behind two others, so one that is stuck while nothing is being written is not noticed until the next write.

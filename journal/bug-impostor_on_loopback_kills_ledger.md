@@ -18,3 +18,7 @@ of its log, which it stops keeping after about a thousand writes.
 
 **The cost.** On loopback a message between members now passes two fronts and not one, as it does between machines. Eight of the members' tests, which
 mostly start and restart members, took 88 s of processor time in place of 59, without counting the fronts' own. An earlier build cannot start a member of such a ledger.
+
+**Independent check.** The five members of a running cluster of 5aa71dc were replaced by this build one at a time. Every ingest before and after each step succeeded, and so did a cold start.
+But the first new member gives all five their aliases, which the old ones cannot look up, as their logs then say. They seem to go on over the connections that they have, so on loopback such an upgrade should not be left half done.
+The two tests with an impostor passed four times of four on an overloaded machine. No other impostor was tried.

@@ -54,5 +54,5 @@ The script that first showed the bug was also run with `--presume-lost-after 10`
 adapted first: it took a member's addresses from etcd's `--listen` flags, which now name local sockets.
 
 **Independent check.** This was by reading only. The two stories do leave the same bytes on four disks, as long as three members may acknowledge. So nothing can help when the machine is lost
-with the power. For one that was lost long before, voting it out is an untried fix, and not an impossible one. (The argument above, that it would cost P61, was added later, and has not been checked.) No order of starts was found in which `--presume-lost-after` loses a write
+with the power. For one that was lost long before, voting it out is an untried fix, and not an impossible one. (The argument above, that it would cost P61, was added later. A second reader found it sound, as long as P61 means any three of the five members, however long one of them has been away.) No order of starts was found in which `--presume-lost-after` loses a write
 with one old disk among five, even if members disagree on who is absent. With three members it leaves no disk to spare.

@@ -13,3 +13,6 @@ A call is still given up only after unbroken silence.
 Under the same fault, the audit's parts of 5,000 rows had taken 16 to 22 s. They now took 2 to 4 s.
 
 **The cost.** A large part may be sent twice if its gateway keeps taking more than a second to answer a ping.
+
+**Independent check.** It was read. Its test in `session.rs` puts real sockets under a paused clock, so it was run 150 times on an overloaded machine, and never failed.
+A part counts as small by its rows alone, so one with very many columns may be sent twice sooner than it deserves.

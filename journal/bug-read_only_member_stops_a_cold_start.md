@@ -13,3 +13,5 @@ If not, it may have the last copy of a write, so they wait, and say for what. It
 `health` named both, and the other three then came back from a cold start.
 
 **The cost.** Nothing.
+
+**Independent check.** The rule was only read, and its two tests passed four times of four on an overloaded machine. No order of starts was found in which a quorum forms without a disk as new as the read-only one.

@@ -14,3 +14,5 @@ when a batch was fetched, and so never during the second pass.
 **Independent check.** The script passes, but a batch is no bound on the work. FITS pads every string to the longest, so 60,000 rows, of which one had a note of 200 kB,
 were one small batch and 12 GB of output. With a timeout of one second, that was written to its end in five. The call is now checked after each mebibyte of rows.
 The test is `writing_fits_can_be_stopped_inside_a_batch_whose_strings_are_padded`, in `crates/formats/tests/tables/writing.rs`.
+
+**Independent check.** The check after each mebibyte was only read in a second one. Its test waits for bytes in the file, and not for a time.
