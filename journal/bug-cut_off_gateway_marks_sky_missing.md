@@ -10,3 +10,5 @@ The answer said what it lacked, and the rest was right. But within the promised 
 **The test** is `no_sky_is_missing_that_another_gateway_can_reach`, in `crates/client/src/answer.rs`. It was seen to fail without the fix.
 
 **The cost.** When sky really is missing, such a query is surveyed five times, sends its uploads as often, and begins up to one survey later. A client that knows only one gateway has only its word.
+
+**Independent check.** It was only read. A survey that wrongly finds too little missing cannot give a wrong answer, for reading then fails on what is unreachable.

@@ -12,3 +12,5 @@ that are to leave or reach either node, without waiting for them to fail too.
 **The test** is `the_gateway_carries_the_pieces_of_a_save_that_nodes_cannot_fetch`, in `crates/cluster/tests/mishaps/cut_links.rs`. It was seen to fail without the fix.
 
 **The cost.** Under such a fault, each save first waits some seconds for a fetch to fail, and much of it then passes through one gateway. `skyweave_pieces_carried_total` counts those pieces.
+
+**Independent check.** It was only read. A carried piece counts only once its taker has staged it, on the same disk and in the same epoch as a fetched one. It was not tried with a maker that fails while a piece is being carried.
