@@ -19,4 +19,4 @@ address of an object. With ten million objects, that is about one in ten million
 Only a table is looked at. Once the caller has made a stream or a file of the addresses, they are stored as the bytes that they are.
 
 **Independent check.** The addresses were refused in a record batch too. Honest eight-byte values in the range of addresses were stored. If the Arrow table is then turned into a pandas one,
-the addresses become Python `bytes` of no fixed length, and are still stored as such. The test was not run without the fix.
+the addresses become Python `bytes` of no fixed length, and were still stored as such. Those are now refused too, and the test has that case. The test was not run without the fix.

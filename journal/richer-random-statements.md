@@ -43,4 +43,7 @@ the 2,500 seeds from `10000 * w`.
 
 None had a wrong answer. Yet another search on the same commit found three, in forms that these statements never have:
 [a table's name inside a subquery with no name](bug-unnamed_subquery_hides_outer_table.md), and [two](bug-using_in_a_subquery_drops_a_column.md)
-[faults](bug-star_moves_a_shared_column.md) of `*` beside a `USING`. The whole run was not repeated after those were fixed.
+[faults](bug-star_moves_a_shared_column.md) of `*` beside a `USING`.
+
+After those were fixed, 23,258 more were run, in the worlds 2101 to 2112, on an earlier form of commit bd46fa1. Of them, 23,026 had DuckDB's answer, 190 were refused as
+sql.md says, and DuckDB gave no answer to 42. None differed. The last small changes to names came after that run.

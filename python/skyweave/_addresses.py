@@ -20,9 +20,11 @@ _LOWEST_ADDRESS = 2**32
 def check_has_none(table: pa.Table) -> None:
     """Refuses `table` if one of the first values of a column is the address of an object."""
     for field, column in zip(table.schema, table.columns, strict=True):
-        if field.type != pa.binary(_WORD_BYTES):
+        # By way of pandas, they become bytes of no fixed length.
+        if field.type not in (pa.binary(_WORD_BYTES), pa.binary(), pa.large_binary()):
             continue
-        values = column.drop_null()[:_VALUES_TRIED].to_pylist()
+        buffers = (value.as_buffer() for value in column.drop_null()[:_VALUES_TRIED])
+        values = (buffer.to_pybytes() for buffer in buffers if buffer.size == _WORD_BYTES)
         if any(_is_object(int.from_bytes(value, "little")) for value in values):
             raise InvalidInput(
                 f"column '{field.name}' holds the addresses of Python objects and not their "

@@ -168,7 +168,11 @@ def test_the_objects_of_polars_are_stored_by_their_values(load):
 def test_the_addresses_that_polars_makes_of_objects_are_refused_but_other_bytes_are_not(load):
     objects = pl.Series([None, "Vega" * len(ROWS), uuid.uuid4(), 2.5], dtype=pl.Object)
     frame = pl.DataFrame(PLACES).with_columns(x=objects)
-    for table in [frame.to_arrow(), PLACES | {"x": objects.to_arrow()}]:
+    for table in [
+        frame.to_arrow(),
+        frame.to_arrow().to_pandas(),
+        PLACES | {"x": objects.to_arrow()},
+    ]:
         with pytest.raises(InvalidInput, match="column 'x' holds the addresses"):
             load(table)
     # The last two could be addresses. One leads nowhere, and the other to what is no object.
