@@ -18,32 +18,45 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the README's [known issues](../README.md#known-issues).
 
-- [An astropy table with a NaN is a `Conflict` when it is sent again after the upgrade](bug-astropy_repeat_conflicts_after_the_upgrade.md)
+- [A window or a sort in SQL goes on for some seconds after its call has ended](bug-a_window_outlives_its_call.md)
+- [A column of text such as 20210101 cannot be compared with a date](bug-compact_dates_in_text_refused.md)
 - [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
-- [On loopback, whoever takes a dead member's port can crash the rest of the ledger](bug-impostor_on_loopback_kills_ledger.md)
 - [With one member of the ledger gone, a loss of power leaves the cluster down until a person acts](bug-lost_machine_stops_a_cold_start.md)
-- [Reading a very wide catalog that was in thousands of small segments took gigabytes](bug-nearest_opens_every_column_of_every_batch.md)
-- [Polars' own to_arrow() hands over the addresses of objects](bug-polars_to_arrow_gives_addresses.md)
-- [A gateway and a node that share a machine of 4 GiB can together outgrow it](bug-servers_on_one_machine_outgrow_it.md)
-- [With three of the ledger's disks lost, it waits for ever though two current copies run](bug-three_lost_disks_end_the_ledger.md)
+- [A few honest statements in which two things have one name are refused](bug-rare_sql_forms_refused.md)
+- [Slow readers can leave a gateway under 512 MiB of its 4 GiB](bug-slow_readers_eat_the_last_half_gibibyte.md)
 
 ### Fixed, and checked independently
 
+- [A crowd of appends could bury a ledger that was only slow](bug-a_crowd_of_appends_buries_the_ledger.md)
 - [A long list that a statement named many times took a gateway past 4 GiB](bug-a_list_is_copied_into_every_clause.md)
 - [A file with another pack's bytes passed every checksum](bug-a_pack_with_anothers_bytes_passes.md)
+- [A bulk load that was refused after a long upload was not tried again](bug-a_refused_load_gives_up_at_once.md)
 - [A node that took the address of a drained one was taken for dead](bug-address_of_a_drained_node_is_never_greeted.md)
+- [Two aggregates that differed only in their subqueries were refused](bug-aggregates_with_different_subqueries_refused.md)
+- [A ledger whose database had once passed its quota never served again](bug-alarm_for_space_is_permanent.md)
 - [An ORDER BY was refused if an alias had the name of a table's column](bug-alias_in_order_by_refused.md)
+- [An ORDER BY took an alias for the aggregate that it was spelled like](bug-alias_is_taken_for_an_aggregate.md)
 - [A pyarrow table lost the ids, units and masks that its Parquet file kept](bug-arrow_table_ignores_its_metadata.md)
+- [An astropy table with a NaN was a `Conflict` when it was sent again after the upgrade](bug-astropy_repeat_conflicts_after_the_upgrade.md)
 - [An astropy table that declared FK4 was taken for ICRS](bug-astropy_table_in_fk4_taken_for_icrs.md)
 - [A back-up after `expire` destroyed the one before it](bug-back_up_overwrites_the_last.md)
+- [`parallax ^ 2` dropped the fraction and flipped a bit](bug-caret_of_a_float_is_no_power.md)
 - [A CASE or a coalesce in the list of an IN was taken for a constant](bug-case_in_a_list_is_taken_for_a_constant.md)
 - [Some hundreds of wide, empty catalogs killed every gateway, and again at each restart](bug-catalogs_kill_gateways_for_good.md)
 - [128 INTERSECTs of VALUES spun a core until the timeout](bug-chain_of_values_never_ends.md)
 - [After the `margin` setting was changed, each row of a catalog was copied into dozens of cells](bug-changed_margin_multiplies_rows.md)
+- [A child that was forked during its parent's first query hung in its own](bug-child_forked_in_the_first_query_hangs.md)
 - [A member that was cloned from its neighbour stopped the ledger's cold start for ever](bug-cold_start_believes_another_members_disk.md)
+- [`skyweave ingest --key` said that a batch was not stored, without having looked for its key](bug-command_calls_a_used_key_unavailable.md)
+- [A long sum in a condition made nodes seem unreachable](bug-compiling_a_condition_cuts_a_node_off.md)
+- [Three more ways in which an entry could count a copy that was not there](bug-copies_counted_that_nobody_confirmed.md)
+- [Several gateways together could bury a slow ledger in copies of their requests](bug-copies_of_requests_bury_a_slow_ledger.md)
 - [One reader's costly condition kept a node's core from everybody else for minutes](bug-costly_condition_blocks_other_users.md)
 - [A CSV was refused if a column of floats happened to be whole or empty](bug-csv_with_whole_or_empty_column_refused.md)
 - [Ctrl-C in an ingest without a key threw away the key that had been made](bug-ctrl_c_hides_the_key.md)
+- [A gateway that was cut off from the nodes gave a partial answer, though the others could give it all](bug-cut_off_gateway_marks_sky_missing.md)
+- [Cutting a large table read as much of it back from the disk as there were cores](bug-cutting_reads_back_every_run_at_once.md)
+- [Beside a date, text lost its time of day, and a number counted days since 1970](bug-date_against_text_or_a_number.md)
 - [A constant that was cast to DECIMAL gained or lost digits](bug-decimal_constant_passes_through_a_double.md)
 - [Where a decimal met a float, the float was forced into a decimal of 15 places](bug-decimals_against_doubles.md)
 - [A column that was a dict was stored by its keys](bug-dict_of_dicts_stores_the_keys.md)
@@ -54,6 +67,8 @@ These are the README's [known issues](../README.md#known-issues).
 - [One flipped bit in a checkpoint's position hid batches from an embedded store, which then deleted them](bug-embedded_checkpoint_position_is_unchecked.md)
 - [An embedded store acknowledged a commit that a loss of power could still undo](bug-embedded_receipt_for_an_unsynced_commit.md)
 - [Opening an embedded store with the wrong ledger deleted all its rows](bug-embedded_store_deletes_a_strangers_segments.md)
+- [A query that listed millions of empty names took three times the memory that it was charged](bug-empty_names_fill_a_gateway.md)
+- [A gateway died of a segmentation fault when it ended an idle user's threads](bug-ending_a_users_threads_kills_the_gateway.md)
 - [EXTRACT(DAY ...) of a difference of times was 0 once it had become an interval](bug-extract_from_a_shifted_difference.md)
 - [A field of a null struct was read as 0](bug-field_of_a_null_struct.md)
 - [A file that was overwritten while it was read gave a mix of old and new rows](bug-file_overwritten_while_read_is_mixed.md)
@@ -66,17 +81,27 @@ These are the README's [known issues](../README.md#known-issues).
 - [One damaged entry on one member of the ledger stopped every gateway that started later](bug-flipped_entry_stops_every_gateway.md)
 - [One float in an IN or a BETWEEN rounded long ids for all of its comparisons](bug-float_in_a_list_rounds_long_ids.md)
 - [A flood of small visits made segments faster than they were merged, until queries timed out and lost copies did not come back](bug-flood_stops_queries_and_healing.md)
+- [A store that an older copy of itself was copied over forgot its later batches, and deleted their rows](bug-folder_copied_over_a_store_loses_batches.md)
 - [One file's unit was applied to the positions of files that had none](bug-folder_lends_a_unit_to_other_files.md)
+- [A forked child was told that a stored batch was not stored](bug-forked_child_calls_a_used_key_unavailable.md)
 - [A forked child's first SQL statement could hang for ever](bug-forked_child_hangs_in_sql.md)
 - [A child that was forked while a thread used an embedded store hung, and could lock everyone else out](bug-forked_child_inherits_ledger_lock.md)
+- [Not all the differences from DuckDB in nested unions came from exchanged columns](bug-further_differences_in_unions.md)
 - [The Gaia archive's ECSV was refused if its query had two lines](bug-gaia_archive_ecsv_refused.md)
+- [One gateway's stuck disk made calls time out, though other gateways were sound](bug-gateway_with_stuck_disk_hangs_calls.md)
+- [A stranger who began a thousand handshakes at once held up the ledger](bug-greetings_hold_up_the_ledger.md)
 - [With GROUP BY, corr of Julian dates was far off](bug-grouped_corr_loses_its_digits.md)
 - [percentile_cont over many small groups panicked](bug-grouped_percentile_panics.md)
+- [Members of the ledger that were starting spent half their processor time on handshakes](bug-handshakes_starve_the_ledger.md)
 - [A catalog's own `Npix`, `Dir`, `Norder` or `_healpix_29` was lost in a HATS export](bug-hats_loses_own_columns.md)
 - [Naming only `ra` could take the declination of another pair](bug-hats_ra_alone_mixes_pairs.md)
 - [In a HAVING or a QUALIFY, an alias was taken for a column that a join shares](bug-having_takes_an_alias_for_a_shared_column.md)
+- [`health` passed while a member of the ledger was stuck on its disk](bug-health_misses_a_stuck_member.md)
 - [A disk that went away and came back counted as checked](bug-health_passes_a_disk_that_came_back_unread.md)
+- [On loopback, whoever took a dead member's port could crash the rest of the ledger](bug-impostor_on_loopback_kills_ledger.md)
+- [An ingest that began after a drop could end at once as `OutcomeUnknown`, if one gateway was slow](bug-ingest_after_a_drop_is_left_in_doubt.md)
 - [A join on distance was refused as too much for a single row when one row had many partners](bug-join_with_many_partners_refused.md)
+- [Parquet files that were joined end to end gave the rows of one](bug-joined_parquet_files_lose_rows.md)
 - [Of VOTables that were joined end to end, only the first was read](bug-joined_votables_give_only_the_first.md)
 - [TAP and xMatch wrote infinities and NaNs as null in JSON](bug-json_writes_infinity_as_null.md)
 - [A merge that was recorded late named a segment that no disk had, and the sound originals were then deleted](bug-late_merge_destroys_acknowledged_batches.md)
@@ -86,15 +111,22 @@ These are the README's [known issues](../README.md#known-issues).
 - [Lists of catalogs that nobody read could fill a gateway](bug-listing_catalogs_kills_gateway.md)
 - [A load could not finish if a batch created its catalog with another margin at the same moment](bug-load_stranded_by_a_different_margin.md)
 - [Unfinished loads, and the records of empty batches, could fill every gateway for good](bug-loads_and_keys_fill_every_gateway.md)
+- [A nearest match among rows with very long ids could take a node past 4 GiB](bug-long_ids_in_ties_fill_a_node.md)
+- [One reader's pattern of table names took a gateway a gibibyte and four seconds](bug-long_pattern_fills_a_gateway.md)
 - [Stores with tens of thousands of batches used up their process's memory mappings](bug-mapped_packs_use_up_the_process.md)
+- [A server that waited for a page of a mapped file called its disk sound](bug-mapped_pages_are_not_watched.md)
 - [A byte-order mark at the start of `revoked` left its first name admitted](bug-marked_list_admits_the_revoked.md)
+- [A member of the ledger was now and then killed as it started](bug-member_dies_as_it_starts.md)
+- [The originals of a load's merged parts were deleted though nobody had looked for the merged segment](bug-merged_parts_of_a_load_are_swept_unseen.md)
 - [Merging a few megabytes of a catalog with very many columns took gigabytes](bug-merging_a_wide_catalog_takes_gigabytes.md)
 - [A reader's list of missing ranges took a gateway past 4 GiB](bug-missing_ranges_fill_memory.md)
 - [A bare name in a subquery meant the outer table's column if the subquery's table had it in another case](bug-name_in_another_case_takes_outer_column.md)
 - [A NaN was a number in an astropy table and its Parquet file, but null in its other files](bug-nan_differs_between_table_and_file.md)
 - [A decimal of 32 or 64 bits was cast to an integer when it met one](bug-narrow_decimals_become_integers.md)
+- [Reading a very wide catalog that was in thousands of small segments took gigabytes](bug-nearest_opens_every_column_of_every_batch.md)
 - [A nearest match with a large k kept a node busy for minutes, or took it past 4 GiB](bug-nearest_with_a_large_k.md)
 - [Inside a list or a struct, -0.0 and 0.0 made two groups, and so did two NaNs](bug-nested_zeros_and_nans_differ.md)
+- [A new gateway refused queries and `health` while fewer than half the racks were back](bug-no_health_while_few_nodes_are_back.md)
 - [A small file of null arrays took gigabytes to read](bug-null_arrays_fill_memory.md)
 - [A message of 304 bytes aborted the gateway or node that read it](bug-null_column_aborts_servers.md)
 - [A batch with a null structure was a `Conflict` when it was sent again to a newer build](bug-null_structure_is_a_false_conflict.md)
@@ -104,16 +136,21 @@ These are the README's [known issues](../README.md#known-issues).
 - [A machine that booted again after it had been replaced stopped every gateway](bug-old_machine_returns_and_stops_gateways.md)
 - [A restored cluster committed its predecessor's vouchers, for rows that none of its disks had](bug-old_vouchers_break_a_restored_cluster.md)
 - [An older build took a store with signed packs for one that had lost its files](bug-older_build_misreads_signed_packs.md)
+- [One segment that could not be merged held up its whole cell, and in the end its catalog](bug-one_bad_segment_holds_up_its_cell.md)
 - [One flipped bit in an embedded ledger undid a retraction](bug-one_bit_in_the_embedded_ledger.md)
 - [One catalog that could not be merged stopped all merging on its nodes, and `health` did not show it](bug-one_catalog_stops_all_merging.md)
 - [One damaged disk of five stopped the ledger's cold start for ever](bug-one_damaged_disk_stops_a_cold_start.md)
 - [One flipped bit in a running member of the ledger hid a batch, which was then swept](bug-one_flipped_bit_loses_a_batch.md)
 - [One sender's idle batches shut out everybody's visits, even once it was revoked](bug-one_sender_shuts_out_visits.md)
+- [Opening an embedded store heeded neither `--timeout` nor Ctrl-C, and `verify` ran past its timeout](bug-opening_a_store_ignores_timeout_and_ctrl_c.md)
 - [A call heeded neither its timeout nor Ctrl-C while it opened its files](bug-opening_files_ignores_timeout_and_ctrl_c.md)
+- [An ORDER BY could not name a table's column if an alias had that name](bug-order_by_a_hidden_column_refused.md)
 - [ORDER BY sorted by a subquery's column, and not by the selected column of that name](bug-order_by_takes_a_subquerys_column.md)
 - [A subquery could not use an outer column whose type had been widened](bug-outer_column_of_a_settled_type_refused.md)
+- [A subquery could not use a column that the outer query's join shares](bug-outer_shared_column_refused.md)
 - [FITS, VOTable and ECSV output dropped the mark of another frame](bug-output_drops_other_frame.md)
 - [The footers of all a folder's Parquet files were held at once](bug-parquet_footers_fill_memory.md)
+- [The parts of a load timed out at gateways that hardly ran, though others were sound](bug-parts_wait_for_a_gateway_that_hardly_runs.md)
 - [Anyone who had ever been a sender could fill a node's memory](bug-pass_fills_node_memory.md)
 - [A pattern panicked beside a file whose name was not UTF-8](bug-pattern_panics_on_latin1_name.md)
 - [A pattern over a HATS collection read the margin's copies too](bug-pattern_reads_hats_margins.md)
@@ -121,81 +158,79 @@ These are the README's [known issues](../README.md#known-issues).
 - [Writing grpc:// for grpc+tls:// sent the token in the clear](bug-plain_url_leaks_the_token.md)
 - [A wide VALUES was planned for minutes, and nobody else's SQL, uploads or loads ran meanwhile](bug-planning_blocks_everyone.md)
 - [A Polars column of objects was stored as memory addresses](bug-polars_objects_stored_as_addresses.md)
+- [Polars' own to_arrow() handed over the addresses of objects, which were stored](bug-polars_to_arrow_gives_addresses.md)
 - [A polygon of many vertices could not be stopped, and held up other users of a gateway](bug-polygon_outlives_its_call.md)
 - [Python never exited after a pyarrow scanner had read only part of a result](bug-python_never_exits_after_a_scanner.md)
 - [An integer quotient in an angle escaped its refusal by way of a name](bug-quotient_in_an_angle_not_refused.md)
 - [A quotient, a mean or a median of decimals lost digits](bug-quotients_of_decimals_lose_digits.md)
 - [A named RA with no twin went with the declination of another pair](bug-ra_alone_takes_another_pairs_dec.md)
 - [A RANGE frame that ends in n PRECEDING gave equal keys different frames](bug-range_frame_splits_null_keys.md)
+- [One read-only disk failed calls that other machines could have answered](bug-read_only_disk_fails_calls.md)
+- [A member of the ledger on a read-only disk could stop a cold start, and kept the others busy](bug-read_only_member_stops_a_cold_start.md)
+- [Ten messages with a polygon in them stopped a gateway's visits for half a minute](bug-reading_a_polygon_stops_visits.md)
 - [A late part of a retracted load was accepted after a restore](bug-restore_forgets_retracted_loads.md)
 - [`restore` said "restored" to a target whose rows were gone](bug-restore_says_restored_and_does_nothing.md)
 - [Restoring a few megabytes of a catalog with very many columns took gigabytes](bug-restoring_a_wide_catalog_takes_gigabytes.md)
+- [A restore into an embedded store read up to 768 MiB ahead of its disk](bug-restoring_reads_far_ahead.md)
 - [A retraction that lost a race with a drop was acknowledged with the drop's version](bug-retraction_given_a_drops_version.md)
+- [A retraction ended as `OutcomeUnknown`, with nearly all of its timeout left](bug-retraction_is_left_in_doubt.md)
 - [A match with an uploaded field on the right killed the gateway, or always failed](bug-right_upload_kills_gateways.md)
+- [Planning the route of a visit that was matched with many wide catalogs took gigabytes](bug-routes_for_wide_matches_fill_a_gateway.md)
 - [A running node emptied another cluster's disk that was mounted in its folder](bug-running_node_sweeps_a_strangers_disk.md)
 - [A save waited a whole minute for one node whose disk stood still](bug-save_waits_for_one_stuck_disk.md)
+- [Large saves timed out while some nodes could reach the gateways, but not the other nodes](bug-saves_fail_when_nodes_cannot_reach_each_other.md)
 - [Batches that were scattered over the sky made a segment in every cell, until a gateway or a node ran out of memory](bug-scattered_batches_fill_memory.md)
 - [A pack that was written to during its scrub counted as checked](bug-scrub_passes_a_file_that_changed_under_it.md)
 - [Every user of a node's machine could read its segments](bug-segments_readable_by_everyone.md)
 - [A sender could make the copies of a segment differ, so that other batches lost and repeated pairs for good](bug-sender_corrupts_other_batches.md)
 - [A dishonest sender could make the pairs of its own batch false](bug-sender_makes_its_own_pairs_false.md)
+- [A gateway and a node that shared a machine of 4 GiB could together outgrow it](bug-servers_on_one_machine_outgrow_it.md)
 - [690 bytes of SQL took a gateway past 4 GiB while they were planned](bug-short_statement_kills_gateway.md)
 - [A few users' slowly read statements took a gateway past 4 GiB](bug-slow_readers_kill_gateway.md)
 - [A table in small batches, each with a large dictionary, killed the gateway](bug-small_batches_keep_their_messages.md)
+- [Catalogs of four batches each got round both limits on small segments, and others were refused for their debt](bug-small_catalogs_pass_between_the_limits.md)
 - [Small Parquet files took gigabytes of memory](bug-small_parquet_files_fill_memory.md)
 - [A hand-made schema of a few kilobytes decoded to gigabytes](bug-small_schemas_fill_memory.md)
 - [One user's sorts and windows, which cannot pause, held up everybody's statements on a gateway](bug-sort_holds_up_other_users.md)
+- [A node that was started on another node's disk could delete packs there](bug-staging_settled_on_a_strangers_disk.md)
 - [Connections that sent one byte took all of a server's files, for ever](bug-stalled_handshakes_never_end.md)
+- [The place of a shared column in a * depended on the tables' names](bug-star_moves_a_shared_column.md)
+- [`cluster start` could return before the cluster was healthy again](bug-start_returns_before_the_disk_is_checked.md)
+- [A slow but steady reader was ended as if it were idle](bug-steady_reader_is_ended.md)
 - [Over HTTP/1.0, a gateway that was stopped in mid-answer gave a short table that looked whole](bug-stopped_gateway_cuts_csv_short_silently.md)
 - [One connection with no credentials could take a node or a gateway past 4 GiB](bug-stranger_fills_memory.md)
 - [One TLS handshake with no credentials killed a member of the ledger](bug-stranger_kills_ledger.md)
+- [A query waited for a node whose reads hung, as long as that node stored batches](bug-stuck_reads_hold_queries.md)
 - [A sum of decimals wrapped round silently](bug-sum_of_decimals_wraps_round.md)
 - [TAP read the wrong file when two parts had like names](bug-tap_takes_the_wrong_upload.md)
+- [Text that was compared with a decimal was rounded to the decimal's places](bug-text_is_rounded_to_a_decimals_places.md)
+- [With three of the ledger's disks lost, it waited for ever though two current copies ran](bug-three_lost_disks_end_the_ledger.md)
+- [Some times in a list or a NumPy array were changed on their way in](bug-times_in_memory_are_changed.md)
+- [Frames of one byte filled a server's memory, with no credentials](bug-tiny_frames_fill_memory.md)
 - [`to_pandas` raised on some nested types](bug-to_pandas_raises_on_nested_types.md)
 - [Of two nested subqueries that read alike and had no names, one was left out](bug-two_like_subqueries_count_once.md)
 - [Two stores could make their first back-ups in one place, and then neither could be restored](bug-two_stores_back_up_to_one_place.md)
 - [The columns of a union's side were matched by name, and so exchanged](bug-union_swaps_columns.md)
 - [The systemd unit never restarted a member of the ledger that had crashed](bug-unit_never_restarts_a_crashed_ledger.md)
+- [A table inside a subquery with no name was taken for the outer table of that name](bug-unnamed_subquery_hides_outer_table.md)
+- [The pairs of a very large receipt could not always be read afterwards](bug-unread_pairs_cannot_be_read.md)
 - [The null of an unsigned FITS column from astropy was read as a number](bug-unsigned_fits_null_becomes_a_value.md)
 - [A loss of power just after etcd's snapshot could make all five members count as damaged](bug-unsynced_snapshot_name_stops_the_ledger.md)
+- [A USING in a subquery took a column out of another query's *](bug-using_in_a_subquery_drops_a_column.md)
 - [`verify` failed right answers on a region's edge, and passed files that it could not read](bug-verify_misjudges.md)
 - [A commit counted staged copies that their nodes had since lost, so a batch could be acknowledged with no copy left](bug-visit_acknowledged_with_no_copy_left.md)
 - [The units of a VOParquet file were ignored](bug-voparquet_units_ignored.md)
 - [A VOTable that reported an error or a truncation was stored as whole](bug-votable_error_or_truncation_ignored.md)
+- [Checking a question about a very wide table kept a gateway from everybody else](bug-wide_tables_block_a_gateway.md)
 - [A save or a part that overlapped a drop of its name was tried in vain until its timeout](bug-write_beside_a_drop_spins_until_its_timeout.md)
+- [Writing FITS went on after its timeout and after Ctrl-C](bug-writing_fits_ignores_timeout_and_ctrl_c.md)
 
 ### Fixed or looked into, and not yet checked independently
 
-- [A bulk load that was refused after a long upload was not tried again](bug-a_refused_load_gives_up_at_once.md)
-- [A ledger whose database had once passed its quota never served again](bug-alarm_for_space_is_permanent.md)
-- [An ORDER BY took an alias for the aggregate that it was spelled like](bug-alias_is_taken_for_an_aggregate.md)
-- [A child that was forked during its parent's first query hung in its own](bug-child_forked_in_the_first_query_hangs.md)
-- [A long sum in a condition made nodes seem unreachable](bug-compiling_a_condition_cuts_a_node_off.md)
-- [Three more ways in which an entry could count a copy that was not there](bug-copies_counted_that_nobody_confirmed.md)
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
-- [A gateway died of a segmentation fault when it ended an idle user's threads](bug-ending_a_users_threads_kills_the_gateway.md)
-- [Not all the differences from DuckDB in nested unions came from exchanged columns](bug-further_differences_in_unions.md)
-- [One gateway's stuck disk made calls time out, though other gateways were sound](bug-gateway_with_stuck_disk_hangs_calls.md)
-- [A stranger who began a thousand handshakes at once held up the ledger](bug-greetings_hold_up_the_ledger.md)
-- [An ingest that began after a drop could end at once as `OutcomeUnknown`, if one gateway was slow](bug-ingest_after_a_drop_is_left_in_doubt.md)
-- [Parquet files that were joined end to end gave the rows of one](bug-joined_parquet_files_lose_rows.md)
-- [A nearest match among rows with very long ids could take a node past 4 GiB](bug-long_ids_in_ties_fill_a_node.md)
-- [A member of the ledger was now and then killed as it started](bug-member_dies_as_it_starts.md)
-- [The originals of a load's merged parts were deleted though nobody had looked for the merged segment](bug-merged_parts_of_a_load_are_swept_unseen.md)
-- [A new gateway refused queries and `health` while fewer than half the racks were back](bug-no_health_while_few_nodes_are_back.md)
-- [One segment that could not be merged held up its whole cell, and in the end its catalog](bug-one_bad_segment_holds_up_its_cell.md)
-- [Opening an embedded store heeded neither `--timeout` nor Ctrl-C, and `verify` ran past its timeout](bug-opening_a_store_ignores_timeout_and_ctrl_c.md)
-- [One read-only disk failed calls that other machines could have answered](bug-read_only_disk_fails_calls.md)
-- [A restore into an embedded store read up to 768 MiB ahead of its disk](bug-restoring_reads_far_ahead.md)
-- [Catalogs of four batches each got round both limits on small segments, and others were refused for their debt](bug-small_catalogs_pass_between_the_limits.md)
-- [`cluster start` could return before the cluster was healthy again](bug-start_returns_before_the_disk_is_checked.md)
-- [A slow but steady reader was ended as if it were idle](bug-steady_reader_is_ended.md)
-- [A query waited for a node whose reads hung, as long as that node stored batches](bug-stuck_reads_hold_queries.md)
-- [Text that was compared with a decimal was rounded to the decimal's places](bug-text_is_rounded_to_a_decimals_places.md)
+- [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
+- [A retraction said that there was no such batch, and left its rows, if the load had just become whole](bug-retraction_misses_a_load_that_becomes_whole.md)
 - [The audit that failed on 30 real machines was played on one, and has not passed](bug-the_audit_of_thirty_machines.md)
-- [Frames of one byte filled a server's memory, with no credentials](bug-tiny_frames_fill_memory.md)
-- [The pairs of a very large receipt could not always be read afterwards](bug-unread_pairs_cannot_be_read.md)
-- [Writing FITS went on after its timeout and after Ctrl-C](bug-writing_fits_ignores_timeout_and_ctrl_c.md)
 
 ## The decisions
 
