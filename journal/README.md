@@ -174,6 +174,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A restore into an embedded store read up to 768 MiB ahead of its disk](bug-restoring_reads_far_ahead.md)
 - [A retraction that lost a race with a drop was acknowledged with the drop's version](bug-retraction_given_a_drops_version.md)
 - [A retraction ended as `OutcomeUnknown`, with nearly all of its timeout left](bug-retraction_is_left_in_doubt.md)
+- [A retraction said that there was no such batch, and left its rows, if the load had just become whole](bug-retraction_misses_a_load_that_becomes_whole.md)
 - [A match with an uploaded field on the right killed the gateway, or always failed](bug-right_upload_kills_gateways.md)
 - [Planning the route of a visit that was matched with many wide catalogs took gigabytes](bug-routes_for_wide_matches_fill_a_gateway.md)
 - [A running node emptied another cluster's disk that was mounted in its folder](bug-running_node_sweeps_a_strangers_disk.md)
@@ -229,7 +230,6 @@ These are the README's [known issues](../README.md#known-issues).
 
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
 - [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
-- [A retraction said that there was no such batch, and left its rows, if the load had just become whole](bug-retraction_misses_a_load_that_becomes_whole.md)
 - [The audit that failed on 30 real machines was played on one, and has not passed](bug-the_audit_of_thirty_machines.md)
 
 ## The decisions

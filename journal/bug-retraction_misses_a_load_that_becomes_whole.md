@@ -11,3 +11,6 @@ If the last part came between those two steps, the unfinished load was gone, and
 **Test.** `a_load_that_becomes_whole_while_it_is_being_retracted_is_retracted_all_the_same`, in `crates/client/src/session.rs`. That test was not itself run without the fix, but the race was. With the fix, all 200 retractions succeeded and left no rows.
 
 **Cost.** Two more round trips in that race. Such an entry changed nothing before either, so old logs build the same state.
+
+**Independent check.** It was only read. The client asks again at most once for each time that the load is made whole, because the next rehearsal knows of the batch.
+An attempt that knew only of the unfinished load can never retract that batch, so it is right that it leaves no doubt.

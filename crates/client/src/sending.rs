@@ -134,16 +134,7 @@ mod tests {
         let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
         let (store, _lock) = opened.unwrap();
         let gateway = Peer::<dyn Service>::new("only", store.clone());
-        let (matches, part, as_of, waited) = Default::default();
-        let first = Ingest {
-            catalog: "stars".into(),
-            key: "a".into(),
-            matches,
-            part,
-            as_of,
-            waited,
-            must_repeat: false,
-        };
+        let first = Ingest::new("stars", "a");
         let before = store.clone().ingest(first.clone(), star()).await.unwrap().receipt.version;
 
         // The rows of the first attempt stall once the gateway has begun to read them.

@@ -290,9 +290,7 @@ mod tests {
     }
 
     fn ingest_of(part: Option<Part>) -> Ingest {
-        let (catalog, key) = ("stars".into(), "load".into());
-        let (matches, as_of, waited) = Default::default();
-        Ingest { catalog, key, matches, part, as_of, waited, must_repeat: false }
+        Ingest { part, ..Ingest::new("stars", "load") }
     }
 
     async fn is_sent_again_after_a_long_upload(part: Option<Part>, row_count: Option<u64>) {
@@ -328,9 +326,7 @@ mod tests {
         let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
         let (gateway, _lock) = opened.unwrap();
         let session = Session::with(vec![Peer::<dyn Service>::new("only", gateway.clone())]);
-        let (catalog, key, star) = ("stars".into(), "a".into(), star());
-        let (matches, as_of, waited) = Default::default();
-        let ingest = Ingest { catalog, key, matches, part, as_of, waited, must_repeat: false };
+        let (ingest, star) = (Ingest { part, ..Ingest::new("stars", "a") }, star());
         let heading = Heading { schema: star.schema(), names: Default::default() };
         let rows = Rows { heading, batches: stream::iter([Ok(star)]).boxed() };
         gateway.clone().ingest(ingest, rows).await.unwrap();

@@ -110,8 +110,7 @@ impl Sky {
         }
         let may_be_resent = key.is_some();
         let key = key.unwrap_or(spare_key);
-        let (as_of, waited) = Default::default();
-        let ingest = Ingest { catalog, key, matches, part, as_of, waited, must_repeat: false };
+        let ingest = Ingest { matches, part, ..Ingest::new(catalog, key) };
         let (session, doubt) = (&self.0.session, Doubt::default());
         let sent = self.send_or_repeat(&ingest, may_be_resent, &doubt, input, call);
         self.0

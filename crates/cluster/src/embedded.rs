@@ -196,16 +196,7 @@ mod tests {
         let columns = [("id", ids), ("ra", degrees.clone()), ("dec", degrees)];
         let batch = RecordBatch::try_from_iter(columns).unwrap();
         let heading = Heading { schema: batch.schema(), names: Default::default() };
-        let (matches, part, as_of, waited) = Default::default();
-        let ingest = Ingest {
-            catalog: "stars".into(),
-            key: key.into(),
-            matches,
-            part,
-            as_of,
-            waited,
-            must_repeat: false,
-        };
+        let ingest = Ingest::new("stars", key);
         let rows = Rows { heading, batches: stream::iter([Ok(batch)]).boxed() };
         gateway.ingest(ingest, rows).await?.gather().await
     }

@@ -70,18 +70,9 @@ async fn count(gateway: &Arc<Gateway>, text: &str, save: Option<Save>) -> Result
 async fn a_join_never_waits_for_the_memory_of_its_own_unread_side() {
     let folder = TempDir::new().unwrap();
     let gateway = cramped_gateway(&folder);
-    let (matches, part, as_of, waited) = Default::default();
-    let ingest = Ingest {
-        catalog: "stars".into(),
-        key: "all".into(),
-        matches,
-        part,
-        as_of,
-        waited,
-        must_repeat: false,
-    };
+    let ingest = Ingest::new("stars", "all");
     gateway.clone().ingest(ingest, stars()).await.unwrap();
-    let save = Save { name: "copy".into(), key: "once".into(), as_of };
+    let save = Save { name: "copy".into(), key: "once".into(), as_of: Default::default() };
     assert_eq!(count(&gateway, "SELECT * FROM stars", Some(save)).await, Ok(STARS));
 
     // A saved result has no cells, so both sides come to the gateway, and both begin at once.

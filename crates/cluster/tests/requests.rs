@@ -78,16 +78,7 @@ async fn site_with(
     let ledger = Ledger::new(Arc::new(EmbeddedLog::open(&folder.path().join("ledger")).unwrap()));
     let connect: Connect = Arc::new(move |_| Ok(node.clone()));
     let gateway = Gateway::new(ledger, connect, scratch, workers, settings);
-    let (matches, part, as_of, waited) = Default::default();
-    let ingest = Ingest {
-        catalog: "stars".into(),
-        key: "all".into(),
-        matches,
-        part,
-        as_of,
-        waited,
-        must_repeat: false,
-    };
+    let ingest = Ingest::new("stars", "all");
     gateway.clone().ingest(ingest, sent(stars)).await.unwrap();
     (gateway, folder)
 }
@@ -206,16 +197,7 @@ async fn many_small_batches_in_a_cell_share_their_requests() {
     let (gateway, _folder) = site(stars(100_000), HUGE_COST).await;
     let batches = 2500;
     for key in 0..batches {
-        let (catalog, (matches, part, as_of, waited)) = ("night".into(), Default::default());
-        let ingest = Ingest {
-            catalog,
-            key: key.to_string(),
-            matches,
-            part,
-            as_of,
-            waited,
-            must_repeat: false,
-        };
+        let ingest = Ingest::new("night", key.to_string());
         gateway.clone().ingest(ingest, sent(stars(2).slice(1, 1))).await.unwrap();
     }
     let night = || Source::Catalog("night".into());
@@ -230,10 +212,9 @@ async fn batches_are_refused_before_their_records_fill_the_gateway() {
     let limits = Limits { record_bytes: 20_000, ..Limits::default() };
     let (gateway, _folder) = site_with(stars(1000), limits, Scratch::in_memory()).await;
     let send = async |number: usize, matched: usize| {
-        let (part, as_of, waited) = Default::default();
-        let (catalog, key) = ("keys".into(), format!("{number:1000}"));
+        let (catalog, key) = ("keys", format!("{number:1000}"));
         let matches = (0..matched).map(|name| (name.to_string(), Radius::ZERO)).collect();
-        let ingest = Ingest { catalog, key, matches, part, as_of, waited, must_repeat: false };
+        let ingest = Ingest { matches, ..Ingest::new(catalog, key) };
         gateway.clone().ingest(ingest, sent(stars(0))).await.map(drop).map_err(|of| of.to_string())
     };
     assert!(send(0, 101).await.is_err_and(|of| of.contains("with 100 catalogs")));
@@ -250,17 +231,8 @@ async fn batches_are_refused_before_their_records_fill_the_gateway() {
         gateway.clone().change(change, latest).await.unwrap()
     };
     change(Change::Expire(change(Change::Drop("keys".into())).await)).await;
-    let (matches, part, waited) = Default::default();
     let as_of = gateway.clone().version().await.unwrap();
-    let ingest = Ingest {
-        catalog: "new".into(),
-        key: "new".into(),
-        matches,
-        part,
-        as_of,
-        waited,
-        must_repeat: false,
-    };
+    let ingest = Ingest { as_of, ..Ingest::new("new", "new") };
     assert!(gateway.clone().ingest(ingest, sent(stars(0))).await.is_ok());
 }
 
@@ -269,10 +241,8 @@ async fn the_parts_of_an_unfinished_load_count_among_the_records() {
     let limits = Limits { record_bytes: 3000, ..Limits::default() };
     let (gateway, _folder) = site_with(stars(1), limits, Scratch::in_memory()).await;
     let send = async |index| {
-        let (matches, as_of, waited) = Default::default();
-        let (catalog, key, part) =
-            ("load".into(), "load".into(), Some(Part { index, count: 1000 }));
-        let ingest = Ingest { catalog, key, matches, part, as_of, waited, must_repeat: false };
+        let part = Some(Part { index, count: 1000 });
+        let ingest = Ingest { part, ..Ingest::new("load", "load") };
         gateway.clone().ingest(ingest, sent(stars(0))).await.map(drop).map_err(|of| of.to_string())
     };
     let mut stored = 0;

@@ -29,19 +29,10 @@ fn pile() -> Rows {
 async fn a_save_can_be_ended_for_as_long_as_it_waits_for_its_reader() {
     let folder = tempfile::tempdir().unwrap();
     let (gateway, _lock) = open_embedded(folder.path(), TilingPolicy::default()).await.unwrap();
-    let (matches, part, as_of, waited) = Default::default();
-    let ingest = Ingest {
-        catalog: "pile".into(),
-        key: "all".into(),
-        matches,
-        part,
-        as_of,
-        waited,
-        must_repeat: false,
-    };
+    let ingest = Ingest::new("pile", "all");
     gateway.clone().ingest(ingest, pile()).await.unwrap();
 
-    let save = Some(Save { name: "copy".into(), key: "once".into(), as_of });
+    let save = Some(Save { name: "copy".into(), key: "once".into(), as_of: Default::default() });
     let run = Run { save, ..Run::new(Query::search(Source::Catalog("pile".into())), Want::Rows) };
     let mut replies = gateway.clone().run(run, Vec::new()).await.unwrap();
     let mut rows = 0;

@@ -144,13 +144,5 @@ pub fn rows(batch: RecordBatch) -> Rows {
 
 /// An ingest that is whole and has no matches, from a sender who knows of `stars`.
 pub fn ingest(catalog: &str, key: &str) -> Ingest {
-    Ingest {
-        catalog: catalog.into(),
-        key: key.into(),
-        matches: Vec::new(),
-        part: None,
-        as_of: Version(1),
-        waited: Duration::MAX,
-        must_repeat: false,
-    }
+    Ingest { as_of: Version(1), waited: Duration::MAX, ..Ingest::new(catalog, key) }
 }

@@ -137,6 +137,15 @@ pub struct Ingest {
     pub must_repeat: bool,
 }
 
+impl Ingest {
+    /// A whole batch that is matched with nothing, from a sender who knows of no version yet.
+    pub fn new(catalog: impl Into<String>, key: impl Into<String>) -> Self {
+        let (catalog, key) = (catalog.into(), key.into());
+        let (matches, part, as_of, waited) = Default::default();
+        Self { catalog, key, matches, part, as_of, waited, must_repeat: false }
+    }
+}
+
 /// What a catalog holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CatalogSummary {

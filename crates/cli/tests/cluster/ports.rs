@@ -207,16 +207,7 @@ fn served_calls(site: &Site, address: &str, is_encrypted: bool, token: Option<&s
         is_encrypted.then(|| client_tls(Some(&site.path("c/secrets/authority.pem"))).unwrap());
     let query = Query::search(Source::Catalog("optical".into()));
     let run = Run::new(query.clone(), Want::Count);
-    let (catalog, key, as_of) = ("new".into(), "k".into(), Version(0));
-    let ingest = Ingest {
-        catalog,
-        key,
-        matches: Vec::new(),
-        part: None,
-        as_of,
-        waited: Default::default(),
-        must_repeat: false,
-    };
+    let (ingest, as_of) = (Ingest::new("new", "k"), Version(0));
     let heading = Heading { schema: Arc::new(Schema::empty()), names: Default::default() };
     let rows = Rows { heading, batches: Box::pin(futures::stream::empty()) };
     let origin = Origin { cluster: ClusterId::fresh(), version: as_of };

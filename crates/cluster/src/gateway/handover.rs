@@ -32,8 +32,7 @@ impl Gateway {
         }
         let Visit { catalog, created, key, matches, .. } = brief.visit.clone();
         let Handover { as_of, waited, .. } = handover;
-        let ingest =
-            Ingest { catalog, key, matches, part: None, as_of, waited, must_repeat: false };
+        let ingest = Ingest { matches, as_of, waited, ..Ingest::new(catalog, key) };
         let segments = all_segments(&brief, &vouchers)?;
         let fingerprint = audit(&brief, &vouchers, &direct.seal)?;
         let mut arrival = self.arrive(self.pace(&ingest).await?).await?;

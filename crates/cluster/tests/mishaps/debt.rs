@@ -56,9 +56,8 @@ async fn send_part(
     part: Option<Part>,
     rows: Rows,
 ) -> Result<Receipt> {
-    let (as_of, (matches, waited)) = (site.gateway().version().await?, Default::default());
-    let (catalog, key) = (catalog.to_owned(), key.to_string());
-    let ingest = Ingest { catalog, key, matches, part, as_of, waited, must_repeat: false };
+    let (as_of, key) = (site.gateway().version().await?, key.to_string());
+    let ingest = Ingest { part, as_of, ..Ingest::new(catalog, key) };
     site.gateway().ingest(ingest, rows).await?.gather().await
 }
 

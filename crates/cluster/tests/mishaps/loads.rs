@@ -22,16 +22,7 @@ async fn send_part(site: &Site, index: u32) -> Result<Receipt> {
 
 async fn send_rows(site: &Site, index: u32, as_of: Version, rows: Rows) -> Result<Receipt> {
     let part = Some(Part { index, count: 2 });
-    let (matches, waited) = Default::default();
-    let ingest = Ingest {
-        catalog: "stars".into(),
-        key: "load".into(),
-        matches,
-        part,
-        as_of,
-        waited,
-        must_repeat: false,
-    };
+    let ingest = Ingest { part, as_of, ..Ingest::new("stars", "load") };
     site.gateway().ingest(ingest, rows).await?.gather().await
 }
 

@@ -53,16 +53,8 @@ async fn the_merged_parts_of_a_load_are_kept_too_whether_or_not_it_is_whole_by_t
 }
 
 async fn send_part(site: &Site, index: u32, rows: Rows) {
-    let (part, (matches, as_of, waited)) = (Some(Part { index, count: PARTS }), Default::default());
-    let ingest = Ingest {
-        catalog: "stars".into(),
-        key: "load".into(),
-        matches,
-        part,
-        as_of,
-        waited,
-        must_repeat: false,
-    };
+    let part = Some(Part { index, count: PARTS });
+    let ingest = Ingest { part, ..Ingest::new("stars", "load") };
     site.gateway().ingest(ingest, rows).await.unwrap().gather().await.unwrap();
 }
 

@@ -41,16 +41,7 @@ fn stars(shape: Shape) -> Rows {
 /// Sends a batch, or one of the two parts of a load.
 async fn send(site: &Site, key: &str, index: Option<u32>, shape: Shape) -> Result<Version> {
     let (part, as_of) = (index.map(|index| Part { index, count: 2 }), site.state().await.version());
-    let (matches, waited) = Default::default();
-    let ingest = Ingest {
-        catalog: "stars".into(),
-        key: key.into(),
-        matches,
-        part,
-        as_of,
-        waited,
-        must_repeat: false,
-    };
+    let ingest = Ingest { part, as_of, ..Ingest::new("stars", key) };
     Ok(site.gateway().ingest(ingest, stars(shape)).await?.gather().await?.version)
 }
 
@@ -88,16 +79,7 @@ async fn other_rows_are_not_given_a_batchs_receipt_because_a_later_catalog_has_t
         send(&same_site, "batch", None, Shape::OfSeven).await.map(|_| batches)
     });
     let rows = Rows { heading, batches: make_anew.try_flatten().boxed() };
-    let (matches, part, waited) = Default::default();
-    let ingest = Ingest {
-        catalog: "stars".into(),
-        key: "batch".into(),
-        matches,
-        part,
-        as_of,
-        waited,
-        must_repeat: false,
-    };
+    let ingest = Ingest { as_of, ..Ingest::new("stars", "batch") };
     let sent = site.gateway().ingest(ingest, rows).await.map(|of| of.receipt.version);
     assert!(matches!(sent, Err(Error::Conflict(_))), "{sent:?}");
 }

@@ -196,16 +196,7 @@ impl Site {
         key: &str,
         rows: Rows,
     ) -> impl Future<Output = Result<Receipt>> + use<> {
-        let (matches, part, as_of, waited) = Default::default();
-        let ingest = Ingest {
-            catalog: "stars".into(),
-            key: key.into(),
-            matches,
-            part,
-            as_of,
-            waited,
-            must_repeat: false,
-        };
+        let ingest = Ingest::new("stars", key);
         let acknowledged = self.gateway().ingest(ingest, rows);
         async { acknowledged.await?.gather().await }
     }

@@ -100,16 +100,7 @@ async fn a_reader_that_stalls_just_after_asking_for_more_is_ended() {
 async fn a_sender_that_never_reads_its_pairs_is_ended_and_is_not_told_that_nothing_was_stored() {
     let site = with_a_steward(Site::with_stars().await);
     let (matches, as_of) = (vec![("stars".into(), Radius::ZERO)], site.state().await.version());
-    let (part, waited) = Default::default();
-    let ingest = Ingest {
-        catalog: "night".into(),
-        key: "a".into(),
-        matches,
-        part,
-        as_of,
-        waited,
-        must_repeat: false,
-    };
+    let ingest = Ingest { matches, as_of, ..Ingest::new("night", "a") };
     let unread = site.gateway().ingest(ingest, stars()).await.unwrap();
     assert!(fence_passes(&site, 3 * IDLE).await);
     assert!(matches!(unread.gather().await, Err(Error::OutcomeUnknown(_))));

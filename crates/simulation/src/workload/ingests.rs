@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use skyweave_client::Doubt;
 use skyweave_error::Error;
-use skyweave_ledger::{Change, Part, Version};
+use skyweave_ledger::{Change, Part};
 use skyweave_protocol::Ingest;
 use skyweave_sky::Radius;
 use tokio::time::sleep;
@@ -105,16 +105,7 @@ impl Client {
 
     async fn send_matching(&self, parcel: Arc<Parcel>, matches: Vec<(String, Radius)>) {
         let (world, Parcel { catalog, key, part, rows }) = (&self.world, &*parcel);
-        let (catalog, as_of) = (catalog.clone(), Version::default());
-        let ingest = Ingest {
-            catalog,
-            key: key.clone(),
-            matches: matches.clone(),
-            part: *part,
-            as_of,
-            waited: Duration::ZERO,
-            must_repeat: false,
-        };
+        let ingest = Ingest { matches: matches.clone(), part: *part, ..Ingest::new(catalog, key) };
         let (doubt, patience) = (Doubt::default(), self.patience());
 
         world.trace.note("ingests", format_args!("{:?} to {}", parcel.name(), parcel.catalog));
