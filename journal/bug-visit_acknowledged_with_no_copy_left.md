@@ -33,3 +33,7 @@ A cluster of one node, and so an embedded store, records no doubts.
 **Independent check.** Both scripts pass, and in each the rows are acknowledged and can all be read. With the ledger made to ignore doubts, the three tests named first failed.
 Reading found [three more ways to count a copy that is not there](bug-copies_counted_that_nobody_confirmed.md), and [a gateway that refused `health`](bug-no_health_while_few_nodes_are_back.md). All are fixed.
 A machine that is put back with its memory keeps its incarnation and is not doubted. docs/guarantees.md has always left that out.
+
+**Later seeds of the simulation.** Seeds 4305 to 9999 were run on commit `0969a38`, with assertions and overflow checks, and none failed. The seeds before those had been run on an older commit,
+so no one commit has had all 10,000. Seeds 0 to 1199 were run again on the code of `4153c04`, and none failed.
+The simulation's own tests, with seeds 0 to 3299 and every planted bug, passed on the code that had [the fix for saves](bug-saves_fail_when_nodes_cannot_reach_each_other.md) as well.
