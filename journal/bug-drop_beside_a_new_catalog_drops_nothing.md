@@ -15,3 +15,4 @@ simply go on to drop the new catalog, for P35 forbids that. A drop in a log of f
 **Cost.** The caller of such a drop has to ask again.
 
 **Independent check.** It was only read. A repeat of a drop, a late attempt after a `Conflict`, and a load that is finished or retracted meanwhile were followed through the code, and nothing was found.
+Later, the round that had shown it was played again, in night 700. None of 373 acknowledged drops was false, and two drops met this race and were refused.

@@ -16,3 +16,5 @@ Under the same fault, the audit's parts of 5,000 rows had taken 16 to 22 s. They
 
 **Independent check.** It was read. Its test in `session.rs` puts real sockets under a paused clock, so it was run 150 times on an overloaded machine, and never failed.
 A part counts as small by its rows alone, so one with very many columns may be sent twice sooner than it deserves.
+
+**Independent check.** The night that showed it was played again, with the same seed, on `6aa31af`. The same machines crawled for 45 s, and no part timed out.

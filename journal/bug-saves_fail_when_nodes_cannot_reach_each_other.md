@@ -14,3 +14,5 @@ that are to leave or reach either node, without waiting for them to fail too.
 **The cost.** Under such a fault, each save first waits some seconds for a fetch to fail, and much of it then passes through one gateway. `skyweave_pieces_carried_total` counts those pieces.
 
 **Independent check.** It was only read. A carried piece counts only once its taker has staged it, on the same disk and in the same epoch as a fetched one. It was not tried with a maker that fails while a piece is being carried.
+
+**Independent check.** The two cuts that had shown it were played once more, with a new seed, on a build that had the fix. No patient call failed. The code was not read.
