@@ -230,7 +230,7 @@ These are the README's [known issues](../README.md#known-issues).
 
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
 - [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
-- [The audit that failed on 30 real machines was played on one, and has not passed](bug-the_audit_of_thirty_machines.md)
+- [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](bug-the_audit_of_thirty_machines.md)
 
 ## The decisions
 

@@ -1,4 +1,4 @@
-# The audit that failed on 30 real machines was played on one, and has not passed
+# The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one
 
 This follows up [`flood_stops_queries_and_healing`](bug-flood_stops_queries_and_healing.md). The audit has not been run on real machines since that fix.
 
@@ -16,7 +16,7 @@ It differs from the real runs in these ways.
 
 ## What happened
 
-It was played once, on a build that had the limits on small segments. The machine's 32 cores were shared with other work, at a load average of 90 to 260.
+It was first played on a build that had the limits on small segments. The machine's 32 cores were shared with other work, at a load average of 90 to 260.
 
 | | on real machines, before the limits | here |
 |---|--:|--:|
@@ -50,9 +50,27 @@ The run was stopped when its 26 minutes were over, because the machine was runni
 A ledger that was only slow could be [buried in copies of its requests](bug-copies_of_requests_bury_a_slow_ledger.md). That would turn starved members into just such spells, and it has been fixed.
 The audit's own code was read again too, and nothing was found in it that would fail a sound cluster.
 
+## The second play, which passed
+
+It was played once more, with the same seed, load, faults and limits, on a build of `717706a` and a machine that ran nothing else.
+
+| | |
+|---|--:|
+| faults, each followed by health | 37 of 37 |
+| calls recorded, in eight complete records | 167,111 |
+| violations, and failed calls among the 71,299 patient ones | none |
+| the benchmark's visits that failed or were wrong | none of 10,250 |
+| the most segments, and the most that were unmerged | 1,589,000 and 207,000 |
+| a wiped rack and node healed in | 20 s |
+| the longest wait for health, after the last roll-back of a rack and a node | 165 s |
+| the most memory of a process, without mapped files | 2,066 MiB |
+
+The machine's 125 GiB were nearly used up by the disks in memory. So the copies for rolling back were deleted by hand, once the last roll-back had been made.
+Both the build and the crowding differed from the first play, so this does not say which of them made the difference.
+
 ## What is left
 
-To play it on a machine whose cores are idle, and then on real ones.
+To play it on real machines.
 
 ## Two other nights, which failed too
 
