@@ -23,7 +23,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
 - [With one member of the ledger gone, a loss of power leaves the cluster down until a person acts](bug-lost_machine_stops_a_cold_start.md)
 - [A few honest statements in which two things have one name are refused](bug-rare_sql_forms_refused.md)
-- [Slow readers can leave a gateway under 512 MiB of its 4 GiB](bug-slow_readers_eat_the_last_half_gibibyte.md)
+- [Slow readers can take a gateway of many cores past 4 GiB](bug-slow_readers_eat_the_last_half_gibibyte.md)
 
 ### Fixed, and checked independently
 
