@@ -6,6 +6,7 @@ import sys
 import threading
 import time
 import traceback
+from contextlib import contextmanager
 
 import pyarrow as pa
 import pytest
@@ -16,6 +17,9 @@ from tests.skies import crowds, exists, rows_of
 
 STARS = crowds(1)
 [FIRST, SECOND] = STARS.to_batches(350)
+
+# An ingest that has failed takes at most this long more to find that its key is unused.
+LAST_LOOK_SECONDS = 0.5
 
 
 def stream(meanwhile):
@@ -68,9 +72,25 @@ def test_what_a_failed_call_left_of_a_stream_does_not_pass_for_the_whole(sky, na
     assert not exists(sky, name)
 
 
+@contextmanager
+def timing_out(seconds):
+    """Expects `Unavailable`. Only a call whose last look has timed out too may be in doubt."""
+    errors, began = (skyweave.Unavailable, skyweave.OutcomeUnknown), time.monotonic()
+    with pytest.raises(errors, match="timed out") as raised:
+        yield seconds
+    if time.monotonic() - began < seconds + LAST_LOOK_SECONDS:
+        assert raised.type is skyweave.Unavailable
+
+
 def test_a_stream_that_stalls_times_out_and_applies_nothing(sky, name, send, stall):
+    with timing_out(0.3) as timeout:
+        send(stream(stall), timeout=timeout)
+    assert not exists(sky, name)
+
+
+def test_without_a_key_it_is_never_in_doubt(sky, name, stall):
     with pytest.raises(skyweave.Unavailable, match="timed out"):
-        send(stream(stall), timeout=0.3)
+        sky.ingest(name, stream(stall), timeout=0.3)
     assert not exists(sky, name)
 
 
@@ -83,8 +103,8 @@ def test_an_endless_stream_is_let_go_when_its_call_ends(send):
             time.sleep(0.001)
             yield FIRST
 
-    with pytest.raises(skyweave.Unavailable, match="timed out"):
-        send(pa.RecordBatchReader.from_batches(STARS.schema, endless()), timeout=0.2)
+    with timing_out(0.2) as timeout:
+        send(pa.RecordBatchReader.from_batches(STARS.schema, endless()), timeout=timeout)
     # The call may have timed out before its reader had a turn.
     [reader] = eventually(lambda: readers)
     reader.join(60)

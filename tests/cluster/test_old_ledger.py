@@ -43,6 +43,6 @@ def test_a_gateway_that_starts_before_the_nodes_adds_nothing_to_an_old_ledger(tm
         with cluster.connect() as sky:
             eventually(lambda: not refusal(sky.catalogs))
             with pytest.raises(skyweave.Unavailable, match="too few nodes have answered"):
-                sky.drop("spare", timeout=3)
+                sky.drop("spare")
             cluster.start(nodes)
             eventually(lambda: "a node has seen" in refusal(sky.catalogs))

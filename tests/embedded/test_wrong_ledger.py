@@ -162,7 +162,7 @@ def test_the_ledger_of_a_copy_is_refused_by_a_store_that_is_open(tmp_path):
     with skyweave.open(ours) as sky:
         shutil.copy(copy / "ledger.sqlite", ours)
         with pytest.raises(skyweave.Unavailable, match="gone its own way"):
-            sky.retract("stars", "e", timeout=2)
+            sky.retract("stars", "e")
 
 
 def go_on(store, retractions):
@@ -263,7 +263,7 @@ def test_a_retraction_that_vanishes_from_the_ledger_is_missed_by_every_process(t
         sky.retract("stars", "bad")
         edit(tmp_path, "DELETE FROM log WHERE position = (SELECT max(position) FROM log)")
         with pytest.raises(skyweave.Unavailable, match="has seen"):
-            other.search("stars", timeout=2).count()
+            other.search("stars").count()
     with pytest.raises(skyweave.Unavailable, match="has seen"):
         skyweave.open(tmp_path)
 
@@ -279,6 +279,6 @@ def test_nobody_is_told_of_anothers_commit_until_it_has_been_synced(tmp_path):
         journal.unlink()
         journal.symlink_to("/proc/self/cmdline")
         with pytest.raises(skyweave.Unavailable, match="cannot sync"):
-            other.receipt("stars", "second", timeout=2)
+            other.receipt("stars", "second")
         journal.unlink()
         assert other.ingest("stars", STAR, key="second").version == receipt.version

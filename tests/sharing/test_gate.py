@@ -283,6 +283,9 @@ def test_lists_of_catalogs_that_are_not_read_do_not_fill_a_gateway(cluster, meth
 
 
 def test_one_senders_idle_batches_leave_places_for_others_and_end_when_it_is_revoked(cluster):
+    def replies(calls):
+        return [link.finish(call) for link, call in calls if call in link.ended]
+
     with ExitStack() as stack:
         calls = []
         for _ in range(2):
@@ -294,7 +297,10 @@ def test_one_senders_idle_batches_leave_places_for_others_and_end_when_it_is_rev
                 begin = parcel(protocol, ingest_note(f"idle {len(calls)}"))
                 calls.append((link, link.begin("DoExchange")))
                 link.send(calls[-1][1], prefix(len(begin)) + begin)
-        assert b"overloaded" in link.finish(calls[-1][1])
+            # The gateway may take calls in any order, so the refusals are counted.
+            while len(replies(calls)) < len(calls) - 128:
+                link.take()
+        assert [b"overloaded" in reply for reply in replies(calls)] == [True] * (320 - 128)
         assert_serves(cluster)
         revoke(cluster, "idle")
         assert sum(b"is revoked" in link.finish(call) for link, call in calls) == 128
