@@ -8,9 +8,11 @@ void       An attempt from before a drop, or before the retraction of its unfini
 grounded   `Conflict` and `NotFound` have a cause. A patient call fails only beyond the promised
            faults, or because a drop of its name has made further attempts void, and then promptly.
 barred     A revoked, a forged or a reader's token is `Denied`, and a bad row is `InvalidInput`.
+           If a gateway was struck during the call, the denial may come inside an `OutcomeUnknown`.
 """
 
 import math
+import re
 from dataclasses import dataclass
 
 from tests.audit.history import grouped, may_commit, newest_version_by
@@ -192,8 +194,16 @@ def barred(contest):
     faults = [fault for fault in contest.record.faults if not fault.is_promised]
     for move in (move for move in contest.moves if move.owed_error):
         is_excused = move.timeout_seconds < PATIENT_SECONDS or any(f.overlaps(move) for f in faults)
+        is_excused = is_excused or _was_denied_after_a_lost_attempt(contest.record, move)
         if move.error != move.owed_error and not (is_excused and move.error in NO_ANSWER):
             yield Violation("barred", f"it should be {move.owed_error}", move)
+
+
+def _was_denied_after_a_lost_attempt(record, move):
+    """Its client cannot tell whether the token was still good for the attempt that was lost."""
+    is_a_denial = move.owed_error == "Denied" and re.search("token|revoked", move.message)
+    was_struck = any(blow.overlaps(move) for blow in record.gateway_blows)
+    return move.error == "OutcomeUnknown" and is_a_denial and was_struck
 
 
 CHECKS = [authored, done, void, grounded, barred]

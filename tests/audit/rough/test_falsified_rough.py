@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.audit import checker as usual_checker
-from tests.audit.record import PATIENT_SECONDS, Ingest, Query, Question, Retract
+from tests.audit.record import PATIENT_SECONDS, Fault, Ingest, Query, Question, Retract
 from tests.audit.reference import pairs_within
 from tests.audit.rough import checker
 from tests.audit.rough.record import Census, Checkup, Download, Move, RoughRecord
@@ -43,14 +43,14 @@ STORY = {
 STATES = [None, ONE, {}, None, None, None, LOAD, LOAD | LAST]
 
 
-def broken_promises(changes=None, states=None):
+def broken_promises(changes=None, states=None, **more):
     """The moves take turns, one to a second. `changes` alters some, and `states` some versions."""
     moves = [
         replace(each, **{"began": turn, "ended": turn + 0.5} | (changes or {}).get(name, {}))
         for turn, (name, each) in enumerate(STORY.items())
     ]
     states = list((dict(enumerate(STATES)) | (states or {})).values())
-    return broken(RoughRecord(moves=moves, states={"c": states}))
+    return broken(RoughRecord(moves=moves, states={"c": states}, **more))
 
 
 def broken(record):
@@ -117,6 +117,22 @@ def test_a_write_that_a_drop_overtakes_may_fail_but_only_promptly(seconds, found
         "ended": 4 + seconds,
     }
     assert broken_promises({"lost batch": outcome}) == found
+
+
+@pytest.mark.parametrize(
+    ("error", "message", "struck_at", "found"),
+    [
+        ("OutcomeUnknown", "the token lacks the right", 2, set()),
+        ("OutcomeUnknown", "the token lacks the right", 3, {"barred"}),
+        ("OutcomeUnknown", "the call timed out", 2, {"barred"}),
+        ("Unavailable", "the token lacks the right", 2, {"barred"}),
+    ],
+)
+def test_a_denial_is_in_doubt_only_beside_a_struck_gateway(error, message, struck_at, found):
+    changes = {"stranger": {"error": error, "message": message}}
+    blows = [Fault("cut", ["gateway-1"], True, struck_at, struck_at + 1)]
+    assert broken_promises(changes, gateway_blows=blows) == found
+    assert "authored" in broken_promises(changes, {8: LOAD | LAST | {9: 10}}, gateway_blows=blows)
 
 
 RANDOM = np.random.default_rng(1)
