@@ -19,4 +19,4 @@ A unit test in `plan.rs` lists the cases in which no vote may be lent. The scrip
 **The cost.** Nothing. If entries were lost, P25 is the only defence, as [the page on clusters](../docs/cluster.md#when-members-of-the-ledger-return) says.
 
 **Independent check.** The rule was only read, and its test passed five times of five on an overloaded machine. No way was found to lend a vote unless a person has named a majority.
-But if the flag is left on, and later one of the named members is empty while the other two are only down, a vote is lent without anybody being asked again. So the flag must be taken off, as the page on clusters says.
+But if the flag is left on, and later one of the named members is empty while the other two are only down, a vote is lent without anybody being asked again. That [did lose a batch when it was tried](bug-presume_lost_left_on_loses_writes.md), and a person must now confirm each rescue.

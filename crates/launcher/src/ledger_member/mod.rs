@@ -9,6 +9,7 @@ mod absence;
 mod alias;
 mod catch_up;
 mod census;
+mod consent;
 mod disk;
 mod etcd;
 mod front;
@@ -33,6 +34,7 @@ use self::absence::Absence;
 use self::catch_up::Others;
 use self::census::Census;
 pub use self::census::voters;
+use self::consent::Consent;
 use self::disk::Disk;
 pub use self::etcd::find_etcd;
 pub use self::front::front;
@@ -66,7 +68,7 @@ pub struct LedgerMember {
     pub found: bool,
     /// Members that a cold start is not to wait for. Their disks then count as lost, and if more
     /// than a minority are lost or old, acknowledged writes may be too. If they are a majority, the
-    /// ledger goes on from what the others have.
+    /// ledger goes on from what the others have, but only once a person has confirmed that.
     pub presumed_lost: Vec<String>,
     /// If it is set, a member that alone has been absent for this long is presumed lost too. A cold
     /// start then needs no person, but is safe only if at most one other disk is old, damaged or empty.
@@ -127,13 +129,16 @@ impl LedgerMember {
         let census = Census::open(self, me, &credentials, disk).await?;
         let mut last_reason = String::new();
         let mut absence = Absence::new(self.presume_lost_after);
+        let mut consent = Consent::in_folder(&self.dir);
         loop {
             census.retry_disk(me, disk)?;
             let members = &census.take().await?;
             let Self { name, found, presumed_lost, .. } = self;
             let overdue = absence.overdue(members, Instant::now());
             let overdue = overdue.as_deref();
-            let situation = Situation { name, may_found: *found, presumed_lost, overdue, members };
+            let (may_found, consent_file) = (*found, consent.awaited_file());
+            let situation =
+                Situation { name, may_found, presumed_lost, consent_file, overdue, members };
             let awaited = match situation.plan() {
                 Plan::Found(token) => {
                     self.say("founding a new ledger");

@@ -13,6 +13,7 @@
 //! if one of them is as new, and that one goes last, for a running member no longer tells how new it is.
 
 use std::fmt;
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +79,8 @@ pub(super) struct Situation<'a> {
     pub(super) may_found: bool,
     /// The members that the operator has said not to wait for.
     pub(super) presumed_lost: &'a [String],
+    /// The file by which a person has yet to confirm that, which is needed if they are a majority.
+    pub(super) consent_file: Option<&'a Path>,
     /// A member that has been waited for long enough, by the site's standing setting.
     pub(super) overdue: Option<&'a str>,
     /// Every member, this one included, in the order of their names.
@@ -92,8 +95,24 @@ impl Situation<'_> {
         } else if self.count(is_new) == self.members.len() {
             self.plan_founding()
         } else {
-            self.plan_cold_start()
+            self.hold_for_consent(self.plan_cold_start())
         }
+    }
+
+    /// No member starts because a majority is presumed lost, until a person has confirmed that.
+    fn hold_for_consent(&self, plan: Plan) -> Plan {
+        let named = self.members.iter().filter(|(name, _)| self.presumed_lost.contains(name));
+        let rests_on_a_majority = named.count() >= self.quorum()
+            && matches!(plan, Plan::Resume | Plan::LendVote)
+            && plan != Self { presumed_lost: &[], ..*self }.plan_cold_start();
+        let Some(file) = self.consent_file.filter(|_| rests_on_a_majority) else { return plan };
+        Plan::Wait(format!(
+            "{} to return. --presume-lost names them, but it may only have been left on. If their \
+             disks are really gone, and you accept that acknowledged writes may have gone with \
+             them, create the file {}",
+            self.presumed_lost.join(","),
+            file.display()
+        ))
     }
 
     /// The first member names the ledger, and so goes last: once it is etcd, it cannot tell the name.
@@ -215,11 +234,20 @@ mod tests {
     }
 
     fn who(plan: &Plan, seen: &[Seen; 5], presumed_lost: &str) -> String {
+        who_awaiting(None, plan, seen, presumed_lost)
+    }
+
+    fn who_awaiting(
+        consent_file: Option<&Path>,
+        plan: &Plan,
+        seen: &[Seen; 5],
+        presumed_lost: &str,
+    ) -> String {
         let members: Vec<_> = "abcde".chars().map(String::from).zip(seen.clone()).collect();
         let presumed_lost = &presumed_lost.chars().map(String::from).collect::<Vec<_>>();
         let has_plan = |name: &&str| {
-            Situation { name, may_found: false, presumed_lost, overdue: None, members: &members }
-                .plan()
+            let (may_found, overdue, members) = (false, None, &members);
+            Situation { name, may_found, presumed_lost, consent_file, overdue, members }.plan()
                 == *plan
         };
         members.iter().map(|(name, _)| &**name).filter(has_plan).collect()
@@ -266,6 +294,16 @@ mod tests {
         assert_eq!(lend([Voter, Damaged, Voter, Damaged, at(2, 1)], "bde"), "");
         assert_eq!(lend([const { Damaged }; 5], "abcde"), "");
         assert_eq!(who(&Plan::Resume, &[at(2, 1), Damaged, at(2, 2), Absent, Absent], "bde"), "ac");
+    }
+
+    #[test]
+    fn naming_a_majority_starts_nobody_until_a_person_confirms_it_and_holds_up_nobody_either() {
+        let who = |plan, seen, named| who_awaiting(Some(Path::new("file")), &plan, &seen, named);
+        assert_eq!(who(Plan::LendVote, [Voter, Voter, Damaged, Absent, Absent], "cde"), "");
+        assert_eq!(who(Plan::Resume, [at(2, 1), at(2, 1), Damaged, Absent, Absent], "cde"), "");
+        assert_eq!(who(Plan::Resume, [Voter, Voter, at(2, 1), Absent, Absent], "cde"), "");
+        assert_eq!(who(Plan::Resume, [Voter, Voter, at(2, 1), Absent, Absent], "de"), "c");
+        assert_eq!(who(Plan::Resume, [Voter, Voter, at(2, 1), Damaged, at(2, 2)], "cde"), "e");
     }
 
     #[test]

@@ -26,7 +26,7 @@ use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
-use crate::members::{ALL, Members, TESTED_VERSION, until};
+use crate::members::{ALL, CREATE_THE_FILE, Members, TESTED_VERSION, until};
 
 /// Longer than anyone would think of waiting for an absent member.
 const LONG_ABSENCE: Duration = Duration::from_secs(14);
@@ -189,10 +189,34 @@ async fn told_that_three_disks_are_lost_the_ledger_goes_on_from_the_newer_of_the
             settings.presumed_lost = vec!["m0".into(), "m1".into(), "m2".into()];
         }
         members.start(restarted, false);
-        members.until_voting(&ALL).await;
+        members.consent_until_all_vote().await;
         members.check().await;
     }
     members.kill(&[3, 4]);
+    members.check().await;
+}
+
+#[tokio::test]
+async fn three_names_that_were_left_in_the_flag_lose_no_write_when_only_one_disk_is_lost() {
+    let mut members = Members::founded().await;
+    for settings in &mut members.settings {
+        settings.presumed_lost = vec!["m0".into(), "m1".into(), "m2".into()];
+    }
+    members.kill(&[3, 4]);
+    members.append().await;
+    members.kill(&ALL);
+    members.wipe(0);
+    // The two that have the last copies are slow to boot.
+    members.start(&[0, 3, 4], false);
+    for member in [3, 4] {
+        until("it asks for a person, or starts", async || {
+            members.times_said(member, CREATE_THE_FILE) > 0 || members.is_etcd(member)
+        })
+        .await;
+        assert!(!members.is_etcd(member));
+    }
+    members.start(&[1, 2], false);
+    members.until_voting(&ALL).await;
     members.check().await;
 }
 

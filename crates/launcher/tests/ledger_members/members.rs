@@ -18,6 +18,8 @@ use tokio::time::{sleep, timeout};
 
 pub(crate) const ALL: [usize; 5] = [0, 1, 2, 3, 4];
 pub(crate) const TESTED_VERSION: &str = "3.4.23";
+/// How a member asks a person to confirm that most disks are lost.
+pub(crate) const CREATE_THE_FILE: &str = "create the file ";
 
 pub(crate) struct Members {
     pub(crate) settings: Vec<LedgerMember>,
@@ -153,6 +155,21 @@ impl Members {
 
     pub(crate) async fn until_said(&self, member: usize, words: &str) {
         until(words, async || self.times_said(member, words) > 0).await;
+    }
+
+    /// Waits until all vote, and meanwhile creates every file that a member asks a person for.
+    pub(crate) async fn consent_until_all_vote(&self) {
+        let consent = async {
+            loop {
+                let said = ALL.map(|member| fs::read_to_string(self.output(member)).unwrap());
+                let requests = said.iter().flat_map(|said| said.split(CREATE_THE_FILE).skip(1));
+                for (path, _) in requests.filter_map(|rest| rest.split_once(" (")) {
+                    File::create(path).unwrap();
+                }
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::select! { _ = self.until_voting(&ALL) => {}, () = consent => {} }
     }
 
     /// The member's newest file with this ending: `.wal`, `.snap` or `db`.

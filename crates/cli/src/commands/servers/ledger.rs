@@ -41,7 +41,8 @@ pub(crate) struct Ledger {
     #[arg(long)]
     found: bool,
     /// With no quorum running, start without these absent members. If they hold the last copy of an
-    /// acknowledged write, because other disks are old or empty, it is lost. Do not leave this on
+    /// acknowledged write, because other disks are old or empty, it is lost. Do not leave this on.
+    /// If they are a majority, the member's log asks you to confirm that
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     presume_lost: Vec<String>,
     /// With no quorum running, start without a member that alone has been absent this long. That
