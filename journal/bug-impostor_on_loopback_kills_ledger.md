@@ -13,12 +13,12 @@ Only addresses change, and no member or vote. The launcher knows a member by eit
 **The test.** `whoever_takes_a_members_port_on_loopback_cannot_crash_the_others`, in `crates/launcher/tests/ledger_members/front.rs`. The script now ends with all four alive, after a thousand calls to the impostor.
 A cluster that 5aa71dc had made came up with its rows and its aliases, and did so again with two disks wiped and one put back to its copy from before.
 
-**What is left.** Until a new or upgraded ledger has first had a quorum, its members still call one another directly. So does a member for the moment in which it replays that part
+**What is left.** Until a new ledger has first had a quorum, or every member of an upgraded one has run this build, its members still call one another directly. So does a member for the moment in which it replays that part
 of its log, which it stops keeping after about a thousand writes.
 
 **The cost.** On loopback a message between members now passes two fronts and not one, as it does between machines. Eight of the members' tests, which
 mostly start and restart members, took 88 s of processor time in place of 59, without counting the fronts' own. An earlier build cannot start a member of such a ledger.
 
 **Independent check.** The five members of a running cluster of 5aa71dc were replaced by this build one at a time. Every ingest before and after each step succeeded, and so did a cold start.
-But the first new member gives all five their aliases, which the old ones cannot look up, as their logs then say. They seem to go on over the connections that they have, so on loopback such an upgrade should not be left half done.
+But the first new member gave all five their aliases, which the old ones could not look up. [That has been mended](bug-half_done_upgrade_stops_the_ledger.md).
 The two tests with an impostor passed four times of four on an overloaded machine. No other impostor was tried.

@@ -4,6 +4,9 @@
 //! has taken a dead member's port, and that can crash it (`front.rs`). So the ledger lists such a
 //! member under an **alias**: a name that every member's certificate has, and that only a front
 //! can find. A ledger is founded with the real addresses, which are changed once it has a quorum.
+//!
+//! A member of an earlier build has no front, and could find no alias. So a ledger that is being
+//! upgraded keeps its real addresses until every member has been seen with a front.
 
 use std::net::IpAddr;
 use std::time::Duration;
@@ -12,11 +15,14 @@ use etcd_client::{Client, ConnectOptions, TlsOptions};
 use skyweave_security::LEDGER_NAME;
 use tokio::time::{sleep, timeout};
 
+use super::front::has_front;
 use super::{LedgerMember, Member, url};
 
 /// etcd drops a change to its members while another is under way, and never answers it.
 const PATIENCE: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(200);
+/// An earlier build logs each call that looks for its front.
+const LOOK_FOR_A_FRONT_EVERY: Duration = Duration::from_secs(2);
 
 impl Member {
     /// Every address under which the ledger may list this one of `all`. The last is the one wanted.
@@ -63,10 +69,40 @@ pub(super) async fn adopt_aliases(member: LedgerMember, tls: TlsOptions) -> Opti
     }
     let options = ConnectOptions::new().with_tls(tls);
     let etcd = Client::connect([&member.me().ok()?.client_address], Some(options)).await.ok()?;
-    while !matches!(timeout(PATIENCE, change(etcd.clone(), &changes)).await, Ok(Ok(()))) {
-        sleep(PAUSE).await;
+    if !member.found {
+        let is_real = |url: &String| changes.iter().any(|[real, _]| real == url);
+        let list = insist(|| async { etcd.clone().member_list().await }).await;
+        if !list.members().iter().flat_map(|listed| listed.peer_urls()).any(is_real) {
+            return Some(());
+        }
+        wait_for_fronts(&member).await;
     }
+    insist(|| change(etcd.clone(), &changes)).await;
     Some(())
+}
+
+async fn wait_for_fronts(member: &LedgerMember) {
+    for Member { name, peer_address, .. } in &member.members {
+        let mut has_said = false;
+        while !matches!(timeout(PATIENCE, has_front(peer_address)).await, Ok(Ok(true))) {
+            if !std::mem::replace(&mut has_said, true) {
+                member.say(&format!("the upgrade is not over until {name} runs this build too"));
+            }
+            sleep(LOOK_FOR_A_FRONT_EVERY).await;
+        }
+    }
+}
+
+async fn insist<T, Asked>(ask: impl Fn() -> Asked) -> T
+where
+    Asked: Future<Output = Result<T, etcd_client::Error>>,
+{
+    loop {
+        match timeout(PATIENCE, ask()).await {
+            Ok(Ok(answer)) => return answer,
+            _ => sleep(PAUSE).await,
+        }
+    }
 }
 
 async fn change(mut etcd: Client, changes: &[[String; 2]]) -> Result<(), etcd_client::Error> {

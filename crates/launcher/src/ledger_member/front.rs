@@ -59,11 +59,13 @@ const GREETED_AT_ONCE: usize = 8;
 
 /// How a call to a proxy begins, which no handshake does.
 const CONNECT: &str = "CONNECT ";
+const CONNECTED: &[u8] = b"HTTP/1.1 200 OK\r\n\r\n";
 const LONGEST_CONNECT_BYTES: usize = 1024;
 
 /// What the member tells its front.
 #[derive(Serialize, Deserialize)]
 struct Orders {
+    /// Here `found` says whether the member is founding a ledger now, and not only whether it may.
     member: LedgerMember,
     sockets: PathBuf,
 }
@@ -145,6 +147,14 @@ async fn serve(member: &LedgerMember, sockets: &Path) -> Result<()> {
         lifeline.read(&mut [0]).await
     };
     held.await.map(drop).map_err(Error::internal)
+}
+
+/// Whether a front answers at a member's peer `address`. Only a front puts a call through.
+pub(super) async fn has_front(address: &str) -> io::Result<bool> {
+    let (mut link, mut reply) = (TcpStream::connect(address).await?, [0; CONNECTED.len()]);
+    link.write_all(format!("{CONNECT}{address} HTTP/1.1\r\n\r\n").as_bytes()).await?;
+    link.read_exact(&mut reply).await?;
+    Ok(reply == CONNECTED)
 }
 
 /// One of etcd's sockets. On Linux it is held open, so that its name can be deleted: then nobody
@@ -251,7 +261,7 @@ impl Port {
         // This comes first, for etcd calls a dead member many times a second, and a handshake is costly.
         let link = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
         tune(&link)?;
-        etcd.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
+        etcd.write_all(CONNECTED).await?;
         let (greeting, _) = self.hear(etcd).await?;
         let etcd = greeting.into_stream(self.credentials.acceptor.config().clone()).await?;
         Ok((etcd, self.credentials.greet(address, link).await?))

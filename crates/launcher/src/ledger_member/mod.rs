@@ -114,16 +114,16 @@ impl LedgerMember {
         let runtime = runtime.map_err(Error::internal)?;
         let (me, disk) = (self.me()?, Disk::at(&self.dir)?);
         let mut etcd = etcd::command(&self, me, &disk)?;
-        runtime.block_on(self.prepare(me, &disk, &mut etcd))?;
+        let found = runtime.block_on(self.prepare(me, &disk, &mut etcd))?;
         // This frees the peer port. A name look-up that hangs is not worth waiting for.
         runtime.shutdown_background();
-        front::start(&self, front, &mut etcd)?;
+        front::start(&Self { found, ..self }, front, &mut etcd)?;
         let cause = etcd.exec();
         Err(invalid!("cannot run {} ({cause}); check the path", etcd.get_program().display()))
     }
 
-    /// Returns once it is safe to run `etcd` on the disk.
-    async fn prepare(&self, me: &Member, disk: &Disk, etcd: &mut Command) -> Result<()> {
+    /// Returns once it is safe to run `etcd` on the disk, and says whether that is to found a ledger.
+    async fn prepare(&self, me: &Member, disk: &Disk, etcd: &mut Command) -> Result<bool> {
         let credentials = Credentials::read(&self.tls)?;
         let others = Others::connect(self, me, &credentials).await?;
         let census = Census::open(self, me, &credentials, disk).await?;
@@ -143,10 +143,10 @@ impl LedgerMember {
                 Plan::Found(token) => {
                     self.say("founding a new ledger");
                     etcd::found(etcd, &token);
-                    return disk.wipe();
+                    return disk.wipe().map(|()| true);
                 }
                 Plan::CatchUp => match self.catch_up(&census, &others, disk).await {
-                    Ok(()) => return disk.adopt(),
+                    Ok(()) => return disk.adopt().map(|()| false),
                     Err(obstacle) => format!("a copy of the ledger ({obstacle})"),
                 },
                 // It remembers how far this log once went, and etcd dies if told that it is shorter.
@@ -156,7 +156,8 @@ impl LedgerMember {
                 Plan::LendVote => match census.identity(me).await {
                     Some(identity) => {
                         self.warn("most disks are presumed lost; the ledger goes on from the rest");
-                        return disk.prepare_empty(identity).and_then(|()| disk.adopt());
+                        disk.prepare_empty(identity)?;
+                        return disk.adopt().map(|()| false);
                     }
                     None => "the running members to agree on who this one is".into(),
                 },
@@ -165,7 +166,7 @@ impl LedgerMember {
                         self.warn(&format!("presuming {lost} lost, by --presume-lost-after"));
                     }
                     self.say("no quorum is running; starting from this disk, one of the newest");
-                    return Ok(());
+                    return Ok(false);
                 }
                 Plan::Disown => {
                     self.warn("this database differs from the others', and will be replaced");

@@ -8,17 +8,19 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use skyweave_security::{LEDGER_NAME, LedgerSecrets, create_secrets};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, crypto};
 
-use crate::members::{Members, until};
+use crate::members::{ALL, Members, until};
 
 /// A call to this address reaches loopback, but etcd takes it for one to another machine.
 const FAR_HOST: &str = "0.0.0.0";
@@ -71,6 +73,42 @@ async fn whoever_takes_a_members_port_on_loopback_cannot_crash_the_others() {
     }
     let host = members.settings[2].peer_listen.ip().to_string();
     outlast_an_impostor(members, host).await;
+}
+
+/// An earlier build has no front, and neither has a member that is down, which stands in for one here.
+#[tokio::test]
+async fn a_ledger_that_is_being_upgraded_gets_no_alias_until_every_member_has_a_front() {
+    let mut members = Members::founded().await;
+    let id = members.until_voting(&[4]).await[0];
+    let real = format!("https://{}", members.settings[4].peer_listen);
+    members.kill(&ALL);
+    members.settings.iter_mut().for_each(|settings| settings.presumed_lost = vec!["m4".into()]);
+    members.start(&[0, 1, 2, 3], false);
+    members.until_voting(&[0, 1, 2, 3]).await;
+    let (mut client, patience) = (members.client(1).await, Duration::from_secs(2));
+    until("the last member is listed as an earlier build would have it", async || {
+        matches!(timeout(patience, client.member_update(id, [real.clone()])).await, Ok(Ok(_)))
+    })
+    .await;
+    let mut is_listed_as_real = async || {
+        let list = client.member_list().await.unwrap();
+        list.members().iter().any(|listed| listed.peer_urls().contains(&real))
+    };
+
+    members.kill(&[0]);
+    let waits = |members: &Members| members.times_said(0, "until m4 runs this build");
+    let waits_before = waits(&members);
+    members.start(&[0], false);
+    until("the front waits, or gives the alias", async || {
+        waits(&members) > waits_before || !is_listed_as_real().await
+    })
+    .await;
+    assert!(is_listed_as_real().await);
+
+    members.start(&[4], false);
+    until("the last member has its alias", async || !is_listed_as_real().await).await;
+    members.until_voting(&ALL).await;
+    members.check().await;
 }
 
 async fn found_three(members: &mut Members) {
