@@ -21,6 +21,5 @@ Two of them passed before the fix: an unrelated store was already refused, and a
 
 **Independent check.** Three writers at once were killed at random, in ten rounds, on a store that 5aa71dc had begun. After some rounds `last-entry` was given its stale names back, or only a stale one,
 or was deleted, as a loss of power might leave it. The store was never refused, and kept all 741 acknowledged batches. One honest use is now refused, and that is a further cost. A mirror that is only read
-still merges its small batches when it is opened, and so goes its own way. One of 300 batches did, and was refused after the next copying, with nothing deleted. That refusal was kept, for to overlook merges would weaken the check.
-The guarantees now say to keep a mirror with a tool that also deletes.
+still merges its small batches when it is opened, and so goes its own way. One of 300 batches did, and was refused after the next copying, with nothing deleted. [That has since been mended](bug-merged_mirror_is_refused.md).
 Two earlier tests in that file were changed, and are as strict: each still spoils the store in the old way, and now removes `last-entry` too, so that the older checks are still reached.

@@ -12,7 +12,7 @@ a row, which is never trimmed, wherever the writer changes. A ledger that has an
 **Cost.** Each entry writes 24 more bytes, which are not synced. Each call reads them, and makes two more look-ups in the ledger. That was not timed.
 The ledger grows for good by about 20 bytes whenever the writer changes.
 
-**What remains.** Nothing is checked before this build has first opened a store of commit 5aa71dc. Only the earlier checks are then left.
+**What remains.** Nothing is checked before this build has first opened a store of commit 5aa71dc. Only the earlier checks are then left. For the time after that, see [the entries of that commit](bug-copies_of_an_old_store_look_alike.md).
 
 **Independent check.** The first fix remembered a hash of the last entry, and looked at it only on opening. The copy's ledger was still accepted in three cases:
 if both stores had ended with the same retraction, if the copy had folded that entry away, and if the store was open when its ledger was overwritten.

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 
 import skyweave
-from tests.skies import all_sky
+from tests.skies import all_sky, rows_of
 
 STAR = {"id": [1], "ra": [10.0], "dec": [20.0]}
 
@@ -220,13 +220,97 @@ def test_a_store_may_be_copied_over_its_own_earlier_copies(tmp_path):
     assert len(list(mirror.glob("segments/last-entry/*"))) == 1
 
 
+def merged_on_opening(store):
+    """Opens a store that has many small batches, and gives its number of rows."""
+    packs = len(list(store.glob("segments/*.pack")))
+    rows = count(store)
+    assert len(list(store.glob("segments/*.pack"))) < packs
+    return rows
+
+
+def test_a_mirror_that_has_merged_may_be_copied_over_again(tmp_path):
+    ours, mirror, rows = tmp_path / "ours", tmp_path / "mirror", 0
+    # While a store is in use it merges nothing, so its mirror has that to do each time.
+    with skyweave.open(ours) as sky:
+        for batches in 60, 0, 1, 60:
+            for _ in range(batches):
+                rows += sky.ingest("stars", all_sky(rows, 100, first_id=rows)).rows
+            shutil.copytree(ours, mirror, dirs_exist_ok=True)
+            assert merged_on_opening(mirror) == rows
+    assert merged_on_opening(ours) == rows
+    shutil.copytree(ours, mirror, dirs_exist_ok=True)
+    with skyweave.open(ours) as sky, skyweave.open(mirror) as mirrored:
+        assert rows_of(mirrored, "stars") == rows_of(sky, "stars")
+
+
+def test_a_merge_does_not_hide_the_batch_before_it_from_an_older_copy(tmp_path):
+    ours, copy = tmp_path / "ours", tmp_path / "copy"
+    with skyweave.open(ours) as sky:
+        fill(ours, 60)
+        shutil.copytree(ours, copy)
+        sky.ingest("stars", all_sky(60, 100))
+    assert merged_on_opening(ours) == 6100
+    fill(copy, 30)
+    shutil.copytree(copy, ours, dirs_exist_ok=True)
+    with pytest.raises(skyweave.Unavailable, match="gone its own way"):
+        skyweave.open(ours)
+
+
+def test_a_batch_that_follows_a_merge_is_not_taken_for_tidying(tmp_path):
+    ours, copy = tmp_path / "ours", tmp_path / "copy"
+    fill(ours, 60)
+    shutil.copytree(ours, copy)
+    fill(ours, 1)
+    shutil.copytree(copy, ours, dirs_exist_ok=True)
+    with pytest.raises(skyweave.Unavailable, match="gone its own way"):
+        skyweave.open(ours)
+
+
+def test_a_ledger_that_lacks_a_merge_is_refused_without_its_segments(tmp_path):
+    ours, copy = tmp_path / "ours", tmp_path / "copy"
+    fill(ours, 60)
+    shutil.copytree(ours, copy)
+    fill(copy, 30)
+    assert_refused_and_unharmed(
+        ours, lambda ledger: shutil.copy(copy / "ledger.sqlite", ledger), "gone its own way"
+    )
+
+
+def test_a_mirror_that_has_merged_is_refused_to_a_process_that_had_it_open(tmp_path):
+    """It would apply the original's later entries to a state that has the mirror's merges."""
+    ours, mirror = tmp_path / "ours", tmp_path / "mirror"
+    fill(ours, 60)
+    shutil.copytree(ours, mirror)
+    fill(ours, 30)
+    with skyweave.open(mirror) as sky:
+        shutil.copytree(ours, mirror, dirs_exist_ok=True)
+        with pytest.raises(skyweave.Unavailable, match="gone its own way"):
+            skyweave.open(mirror)
+        with pytest.raises(skyweave.Unavailable, match="gone its own way"):
+            sky.search("stars", timeout=60).count()
+
+
+def as_of_an_earlier_build(store):
+    shutil.rmtree(store / "segments/last-entry")
+    with closing(sqlite3.connect(store / "ledger.sqlite")) as ledger:
+        ledger.execute("DROP TABLE writers")
+
+
+def test_copies_that_parted_under_an_earlier_build_are_told_apart(tmp_path):
+    ours, copy = parted(tmp_path)
+    go_on(copy, 4)
+    for store in ours, copy:
+        as_of_an_earlier_build(store)
+    assert_refused_and_unharmed(
+        ours, lambda ledger: shutil.copy(copy / "ledger.sqlite", ledger), "gone its own way"
+    )
+
+
 def test_a_store_remembers_its_last_entry_once_it_has_been_opened(tmp_path):
     """An earlier build's store does not, and this build may never add an entry to it."""
     ours, copy = parted(tmp_path)
     for store in ours, copy:
-        shutil.rmtree(store / "segments/last-entry")
-        with closing(sqlite3.connect(store / "ledger.sqlite")) as ledger:
-            ledger.execute("DROP TABLE writers")
+        as_of_an_earlier_build(store)
     assert count(ours) == 6
     shutil.copytree(copy, ours, dirs_exist_ok=True)
     with pytest.raises(skyweave.Unavailable, match="older or has gone its own way"):

@@ -71,6 +71,9 @@ pub async fn open_embedded_with(
     let node = StorageNode::new(NODE, NODE, store.clone(), spill, workers.clone(), no_other, None);
     let log = on_disk(&folder.join(LEDGER_FILE), EmbeddedLog::open).await?.under(&lock);
     let log = Arc::new(log.witnessed_by(store.clone(), &segments));
+    if is_alone && log.lacks_only_tidying().await? && has_all_segments(&folder, &store).await? {
+        log.forget_lacking_tidying().await?;
+    }
     let ledger = Ledger::new(log.clone());
     let state = read_if_own(&ledger, &store, &folder).await?;
 
@@ -110,6 +113,19 @@ async fn on_disk<T: Send + 'static>(
     spawn_blocking(move || work(&path)).await.map_err(Error::internal)?
 }
 
+/// Whether the ledger in `folder` has come with its segments, as it does when a mirror is refreshed.
+/// One that was copied by itself may name those that the store has since merged and deleted.
+async fn has_all_segments(folder: &Path, store: &Arc<Store>) -> Result<bool> {
+    let unwitnessed = on_disk(&folder.join(LEDGER_FILE), EmbeddedLog::open).await?;
+    let (state, store) = (Ledger::new(Arc::new(unwitnessed)).latest().await?, store.clone());
+    on_disk(folder, move |_| Ok(first_missing(&store, &state).is_none())).await
+}
+
+fn first_missing(store: &Store, state: &State) -> Option<SegmentId> {
+    let live: Vec<_> = state.catalogs.segments().map(|(_, segment)| segment.id).collect();
+    store.lacks(&live).first().copied()
+}
+
 /// The ledger's state, unless the segments were stored under another ledger. Every later step,
 /// from labelling them to sweeping them, rests on this.
 async fn read_if_own(ledger: &Ledger, store: &Store, folder: &Path) -> Result<State> {
@@ -140,7 +156,10 @@ async fn tidy(
     log: Arc<EmbeddedLog>,
     lock: Arc<StoreLock>,
 ) -> Result<()> {
-    let state = gateway.steward().tidy_alone().await?;
+    log.set_tidying(true);
+    let tidied = gateway.steward().tidy_alone().await;
+    log.set_tidying(false);
+    let state = tidied?;
     let abandoned = CancellationToken::new();
     let _when_dropped = abandoned.clone().drop_guard();
     let sweep = move || {
@@ -160,8 +179,7 @@ fn sweep(
 ) -> Result<()> {
     // A ledger that names what is not here may be that of a copy of this store, which has since gone
     // its own way. It would then take for garbage all that this one has been given.
-    let live: Vec<_> = state.catalogs.segments().map(|(_, segment)| segment.id).collect();
-    if let Some(segment) = store.lacks(&live).first() {
+    if let Some(segment) = first_missing(store, state) {
         return Err(Error::Unavailable(format!(
             "segment {segment} is missing or damaged, so nothing is deleted"
         )));

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -16,7 +16,7 @@ use skyweave_store::{NoFork, Store, fresh_id};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::log::check_reached;
-use crate::witness::{Mark, Seen, Witness};
+use crate::witness::{Mark, Note, Seen, Witness};
 use crate::{Checkpoint, Log, Position, Stretch, WriteError};
 
 /// A rollback journal holds no lock between transactions. A write-ahead log would save two syncs a
@@ -63,6 +63,7 @@ pub struct EmbeddedLog {
     writer: u64,
     /// The entries through here are known to survive a loss of power.
     synced: AtomicU64,
+    is_tidying: AtomicBool,
 }
 
 /// A connection that is never in use, or being closed, when the process forks. SQLite keeps one
@@ -110,7 +111,8 @@ impl EmbeddedLog {
         }
         let (path, database) = (path.to_owned(), Arc::new(database));
         let writer = fresh_id().as_u64_pair().1;
-        Ok(Self { path, database, lock: None, witness: None, writer, synced: AtomicU64::default() })
+        let (synced, is_tidying) = Default::default();
+        Ok(Self { path, database, lock: None, witness: None, writer, synced, is_tidying })
     }
 
     /// The same log, whose entries land only while `lock` is held. An append outlives a caller who
@@ -134,10 +136,46 @@ impl EmbeddedLog {
         let Some(witness) = &self.witness else { return Ok(()) };
         let head = self.database.with(|of| witnessed_head(of, &self.path, Some(witness)));
         let (head, seen) = head.map_err(|cause| unavailable(&self.path, &cause))??;
-        if seen.marks != [head] {
-            witness.note(head, &seen);
+        if seen.notes != [seen.note_of(head)] {
+            witness.note(seen.note_of(head), &seen);
         }
         Ok(())
+    }
+
+    /// Says whether the entries that are appended from now on only tidy the store, and change no answer.
+    pub fn set_tidying(&self, is_tidying: bool) {
+        self.is_tidying.store(is_tidying, Ordering::Relaxed);
+    }
+
+    /// Whether this log is refused only because it lacks some tidying that the store has seen. That
+    /// is how a mirror looks once its original has been copied over it again.
+    pub async fn lacks_only_tidying(&self) -> Result<bool> {
+        let Some(witness) = self.witness.clone() else { return Ok(false) };
+        let path = self.path.clone();
+        let compare = self.with(move |connection| {
+            let seen = witness.seen();
+            Ok(checked_head(connection, &path, &seen)?.is_err()
+                && checked_head(connection, &path, &seen.without_tidying())?.is_ok())
+        });
+        compare.await
+    }
+
+    /// Has the store forget that tidying. The caller has it alone, and is sure that it has every
+    /// segment that this log names.
+    pub async fn forget_lacking_tidying(&self) -> Result<()> {
+        let Some(witness) = self.witness.clone() else { return Ok(()) };
+        let (lock, path) = (self.held_lock()?, self.path.clone());
+        let forget = self.with(move |connection| {
+            let (_held, seen) = (lock, witness.seen());
+            let head = checked_head(connection, &path, &seen.without_tidying())?;
+            Ok(head.map(|head| witness.note(seen.note_of(head), &seen)))
+        });
+        forget.await?
+    }
+
+    fn held_lock(&self) -> Result<Option<Arc<dyn Send + Sync>>> {
+        let closed = || Error::Unavailable("the store has been closed; open it again".into());
+        self.lock.as_ref().map(|lock| lock.upgrade().ok_or_else(closed)).transpose()
     }
 
     async fn store(&self, Checkpoint { position, state }: Checkpoint) -> Result<()> {
@@ -207,13 +245,12 @@ impl Log for EmbeddedLog {
     }
 
     async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
-        let closed = || Error::Unavailable("the store has been closed; open it again".into());
-        let lock = self.lock.as_ref().map(|lock| lock.upgrade().ok_or_else(closed)).transpose();
-        let (lock, path) = (lock.map_err(WriteError::Refused)?, self.path.clone());
+        let (lock, path) = (self.held_lock().map_err(WriteError::Refused)?, self.path.clone());
         let (witness, writer) = (self.witness.clone(), self.writer);
+        let is_tidying = self.is_tidying.load(Ordering::Relaxed);
         let appended = self.with(move |connection| {
             let _held = lock;
-            Ok(insert_entry(connection, &entry, writer, &path, witness.as_ref()))
+            Ok(insert_entry(connection, &entry, is_tidying, writer, &path, witness.as_ref()))
         });
         let position = appended.await??;
         self.synced.fetch_max(position.0, Ordering::Relaxed);
@@ -272,6 +309,7 @@ impl Log for EmbeddedLog {
 fn insert_entry(
     connection: &mut Connection,
     entry: &[u8],
+    is_tidying: bool,
     writer: u64,
     path: &Path,
     witness: Option<&Witness>,
@@ -289,7 +327,9 @@ fn insert_entry(
     }
     match transaction.commit() {
         Ok(()) => {
-            witness.inspect(|witness| witness.note(Mark { position, writer }, &seen));
+            let last = Mark { position, writer };
+            let asked_for = if is_tidying { seen.note_of(head).asked_for } else { last };
+            witness.inspect(|witness| witness.note(Note { last, asked_for }, &seen));
             Ok(position)
         }
         Err(cause) if is_rolled_back(&cause) => Err(refused(cause)),
@@ -297,16 +337,23 @@ fn insert_entry(
     }
 }
 
-/// The entry at `position`, with the one of the [`WRITERS`] who wrote it.
-fn mark_at(connection: &Connection, position: Position) -> rusqlite::Result<Mark> {
+/// The one of the [`WRITERS`] who wrote the entry at `position`. For an entry of an earlier build
+/// it is a hash of the entry instead, and nothing once that has been trimmed.
+fn writer_at(connection: &Connection, position: Position) -> rusqlite::Result<Option<u64>> {
     let table = "SELECT 1 FROM sqlite_schema WHERE name = 'writers'";
-    if !connection.prepare_cached(table)?.exists([])? {
-        return Ok(Mark { position, writer: 0 });
-    }
     let last = "SELECT writer FROM writers WHERE position <= ? ORDER BY position DESC LIMIT 1";
-    let writer = |row: &Row| Ok(row.get::<_, i64>(0)? as u64);
-    let writer = connection.prepare_cached(last)?.query_row([position.0 as i64], writer);
-    Ok(Mark { position, writer: writer.optional()?.unwrap_or_default() })
+    let position = [position.0 as i64];
+    if connection.prepare_cached(table)?.exists([])? {
+        let writer = |row: &Row| Ok(row.get::<_, i64>(0)? as u64);
+        if let Some(writer) =
+            connection.prepare_cached(last)?.query_row(position, writer).optional()?
+        {
+            return Ok(Some(writer));
+        }
+    }
+    let hash = |row: &Row| Ok(xxh3_64(row.get_ref(0)?.as_blob()?));
+    let entry = "SELECT entry FROM log WHERE position = ?";
+    connection.prepare_cached(entry)?.query_row(position, hash).optional()
 }
 
 /// The last entry and what the `witness` has seen, unless the log lacks some of that.
@@ -317,12 +364,25 @@ fn witnessed_head(
 ) -> rusqlite::Result<Result<(Mark, Seen)>> {
     // The witness is asked first, for it hears of an entry only once that is in the log.
     let seen = witness.map(Witness::seen).unwrap_or_default();
+    Ok(checked_head(connection, path, &seen)?.map(|head| (head, seen)))
+}
+
+/// The last entry, unless the log lacks some of what was `seen`.
+fn checked_head(
+    connection: &Connection,
+    path: &Path,
+    seen: &Seen,
+) -> rusqlite::Result<Result<Mark>> {
     let head = "SELECT coalesce(max(position), 0) FROM log";
-    let head = mark_at(connection, connection.prepare_cached(head)?.query_row([], position_in)?)?;
-    let others = seen.marks.iter().filter(|mark| mark.position < head.position);
-    let own = others.map(|mark| mark_at(connection, mark.position)).chain([Ok(head)]);
-    let own = own.collect::<rusqlite::Result<Vec<_>>>()?;
-    Ok(seen.check(path, head.position, &own).map(|()| (head, seen)))
+    let position = connection.prepare_cached(head)?.query_row([], position_in)?;
+    let head = Mark { position, writer: writer_at(connection, position)?.unwrap_or_default() };
+    let mut own = vec![head];
+    for mark in seen.notes.iter().map(|note| note.last).filter(|mark| mark.position < position) {
+        if writer_at(connection, mark.position)?.is_none_or(|writer| writer == mark.writer) {
+            own.push(mark);
+        }
+    }
+    Ok(seen.check(path, position, &own).map(|()| head))
 }
 
 /// Makes others' commits durable. A commit is the cutting of the journal, and everyone sees it at

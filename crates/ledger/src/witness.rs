@@ -3,6 +3,9 @@
 //! They remember its last entry, as the *name* of an empty file. Copying another folder over the
 //! store replaces the ledger, and whatever else has a fixed name. But it leaves this file, which
 //! then shows that the ledger is no longer the store's own.
+//!
+//! A mirror that is only read still tidies itself when it is opened. So if the last entries are
+//! only tidying, the name also says which was the last that anybody asked for.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -19,8 +22,16 @@ const FOLDER: &str = "last-entry";
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Mark {
     pub(crate) position: Position,
-    /// This is 0 for an entry of an earlier build, which did not record its writers.
+    /// Earlier builds did not record their writers, so for them this is a hash of the entry.
     pub(crate) writer: u64,
+}
+
+/// The name of one of a witness's files.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Note {
+    pub(crate) last: Mark,
+    /// Any entries after this one changed no answer.
+    pub(crate) asked_for: Mark,
 }
 
 impl Mark {
@@ -34,6 +45,24 @@ impl Mark {
     }
 }
 
+impl Note {
+    pub(crate) fn of(last: Mark) -> Self {
+        Self { last, asked_for: last }
+    }
+
+    fn name(self) -> String {
+        if self.last == self.asked_for {
+            return self.last.name();
+        }
+        format!("{}-after-{}", self.last.name(), self.asked_for.name())
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        let (last, asked_for) = name.split_once("-after-").unwrap_or((name, name));
+        Some(Self { last: Mark::parse(last)?, asked_for: Mark::parse(asked_for)? })
+    }
+}
+
 /// The segments of a store, as far as they can vouch for its ledger.
 #[derive(Clone)]
 pub(crate) struct Witness {
@@ -41,11 +70,11 @@ pub(crate) struct Witness {
     folder: PathBuf,
 }
 
-/// What a [`Witness`] has seen. There is usually one mark.
+/// What a [`Witness`] has seen. There is usually one note.
 #[derive(Default)]
 pub(crate) struct Seen {
     highest: u64,
-    pub(crate) marks: Vec<Mark>,
+    pub(crate) notes: Vec<Note>,
 }
 
 impl Witness {
@@ -55,17 +84,17 @@ impl Witness {
 
     pub(crate) fn seen(&self) -> Seen {
         let files = fs::read_dir(&self.folder).into_iter().flatten().flatten();
-        let marks = files.filter_map(|file| Mark::parse(file.file_name().to_str()?));
-        Seen { highest: self.store.highest_position(), marks: marks.collect() }
+        let notes = files.filter_map(|file| Note::parse(file.file_name().to_str()?));
+        Seen { highest: self.store.highest_position(), notes: notes.collect() }
     }
 
     /// Remembers an entry that is durable, in the place of `earlier` ones that its log has too.
     /// This is a last defence, so it is not synced, and to fail is no error.
-    pub(crate) fn note(&self, mark: Mark, earlier: &Seen) {
-        self.store.note_position(mark.position.0);
-        let create = || File::create(self.folder.join(mark.name()));
+    pub(crate) fn note(&self, note: Note, earlier: &Seen) {
+        self.store.note_position(note.last.position.0);
+        let create = || File::create(self.folder.join(note.name()));
         if create().or_else(|_| fs::create_dir(&self.folder).and_then(|()| create())).is_ok() {
-            for outdone in earlier.marks.iter().filter(|&&other| other != mark) {
+            for outdone in earlier.notes.iter().filter(|&&other| other != note) {
                 let _ = fs::remove_file(self.folder.join(outdone.name()));
             }
         }
@@ -73,11 +102,22 @@ impl Witness {
 }
 
 impl Seen {
-    /// Succeeds if the `ledger` that ends at `head` has all of this. `own` are its entries at the
-    /// positions of the marks, as far as it reaches.
+    /// The same, as if the store had never been tidied since anything was last asked of it.
+    pub(crate) fn without_tidying(&self) -> Self {
+        let notes = self.notes.iter().map(|note| Note::of(note.asked_for));
+        Self { highest: self.highest, notes: notes.collect() }
+    }
+
+    /// The note for a log that ends in `head`. It is only tidying if that is known.
+    pub(crate) fn note_of(&self, head: Mark) -> Note {
+        self.notes.iter().copied().find(|note| note.last == head).unwrap_or(Note::of(head))
+    }
+
+    /// Succeeds if the `ledger` that ends at `head` has all of this. `own` are those of the notes'
+    /// entries that it has.
     pub(crate) fn check(&self, ledger: &Path, head: Position, own: &[Mark]) -> Result<()> {
         let (ledger, highest) = (ledger.display(), self.highest);
-        let strange = self.marks.iter().find(|mark| !own.contains(mark));
+        let strange = self.notes.iter().map(|note| note.last).find(|mark| !own.contains(mark));
         match strange.map(|mark| mark.position) {
             Some(position) if position <= head || highest <= head.0 => {
                 Err(Error::Unavailable(format!(

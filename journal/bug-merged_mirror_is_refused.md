@@ -1,0 +1,21 @@
+# A mirror that had only been read was refused after its next copying
+
+**How it showed.** A store with 300 small batches was copied to a mirror with `cp -r`, and somebody read the mirror. After the next copying the mirror
+was refused as a copy that had gone its own way. Nothing was deleted. It has no script, for it was caused by [another fix](bug-folder_copied_over_a_store_loses_batches.md).
+
+**Cause.** Whoever opens a store alone merges its small batches, and that makes entries in the ledger. The mirror's segments remembered the last of those, which the original's ledger lacks.
+
+**Fix.** If a store's last entries are only tidying, the name of the file in `segments/last-entry` also gives the last entry that anybody asked for.
+A ledger that lacks the tidying is accepted if all of these hold:
+
+- It has that earlier entry, so no batch, retraction or drop is forgotten.
+- It reaches `highest-position`, and every segment that it names is there. A ledger that was copied by itself fails this, for the merge has deleted its segments.
+- No other process has the store open. Such a process would apply the original's later entries on top of the mirror's merges, so it is still refused.
+
+**Tests.** `test_a_mirror_that_has_merged_may_be_copied_over_again`, in `tests/embedded/test_wrong_ledger.py`, was seen to fail without the fix.
+The four tests after it show what must still be refused.
+
+**Cost.** None in ordinary use. The first opening after such a copying reads the ledger twice.
+
+**What remains.** If the mirror's reader is killed, or loses power, between an entry of its tidying and the note of that entry, the mirror can still be refused after the next copying.
+Nothing is deleted then, and the guarantees say what to do.
