@@ -178,6 +178,32 @@ def test_a_broken_link_is_refused_only_if_it_is_asked_for(load, tmp_path):
         load(tmp_path)
 
 
+COUNT_WITHOUT_PRIVILEGES = """
+import ctypes, sys, skyweave
+# Root would be let in anywhere, so this gives up all its capabilities.
+assert ctypes.CDLL(None).capset((ctypes.c_uint32 * 2)(0x20080522, 0), bytes(24)) == 0
+try:
+    print(skyweave.open(sys.argv[1]).ingest("stars", sys.argv[2]).rows)
+except skyweave.InvalidInput as error:
+    print(error)
+"""
+
+
+def test_a_pattern_does_not_pass_over_a_link_that_it_may_not_follow(tmp_path):
+    for night in "survey/night1", "private/night2":
+        (tmp_path / night).mkdir(parents=True)
+        write_stars(tmp_path / night, "a.csv")
+    (tmp_path / "survey/night2").symlink_to("../private/night2")
+    line = [sys.executable, "-c", COUNT_WITHOUT_PRIVILEGES, tmp_path / "store"]
+    line.append(tmp_path / "survey/*/*.csv")
+    assert subprocess.check_output(line, text=True) == "2\n"
+    (tmp_path / "private").chmod(0)
+    try:
+        assert "night2 (Permission denied" in subprocess.check_output(line, text=True)
+    finally:
+        (tmp_path / "private").chmod(0o700)
+
+
 def test_a_pattern_reads_names_that_are_not_unicode(load, tmp_path):
     write_stars(tmp_path, "a.csv", os.fsdecode(b"\xe9toile.csv"), os.fsdecode(b"r\xe9sum\xe9.pdf"))
     assert load(tmp_path / "*.csv").count() == 2

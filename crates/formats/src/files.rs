@@ -11,7 +11,7 @@ use skyweave_error::{Error, Result, invalid};
 use crate::bucket::{Bucket, Object};
 use crate::format::{EXTENSIONS, Format, extension};
 use crate::hats::{CATALOG_PROPERTIES, describes_copies};
-use crate::input::{InputFile, unreadable};
+use crate::input::{InputFile, look_at, unreadable};
 use crate::partitions::{Partition, partition_of};
 use crate::pattern::{Progress, Steps, WILDCARDS};
 
@@ -114,16 +114,14 @@ impl<'a> Walk<'a> {
 
     fn entry(&mut self, path: PathBuf, progress: Progress, is_spelt_out: bool) -> Result<()> {
         let is_match = self.steps.is_match(&progress);
-        let found = match fs::metadata(&path) {
-            Ok(found) => found,
+        let Some(found) = look_at(&path)? else {
             // A broken link stands for missing rows only if the pattern asks for it.
-            Err(_) if !is_match && path.is_symlink() => return Ok(()),
-            Err(cause)
-                if is_spelt_out && cause.kind() == ErrorKind::NotFound && !path.is_symlink() =>
-            {
-                return Ok(());
-            }
-            Err(cause) => return Err(unreadable(&path, &cause)),
+            let may_lack = if path.is_symlink() { !is_match } else { is_spelt_out };
+            return if may_lack {
+                Ok(())
+            } else {
+                Err(unreadable(&path, &ErrorKind::NotFound.into()))
+            };
         };
         if found.is_dir() {
             if is_spelt_out || !holds_copies(&path)? {
@@ -146,7 +144,7 @@ impl<'a> Walk<'a> {
 /// Whether `folder` is a HATS table that only repeats rows of a catalog.
 fn holds_copies(folder: &Path) -> Result<bool> {
     for path in CATALOG_PROPERTIES.map(|name| folder.join(name)) {
-        if let Ok(found) = fs::metadata(&path)
+        if let Some(found) = look_at(&path)?
             && found.is_file()
             && describes_copies(&InputFile::on_disk(path, found)?)?
         {

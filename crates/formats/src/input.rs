@@ -210,6 +210,17 @@ impl Read for End {
     }
 }
 
+/// What is at `path`, unless there certainly is nothing. A disk's error or a refusal is no proof of that.
+pub(crate) fn look_at(path: &Path) -> Result<Option<Metadata>> {
+    use io::ErrorKind::{InvalidFilename, NotADirectory, NotFound};
+    match path.metadata() {
+        Err(cause) if matches!(cause.kind(), NotFound | NotADirectory | InvalidFilename) => {
+            Ok(None)
+        }
+        found => found.map(Some).map_err(|cause| unreadable(path, &cause)),
+    }
+}
+
 pub(crate) fn unreadable(path: &Path, cause: &io::Error) -> Error {
     invalid!("cannot read {} ({cause}); check the path and its permissions", path.display())
 }

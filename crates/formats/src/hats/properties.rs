@@ -7,7 +7,7 @@ use std::path::Path;
 
 use skyweave_error::Result;
 
-use crate::input::InputFile;
+use crate::input::{InputFile, look_at};
 
 /// Real ones have a few kilobytes.
 const MOST_BYTES: u64 = 1 << 20;
@@ -16,7 +16,7 @@ pub(super) type Properties = HashMap<String, String>;
 
 /// The properties at `path`, or none if that is no file.
 pub(super) fn read(path: &Path) -> Result<Option<Properties>> {
-    let Some(found) = path.metadata().ok().filter(Metadata::is_file) else { return Ok(None) };
+    let Some(found) = look_at(path)?.filter(Metadata::is_file) else { return Ok(None) };
     of_file(&InputFile::on_disk(path.to_owned(), found)?).map(Some)
 }
 

@@ -25,6 +25,9 @@ pub struct HatsCatalog {
 impl HatsCatalog {
     /// The catalog that `path` is, or is the `dataset` of, or the main one if it is a collection.
     pub(crate) fn find(path: &Path) -> Result<Option<Self>> {
+        if path.to_string_lossy().starts_with("s3://") {
+            return Ok(None);
+        }
         let Some(collection) = properties::read(&path.join(COLLECTION_PROPERTIES))? else {
             let whole = path.parent().filter(|_| path.ends_with("dataset"));
             return Self::at(path)?
