@@ -9,6 +9,7 @@ import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
 from astropy.table import MaskedColumn, Table
+from astropy.time import Time
 
 import skyweave
 
@@ -74,3 +75,36 @@ def test_a_table_that_is_refused_is_not_stored_in_its_earlier_form(sky, name, gi
     assert sky.receipt(name, "visit") is None
     first = sky.ingest(name, dict(table.columns), key="visit")
     assert sky.ingest(name, given(table), key="visit") == first
+
+
+def reshaped(column):
+    """A table with a column that astropy's notes make into another than its Parquet file has."""
+    table = stars()
+    table["extra"] = {
+        "bytes": np.array([b"a", b"bc"] * (ROWS // 2)),
+        "mask": MaskedColumn(np.arange(ROWS), mask=np.arange(ROWS) % 5 == 0),
+        "time": Time(60_000 + np.arange(ROWS), format="mjd"),
+    }[column]
+    return table
+
+
+@pytest.mark.parametrize("read", [pq.read_table, ds.dataset], ids=["arrow", "stream"])
+@pytest.mark.parametrize("column", ["bytes", "mask", "time"])
+def test_pyarrows_table_is_a_repeat_of_the_columns_that_its_file_has(
+    sky, name, tmp_path, read, column
+):
+    """That commit ignored astropy's notes in such a table."""
+    table, path = reshaped(column), tmp_path / "stars.parquet"
+    table.write(path)
+    first = sky.ingest(name, pq.read_table(path).replace_schema_metadata(), key="visit")
+    assert sky.ingest(name, read(path), key="visit") == first
+
+    second = sky.ingest(f"{name}_new", read(path), key="visit")
+    assert sky.ingest(f"{name}_new", path, key="visit") == second
+    assert sky.search(f"{name}_new").schema.types != sky.search(name).schema.types
+
+    table["extra"][1] = table["extra"][2]
+    table.write(path, overwrite=True)
+    with pytest.raises(skyweave.Conflict):
+        sky.ingest(name, read(path), key="visit")
+    assert sky.search(name).count() == ROWS

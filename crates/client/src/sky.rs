@@ -118,8 +118,8 @@ impl Sky {
             .wait(&mut Call::default(), session.conclude(ingest, may_be_resent, doubt, sent))
     }
 
-    /// Earlier releases kept the NaNs and empty strings of an astropy table as values. So before such a
-    /// table is refused, it is compared in that form too with the batch that has its key.
+    /// Earlier releases read an astropy table in another way. So before such a table is refused, it
+    /// is compared in that form too with the batch that has its key.
     fn send_or_repeat(
         &self,
         ingest: &Ingest,
@@ -128,15 +128,14 @@ impl Sky {
         mut input: Input,
         mut call: Call,
     ) -> Result<Receipt> {
-        let with_blanks = |input: &Input| input.table.with_blanks().filter(|_| may_be_resent);
-        if matches!(self.0.session.gateways, Gateways::Remote(..)) || with_blanks(&input).is_some()
-        {
+        let as_earlier = |input: &Input| input.table.as_read_earlier().filter(|_| may_be_resent);
+        if matches!(self.0.session.gateways, Gateways::Remote(..)) || as_earlier(&input).is_some() {
             input.table = self.wait_for_copy(|| input.table.repeatable(), &mut call)?;
         }
         let is_refusal = |of: &Error| matches!(of, Error::Conflict(_) | Error::InvalidInput(_));
         let sent = self.send(ingest, doubt, &input, &mut call);
         let Some(table) =
-            sent.as_ref().err().filter(|of| is_refusal(of)).and_then(|_| with_blanks(&input))
+            sent.as_ref().err().filter(|of| is_refusal(of)).and_then(|_| as_earlier(&input))
         else {
             return sent;
         };

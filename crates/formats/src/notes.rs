@@ -9,7 +9,7 @@ use skyweave_error::{Result, invalid};
 
 use crate::astropy::{self, UNSOUND_HEADER};
 use crate::batch::Batches;
-use crate::columns::Making;
+use crate::columns::{Making, loosened};
 use crate::pandas::RangeIndex;
 use crate::recipe::Column;
 use crate::source::{Selection, Source};
@@ -130,5 +130,13 @@ impl Source for AsNoted {
     fn with_blanks(&self) -> Option<Arc<dyn Source>> {
         let columns = Column::all_with_blanks(&self.columns)?;
         Some(Self::of(self.source.clone(), self.decoded.clone(), columns))
+    }
+
+    fn without_notes(&self) -> Option<Arc<dyn Source>> {
+        let columns = |schema: SchemaRef| {
+            let fields = schema.fields().iter();
+            Vec::from_iter(fields.map(|field| (field.name().clone(), loosened(field.data_type()))))
+        };
+        (columns(self.schema()) != columns(self.source.schema())).then(|| self.source.clone())
     }
 }

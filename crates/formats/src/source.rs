@@ -38,6 +38,12 @@ pub(crate) trait Source: Send + Sync {
     fn with_blanks(&self) -> Option<Arc<dyn Source>> {
         None
     }
+
+    /// The table in memory or the stream that this is made of, if the notes in its metadata have
+    /// given it other columns.
+    fn without_notes(&self) -> Option<Arc<dyn Source>> {
+        None
+    }
 }
 
 /// Some of a source's columns, in the order wanted.

@@ -111,16 +111,30 @@ impl Table {
         if self.source.is_repeatable() {
             return Ok(self);
         }
-        // The copy has the blanks, so that it can still be read both ways.
+        // The copy can still be read as earlier releases read the stream.
+        if let Some(given) = self.without_notes() {
+            return Self::whole(spool::keep(given.schema(), given.read()?)?).as_noted();
+        }
         Ok(Self::whole(match self.with_blanks() {
             Some(all) => AsNoted::with_blanks_as_nulls(spool::keep(all.schema(), all.read()?)?),
             None => spool::keep(self.schema(), self.read()?)?,
         }))
     }
 
-    /// The same table with its NaNs and empty strings as values, if it comes from astropy and so has
-    /// nulls for them. That is how earlier releases read it.
-    pub fn with_blanks(&self) -> Option<Self> {
+    /// The same table as earlier releases read it, if it comes from astropy and that differs. They
+    /// kept its NaNs and empty strings as values, and heeded astropy's notes only in a file.
+    pub fn as_read_earlier(&self) -> Option<Self> {
+        self.without_notes().or_else(|| self.with_blanks())
+    }
+
+    fn without_notes(&self) -> Option<Self> {
+        let is_whole =
+            self.selection.columns.iter().copied().eq(0..self.source.schema().fields().len());
+        let given = self.source.without_notes().filter(|_| is_whole)?;
+        Some(Self { is_lent: self.is_lent, ..Self::whole(given) })
+    }
+
+    fn with_blanks(&self) -> Option<Self> {
         Some(Self { source: self.source.with_blanks()?, ..self.clone() })
     }
 
