@@ -1,11 +1,12 @@
 """Several users at every entrance at once, with the largest things allowed, beside visits."""
 
+import itertools
 import os
 import re
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 
 import numpy as np
@@ -176,6 +177,16 @@ def test_no_process_passes_4_gib_and_no_visit_fails(tmp_path):
             receipt = sky.ingest("night", STARS, match="sky", radius=0.001, timeout=300)
             assert len(receipt.matches["sky"]) == len(STARS)
 
+        def is_full():
+            """Chance decides which readers were ended. If too few are left, another comes."""
+            if peaks["gateway"] <= 2048:
+                with suppress(skyweave.Unavailable):
+                    batches = cluster.connect(next(latecomers)).sql(UNION).batches()
+                    next(batches)
+                    held.callback(lambda: batches)
+            return peaks["gateway"] > 2048
+
+        latecomers = (f"latecomer{number}" for number in itertools.count())
         with (
             machines_of_4_gib(cluster.processes()) as peaks,
             ThreadPoolExecutor(len(calls)) as pool,
@@ -184,7 +195,7 @@ def test_no_process_passes_4_gib_and_no_visit_fails(tmp_path):
             while wait(under_way, timeout=0.3).not_done:
                 visit()
             # This shows that the callers were enough to fill the gateway.
-            eventually(lambda: peaks["gateway"] > 2048)
+            eventually(is_full)
             visit()
             outcomes = zip(calls, under_way, strict=True)
             served = {call.__name__ for call, outcome in outcomes if outcome.result()}

@@ -20,13 +20,18 @@ pub fn explain(failure: DataFusionError) -> Error {
         return error.clone();
     }
     if let DataFusionError::ResourcesExhausted(_) = root {
-        return invalid!(
-            "the statement needs more memory than it may have, to sort, group or join; add a LIMIT, a region or a filter, choose fewer columns, or run fewer statements at once"
-        );
+        return needs_more_memory();
     }
     let cause = root.strip_backtrace();
     let cause = &cause[..cause.floor_char_boundary(LONGEST_CAUSE_BYTES)];
     invalid!("cannot run the statement ({cause}); correct it")
+}
+
+/// What [`explain`] makes of a pool's refusal. Only the pool knows whether others were to blame.
+pub fn needs_more_memory() -> Error {
+    invalid!(
+        "the statement needs more memory than it may have, to sort, group or join; add a LIMIT, a region or a filter, or choose fewer columns"
+    )
 }
 
 /// A panic would come again on any machine, so it is not reported as something that may pass.

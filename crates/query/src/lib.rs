@@ -33,7 +33,7 @@ pub use answer::PIECE_BYTES;
 pub use backlog::{Assignment, Backlog};
 pub use coercion::{coerce, give_comparable_types, types_to_compare_in, types_to_meet_in};
 pub use effort::Efforts;
-pub use failure::{broke, carry, explain};
+pub use failure::{broke, carry, explain, needs_more_memory};
 pub use functions::{Positions, SkyFunction};
 pub use moments::aggregates;
 pub use numbers::{NumberFunction, WIDE_KEY, as_written, comparable, exactly};

@@ -19,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Gateway;
 use super::query::Reading;
-use super::sharing::{Place, Ticket, UserThreads};
+use super::sharing::{Place, Pool, Ticket, UserThreads};
 use super::size::are_small;
 use crate::leases::Lease;
 use crate::workers::relay;
@@ -35,6 +35,7 @@ struct Leaves {
     gateway: Arc<Gateway>,
     pinned: (State, Version),
     ticket: Arc<Ticket>,
+    pool: Arc<Pool>,
     want: Want,
     missing: Vec<Range<Key>>,
     /// The runtime that the call came on, which is the one that talks to nodes.
@@ -141,7 +142,9 @@ impl Gateway {
             place = self.desk.readmit(&leaves.ticket, place).await?;
         }
         let schema = planned.schema().clone();
-        let replies = || relay(&aside, planned.replies());
+        let pool = leaves.pool.clone();
+        let blame = move |error| pool.blame(error);
+        let replies = || relay(&aside, planned.replies()).map_err(blame).boxed();
         let replies = match (run.save, only_task) {
             (None, _) => replies(),
             // The nodes can store the pieces where they make them.
@@ -163,8 +166,8 @@ impl Gateway {
         let pinned = self.pin(statement.at).await?;
         let (_lease, home) = (self.roster.lease(&pinned.0), Handle::current());
         let threads = Priority::is_divided().then(|| self.statement_threads.of(&ticket.user));
-        let (gateway, threads) = (self.clone(), threads.transpose()?);
-        Ok(Arc::new(Leaves { gateway, pinned, ticket, want, missing, home, threads, _lease }))
+        let (gateway, threads, pool) = (self.clone(), threads.transpose()?, ticket.memory_pool());
+        Ok(Arc::new(Leaves { gateway, pinned, ticket, pool, want, missing, home, threads, _lease }))
     }
 }
 
@@ -227,7 +230,7 @@ impl Leaves {
         // One run may have a third of the whole.
         let most_bytes = self.gateway.settings.limits.working_memory_bytes / 3;
         let (memory, pinned) =
-            (Memory { pool: self.ticket.memory_pool(), most_bytes }, self.pinned.clone());
+            (Memory { pool: self.pool.clone(), most_bytes }, self.pinned.clone());
         Context::new(self, pinned, uploads, memory, stop)
     }
 }

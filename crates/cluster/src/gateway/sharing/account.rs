@@ -84,6 +84,11 @@ impl Account {
         fits
     }
 
+    /// Whether the rule would allow `amount` more if nobody else held any of the stock.
+    pub(super) fn would_fit_alone(&self, amount: usize) -> bool {
+        amount.saturating_add(self.line().count() * self.held()) <= self.stock.size
+    }
+
     /// Adds what is in use already, whatever the rule says.
     pub(super) fn add(&self, amount: usize) {
         self.line().for_each(|account| _ = account.held.fetch_add(amount, Relaxed));

@@ -22,6 +22,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use self::account::{Account, Holding};
+pub(super) use self::pool::Pool;
 use self::rota::Rota;
 use self::streams::Debtor;
 pub(super) use self::threads::{ThreadsByUser, UserThreads};

@@ -2,14 +2,39 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use datafusion::common::{Result, resources_err};
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
+use skyweave_error::Error;
+use skyweave_query::needs_more_memory;
 
 use super::account::Account;
 
 #[derive(Debug)]
-pub(super) struct Pool(pub(super) Arc<Account>);
+pub(crate) struct Pool {
+    account: Arc<Account>,
+    /// Whether it has refused memory that it would have given if no other query had held any.
+    was_crowded: AtomicBool,
+}
+
+impl Pool {
+    pub(super) fn new(account: Arc<Account>) -> Arc<Self> {
+        Arc::new(Self { account, was_crowded: false.into() })
+    }
+
+    /// The error for the query's caller. A lack of memory is the statement's own fault only if it
+    /// would have lacked it alone. The refusal cannot say so itself, for operators replace it.
+    pub(crate) fn blame(&self, error: Error) -> Error {
+        if error != needs_more_memory() || !self.was_crowded.load(Relaxed) {
+            return error;
+        }
+        metrics::counter!("skyweave_overloads_total").increment(1);
+        Error::overloaded(
+            "other queries hold the memory that the statement needs to sort, group or join; try again, or run fewer statements at once",
+        )
+    }
+}
 
 impl MemoryPool for Pool {
     fn name(&self) -> &str {
@@ -17,23 +42,24 @@ impl MemoryPool for Pool {
     }
 
     fn grow(&self, _: &MemoryReservation, bytes: usize) {
-        self.0.add(bytes);
+        self.account.add(bytes);
     }
 
     fn shrink(&self, _: &MemoryReservation, bytes: usize) {
-        self.0.subtract(bytes);
+        self.account.subtract(bytes);
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
-        if self.0.try_add(bytes) {
+        if self.account.try_add(bytes) {
             return Ok(());
         }
-        let (operator, mib) = (reservation.consumer().name(), (self.0.held() + bytes) >> 20);
+        self.was_crowded.fetch_or(self.account.would_fit_alone(bytes), Relaxed);
+        let (operator, mib) = (reservation.consumer().name(), (self.account.held() + bytes) >> 20);
         resources_err!("{operator} takes the query to {mib} MiB, past your share of the gateway")
     }
 
     fn reserved(&self) -> usize {
-        self.0.held()
+        self.account.held()
     }
 }
 

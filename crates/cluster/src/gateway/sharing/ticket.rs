@@ -4,7 +4,6 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use datafusion::execution::memory_pool::MemoryPool;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::{Reply, Run, Running, User};
@@ -12,7 +11,7 @@ use skyweave_store::{Charge, Quota, fresh_id};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use super::account::Holding;
+use super::account::{Account, Holding};
 use super::pool::Pool;
 use super::rota::Rota;
 use super::streams::{Debtor, Streams};
@@ -31,6 +30,8 @@ pub(crate) struct Ticket {
     issued: Instant,
     time_allowed: Duration,
     accounts: Accounts,
+    /// Within the working memory, so that uploads leave some of that for the statement that reads them.
+    upload_memory: Arc<Account>,
     streams: Arc<Streams>,
     state: Mutex<State>,
     cancelled: Notify,
@@ -88,6 +89,7 @@ impl Ticket {
             question,
             issued,
             time_allowed,
+            upload_memory: accounts.working_memory.open(),
             accounts,
             streams,
             state,
@@ -127,8 +129,8 @@ impl Ticket {
     }
 
     /// Memory for the operators of SQL, out of the user's share. They get an error past it.
-    pub(crate) fn memory_pool(&self) -> Arc<dyn MemoryPool> {
-        Arc::new(Pool(self.accounts.working_memory.clone()))
+    pub(crate) fn memory_pool(&self) -> Arc<Pool> {
+        Pool::new(self.accounts.working_memory.clone())
     }
 
     /// Call this just before a commit. If it succeeds, no deadline and no cancelling will end the
@@ -238,7 +240,7 @@ impl Ticket {
 /// Uploads are kept in the run's working memory, and then on its share of the disk.
 impl Quota for Ticket {
     fn memory(&self, bytes: usize) -> Option<Charge> {
-        Some(Box::new(self.accounts.working_memory.try_take(bytes)?))
+        Some(Box::new(self.upload_memory.try_take(bytes)?))
     }
 
     fn disk(&self, bytes: usize) -> Result<Charge> {

@@ -1,0 +1,20 @@
+# A statement was told that it was too large when other queries held the memory
+
+**How it showed.** `test_no_process_passes_4_gib_and_no_visit_fails` failed once in CI. A count over an upload of 130 MB, which is answered when it is alone,
+got HTTP 400 and "the statement needs more memory than it may have". No client tries that again.
+
+**Cause.** There were two. A statement's share of the working memory shrinks as others take theirs, but every refusal of memory was reported as the
+statement's own fault. And an upload stayed in memory until it had the whole of that share, though it can wait on disk and a sort or a count cannot. So even
+on an idle gateway, a statement over an upload of more than 341 MiB had nothing left to compute with.
+
+**Fix.** A statement's pool notes whether it has refused memory that it would have given on an idle gateway. If it has, a lack of memory is
+reported as `overloaded` (`gateway/sharing/pool.rs`). The refusal cannot carry that itself, because a sort puts an error of its own in its place.
+Uploads now have an account within their query's, so by the usual rule they leave a quarter of the query's share.
+
+**Tests.** `tests/sharing/test_working_memory.py`. Without the fix, its test of a crowd and its test of a large upload both ended in that `InvalidInput`.
+
+The test that showed the bug also demands that its crowd take the gateway past 2,048 MiB. Chance decides which of its readers are ended, and it has
+reached as little as 2,388. It now adds slow readers until that is so, where it used only to wait. Its limits are the same.
+
+**Cost.** A statement that is too large in any case may be told `overloaded` for as long as the gateway is busy, and learns the truth only when it is not.
+An upload goes to disk from 256 MiB, and not from 341.

@@ -1,0 +1,75 @@
+"""A statement is told that it is too large only if it would be on a gateway of its own."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+import requests
+
+from tests.local_cluster import Cluster, eventually
+from tests.skies import all_sky
+
+# One statement may have a third of this, which is 40 MiB.
+OPTIONS = "--gateways=1", "--nodes=1", "--accept-weaker-promise", "--working-memory=120"
+ROWS = 400_000
+
+# A sort puts an error of its own in the place of the one that it was given. The others pass it on.
+STATEMENTS = {
+    "sort": "SELECT id FROM stars ORDER BY ra",
+    "groups": "SELECT COUNT(DISTINCT ra), COUNT(DISTINCT dec) FROM stars",
+    "join": "SELECT COUNT(*) FROM stars AS a JOIN stars AS b ON a.ra = b.dec",
+}
+TOO_LARGE = "SELECT a.id FROM stars AS a, (SELECT TOP 20 ra FROM stars) AS b ORDER BY a.ra + b.ra"
+
+# It is more than a statement may have, and comes in batches of just over 1 MiB.
+UPLOAD = pa.concat_tables([pa.table({"x": np.arange(140_000)})] * 45)
+
+
+@pytest.fixture(scope="module")
+def cluster(shared_folder):
+    with shared_folder("working") as folder, Cluster(folder, *OPTIONS) as cluster:
+        with cluster.connect() as sky:
+            sky.ingest("stars", all_sky(1, ROWS))
+        yield cluster
+
+
+def ask(cluster, statement):
+    """Over HTTP, where no client tries again."""
+    with requests.Session() as session:
+        session.trust_env = False
+        session.headers["Authorization"] = f"Bearer {cluster.token('vera')}"
+        query = {"LANG": "ADQL", "QUERY": statement, "MAXREC": 1}
+        return session.post(f"{cluster.description['http']}/tap/sync", query)
+
+
+def hold_memory(cluster, user):
+    """The batches of an endless answer, whose upload has all the memory that it can get."""
+    endless = "SELECT t.x, s.id FROM t, (SELECT id FROM stars LIMIT 100) s"
+    batches = cluster.connect(user).sql(endless, tables={"t": UPLOAD}).batches(timeout=600)
+    next(batches)
+    return batches
+
+
+def test_a_statement_that_others_have_left_no_memory_is_told_to_try_again(cluster):
+    holders = [hold_memory(cluster, f"user{number}") for number in range(8)]
+    for name, statement in STATEMENTS.items():
+        response = ask(cluster, statement)
+        assert response.status_code == 503, name
+        assert "overloaded: other queries hold the memory" in response.text
+    holders.clear()
+    for statement in STATEMENTS.values():
+        eventually(lambda: 'value="OK"' in ask(cluster, statement).text)  # noqa: B023
+
+
+def test_a_statement_that_cannot_fit_by_itself_is_told_so(cluster):
+    # Until the statements of other tests have let go, it is rightly told to try again.
+    def is_refused_for_good():
+        response = ask(cluster, TOO_LARGE)
+        return response.status_code == 400 and "more memory than it may have" in response.text
+
+    eventually(is_refused_for_good)
+
+
+def test_a_large_upload_leaves_memory_for_the_statement_that_reads_it(cluster):
+    with cluster.connect() as sky:
+        result = sky.sql("SELECT count(DISTINCT x) n FROM t", tables={"t": UPLOAD})
+        assert result.to_arrow(timeout=300)["n"].to_pylist() == [140_000]
