@@ -1,5 +1,6 @@
 //! The five tables in which a TAP service describes its tables, those five among them.
 
+use std::iter::from_fn;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, StringArray};
@@ -40,7 +41,10 @@ pub(super) const KEYS: [[&str; 4]; 5] = [
     ["TAP_SCHEMA.key_columns", "key_id", "TAP_SCHEMA.keys", "key_id"],
 ];
 
+/// A batch ends at whichever it reaches first, for a column's description may be very long. It is
+/// copied several times before anybody is charged for it.
 const BATCH_ROWS: usize = 1024;
+const BATCH_BYTES: usize = 128 << 10;
 
 /// Its values as text. Those that it lacks at the end are null.
 type Row = Vec<Option<String>>;
@@ -78,13 +82,26 @@ pub(super) fn rows(described: Vec<Table>) -> [(String, Answer); 5] {
 }
 
 /// The table that has this `place` in [`TABLES`].
-fn named(place: usize, rows: impl Iterator<Item = Row> + Send + 'static) -> (String, Answer) {
+fn named(place: usize, mut rows: impl Iterator<Item = Row> + Send + 'static) -> (String, Answer) {
     let (name, _, columns) = TABLES[place];
-    let batches = stream::iter(rows).chunks(BATCH_ROWS).then(move |rows| async move {
+    let chunks = from_fn(move || Some(next_chunk(&mut rows)).filter(|chunk| !chunk.is_empty()));
+    let batches = stream::iter(chunks).then(move |rows| async move {
         tokio::task::yield_now().await;
         batch(schema(columns), &rows)
     });
     (format!("{NAME}.{name}"), Answer { schema: schema(columns), batches: batches.boxed() })
+}
+
+fn next_chunk(rows: &mut impl Iterator<Item = Row>) -> Vec<Row> {
+    let (mut chunk, mut bytes) = (Vec::new(), 0);
+    while chunk.len() < BATCH_ROWS
+        && bytes < BATCH_BYTES
+        && let Some(row) = rows.next()
+    {
+        bytes += row.iter().flatten().map(String::len).sum::<usize>();
+        chunk.push(row);
+    }
+    chunk
 }
 
 fn column_row(table: &Table, column: &Column, place: usize) -> Row {
@@ -123,4 +140,20 @@ fn batch(schema: SchemaRef, rows: &[Row]) -> Result<RecordBatch> {
     });
     let columns = columns.collect::<Result<_, _>>().map_err(Error::internal)?;
     RecordBatch::try_new(schema, columns).map_err(Error::internal)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::TryStreamExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn long_descriptions_come_a_few_at_a_time() {
+        let row = vec![Some("a".into()), Some("x".repeat(16_000))];
+        let (_, table) = named(0, std::iter::repeat_n(row, 2000));
+        let batches: Vec<_> = table.batches.try_collect().await.unwrap();
+        assert_eq!(batches.iter().map(RecordBatch::num_rows).sum::<usize>(), 2000);
+        assert!(batches.iter().all(|batch| batch.get_array_memory_size() < 1 << 20));
+    }
 }
