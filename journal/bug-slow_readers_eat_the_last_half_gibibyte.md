@@ -1,14 +1,22 @@
-# Slow readers can take a gateway of many cores past 4 GiB
+# Slow readers could take a gateway of many cores past 4 GiB
 
-**This is still open.**
+**How it showed.** [`slow_readers_kill_gateway`](bug-slow_readers_kill_gateway.md) allows a gateway 3,584 MiB. It usually reached about 3,000, once 3,650, and once, on a build of
+`717706a` with 32 cores open to it, **4,168 MiB**.
 
-**How it showed.** [`slow_readers_kill_gateway`](bug-slow_readers_kill_gateway.md) allows a gateway 3,584 MiB. In one run, on cores that were shared with much other work, it reached 3,650. Nothing passed 4 GiB.
-Three more runs of the same build, which shared five cores with one another, reached 2,700 to 3,019. `tests/known_issues/slow_readers_eat_the_last_half_gibibyte.py` is a shorter form of it.
-That reached 3,402, 3,563 and 3,579 MiB, so it comes near the bound, but will only sometimes pass it.
+**Cause.** We read the allocator's count and the resident size a hundred times a second during that load. The count stayed near its limit of 2,560 MiB, and passed it by about 300 at most.
+But 400 to 1,100 MiB more were resident, which the budget knew nothing of, and 2,400 MiB more once the readers had gone.
 
-On a build of `717706a`, with all 32 cores open to it, the script then saw **4,168 MiB**, and killed the gateway as a machine of 4 GiB would have.
+- The allocator gave memory back only in whole huge pages of 2 MiB. A piece is copied into arrays of 64 KiB, and one of those that was still in use kept its whole page.
+  With huge pages turned off, the same load reached 2,651 MiB, against 3,285 and 3,455 with them.
+- Whether to give memory back was decided by the count too. So that stopped as soon as queries had been ended, just when there was most to give.
 
-**Cause.** It was not traced. The runs that had more processor time went higher, so statements may allocate faster than they are ended, or than freed memory is given back.
-A gateway with many cores might then pass 4 GiB, which has not been tried.
+**Fix.** The budget shrinks by whatever is resident and not counted (`room_bytes`, in `store/budget.rs`), so every limit now goes by the larger of the two, whatever the reason for the
+difference. A server may still always hold 512 MiB, so memory that cannot be given back cannot stop it for good. A server's allocator gives back as little as 64 KiB.
+And while memory is tight, a gateway looks for queries to end every 10 ms, and not every 50.
 
-**What could fix it.** The budget could count freed memory that is still resident, since a server now looks at its own size anyway. Or a statement could be refused its next piece while memory is short. Neither was tried.
+**Tests.** `test_memory_that_nothing_holds_counts_too_and_is_given_back`, in `tests/sharing/test_budget.py`, gives a gateway 1.5 GiB of resident memory that nothing counts, and then slow readers.
+With six readers, the gateway reached 4,620 MiB without the fix and 2,749 with it. The arithmetic has tests in `store/budget.rs`. No test pins the 64 KiB or the 10 ms.
+
+**Cost.** Availability: queries are ended, and large messages refused, some hundreds of megabytes sooner. Speed: huge pages are broken up when a part of one is given back, which was not timed.
+
+**What is left.** Pieces that have been asked for still arrive until their query has been ended, so the limit is kept by reacting quickly, with 1.5 GiB to spare, and not by construction.

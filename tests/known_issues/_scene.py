@@ -25,12 +25,11 @@ def play(stands):
     sys.exit(code)
 
 
-def rows(count, side_deg=30, more_columns=0):
+def rows(count, side_deg=30):
     """Rows that are spread evenly over a square of the sky, whose corner is at (10, 0)."""
     random = np.random.default_rng(count)
     ra, dec = side_deg * random.random((2, count))
-    more = {f"c{number}": random.random(count) for number in range(more_columns)}
-    return {"id": np.arange(count), "ra": 10 + ra, "dec": dec, **more}
+    return {"id": np.arange(count), "ra": 10 + ra, "dec": dec}
 
 
 def fails(what, call):

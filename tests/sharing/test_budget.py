@@ -11,10 +11,13 @@ import pytest
 
 import skyweave
 from tests.local_cluster import Cluster, eventually
-from tests.sharing.crowd import STARS, are_nodes_idle, peak_mib
+from tests.sharing.crowd import STARS, are_nodes_idle, own_mib, peak_mib, preloadable
 from tests.skies import knot
 
 ONE_NODE = "--gateways=1", "--nodes=1", "--accept-weaker-promise"
+
+# What ballast.c makes resident.
+BALLAST_MIB = 1536
 
 
 def test_slow_readers_are_ended_before_they_fill_the_gateway(tmp_path):
@@ -43,6 +46,30 @@ def test_slow_readers_are_ended_before_they_fill_the_gateway(tmp_path):
         assert 0 < len(sky.queries()) < len(readers)
         assert sky.search("stars").count(timeout=60) == len(STARS)
         assert sky.ingest("stars", STARS, timeout=60).rows == len(STARS)
+
+
+def test_memory_that_nothing_holds_counts_too_and_is_given_back(tmp_path, monkeypatch):
+    monkeypatch.setenv("LD_PRELOAD", preloadable("ballast", tmp_path))
+    columns = np.random.default_rng(0).random((17, 400_000))
+    table = dict(zip(["ra", "dec", *string.ascii_lowercase], columns, strict=False))
+    union = " UNION ALL ".join(["SELECT * FROM stars"] * 30)
+
+    def begin(user):
+        with suppress(skyweave.Unavailable):
+            batches = cluster.connect(f"user{user}").sql(union).batches(timeout=300)
+            next(batches)
+            return batches
+
+    with Cluster(tmp_path / "cluster", *ONE_NODE) as cluster, cluster.connect() as sky:
+        sky.ingest("stars", {"id": np.arange(400_000), **table})
+        [gateway] = cluster.processes(role="gateway")
+        assert own_mib(gateway) > BALLAST_MIB
+        readers = [begin(user) for user in range(4)]
+        eventually(lambda: are_nodes_idle(cluster))
+        assert peak_mib(gateway) < 4096 - 512
+        readers.clear()
+        eventually(lambda: own_mib(gateway) < BALLAST_MIB + 768)
+        assert sky.search("stars").count(timeout=300) == 400_000
 
 
 def plain_and_wide():

@@ -4,7 +4,9 @@
 //! share. No stock knows how full the others are, and each only estimates what its things take. So
 //! the allocator counts what the whole process really holds, and every stock heeds that count.
 //!
-//! A machine may have other servers on it, so the budget also shrinks to what that machine has left.
+//! The kernel goes by what is resident, which includes freed memory that the allocator still has, and
+//! the stacks of threads. So the budget shrinks by that much. A machine may have other servers on it,
+//! so the budget also shrinks to what that machine has left.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::fs::read_to_string;
@@ -14,8 +16,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 pub const USUAL_BYTES: usize = 4 << 30;
 
 /// This much of the budget is kept from queries and loads, and the last part of it from visits too.
-/// That part is for what is on its way already, for what the allocator has yet to give back, and for
-/// the system.
+/// That part is for what is on its way already, and for the system.
 const KEPT_FROM_QUERIES_BYTES: usize = 1536 << 20;
 const KEPT_FROM_VISITS_BYTES: usize = 1024 << 20;
 
@@ -25,7 +26,8 @@ const ROOM_FOR_FREED_BYTES: usize = 2560 << 20;
 /// What the system takes of a budget. It is already missing from what a machine says it has left.
 const SYSTEM_BYTES: usize = 512 << 20;
 
-/// However little its neighbours leave, a server may hold 512 MiB and still take on queries.
+/// However little its neighbours leave, and however much its allocator cannot give back, a server may
+/// hold 512 MiB and still take on queries. So one that has shed its load always recovers.
 const LEAST_BYTES: usize = KEPT_FROM_QUERIES_BYTES + (512 << 20);
 
 static BUDGET_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
@@ -56,8 +58,15 @@ pub fn look_at_the_machine() {
     if let Some(own) = bytes("/proc/self/status", "RssAnon:")
         && let Some(left) = bytes("/proc/meminfo", "MemAvailable:")
     {
-        ROOM_BYTES.store((own + left + SYSTEM_BYTES).max(LEAST_BYTES), Relaxed);
+        ROOM_BYTES.store(room_bytes(BUDGET_BYTES.load(Relaxed), held_bytes(), own, left), Relaxed);
     }
+}
+
+/// What a `budget` comes to in a process whose allocator has counted `held` bytes, which has `own`
+/// bytes resident, and whose machine has so many `left`.
+fn room_bytes(budget: usize, held: usize, own: usize, left: usize) -> usize {
+    let uncounted = own.saturating_sub(held);
+    budget.min(own + left + SYSTEM_BYTES).saturating_sub(uncounted).max(LEAST_BYTES)
 }
 
 /// What the process holds, if its allocator is [`Counted`].
@@ -70,7 +79,7 @@ pub fn excess_bytes() -> usize {
     beyond(KEPT_FROM_QUERIES_BYTES)
 }
 
-/// Whether freed memory must go back to the system at once. It is not counted, but it is resident.
+/// Whether freed memory must go back to the system at once.
 pub fn is_tight() -> bool {
     beyond(ROOM_FOR_FREED_BYTES) > 0
 }
@@ -130,5 +139,25 @@ unsafe impl<Inner: GlobalAlloc> GlobalAlloc for Counted<Inner> {
             counter_of(memory).fetch_sub(layout.size(), Relaxed);
         }
         note(moved, bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn room_mib(held: usize, own: usize, left: usize) -> usize {
+        room_bytes(USUAL_BYTES, held << 20, own << 20, left << 20) >> 20
+    }
+
+    #[test]
+    fn memory_that_is_resident_counts_though_nothing_holds_it() {
+        assert_eq!([1500, 2000, 2700].map(|own| room_mib(2000, own, 100_000)), [4096, 4096, 3396]);
+        assert_eq!([2000, 2700].map(|own| room_mib(2000, own, 1000)), [3512, 3512]);
+    }
+
+    #[test]
+    fn a_server_that_holds_little_takes_queries_whatever_is_resident() {
+        assert!(room_mib(100, 4000, 0) > 100 + (KEPT_FROM_QUERIES_BYTES >> 20));
     }
 }

@@ -5,6 +5,7 @@ mod ledger;
 mod node;
 mod serve;
 
+use std::ffi::c_long;
 use std::fs::{File, TryLockError};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -32,6 +33,10 @@ const MOST_THREADS: usize = 6;
 /// Between looks at the memory, and between returns of freed memory while it is tight.
 const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 const TIME_BETWEEN_RETURNS: Duration = Duration::from_millis(20);
+
+/// Left to itself, the allocator gives back only whole huge pages, of 2 MiB. One small thing that is
+/// still in use then keeps a whole page resident, and on a busy gateway that came to two gigabytes.
+const LEAST_RETURNED_KIB: c_long = 64;
 
 #[derive(clap::Args)]
 struct ServerOptions {
@@ -95,14 +100,13 @@ fn on_divided_threads(server: impl Future<Output = Result<()>>) -> Result<()> {
 /// Keeps the budget within what the machine has left, and gives freed memory back while it is tight.
 /// The allocator would keep that for some seconds, in which a busy server frees over a gigabyte.
 fn keep_watching_memory() {
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, LEAST_RETURNED_KIB);
     loop {
-        budget::look_at_the_machine();
         if budget::is_tight() {
             mimalloc::collect(true);
-            thread::sleep(TIME_BETWEEN_RETURNS);
-        } else {
-            thread::sleep(TIME_BETWEEN_LOOKS);
         }
+        budget::look_at_the_machine();
+        thread::sleep(if budget::is_tight() { TIME_BETWEEN_RETURNS } else { TIME_BETWEEN_LOOKS });
     }
 }
 

@@ -15,6 +15,9 @@ use super::{Desk, Ticket};
 
 const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 
+/// Pieces can arrive at some gigabytes a second.
+const TIME_BETWEEN_LOOKS_WHILE_TIGHT: Duration = Duration::from_millis(10);
+
 /// To end a query that was charged less should gain nothing. If the budget is spent all the same,
 /// then some charge is wrong, and no query is spared.
 const LEAST_SHED_BYTES: usize = 1 << 20;
@@ -27,7 +30,12 @@ const STALL: Duration = Duration::from_millis(500);
 impl Desk {
     pub(crate) async fn keep_within_budget(&self) {
         loop {
-            tokio::time::sleep(TIME_BETWEEN_LOOKS).await;
+            let pause = if budget::is_tight() {
+                TIME_BETWEEN_LOOKS_WHILE_TIGHT
+            } else {
+                TIME_BETWEEN_LOOKS
+            };
+            tokio::time::sleep(pause).await;
             if budget::is_short() {
                 let least_bytes = if budget::is_spent() { 0 } else { LEAST_SHED_BYTES };
                 self.shed(budget::excess_bytes(), least_bytes);
