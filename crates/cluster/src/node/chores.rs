@@ -65,6 +65,12 @@ impl StorageNode {
     pub(super) async fn copy_segments(&self, errand: Errand<Segment>) -> Result<Vec<bool>> {
         self.check_disk(errand.disk)?;
         let copy = async {
+            // The gateway carries a save's piece that cannot be fetched. To try for seconds, piece
+            // after piece, would only keep every other save waiting for this turn.
+            let is_piece = Priority::current() == Priority::Low && !errand.is_pressing;
+            if is_piece && self.fetcher.is_cut_off_from(&errand.addresses).await {
+                return Ok(vec![false; errand.items.len()]);
+            }
             let wanted: Vec<_> = errand.items.iter().collect();
             let fetched = self.fetcher.fetch_whole(&wanted, &errand.addresses).await;
             let (mut outcomes, mut segments) = (Vec::new(), Vec::new());

@@ -13,6 +13,7 @@ use skyweave_ledger::{NodeId, Segment};
 use skyweave_protocol::{Addresses, Connect, Node, Patience, Wanted, Work};
 use skyweave_query::{Slice, slices_of};
 use skyweave_store::{Scratch, SegmentId, batch_bytes, budget, nameless};
+use tokio::time::timeout;
 
 use super::StorageNode;
 use crate::Workers;
@@ -62,6 +63,21 @@ impl Fetcher {
     /// None if the request gave no address for `node`.
     fn peer(&self, node: NodeId, addresses: &Addresses) -> Option<Result<NodePeer>> {
         addresses.iter().find(|(of, _)| *of == node).map(|(_, address)| self.peers.get(address))
+    }
+
+    /// Whether all these nodes have lately been silent for seconds, and still miss a ping.
+    pub(super) async fn is_cut_off_from(&self, addresses: &Addresses) -> bool {
+        for (_, address) in addresses {
+            let Ok(peer) = self.peers.get(address) else { continue };
+            let ping =
+                async { timeout(Patience::SHORT.silence, peer.check(peer.far.ping())).await };
+            if !peer.is_suspect(Patience::LONG) || matches!(ping.await, Ok(Ok(_))) {
+                return false;
+            }
+            // A slow link may need longer than that to show that it is back.
+            peer.probe();
+        }
+        true
     }
 
     /// Every column of each segment. Most are small, so each holder that is first for any is asked

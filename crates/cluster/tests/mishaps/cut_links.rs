@@ -1,8 +1,29 @@
 //! Nodes that the gateway can reach, and that cannot reach one another.
 
+use std::future::pending;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
+use arrow::array::{ArrayRef, Int64Array};
+use async_trait::async_trait;
 use futures::TryStreamExt;
+use futures::future::join_all;
+use skyweave_batch::Recipe;
+use skyweave_cluster::{StorageNode, Workers};
+use skyweave_error::Result;
+use skyweave_ledger::{Holder, NodeId, Position, Segment};
+use skyweave_protocol::{
+    Connect, Delivered, Delivery, Errand, Greeting, Hello, Made, Node, Ping, Priority, SegmentList,
+    Stage, Stock, Sweep, Wanted, Work,
+};
+use skyweave_query::Piece;
+use skyweave_sky::Cell;
+use skyweave_store::memory::Memory;
+use skyweave_store::{
+    DiskCondition, DiskId, Epoch, Scratch, SegmentId, StagingId, Store, nameless,
+};
+use tokio::time::Instant;
 
 use crate::site::{ROWS, Site, stars};
 
@@ -17,5 +38,103 @@ async fn the_gateway_carries_the_pieces_of_a_save_that_nodes_cannot_fetch() {
         let copies =
             Vec::from_iter(site.disks.iter().map(|(_, of)| of.copy(segment.id, None).unwrap()));
         assert!(copies.iter().all(|copy| *copy == copies[0]));
+    }
+}
+
+/// A save's pieces are copied at low priority, which is a thread's for good. So this has one of its own.
+#[test]
+fn a_node_whose_calls_are_lost_soon_gives_up_the_pieces_of_many_saves() {
+    let low = std::thread::spawn(|| {
+        Priority::lower();
+        time_to_give_up_pieces(100)
+    });
+    let took = low.join().unwrap();
+    assert!(took < Duration::from_secs(30), "{took:?}");
+}
+
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn time_to_give_up_pieces(count: u32) -> Duration {
+    let store = Arc::new(Store::on(Arc::new(Memory::default())).unwrap());
+    let (disk, connect): (_, Connect) = (store.disk(), Arc::new(|_| Ok(Arc::new(Unheard))));
+    let taker =
+        StorageNode::new("a", "a", store, Scratch::in_memory(), Workers::inline(), connect, None);
+    let (rows, maker) = (nameless(vec![Arc::new(Int64Array::from(vec![1]))]).unwrap(), NodeId(1));
+    let copy = |_| {
+        let mut piece = Segment::saved(StagingId::fresh().segment(0), Cell::point(0), &rows);
+        piece.holders.push(Holder { node: maker, generation: 0 });
+        let (items, addresses) = (vec![piece], vec![(maker, "b".into())]);
+        taker.copy(Errand { disk, epoch: Epoch(0), items, addresses, is_pressing: false })
+    };
+    let began = Instant::now();
+    for copied in join_all((0..count).map(copy)).await {
+        assert_eq!(copied, Ok(vec![false]));
+    }
+    began.elapsed()
+}
+
+/// A node that no call reaches.
+struct Unheard;
+
+#[async_trait]
+impl Ping for Unheard {
+    async fn ping(&self) -> Result<DiskCondition> {
+        pending().await
+    }
+}
+
+#[async_trait]
+impl Node for Unheard {
+    fn settle(&self, _: StagingId, _: Option<Position>) {}
+
+    async fn greet(&self, _: Hello) -> Result<Greeting> {
+        pending().await
+    }
+
+    async fn deliver(&self, _: Delivery) -> Result<Delivered> {
+        pending().await
+    }
+
+    async fn stage(&self, _: Stage) -> Result<()> {
+        pending().await
+    }
+
+    async fn answer(&self, _: Work) -> Result<Piece> {
+        pending().await
+    }
+
+    async fn read(&self, _: Wanted) -> Result<Vec<ArrayRef>> {
+        pending().await
+    }
+
+    async fn read_all(&self, _: Vec<Wanted>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
+        pending().await
+    }
+
+    async fn holds(&self, _: Vec<Wanted>) -> Result<Vec<bool>> {
+        pending().await
+    }
+
+    async fn confirm(&self, _: DiskId, _: Epoch, _: Vec<SegmentId>) -> Result<Vec<bool>> {
+        pending().await
+    }
+
+    async fn take_stock(&self, _: SegmentList) -> Result<Stock> {
+        pending().await
+    }
+
+    async fn copy(&self, _: Errand<Segment>) -> Result<Vec<bool>> {
+        pending().await
+    }
+
+    async fn recut(&self, _: Errand<Recipe>) -> Result<Vec<Option<Vec<Made>>>> {
+        pending().await
+    }
+
+    async fn sweep(&self, _: Sweep) -> Result<()> {
+        pending().await
+    }
+
+    async fn metrics(&self) -> Result<String> {
+        pending().await
     }
 }
