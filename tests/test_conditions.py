@@ -1,5 +1,8 @@
 """No condition, however large, can bring down the process that plans it."""
 
+from datetime import date
+
+import pyarrow as pa
 import pytest
 
 import skyweave
@@ -45,3 +48,14 @@ def test_arithmetic_functions_ranges_and_text_are_understood(sky, stored):
         "id % 2 <> 0 and id & 2 = 2": [3],
     }.items():
         assert sorted(sky.search(stars, where=condition).to_arrow()["id"].to_pylist()) == ids
+
+
+def test_a_column_of_text_is_compared_with_a_date_in_any_of_its_spellings(sky, stored):
+    nights = ["20210101", "20210103", "2021-1-3", "2021-01-02", "2021-01-02T00:00:01", None, "x"]
+    places = {"id": range(7), "ra": [1.0] * 7, "dec": [0.0] * 7, "day": [date(2021, 1, 2)] * 7}
+    for column in [pa.array(nights), pa.array(nights).dictionary_encode()]:
+        stars = pa.table(places | {"night": column})
+        found = sky.search(stored(stars[:6]), where="night > day").to_arrow()
+        assert sorted(found["id"].to_pylist()) == [1, 2, 4]
+        with pytest.raises(skyweave.InvalidInput, match="'x'"):
+            sky.search(stored(stars), where="night > day").count()

@@ -81,6 +81,18 @@ def test_an_allowed_form_has_the_answer_of_duckdb(ask, duck, text):
     assert rows_of(ask(text), text) == rows_of(expected, text)
 
 
+@pytest.mark.parametrize(
+    ("selected", "names"),
+    [
+        ("n, * EXCLUDE (ra, dec, mag, band, s, f, t)", ["n", "id", "a_n"]),
+        ("n, n, n, -n AS n", ["a_n", "n", "n_", "n__"]),
+        ('id, -id AS "a.id"', ["id", "a.id"]),
+    ],
+)
+def test_columns_with_one_name_are_told_apart_in_the_answer(ask, selected, names):
+    assert ask(f"SELECT {selected} FROM a").column_names == names
+
+
 _FRAME = "count(*) OVER (ORDER BY {} PRECEDING)".format
 REFUSED_VALUES = {
     "abs(n ORDER BY id)": "no 'ORDER BY id' in abs",
@@ -116,6 +128,7 @@ REFUSED_VALUES = {
     "CAST(t AS DATE) > 2021-01-01": "write a date in quotes",
     "CAST(t AS DATE) BETWEEN 59000 AND 60000": "write a date in quotes",
     "CAST(t AS DATE) IN (SELECT n FROM b)": "write a date in quotes",
+    "CASE WHEN f THEN CAST(t AS DATE) ELSE 2021-01-01 END": "write a date in quotes",
     "n XOR 3": "cannot use 'XOR'",
     "CAST(mag AS FLOAT(53))": "cannot use 'FLOAT(53)'",
     "CAST(mag AS DECIMAL(261, 2))": "cannot use 'DECIMAL",
@@ -138,6 +151,12 @@ REFUSALS = {f"SELECT {value} FROM a": words for value, words in REFUSED_VALUES.i
         "Ambiguous"
     ),
     "SELECT * EXCLUDE (b.mag) FROM b JOIN a USING (id)": "multi-part",
+    "SELECT CAST(t AS DATE) FROM a UNION SELECT n FROM b": "write a date in quotes",
+    "SELECT *, -id AS id FROM a ORDER BY id": "ambiguous",
+    "SELECT id FROM (SELECT *, -id AS id FROM a)": "ambiguous",
+    "WITH w AS (SELECT 1) SELECT * FROM (WITH w AS (SELECT 2), w AS (SELECT 3) SELECT * FROM w)": (
+        "more than once"
+    ),
     "SELECT id FROM a FOR UPDATE": "no FOR UPDATE",
     "SELECT id FROM a FOR JSON AUTO": "no FOR JSON",
     "SELECT id FROM a FETCH FIRST 3 ROWS ONLY": "write LIMIT",
@@ -153,6 +172,8 @@ REFUSALS = {f"SELECT {value} FROM a": words for value, words in REFUSED_VALUES.i
     "SELECT id, mag FROM a ORDER BY (2)": "bare number",
     "SELECT id, mag FROM a ORDER BY 'mag'": "a column's name",
     "SELECT 2, count(*) FROM a WHERE id < 0 GROUP BY ALL": "list the keys",
+    "SELECT 1 + 1, count(*) FROM a WHERE id < 0 GROUP BY ALL": "list the keys",
+    "SELECT (SELECT max(n) FROM b) m, count(*) FROM a WHERE id < 0 GROUP BY ALL": "list the keys",
     "(SELECT DISTINCT ON (n) n, id FROM a ORDER BY n, id DESC) ORDER BY n": "SELECT * FROM (",
     "SELECT DISTINCT ON (band) id FROM (SELECT * FROM a ORDER BY id DESC) x": "same query",
     "SELECT n FROM a GROUP BY n WINDOW w AS () ORDER BY sum(n) OVER w": "write the window out",

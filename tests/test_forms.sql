@@ -685,3 +685,42 @@ SELECT b.id FROM b JOIN a USING (n) WHERE b.id IN (SELECT n + 20 FROM (SELECT 1 
 
 -- A column is not taken for a key that was selected only to be sorted by.
 SELECT id AS "(sort key 0)", -n AS n FROM a ORDER BY a.n, 1
+
+-- A column of text is read in every spelling of a date, and keeps its time of day in a CASE or a UNION too.
+SELECT id FROM (SELECT id, t, CASE WHEN f THEN '20210101' ELSE '2021-1-5' END AS night FROM a) WHERE night > CAST(t AS DATE)
+  -- SELECT id FROM a WHERE CASE WHEN f THEN DATE '2021-01-01' ELSE DATE '2021-01-05' END > CAST(t AS DATE)
+SELECT id FROM a WHERE CAST(t AS DATE) IN (SELECT CASE WHEN f THEN '20210101' ELSE CAST(t AS TEXT) END FROM b)
+  -- SELECT id FROM a WHERE CAST(t AS DATE) = '2021-01-01'
+SELECT CAST(t AS DATE) FROM a UNION SELECT CAST(t AS TEXT) FROM b
+  -- SELECT CAST(t AS DATE) FROM a UNION SELECT t FROM b
+SELECT CASE WHEN f THEN CAST(t AS DATE) ELSE CAST(t AS TEXT) END FROM a
+  -- SELECT CASE WHEN f THEN CAST(t AS DATE) ELSE t END FROM a
+SELECT CAST(day AS TEXT) FROM (SELECT CAST(t AS DATE) AS day FROM c UNION SELECT '20200101')
+  -- SELECT CAST(t AS DATE)::TEXT FROM c UNION SELECT '2020-01-01'
+
+-- Two things with one name
+SELECT ra, * FROM a
+SELECT n, a.*, a.n, (n) FROM a ORDER BY n DESC, id
+SELECT DISTINCT n, n, n + 1, n + 1 FROM a ORDER BY n + 1
+SELECT n, count(*), n, count(*) FROM a GROUP BY 3 HAVING n > 2 ORDER BY 4, 1
+SELECT id, * FROM b JOIN a USING (id)
+SELECT *, -id AS id FROM a ORDER BY a.id
+SELECT a.n, -n AS n FROM a GROUP BY n HAVING n > 5
+SELECT ra AS a, -id AS id FROM a ORDER BY a.id
+SELECT * FROM (SELECT ra AS a, -id AS id FROM a ORDER BY a.id LIMIT 3)
+SELECT -id AS "a.id" FROM a ORDER BY a.id
+SELECT (SELECT count(*) FROM b), count(*) FROM a
+SELECT max(n), (SELECT max(n) FROM a WHERE n < 5) FROM a
+SELECT id, n FROM a UNION SELECT id, id FROM b
+SELECT id, n FROM a UNION ALL SELECT n + 1, id FROM b
+SELECT id, id FROM a UNION SELECT n, id FROM b ORDER BY 2, 1
+SELECT n, n FROM a EXCEPT SELECT 1, 1
+WITH w AS (SELECT 1 AS n) SELECT * FROM (WITH w AS (SELECT 2 AS n) SELECT n FROM w) q, w
+WITH w AS (SELECT 1 AS n) SELECT * FROM (WITH v AS (SELECT n FROM w), w AS (SELECT n + 1 AS n FROM w), u AS (SELECT w.n FROM w) SELECT v.n AS p, x.n AS q, u.n AS r FROM v, w x, u)
+WITH w AS (SELECT 1 AS n) SELECT n, (WITH w AS (SELECT n + 1 AS n FROM w) SELECT n + (WITH w AS (SELECT n * 10 AS n FROM w) SELECT n FROM w) FROM w) AS m FROM w
+SELECT id, sum(id) OVER v, sum(id) OVER w FROM a WINDOW v AS (PARTITION BY id > (SELECT max(id) FROM a)), w AS (PARTITION BY id > (SELECT max(id) FROM a WHERE id < 9))
+
+-- A key of a GROUP BY ALL that has a name
+SELECT n % 3 AS k, count(*) FROM a GROUP BY ALL HAVING k > 1
+SELECT n AS k, band, max(mag) + 1 AS m FROM a GROUP BY ALL HAVING n > 1 ORDER BY n, band
+SELECT 1 + 1 AS two, n, count(*) FROM a GROUP BY ALL ORDER BY n

@@ -155,3 +155,59 @@ def test_zeros_and_nans_are_equal_inside_a_list_or_a_structure_too(sky, nest):
     text = "SELECT count(*) AS n FROM t GROUP BY v ORDER BY n"
     found = sky.sql(text, tables={"t": pa.table({"v": values})}).to_arrow()
     assert found["n"].to_pylist() == [1, 2, 2]
+
+
+# A null inside a value comes last, as it does by itself.
+IN_ORDER = {
+    "structs": [{"mag": 1.0, "n": 9}, {"mag": 1.0, "n": None}, {"mag": None, "n": 0}],
+    "lists": [[1.0, 2.0], [1.0, None], [None, 0.0]],
+}
+
+
+@pytest.mark.parametrize("kind", IN_ORDER)
+def test_the_least_and_the_greatest_struct_or_list_are_those_of_order_by(sky, stored, kind):
+    low, middle, high = IN_ORDER[kind]
+    places = {"id": range(5), "ra": [1.0] * 5, "dec": [0.0] * 5}
+    stars = stored(places | {"x": pa.array([high, low, None, middle, high])})
+
+    def ask(text):
+        rows = sky.sql(text.format(f'"{stars}"')).to_arrow()
+        return [column.to_pylist() for column in rows.columns]
+
+    assert ask("SELECT x FROM {} ORDER BY x") == [[low, middle, high, high, None]]
+    assert ask("SELECT min(x), max(x) FROM {}") == [[low], [high]]
+    assert ask("SELECT min(x), max(x) FROM {} GROUP BY id % 2 ORDER BY id % 2") == [
+        [high, low],
+        [high, middle],
+    ]
+    assert ask("SELECT min(x) FROM {} WHERE id = 2") == [[None]]
+    assert ask("SELECT min(x) OVER (ORDER BY id ROWS 1 PRECEDING) FROM {} ORDER BY id") == [
+        [high, low, low, middle, middle]
+    ]
+    assert ask("SELECT x FROM {} ORDER BY x NULLS FIRST LIMIT 3") == [[None, low, middle]]
+    halves = "(SELECT * FROM {0} WHERE id = 3 UNION ALL SELECT * FROM {0} WHERE id = 1)"
+    assert ask(f"SELECT first_value(id ORDER BY x), last_value(id ORDER BY x) FROM {halves}") == [
+        [1],
+        [3],
+    ]
+    pairs = "FROM {0} a, {0} b WHERE b.id = 3 ORDER BY a.id"
+    assert ask(f"SELECT a.x < b.x, least(a.x, b.x), greatest(a.x, b.x) {pairs}") == [
+        [False, True, None, False, False],
+        [middle, low, middle, middle, middle],
+        [high, middle, middle, middle, high],
+    ]
+
+
+def test_a_window_in_the_order_of_lists_has_a_null_inside_one_for_the_greatest(sky):
+    table = {"x": pa.array([None, *IN_ORDER["lists"]])}
+    found = sky.sql(
+        "SELECT count(*) OVER (ORDER BY x DESC NULLS LAST) AS n FROM t ORDER BY x",
+        tables={"t": table},
+    )
+    assert found.to_arrow()["n"].to_pylist() == [3, 2, 1, 4]
+
+
+def test_an_order_may_name_a_column_though_a_field_is_selected_under_its_name(sky):
+    table = {"id": [2, 1], "fit": [{"id": 5}, {"id": 6}]}
+    found = sky.sql("SELECT fit.id AS id FROM t ORDER BY t.id", tables={"t": table})
+    assert found.to_arrow().to_pydict() == {"id": [6, 5]}

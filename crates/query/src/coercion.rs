@@ -21,6 +21,8 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
+use crate::numbers::TIME_BESIDE_DATE;
+
 /// `expression` with a cast wherever an operand does not have the type that its operation needs.
 pub fn coerce(expression: Expr, schema: &DFSchema) -> Result<Expr> {
     expression.transform_up(|operation| settle(operation, schema).map(Transformed::yes)).data()
@@ -152,26 +154,31 @@ fn count_terms(value: &Expr) -> Result<usize> {
     Ok(terms)
 }
 
-/// As [`types_to_meet_in`], but text keeps all that it says. DataFusion would round it to the places
-/// of a decimal, and would drop its time of day beside a date.
-pub fn types_to_compare_in(types: &[DataType]) -> Result<Vec<DataType>> {
+/// The types that values must first be given to share a column. Numbers keep their digits, and a
+/// text beside a date keeps its time of day, which DataFusion would drop.
+pub fn types_to_mix_in(types: &[DataType]) -> Result<Vec<DataType>> {
     let has = |is_such: fn(&DataType) -> bool| types.iter().map(unpacked).any(is_such);
     // DataFusion would count days since 1970, and an unquoted 2021-01-01 is the number 2019.
     if has(is_date) && has(DataType::is_numeric) {
         return plan_err!(
-            "a date cannot be compared with a number; write a date in quotes, as in '2021-01-01'"
+            "a date cannot be compared or mixed with a number; write a date in quotes, as in '2021-01-01'"
         );
     }
     if has(is_date) && has(DataType::is_string) && !has(|of| matches!(of, DataType::Timestamp(..)))
     {
-        return Ok(vec![DataType::Timestamp(TimeUnit::Microsecond, None); types.len()]);
+        return Ok(vec![TIME_BESIDE_DATE; types.len()]);
     }
+    Ok(types_to_meet_in(types))
+}
+
+/// As [`types_to_mix_in`], but DataFusion would also round a text to the places of a decimal.
+pub fn types_to_compare_in(types: &[DataType]) -> Result<Vec<DataType>> {
     let has_decimal = make_decimal(types);
     let as_number = |own: &DataType| match has_decimal && unpacked(own).is_string() {
         true => DataType::Decimal256(DECIMAL256_MAX_PRECISION, 38),
         false => own.clone(),
     };
-    Ok(types_to_meet_in(&Vec::from_iter(types.iter().map(as_number))))
+    types_to_mix_in(&Vec::from_iter(types.iter().map(as_number)))
 }
 
 fn is_date(of: &DataType) -> bool {
@@ -185,9 +192,9 @@ fn make_decimal(types: &[DataType]) -> bool {
         || has(|of| *of == DataType::UInt64) && has(DataType::is_signed_integer)
 }
 
-/// The types that values must first be given to be compared, or to share a column. Each keeps its
-/// own, unless DataFusion would then choose a type that loses digits.
-pub fn types_to_meet_in(types: &[DataType]) -> Vec<DataType> {
+/// The types that numbers must first be given to meet in one operation. Each keeps its own,
+/// unless DataFusion would then choose a type that loses digits.
+fn types_to_meet_in(types: &[DataType]) -> Vec<DataType> {
     let are_doubles = make_decimal(types) && types.iter().map(unpacked).any(DataType::is_floating);
     let are_alike = types.iter().all(|of| *of == types[0]);
     let wanted = |own: &DataType| match widened(own) {
@@ -198,7 +205,7 @@ pub fn types_to_meet_in(types: &[DataType]) -> Vec<DataType> {
     types.iter().map(wanted).collect()
 }
 
-fn unpacked(of: &DataType) -> &DataType {
+pub(crate) fn unpacked(of: &DataType) -> &DataType {
     if let DataType::Dictionary(_, values) = of { values } else { of }
 }
 
@@ -270,7 +277,8 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
             if let Some(value) = &mut case.expr {
                 give_comparable_types(whens.into_iter().chain([value]).map(Box::as_mut), schema)?;
             }
-            meet(thens.into_iter().chain(&mut case.else_expr).map(Box::as_mut), schema)
+            let results = thens.into_iter().chain(&mut case.else_expr).map(Box::as_mut);
+            cast_together(results, schema, types_to_mix_in)
         }
         Expr::ScalarFunction(call) => match call.func.name() {
             "coalesce" | "greatest" | "least" | "nullif" | "nanvl" => {
@@ -358,14 +366,7 @@ fn cast_together<'a>(
     let values = Vec::from_iter(values);
     let mut types =
         values.iter().map(|value| value.get_type(schema)).collect::<Result<Vec<_>>>()?;
-    // As in PostgreSQL, a constant beside a date is a date.
-    if types.iter().map(unpacked).any(is_date) {
-        for (value, own) in values.iter().zip(&mut types) {
-            if constant_text(value).is_some() {
-                *own = DataType::Date32;
-            }
-        }
-    }
+    take_constants_for_dates(&mut types, |place| Some(&*values[place]));
     for ((value, own), wanted) in values.into_iter().zip(&types).zip(choose(&types)?) {
         if *own != wanted {
             let exact = decimal_that_fits(value).filter(|_| wanted.is_decimal());
@@ -373,6 +374,20 @@ fn cast_together<'a>(
         }
     }
     Ok(())
+}
+
+/// As in PostgreSQL, a constant text beside a date is a date. `value_at` gives what has each type.
+pub fn take_constants_for_dates<'a>(
+    types: &mut [DataType],
+    value_at: impl Fn(usize) -> Option<&'a Expr>,
+) {
+    if types.iter().map(unpacked).any(is_date) {
+        for (place, own) in types.iter_mut().enumerate() {
+            if value_at(place).and_then(constant_text).is_some() {
+                *own = DataType::Date32;
+            }
+        }
+    }
 }
 
 fn constant_text(value: &Expr) -> Option<&str> {

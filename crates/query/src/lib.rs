@@ -25,13 +25,16 @@ mod pushdown;
 mod query;
 mod question;
 mod schedule;
+mod sort_keys;
 mod task;
 mod unit;
 mod xor;
 
 pub use answer::PIECE_BYTES;
 pub use backlog::{Assignment, Backlog};
-pub use coercion::{coerce, give_comparable_types, types_to_compare_in, types_to_meet_in};
+pub use coercion::{
+    coerce, give_comparable_types, take_constants_for_dates, types_to_compare_in, types_to_mix_in,
+};
 pub use effort::Efforts;
 pub use failure::{broke, carry, explain, needs_more_memory};
 pub use functions::{Positions, SkyFunction};
@@ -44,5 +47,6 @@ pub use pushdown::{Pushdown, Stage, Test, relabel, session_config};
 pub use query::{Condition, Find, Join, Keep, Query, Side, Source};
 pub use question::{Language, Question, Statement};
 pub use schedule::schedule;
+pub use sort_keys::needs_sort_key;
 pub use task::{Binding, Output, Task};
 pub use unit::{Piece, Segments, Shown, Slice, Unit, slices_of, units_in_a_turn};

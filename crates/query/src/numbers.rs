@@ -7,18 +7,21 @@
 use std::fmt::Display;
 use std::sync::Arc;
 
+use arrow::array::timezone::Tz;
 use arrow::array::{
-    Array, ArrayRef, ArrowNativeTypeOp, AsArray, Decimal128Array, Float64Array, make_array,
+    Array, ArrayRef, ArrowNativeTypeOp, AsArray, Decimal128Array, Float64Array,
+    TimestampMicrosecondArray, make_array,
 };
+use arrow::compute::kernels::cast_utils::{Parser, string_to_datetime};
 use arrow::compute::kernels::numeric::{add, mul, sub};
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, Field, FieldRef, Float16Type,
-    Float32Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
-    IntervalUnit, TimeUnit, UInt64Type,
+    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Decimal256Type, Field, FieldRef,
+    Float16Type, Float32Type, Float64Type, Int64Type, IntervalMonthDayNano,
+    IntervalMonthDayNanoType, IntervalUnit, TimeUnit, UInt64Type,
 };
 use arrow::error::ArrowError;
-use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
+use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, NANOSECONDS_IN_DAY};
 use datafusion::common::{DFSchema, Result, ScalarValue, internal_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
@@ -30,7 +33,9 @@ use skyweave_error::invalid;
 use skyweave_store::Lazy;
 
 use crate::carry;
+use crate::coercion::unpacked;
 use crate::fields::FIELD;
+use crate::sort_keys::{from_keys, needs_sort_key, to_keys};
 
 /// A function that is put into plans, and that no statement can name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -62,14 +67,23 @@ pub enum NumberFunction {
     Nearest,
     /// A difference of two times as an interval of whole days and a rest. A cast makes no days.
     InDays,
+    /// A text as a [`TIME_BESIDE_DATE`]. A cast reads `20210101` as a date, but not as a time.
+    TimeOrDate,
+    /// Bytes for a list or a struct, such that the two are in the same order.
+    SortKey,
+    /// The value that has this sort key, and the type of the second argument.
+    FromSortKey,
 }
+
+/// The type in which a date and a column of text are compared.
+pub(crate) const TIME_BESIDE_DATE: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
 /// It holds any integer or 128-bit decimal exactly, and its 256 bits have room for the sum of two.
 pub const WIDE_KEY: DataType = DataType::Decimal256(76, 38);
 
 const UTC: &str = "+00:00";
 
-static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 11]> = Lazy::new(|| {
+static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 14]> = Lazy::new(|| {
     use NumberFunction as F;
     let named = [
         (F::Canonical, "canonical"),
@@ -83,6 +97,9 @@ static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 11]> = Lazy::new(|| {
         (F::RangeKey, "range_key"),
         (F::Nearest, "nearest"),
         (F::InDays, "in_days"),
+        (F::TimeOrDate, "time_or_date"),
+        (F::SortKey, "sort_key"),
+        (F::FromSortKey, "from_sort_key"),
     ];
     named.map(|(function, name)| {
         let signature = Signature::variadic_any(Volatility::Immutable);
@@ -147,6 +164,12 @@ pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
                 }
                 Vec::new()
             }
+            O::Lt | O::LtEq | O::Gt | O::GtEq if needs_sort_key(&right.get_type(schema)?) => {
+                for value in [left, right] {
+                    **value = NumberFunction::SortKey.call([std::mem::take(&mut **value)]);
+                }
+                Vec::new()
+            }
             _ if is_comparison(*op) => vec![left, right],
             _ => Vec::new(),
         },
@@ -165,6 +188,12 @@ pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::ScalarFunction(call) if call.name() == "get_field" => {
             call.func = FIELD.clone();
             Vec::new()
+        }
+        Expr::Cast(Cast { expr, field })
+            if *field.data_type() == TIME_BESIDE_DATE
+                && unpacked(&expr.get_type(schema)?).is_string() =>
+        {
+            return Ok(NumberFunction::TimeOrDate.call([std::mem::take(&mut **expr)]));
         }
         Expr::Cast(Cast { expr, field }) => {
             read_as_utc(expr, field.data_type(), schema)?;
@@ -195,6 +224,17 @@ pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
             }
             None => Vec::new(),
         },
+        Expr::ScalarFunction(call)
+            if matches!(call.name(), "greatest" | "least")
+                && let nested = call.args[0].get_type(schema)?
+                && needs_sort_key(&nested) =>
+        {
+            let keys = call.args.drain(..).map(|value| NumberFunction::SortKey.call([value]));
+            let best = call.func.call(keys.collect());
+            return Ok(
+                NumberFunction::FromSortKey.call([best, lit(ScalarValue::try_from(&nested)?)])
+            );
+        }
         Expr::ScalarFunction(call) if matches!(call.name(), "nullif" | "greatest" | "least") => {
             call.args.iter_mut().collect()
         }
@@ -353,6 +393,19 @@ fn days_and_rest(durations: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     ))
 }
 
+fn times_or_dates(texts: &ArrayRef) -> Result<ArrayRef> {
+    let utc: Tz = UTC.parse()?;
+    let midnight =
+        |text: &str| i64::from(Date32Type::parse(text)?).checked_mul(MICROSECONDS_IN_DAY);
+    let read = |text: &str| match string_to_datetime(&utc, text) {
+        Ok(time) => Ok(time.timestamp_micros()),
+        Err(cause) => midnight(text).ok_or(cause),
+    };
+    let texts = cast(texts, &DataType::Utf8View)?;
+    let times = texts.as_string_view().iter().map(|text| text.map(read).transpose());
+    Ok(Arc::new(times.collect::<Result<TimestampMicrosecondArray, _>>()?))
+}
+
 /// Reverses the order of the negative numbers, and so is its own inverse.
 fn flip(bits: i64) -> i64 {
     if bits < 0 { bits ^ i64::MAX } else { bits }
@@ -405,7 +458,7 @@ impl ScalarUDFImpl for Callable {
     }
 
     fn is_strict(&self) -> bool {
-        self.function != NumberFunction::Narrow
+        !matches!(self.function, NumberFunction::Narrow | NumberFunction::FromSortKey)
     }
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {
@@ -418,8 +471,10 @@ impl ScalarUDFImpl for Callable {
             NumberFunction::Ordinal => DataType::Int64,
             NumberFunction::FromOrdinal | NumberFunction::Nearest => DataType::Float64,
             NumberFunction::InDays => DataType::Interval(IntervalUnit::MonthDayNano),
+            NumberFunction::TimeOrDate => TIME_BESIDE_DATE,
             NumberFunction::Widen => DataType::Decimal128(38, 0),
-            NumberFunction::Narrow => given[1].data_type().clone(),
+            NumberFunction::SortKey => DataType::LargeBinary,
+            NumberFunction::Narrow | NumberFunction::FromSortKey => given[1].data_type().clone(),
             NumberFunction::RangeKey => type_of_range_key(given[0].data_type()),
             _ => given[0].data_type().clone(),
         };
@@ -445,6 +500,11 @@ impl ScalarUDFImpl for Callable {
             }),
             NumberFunction::Nearest => each(&nearest_doubles),
             NumberFunction::InDays => each(&days_and_rest),
+            NumberFunction::SortKey => return each(&|values| to_keys(&canonical(values)?)),
+            NumberFunction::FromSortKey => return each(&|keys| from_keys(keys, wanted)),
+            NumberFunction::TimeOrDate => {
+                return times_or_dates(&arguments[0].to_array(call.number_rows)?).map(Into::into);
+            }
             NumberFunction::Add => apply(&arguments[0], &arguments[1], add),
             NumberFunction::Subtract => apply(&arguments[0], &arguments[1], sub),
             NumberFunction::Multiply => apply(&arguments[0], &arguments[1], mul),

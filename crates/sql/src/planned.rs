@@ -67,7 +67,7 @@ impl Planned {
         want: Want,
         checkpoint: Checkpoint,
     ) -> SqlResult<Self> {
-        let session = session(&context.memory)?;
+        let session = session(&context)?;
         context.progress.send_replace(Vec::new());
         let hold = |bytes| context.cluster.hold_for_planning(bytes).map_err(carry);
         guard::check_length(text).map_err(carry)?;
@@ -219,16 +219,19 @@ fn plainly(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
     if schema.fields().is_empty() {
         return Err(carry(invalid!("the statement selects no columns; select at least one")));
     }
-    let name_of = |field: &Arc<Field>| exact::without_given_names(field.name());
+    let name_of = |field: &Arc<Field>| exact::without_given_names(exact::unmarked(field.name()));
     let (mut seen, mut shared) = (HashSet::new(), HashSet::new());
     shared.extend(schema.fields().iter().map(name_of).filter(|name| !seen.insert(name.clone())));
-    let mut columns = Vec::new();
+    // To DataFusion the column `id` is `a.id`, which may be what a marked one is to be called.
+    let has_marks = schema.fields().iter().any(|it| exact::unmarked(it.name()) != it.name());
+    let (mut columns, mut without_table) = (Vec::new(), HashSet::new());
     for (column, field) in schema.columns().into_iter().zip(schema.fields()) {
         let mut name = name_of(field);
         if exact::is_sort_key(&name) {
             continue;
         }
-        if let Some(table) = column.relation.as_ref().filter(|_| shared.contains(&name)) {
+        let is_shared = shared.contains(&name);
+        if let Some(table) = column.relation.as_ref().filter(|_| is_shared) {
             let table = match table.table() {
                 given if given.starts_with("(subquery") => {
                     given.trim_matches(['(', ')']).replace(' ', "_")
@@ -239,12 +242,16 @@ fn plainly(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
             while !seen.insert(name.clone()) {
                 name.push('_');
             }
+        } else if is_shared && !without_table.insert(name.clone()) {
+            while !seen.insert(name.clone()) {
+                name.push('_');
+            }
         }
         columns.push(match field.data_type() {
             DataType::Utf8View | DataType::LargeUtf8 => {
                 cast(Expr::Column(column), DataType::Utf8).alias(name)
             }
-            _ if name == column.name => Expr::Column(column),
+            _ if name == column.name && !has_marks => Expr::Column(column),
             _ => Expr::Column(column).alias(name),
         });
     }

@@ -12,7 +12,7 @@ use skyweave_query::{aggregates, session_config};
 
 use crate::null_keys::PlainKeys;
 use crate::uniqueness::ForgetUniqueness;
-use crate::{Memory, exact};
+use crate::{Context, exact};
 
 /// DataFusion's rules for joins and subqueries that we do without.
 const UNTRUSTED_JOIN_RULES: [&str; 9] = [
@@ -31,8 +31,8 @@ const UNTRUSTED_JOIN_RULES: [&str; 9] = [
     "ProjectionPushdown",
 ];
 
-pub(crate) fn session(memory: &Memory) -> Result<SessionState> {
-    let mut config = session_config();
+pub(crate) fn session(Context { memory, stop, .. }: &Context) -> Result<SessionState> {
+    let mut config = session_config().with_extension(Arc::new(stop.clone()));
     let options = config.options_mut();
     options.sql_parser.enable_ident_normalization = false;
     options.sql_parser.map_string_types_to_utf8view = false;

@@ -9,6 +9,7 @@ mod cost;
 mod gate;
 mod join;
 mod source;
+mod stop;
 mod widths;
 mod window;
 
@@ -34,6 +35,9 @@ pub(crate) use widths::{null_bytes, widest_bytes};
 type Plan = Arc<dyn ExecutionPlan>;
 
 /// The rows of `plan`. The stream is pending now and then, even if its inputs never are.
+///
+/// A window cannot be pending. It fails instead, once the `CancellationToken` among the extensions
+/// of the context's configuration is cancelled.
 pub fn execute_paced(plan: Plan, context: &Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
     let paced = plan.transform_up(|operator| pace(operator, context).map(Transformed::yes))?;
     execute_stream(paced.data, context.clone())
@@ -90,7 +94,7 @@ fn pace(mut operator: Plan, context: &Arc<TaskContext>) -> Result<Plan> {
     if let Some(filter) = operator.downcast_ref::<FilterExec>() {
         operator = Arc::new(filter.with_batch_size(1)?);
     }
-    over(operator, vec![input])
+    stop::heed_in_windows(over(operator, vec![input])?, context)
 }
 
 fn over(operator: Plan, inputs: Vec<Plan>) -> Result<Plan> {

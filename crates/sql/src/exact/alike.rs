@@ -38,6 +38,7 @@ fn name_apart_in(body: &mut SetExpr, order: &mut Option<OrderBy>) -> ControlFlow
         SetExpr::Select(select) => {
             let mut subqueries = Subqueries { are_columns: true, ..Subqueries::default() };
             select.projection.visit(&mut subqueries)?;
+            select.named_window.visit(&mut subqueries)?;
             select.group_by.visit(&mut subqueries)?;
             subqueries.are_columns = false;
             select.having.visit(&mut subqueries)?;
@@ -58,7 +59,7 @@ struct Subqueries {
     seen: Vec<Expr>,
 }
 
-fn has_own_subquery(value: &Expr) -> bool {
+pub(super) fn has_own_subquery(value: &Expr) -> bool {
     use Expr::{AllOp, AnyOp, Exists, InSubquery, Subquery};
     matches!(value, Subquery(_) | InSubquery { .. } | Exists { .. } | AnyOp { .. } | AllOp { .. })
 }

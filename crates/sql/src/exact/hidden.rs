@@ -16,6 +16,8 @@ use skyweave_error::{Error, Result};
 
 use super::rephrase::select_all_from;
 use super::sorts::takes_many_rows;
+use super::unnamed::tables_of;
+use super::using::name_of;
 
 /// It has a character that Unicode never assigns, so that no honest column is called so.
 const SORT_KEY: &str = "(sort key\u{ffff} ";
@@ -64,7 +66,9 @@ fn select_keys(query: &mut Query) {
     let mut columns = Columns::default();
     let Continue(()) = Visit::visit(&query.order_by, &mut columns);
     for (number, path) in columns.found.into_iter().enumerate() {
-        if needs_selecting(&path, select) {
+        let is_path_start = |table: &Ident| table.value == path[0].value;
+        let is_of_table = tables_of(select).iter().filter_map(|it| name_of(it)).any(is_path_start);
+        if needs_selecting(&path, is_of_table, select) {
             let alias = Ident::new(format!("{SORT_KEY}{number})"));
             let expr = Expr::CompoundIdentifier(path);
             select.projection.push(SelectItem::ExprWithAlias { expr, alias });
@@ -73,15 +77,16 @@ fn select_keys(query: &mut Query) {
 }
 
 /// Whether an alias hides the column at `path`, which `select` could select but does not.
-fn needs_selecting(path: &[Ident], select: &Select) -> bool {
+fn needs_selecting(path: &[Ident], is_of_table: bool, select: &Select) -> bool {
     let Some(name) = path.last().map(|name| &name.value) else { return false };
     let (mut is_hidden, mut is_selected) = (false, false);
     for item in &select.projection {
         if let SelectItem::ExprWithAlias { expr, alias } = item {
-            is_hidden |= alias.value == *name && last_name(expr) != Some(name);
+            is_hidden |= alias.value == *name
+                && !matches!(expr, Expr::Identifier(own) if own.value == *name);
             // The path may also lead to a field of a selected struct.
             is_selected |= matches!(expr, Expr::CompoundIdentifier(own) if own == path)
-                || alias.value == path[0].value && last_name(expr).is_some();
+                || !is_of_table && alias.value == path[0].value && last_name(expr).is_some();
         }
     }
     let is_this_column = |key: &Expr| match key {

@@ -8,11 +8,11 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, DFSchema, JoinConstraint, Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, Window, WindowFunctionDefinition,
-    cast, ident, lit,
+    Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, SortExpr, Window,
+    WindowFunctionDefinition, cast, ident, lit,
 };
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
-use skyweave_query::{NumberFunction, comparable};
+use skyweave_query::{NumberFunction, comparable, needs_sort_key};
 
 use super::sliding::without_subtracting;
 
@@ -35,7 +35,7 @@ impl OptimizerRule for ExactKeys {
     ) -> Result<Transformed<LogicalPlan>> {
         match &mut plan {
             LogicalPlan::Sort(sort) => {
-                compare(sort.expr.iter_mut().map(|key| &mut key.expr), sort.input.schema())?;
+                order(&mut sort.expr, sort.input.schema())?;
             }
             LogicalPlan::Join(join) => {
                 compare(join.on.iter_mut().map(|(key, _)| key), join.left.schema())?;
@@ -53,6 +53,16 @@ impl OptimizerRule for ExactKeys {
 fn compare<'a>(values: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
     values.into_iter().try_for_each(|value| {
         *value = comparable(take(value), schema)?;
+        Ok(())
+    })
+}
+
+fn order(keys: &mut [SortExpr], schema: &DFSchema) -> Result<()> {
+    keys.iter_mut().try_for_each(|SortExpr { expr: key, .. }| {
+        *key = match needs_sort_key(&key.get_type(schema)?) {
+            true => NumberFunction::SortKey.call([take(key)]),
+            false => comparable(take(key), schema)?,
+        };
         Ok(())
     })
 }
@@ -75,7 +85,7 @@ fn aggregate(groups: &Aggregate) -> Result<LogicalPlan> {
         edit(call, |call| {
             let Expr::AggregateFunction(call) = call else { return Ok(()) };
             let (name, given) = (call.func.name(), &mut call.params);
-            compare(given.order_by.iter_mut().map(|key| &mut key.expr), input.schema())?;
+            order(&mut given.order_by, input.schema())?;
             prepare(name, &mut given.args, given.distinct, input.schema())
         })?;
     }
@@ -90,6 +100,7 @@ fn window(windows: &Window, config: &dyn OptimizerConfig) -> Result<LogicalPlan>
         edit(call, |call| {
             let Expr::WindowFunction(call) = call else { return Ok(()) };
             let given = &mut call.params;
+            order(&mut given.order_by, input.schema())?;
             let order = given.order_by.iter_mut().map(|key| &mut key.expr);
             for key in given.partition_by.iter_mut().chain(order) {
                 compare([&mut *key], input.schema())?;
@@ -130,6 +141,9 @@ fn prepare(name: &str, arguments: &mut [Expr], is_distinct: bool, of: &DFSchema)
         // In groups, these would forget all that came before a NaN, and never give an infinity.
         "min" | "max" if given.is_floating() => {
             *value = NumberFunction::Ordinal.call([take(value)]);
+        }
+        "min" | "max" if needs_sort_key(&given) => {
+            *value = NumberFunction::SortKey.call([take(value)]);
         }
         "sum" if given.is_integer() => *value = NumberFunction::Widen.call([take(value)]),
         "sum" | "avg" | "median" if let Some(wider) = with_room_to_add(value, &given) => {
@@ -176,6 +190,9 @@ fn restore(plan: LogicalPlan, schema: &DFSchema) -> Result<LogicalPlan> {
             wanted if *wanted == column.get_type(plan.schema())? => return Ok(column),
             float if float.is_floating() => {
                 cast(NumberFunction::FromOrdinal.call([column]), float.clone())
+            }
+            nested if needs_sort_key(nested) => {
+                NumberFunction::FromSortKey.call([column, lit(ScalarValue::try_from(nested)?)])
             }
             whole => NumberFunction::Narrow.call([column, lit(ScalarValue::new_zero(whole)?)]),
         };

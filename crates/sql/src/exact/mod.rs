@@ -8,6 +8,7 @@ mod hidden;
 mod keys;
 mod names;
 mod peers;
+mod repeats;
 mod rephrase;
 mod screen;
 mod simplify;
@@ -17,6 +18,7 @@ mod spelling;
 mod types;
 mod unnamed;
 mod using;
+mod with;
 
 use std::sync::Arc;
 
@@ -33,15 +35,17 @@ pub(crate) use hidden::{is_sort_key, select_hidden_sort_keys};
 use keys::ExactKeys;
 pub(crate) use names::{NAMED, Named, call, name_apart};
 pub(crate) use peers::WaitForPeers;
+pub(crate) use repeats::unmarked;
 pub(crate) use rephrase::{RANGE_KEY, plain_query, rephrase, sign_ranks};
 pub(crate) use screen::PutScreens;
 use simplify::Simplify;
 pub(crate) use simplify::rewrite_keeping_names;
-pub(crate) use sorts::name_subqueries_in_sorts;
+pub(crate) use sorts::{name_subqueries_in_sorts, takes_many_rows};
 pub(crate) use spelling::spell_names;
 pub(crate) use types::SettleTypes;
 pub(crate) use unnamed::{name_subqueries, without_given_names};
 pub(crate) use using::{forget_using, qualify_shared_columns};
+pub(crate) use with::name_with_tables_apart;
 
 /// Puts ours in the places of those that they replace.
 pub(crate) fn replace_rules(rules: &mut [Arc<dyn OptimizerRule + Send + Sync>]) {

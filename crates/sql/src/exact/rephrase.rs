@@ -5,16 +5,18 @@ use std::mem::replace;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    CastKind, CharacterLength, DataType, Distinct, Expr, Function, Ident, NamedWindowExpr, OrderBy,
-    OrderByKind, Query, Select, SelectItem, SetExpr, Statement, TableFactor, TypedString,
-    UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound, WindowFrameUnits, WindowSpec,
-    WindowType, visit_expressions_mut,
+    CastKind, CharacterLength, DataType, Distinct, Expr, Function, GroupByExpr, Ident,
+    NamedWindowExpr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Statement,
+    TableFactor, TypedString, UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound,
+    WindowFrameUnits, WindowSpec, WindowType, visit_expressions, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use skyweave_error::{Error, Result};
 
+use super::alike::has_own_subquery;
 use super::call;
+use super::sorts::takes_many_rows;
 use super::using::for_bare_names;
 
 /// The name of [`NumberFunction::RangeKey`](skyweave_query::NumberFunction::RangeKey).
@@ -53,6 +55,11 @@ impl VisitorMut for Rephrasing {
             if let NamedWindowExpr::WindowSpec(window) = &mut definition.1 {
                 guard_range_key(window);
             }
+        }
+        if matches!(select.group_by, GroupByExpr::All(_))
+            && let Some(keys) = places_of_keys(&select.projection)
+        {
+            select.group_by = GroupByExpr::Expressions(keys, Vec::new());
         }
         Continue(())
     }
@@ -134,6 +141,31 @@ fn sort_by_places(query: &mut Query) {
             key.expr = Expr::value(Value::Number((place + 1).to_string(), false));
         }
     }
+}
+
+/// The keys of a `GROUP BY ALL` by their places, if one has an `AS`. DataFusion would group by that
+/// name, and then not find the key itself in a `HAVING` or an `ORDER BY`.
+///
+/// Beside a `*`, a window or a subquery, it is left to DataFusion to say which the keys are.
+fn places_of_keys(items: &[SelectItem]) -> Option<Vec<Expr>> {
+    let (mut places, mut has_alias) = (Vec::new(), false);
+    for (place, item) in items.iter().enumerate() {
+        let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else {
+            return None;
+        };
+        let mut is_key = true;
+        let look = |part: &Expr| {
+            is_key &= !takes_many_rows(part);
+            let is_window = matches!(part, Expr::Function(call) if call.over.is_some());
+            if is_window || has_own_subquery(part) { Break(()) } else { Continue(()) }
+        };
+        visit_expressions(expr, look).continue_value()?;
+        if is_key {
+            has_alias |= matches!(item, SelectItem::ExprWithAlias { .. });
+            places.push(Expr::value(Value::Number((place + 1).to_string(), false)));
+        }
+    }
+    has_alias.then_some(places)
 }
 
 /// The text of `number`, if it is a constant with no exponent.

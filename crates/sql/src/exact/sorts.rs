@@ -192,7 +192,7 @@ struct Arguments<'a> {
     open_queries: usize,
 }
 
-pub(super) fn takes_many_rows(value: &Expr) -> bool {
+pub(crate) fn takes_many_rows(value: &Expr) -> bool {
     let Expr::Function(call) = value else { return false };
     let found = find_function(&call.name.to_string(), call.over.is_some());
     found.is_ok_and(|(_, kind)| kind != Kind::Scalar)

@@ -17,6 +17,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use skyweave_error::{Error, Result, invalid};
 
+use super::repeats::{has_names, mark_repeats};
 use super::sorts::qualify_arguments;
 use super::using::for_bare_names;
 
@@ -25,7 +26,16 @@ pub(crate) fn spell_names(statement: &mut Statement, tables: &[(&str, &SchemaRef
     let Statement::Query(query) = statement else { return Ok(()) };
     let mut speller =
         Speller { tables, with_tables: Vec::new(), scopes: Vec::new(), twins: Names::default() };
-    speller.query(query).map(drop)
+    speller.query(query, FoundBy::Place).map(drop)
+}
+
+/// How the columns of a query are found by whoever reads its rows.
+#[derive(Clone, Copy, PartialEq)]
+enum FoundBy {
+    Name,
+    Place,
+    /// It is a later side of a `UNION` or its like, whose columns take the first side's names.
+    OthersNames,
 }
 
 /// Some names, as every spelling of each by its lower case.
@@ -50,6 +60,10 @@ impl Names {
 
     fn iter(&self) -> impl Iterator<Item = &String> {
         self.0.values().flatten()
+    }
+
+    fn has(&self, name: &str) -> bool {
+        self.in_any_case(name).iter().any(|own| own == name)
     }
 
     fn in_any_case(&self, name: &str) -> &[String] {
@@ -87,9 +101,15 @@ struct Relation {
     own_spellings: Names,
 }
 
+impl Relation {
+    fn is_called(&self, name: &Ident) -> bool {
+        self.name.as_ref() == Some(&name.value)
+    }
+}
+
 /// The tables that the names in one clause can see.
 #[derive(Clone, Default)]
-struct Scope {
+pub(super) struct Scope {
     relations: Vec<Relation>,
     /// The columns that a `USING` or a `NATURAL` join makes one of.
     shared: Names,
@@ -159,6 +179,44 @@ impl Scope {
         self.relations.iter().map(star).collect()
     }
 
+    /// What a `*` or a `table.*` selects, as the place of each column's table, and its name.
+    pub(super) fn columns_of(
+        &self,
+        table: Option<&Ident>,
+    ) -> impl Iterator<Item = (usize, &String)> {
+        let is_meant = move |it: &Relation| table.is_none_or(|name| it.is_called(name));
+        let tables = self.relations.iter().enumerate().filter(move |(_, it)| is_meant(it));
+        tables.flat_map(move |(place, it)| {
+            let is_shown = move |name: &&String| table.is_some() || !it.merged.has(name);
+            it.columns.iter().filter(is_shown).map(move |name| (place, name))
+        })
+    }
+
+    /// Likewise for `value`, if it is just a column, and is spelled rightly.
+    pub(super) fn column(&self, value: &Expr) -> Option<(usize, String)> {
+        let (table, name) = match value {
+            Expr::Nested(inner) => return self.column(inner),
+            Expr::Identifier(name) => (None, &name.value),
+            Expr::CompoundIdentifier(parts) => {
+                let [.., table, name] = &parts[..] else { return None };
+                (Some(table), &name.value)
+            }
+            _ => return None,
+        };
+        let is_meant = |it: &Relation| table.is_none_or(|table| it.is_called(table));
+        let place = self.relations.iter().position(|it| is_meant(it) && it.columns.has(name))?;
+        Some((place, name.clone()))
+    }
+
+    /// Whether `name` is what DataFusion calls a column, as `a.id`, and is no column's own name.
+    pub(super) fn is_full_name(&self, name: &str) -> bool {
+        let has_it = |it: &Relation| {
+            let column = it.name.as_deref().and_then(|table| name.strip_prefix(table));
+            column.and_then(|rest| rest.strip_prefix('.')).is_some_and(|rest| it.columns.has(rest))
+        };
+        self.relations.iter().any(has_it) && !self.relations.iter().any(|it| it.columns.has(name))
+    }
+
     /// The table that `name` stands for. The very same spelling comes first.
     fn relation(&self, name: &Ident) -> Option<&Relation> {
         let find = |fits: &dyn Fn(&String) -> bool| {
@@ -185,27 +243,36 @@ struct Speller<'a> {
 
 impl Speller<'_> {
     /// Spells the names in `query`, and gives those of its columns.
-    fn query(&mut self, query: &mut Query) -> Result<Names> {
+    fn query(&mut self, query: &mut Query, found_by: FoundBy) -> Result<Names> {
         let with_tables_around = self.with_tables.len();
         for table in query.with.iter_mut().flat_map(|with| &mut with.cte_tables) {
-            let columns = renamed(self.query(&mut table.query)?, Some(&table.alias));
+            let columns = renamed(self.query(&mut table.query, FoundBy::Name)?, Some(&table.alias));
             self.with_tables.push((table.alias.name.value.clone(), columns));
         }
-        let columns = self.body(&mut query.body, &mut query.order_by)?;
+        let columns = self.body(&mut query.body, &mut query.order_by, found_by)?;
         self.clause(&mut query.limit_clause)?;
         self.with_tables.truncate(with_tables_around);
         Ok(columns)
     }
 
-    fn body(&mut self, body: &mut SetExpr, order: &mut Option<OrderBy>) -> Result<Names> {
+    fn body(
+        &mut self,
+        body: &mut SetExpr,
+        order: &mut Option<OrderBy>,
+        found_by: FoundBy,
+    ) -> Result<Names> {
+        let inner = if has_names(order) { FoundBy::Name } else { found_by };
         let columns = match body {
-            SetExpr::Select(select) => return self.select(select, order),
-            SetExpr::Query(query) => self.query(query)?,
+            SetExpr::Select(select) => return self.select(select, order, found_by),
+            SetExpr::Query(query) => self.query(query, inner)?,
             SetExpr::SetOperation { left, right, set_quantifier, .. } => {
                 use SetQuantifier::{AllByName, ByName, DistinctByName};
-                let mut columns = self.body(left, &mut None)?;
-                let others = self.body(right, &mut None)?;
-                if matches!(set_quantifier, ByName | AllByName | DistinctByName) {
+                let is_by_name = matches!(set_quantifier, ByName | AllByName | DistinctByName);
+                let [of_left, of_right] =
+                    if is_by_name { [FoundBy::Name; 2] } else { [inner, FoundBy::OthersNames] };
+                let mut columns = self.body(left, &mut None, of_left)?;
+                let others = self.body(right, &mut None, of_right)?;
+                if is_by_name {
                     check_same_case(columns.clash(&others), "give them one name with AS")?;
                     columns.extend(others.iter());
                 }
@@ -217,7 +284,12 @@ impl Speller<'_> {
         Ok(columns)
     }
 
-    fn select(&mut self, select: &mut Select, order: &mut Option<OrderBy>) -> Result<Names> {
+    fn select(
+        &mut self,
+        select: &mut Select,
+        order: &mut Option<OrderBy>,
+        found_by: FoundBy,
+    ) -> Result<Names> {
         let mut from = Scope::default();
         for tables in &mut select.from {
             from.append(self.joined(tables)?);
@@ -268,12 +340,15 @@ impl Speller<'_> {
                 hiding.extend(spellings);
             }
         }
-        self.within(from, |speller| {
+        self.within(from.clone(), |speller| {
             speller.within(Scope::of(hiding), |speller| {
                 speller.clause(&mut select.distinct)?;
                 speller.clause(order)
             })
         })?;
+        if found_by != FoundBy::Name {
+            mark_repeats(select, order, &from, found_by == FoundBy::OthersNames);
+        }
         Ok(columns)
     }
 
@@ -411,7 +486,9 @@ impl Speller<'_> {
             TableFactor::NestedJoin { table_with_joins, .. } => {
                 return self.joined(table_with_joins);
             }
-            TableFactor::Derived { subquery, alias, .. } => (None, self.query(subquery)?, alias),
+            TableFactor::Derived { subquery, alias, .. } => {
+                (None, self.query(subquery, FoundBy::Name)?, alias)
+            }
             TableFactor::Table { name, alias, .. } => {
                 let columns = self.columns_of(name)?;
                 (Some(name.clone()), columns, alias)
@@ -550,7 +627,7 @@ impl VisitorMut for Clause<'_, '_> {
         if self.open_queries > 1 {
             return Continue(());
         }
-        self.speller.query(query).map(drop).map_or_else(Break, Continue)
+        self.speller.query(query, FoundBy::Name).map(drop).map_or_else(Break, Continue)
     }
 
     fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
@@ -574,7 +651,7 @@ impl VisitorMut for Clause<'_, '_> {
     }
 }
 
-fn excluded(options: &mut WildcardAdditionalOptions) -> &mut [ObjectName] {
+pub(super) fn excluded(options: &mut WildcardAdditionalOptions) -> &mut [ObjectName] {
     match &mut options.opt_exclude {
         Some(ExcludeSelectItem::Single(name)) => std::slice::from_mut(name),
         Some(ExcludeSelectItem::Multiple(names)) => names,
@@ -611,7 +688,7 @@ fn renamed(columns: Names, alias: Option<&TableAlias>) -> Names {
     }
 }
 
-fn last_part(name: &mut ObjectName) -> Option<&mut Ident> {
+pub(super) fn last_part(name: &mut ObjectName) -> Option<&mut Ident> {
     match name.0.last_mut()? {
         ObjectNamePart::Identifier(part) => Some(part),
         ObjectNamePart::Function(_) => None,

@@ -14,7 +14,9 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
-use skyweave_query::{coerce, give_comparable_types, types_to_compare_in, types_to_meet_in};
+use skyweave_query::{
+    coerce, give_comparable_types, take_constants_for_dates, types_to_compare_in, types_to_mix_in,
+};
 
 use super::fence::fenced;
 
@@ -112,9 +114,11 @@ fn settle_values(Values { values, .. }: &Values) -> Result<LogicalPlan> {
 fn align_sides(Union { inputs, schema }: Union) -> Result<Union> {
     let types_at = |place| {
         let types = inputs.iter().map(|side| side.schema().field(place).data_type().clone());
-        types_to_meet_in(&Vec::from_iter(types))
+        let mut types = Vec::from_iter(types);
+        take_constants_for_dates(&mut types, |side| selected(&inputs[side], place));
+        types_to_mix_in(&types)
     };
-    let wanted = Vec::from_iter((0..schema.fields().len()).map(types_at));
+    let wanted = (0..schema.fields().len()).map(types_at).collect::<Result<Vec<_>>>()?;
     let align =
         |(number, side): (usize, &Arc<LogicalPlan>)| {
             let names = schema.fields().iter().map(|field| field.name());
@@ -135,6 +139,15 @@ fn align_sides(Union { inputs, schema }: Union) -> Result<Union> {
             Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(columns, side)?)))
         };
     Union::try_new_with_loose_types(inputs.iter().enumerate().map(align).collect::<Result<_>>()?)
+}
+
+/// What `side` selects at `place`, without its name.
+fn selected(side: &LogicalPlan, place: usize) -> Option<&Expr> {
+    let LogicalPlan::Projection(projection) = side else { return None };
+    Some(match &projection.expr[place] {
+        Expr::Alias(named) => &named.expr,
+        unnamed => unnamed,
+    })
 }
 
 /// DataFusion would give a column the unit and the description of any one side. Here it has only

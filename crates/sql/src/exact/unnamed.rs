@@ -96,7 +96,7 @@ impl Shown {
 }
 
 /// Every table in the `FROM` of `select`, even inside a join in brackets.
-fn tables_of(select: &mut Select) -> Vec<&mut TableFactor> {
+pub(super) fn tables_of(select: &mut Select) -> Vec<&mut TableFactor> {
     fn of_joins(TableWithJoins { relation, joins }: &mut TableWithJoins) -> Vec<&mut TableFactor> {
         let tables = [relation].into_iter().chain(joins.iter_mut().map(|join| &mut join.relation));
         Vec::from_iter(tables.flat_map(|table| match table {

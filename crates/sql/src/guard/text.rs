@@ -15,7 +15,7 @@ use super::allowed::check_forms;
 use super::dialect::{Metered, is_bare};
 use super::order::check_limits_keep_their_order;
 use super::size::check_size;
-use crate::adql;
+use crate::{adql, exact};
 
 /// Room for a list of ten thousand long ids.
 const MOST_BYTES: usize = 1 << 18;
@@ -69,6 +69,8 @@ pub(crate) fn parse(
     if language == Language::Adql {
         adql::into_sql(&mut statement)?;
     }
+    // The checks find a `WITH` table by its name, so no two may have the same one by then.
+    exact::name_with_tables_apart(&mut statement);
     check_size(&statement, tables)?;
     check_forms(&statement)?;
     check_limits_keep_their_order(&statement).map(|()| (statement, is_explain))
