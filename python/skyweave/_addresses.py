@@ -8,6 +8,7 @@ import ctypes
 import os
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from skyweave.errors import InvalidInput
 
@@ -17,19 +18,32 @@ _LOWEST_ADDRESS = 2**32
 """Some builds of Python keep objects at lower ones, which an honest small number could be."""
 
 
-def check_has_none(table: pa.Table) -> None:
-    """Refuses `table` if one of the first values of a column is the address of an object."""
-    for field, column in zip(table.schema, table.columns, strict=True):
+class Watch:
+    """Looks at the first values of each column of one table, in however many batches they come."""
+
+    def __init__(self, schema: pa.Schema):
         # By way of pandas, they become bytes of no fixed length.
-        if field.type not in (pa.binary(_WORD_BYTES), pa.binary(), pa.large_binary()):
-            continue
-        buffers = (value.as_buffer() for value in column.drop_null()[:_VALUES_TRIED])
-        values = (buffer.to_pybytes() for buffer in buffers if buffer.size == _WORD_BYTES)
-        if any(_is_object(int.from_bytes(value, "little")) for value in values):
-            raise InvalidInput(
-                f"column '{field.name}' holds the addresses of Python objects and not their "
-                "values, as Polars' to_arrow() leaves it; pass the Polars table itself"
-            )
+        kinds = pa.binary(_WORD_BYTES), pa.binary(), pa.large_binary(), pa.binary_view()
+        self._left_to_try = {
+            place: _VALUES_TRIED for place, field in enumerate(schema) if field.type in kinds
+        }
+
+    def check(self, rows: pa.RecordBatch) -> None:
+        """Refuses `rows` if one of those values is the address of an object."""
+        for place, left in self._left_to_try.items():
+            if left == 0:
+                continue
+            column = rows.column(place)
+            filled = pc.indices_nonzero(column.is_valid())[:left].to_pylist()
+            self._left_to_try[place] -= len(filled)
+            buffers = (column[row].as_buffer() for row in filled)
+            values = (buffer.to_pybytes() for buffer in buffers if buffer.size == _WORD_BYTES)
+            if any(_is_object(int.from_bytes(value, "little")) for value in values):
+                raise InvalidInput(
+                    f"column '{rows.schema.field(place).name}' holds the addresses of Python "
+                    "objects and not their values, as Polars' to_arrow() leaves it; pass the "
+                    "Polars table itself"
+                )
 
 
 def _is_object(address: int) -> bool:

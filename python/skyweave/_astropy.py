@@ -73,7 +73,7 @@ def table_of_records(records: Any) -> Any:
     for column in (column for column in records.columns if column.name not in masks):
         values, mask = np.asarray(records[column.name]), masks.get(f"{column.name}.mask", False)
         if values.dtype.kind in "SU":
-            values = np.char.rstrip(values)
+            values = np.char.rstrip(_up_to_nul(values))
         if isinstance(column.null, int | np.integer):
             # Beside a TZERO or a TSCAL, writers disagree on whether TNULL is scaled too.
             is_scaled = column.bzero not in (None, "", 0) or column.bscale not in (None, "", 1)
@@ -86,6 +86,17 @@ def table_of_records(records: Any) -> Any:
         unit = units.Unit(column.unit, parse_strict="silent") if column.unit else None
         table[column.name] = MaskedColumn(values, mask=mask, unit=unit, copy=False)
     return table
+
+
+def _up_to_nul(texts: Any) -> Any:
+    """In FITS a text ends at its first NUL, and whatever follows that has no meaning."""
+    import numpy as np
+
+    texts = np.array(texts, order="C")
+    if texts.size and texts.itemsize:
+        codes = texts.reshape(-1, 1).view("u1" if texts.dtype.kind == "S" else "u4")
+        codes *= np.logical_and.accumulate(codes != 0, axis=1)
+    return texts
 
 
 def timestamps(name: str, times: Any) -> Any:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from collections.abc import Callable, Iterator, KeysView, Mapping, Set
 from itertools import compress
 from numbers import Real
@@ -121,7 +122,21 @@ def _array(name: str, column: Any) -> pa.Array | pa.ChunkedArray:
         raise TypeError(
             f"it is a {type(column).__name__}, where a list or an array of its values is needed"
         )
+    if is_instance(column, "polars", "Series") and re.search(r"'ns'|\bTime\b", str(column.dtype)):
+        # pyarrow takes its values one by one, as Python's own times.
+        _check_has_no_nanoseconds(column.to_arrow())
     return pa.array(column)
+
+
+def _check_has_no_nanoseconds(values: pa.Array) -> None:
+    if pa.types.is_nested(values.type):
+        parts = values.flatten()
+        for part in parts if isinstance(parts, list) else [parts]:
+            _check_has_no_nanoseconds(part)
+    elif getattr(values.type, "unit", None) == "ns":
+        ticks = values.drop_null().cast(pa.int64()).to_pylist()
+        if any(each % 1000 for each in ticks):
+            raise ValueError("its nanoseconds would be lost, though its to_arrow() keeps them")
 
 
 def _from_numpy(column: Any) -> pa.Array:
@@ -141,9 +156,26 @@ def _from_numpy(column: Any) -> pa.Array:
         # pyarrow would read steps of `10s` as seconds and, beside a mask, a NaT as a time.
         flat = flat.astype(f"{flat.dtype.kind}8[{np.datetime_data(flat.dtype)[0]}]", copy=False)
         is_null = None if is_null is None else is_null | np.isnat(flat)
+    if flat.dtype.kind in "SU":
+        _check_text_is_whole(flat, is_null)
     array = pa.array(flat, mask=is_null)
     if values.dtype.kind == "S":
         array = array.cast(pa.string())
     for length in reversed(values.shape[1:]):
         array = pa.FixedSizeListArray.from_arrays(array, length)
     return array
+
+
+def _check_text_is_whole(texts: Any, is_null: Any) -> None:
+    """pyarrow ends a text at its first NUL, so ids that differ only after one would become one."""
+    import numpy as np
+
+    if texts.size == 0 or texts.itemsize == 0:
+        return
+    codes = np.ascontiguousarray(texts).view("u1" if texts.dtype.kind == "S" else "u4")
+    is_cut = np.count_nonzero(codes.reshape(texts.size, -1), axis=1) < np.char.str_len(texts)
+    if np.any(is_cut if is_null is None else is_cut & ~is_null):
+        raise ValueError(
+            "a text goes on after a NUL, which may or may not be its end: a list would keep all "
+            "of it, and the path of a FITS file only its start"
+        )

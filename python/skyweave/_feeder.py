@@ -8,7 +8,7 @@ import threading
 
 import pyarrow as pa
 
-from skyweave import _exiting, _native
+from skyweave import _addresses, _exiting, _native
 
 
 class Feeder(threading.Thread):
@@ -18,6 +18,7 @@ class Feeder(threading.Thread):
         # One that an exit handler starts must be let run.
         super().__init__(name="skyweave-feeder", daemon=not _exiting.has_begun.is_set())
         self._reader, self._feed = reader, feed
+        self._addresses = _addresses.Watch(reader.schema)
         self.failure: BaseException | None = None
         self.is_wanted = True
 
@@ -34,4 +35,5 @@ class Feeder(threading.Thread):
 
     def _hand_over(self, batch: pa.RecordBatch) -> bool:
         _exiting.rest_if_due()
+        self._addresses.check(batch)
         return self.is_wanted and self._feed.send(batch)

@@ -52,8 +52,10 @@ def sending(
     try:
         rows = _to_arrow(argument, table, names, known_names)
         if isinstance(rows, pa.Table):
-            _addresses.check_has_none(rows)
-            native, feeder = _native.Table.of_memory(rows.schema, rows.to_batches(), names), None
+            batches, addresses = rows.to_batches(), _addresses.Watch(rows.schema)
+            for batch in batches:
+                addresses.check(batch)
+            native, feeder = _native.Table.of_memory(rows.schema, batches, names), None
         elif rows in _begun:
             raise InvalidInput(f"the stream given as {argument} has been read from; make a new one")
         else:

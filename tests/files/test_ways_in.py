@@ -168,10 +168,14 @@ def test_the_objects_of_polars_are_stored_by_their_values(load):
 def test_the_addresses_that_polars_makes_of_objects_are_refused_but_other_bytes_are_not(load):
     objects = pl.Series([None, "Vega" * len(ROWS), uuid.uuid4(), 2.5], dtype=pl.Object)
     frame = pl.DataFrame(PLACES).with_columns(x=objects)
+    as_bytes = pa.table(PLACES).schema.append(pa.field("x", pa.binary()))
     for table in [
         frame.to_arrow(),
         frame.to_arrow().to_pandas(),
         PLACES | {"x": objects.to_arrow()},
+        frame.to_arrow().to_reader(max_chunksize=1),
+        pl.from_arrow(frame.to_arrow().cast(as_bytes)),
+        ds.dataset(frame.to_arrow()),
     ]:
         with pytest.raises(InvalidInput, match="column 'x' holds the addresses"):
             load(table)
@@ -179,7 +183,35 @@ def test_the_addresses_that_polars_makes_of_objects_are_refused_but_other_bytes_
     zeros = np.zeros(9)
     words = [word.to_bytes(8, "little") for word in (8, 2**64 - 8, 2**55, zeros.ctypes.data)]
     honest = PLACES | {"x": pa.array(words, pa.binary(8))}
-    assert load(honest).to_arrow()["x"].to_pylist() == words
+    for table in [honest, pa.table(honest).to_reader(max_chunksize=1)]:
+        assert load(table).to_arrow()["x"].to_pylist() == words
+
+
+@pytest.mark.parametrize("kind", ["S", "U"])
+def test_numpys_text_is_not_cut_short_at_a_nul(select, kind):
+    texts = np.array(["a\0b", "a\0c", "d"], kind)
+    for table in [{"x": texts}, Table({"x": texts}), {"x": texts[None, ::2]}]:
+        with pytest.raises(InvalidInput, match="goes on after a NUL"):
+            select(table).to_arrow()
+    hidden = {"x": np.ma.array(texts, mask=[1, 1, 0])}
+    assert select(hidden).to_arrow()["x"].to_pylist() == [None, None, "d"]
+
+
+def test_a_text_of_fits_ends_at_its_first_nul(select, tmp_path):
+    Table({"x": ["a?b", "cde"]}).write(path := tmp_path / "a.fits")
+    path.write_bytes(path.read_bytes().replace(b"a?b", b"a\0b"))
+    for table in [path, fits.getdata(path)]:
+        assert select(table).to_arrow()["x"].to_pylist() == ["a", "cde"]
+
+
+@pytest.mark.parametrize("kind", [pl.Datetime("ns"), pl.Duration("ns"), pl.Time])
+def test_a_series_of_polars_does_not_lose_its_nanoseconds(select, kind):
+    fine, coarse = (pl.Series([ticks, None], dtype=kind) for ticks in (1001, 1000))
+    for series in [fine, fine.implode(), fine.to_frame("t").to_struct()]:
+        with pytest.raises(InvalidInput, match="nanoseconds would be lost"):
+            select({"x": series}).to_arrow()
+    assert select({"x": fine.to_arrow()}).to_arrow()["x"].cast("int64").to_pylist() == [1001, None]
+    assert select({"x": coarse}).to_arrow()["x"].to_pylist() == coarse.to_list()
 
 
 NOON = datetime(2021, 1, 1, 12)
