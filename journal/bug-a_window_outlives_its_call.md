@@ -1,12 +1,17 @@
-# A window or a sort in SQL goes on for some seconds after its call has ended
+# A window in SQL went on for some seconds after its call had ended
 
-**This is still open.**
+**How it showed.** The script `a_window_outlives_its_call`, which was a known issue, let a window of 1.8 s time out after 0.6 s. The gateway computed for 1.1 s more.
 
-**How it showed.** `tests/known_issues/a_window_outlives_its_call.py` lets a window of 1.8 s time out after 0.6 s. The gateway computes for 1.1 s more.
+**Cause.** DataFusion computes such a window over all the rows that it holds at one go, and never gives way meanwhile.
 
-**Cause.** DataFusion computes such a window, and sorts, over all the rows that it holds at one go. One step of planning cannot be stopped either, and nor can
-[the compiling of a condition](bug-compiling_a_condition_cuts_a_node_off.md), of which the longest takes 2 to 5 s.
+**Fix.** It does call the window's function for each row. That function is now wrapped in one that fails once the statement is stopped (`query/src/pace/stop.rs`).
+A rank or a `lag` that is computed for a whole partition at once is stopped between partitions.
 
-**What bounds it.** A window or a sort that would take much longer is refused before it begins, and such work [holds up only its own user](bug-sort_holds_up_other_users.md).
+The known issue named sorts too, but that was from reading, and was not so. DataFusion sorts in short runs, each a task of its own. Without this fix, a sort of two million rows
+by nine keys took 3.2 s of processor time, and at most 0.2 s were spent after each of three timeouts.
 
-**What could fix it.** Our own operators for windows and sorts, or a process for each statement that could be killed. Neither was tried.
+What remains of the old known issue is [the compiling of a condition, and a step of planning](bug-compiling_outlives_its_call.md).
+
+**Test.** `test_a_window_stops_when_its_call_times_out` in `tests/sharing/test_stopping_windows.py`, for both of DataFusion's operators. It was seen to fail first.
+
+**Cost.** A lock that nobody else wants is taken for each row of a window. That was not timed.

@@ -14,4 +14,4 @@
 **Cost.** If such a column has no alias, its name may have more brackets. `bit_xor` over very many groups is slower, which was not measured.
 
 **Independent check.** Pairs of subqueries that differ only inside were put in `FILTER`, `HAVING`, `GROUP BY`, `ORDER BY` and the select list, and none was taken for the other. Two named windows
-that differ only so are still refused. A column with no alias may have `named(...)` in its name. The test was not run without the fix.
+that differ only so are still refused. A column with no alias may have `named(...)` in its name. The test was later run on 5aa71dc, where all eight of its statements failed.

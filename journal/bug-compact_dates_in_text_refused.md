@@ -1,14 +1,14 @@
-# A column of text such as 20210101 cannot be compared with a date
+# A column of text such as 20210101 could not be compared with a date
 
-**This is open.** It is a refusal, and no answer is wrong.
-
-**How it shows.** In `compact_dates_in_text_refused`, `where="night > day"` fails with "Error parsing timestamp". Text such as `2021-1-1` does too. 5aa71dc answered it.
+**How it showed.** In the script `compact_dates_in_text_refused`, which was a known issue, `where="night > day"` failed with "Error parsing timestamp".
+Text such as `2021-1-1` did too. 5aa71dc answered both.
 
 **Cause.** [A fix](bug-date_against_text_or_a_number.md) reads such a column as times, so that it keeps its time of day. Arrow reads fewer spellings as times than as dates.
-The fix stays, because the bug that it mends gave wrong answers.
 
-**What is left to try.** Read each value as a time if it has a colon, and as a date otherwise. There was no time to build and test that.
+**Fix.** A function of ours takes the place of that cast (`TimeOrDate` in `query/src/numbers.rs`). It reads each value as a time, and if that fails as a date.
+Text that is neither is still an error.
 
-**Until then.** Ask in SQL, with `CAST(night AS DATE)`.
+**Test.** `test_a_column_of_text_is_compared_with_a_date_in_any_of_its_spellings` in `tests/test_conditions.py`, and the first two statements under
+"A column of text is read in every spelling of a date" in `tests/test_forms.sql`. They were seen to fail first.
 
-**Its test** is [`compact_dates_in_text_refused.py`](../tests/known_issues/compact_dates_in_text_refused.py), which is expected to fail.
+**Cost.** None that was measured.

@@ -11,7 +11,7 @@ For a column of dates, `night > 2021-01-01` without quotes kept every row, and `
 **Test.** The statements under "A column of text keeps its time of day" in `tests/test_forms.sql`, and the refusals "write a date in quotes" in `tests/test_forms.py`. They were seen
 to fail first, but for the one with `BETWEEN`, which shows what still works.
 
-**Cost.** A column of text like `20210101` must now be cast to `DATE` before it is compared with one.
+**Cost.** At first, a column of text like `20210101` was refused. That is [mended](bug-compact_dates_in_text_refused.md).
 
 **Independent check.** Dates were compared with constants, times and columns of text, in `BETWEEN`, `IN`, `CASE` and joins. DuckDB differed only where it drops the time of day of a column of text, or a constant's offset.
-The cost is real: 5aa71dc compared columns like `20210101` and `2021-1-1` with a date, and they are now refused. A `where` has no `CAST`, so such a question must be asked in SQL. The test was not run without the fix.
+5aa71dc compared columns like `20210101` and `2021-1-1` with a date, and at the time of this check they were refused. A later one found [the same bug in `CASE` and `UNION`](bug-date_and_text_in_one_column.md). The test was later run on 5aa71dc, where two of its three statements and its three refusals failed.

@@ -15,4 +15,4 @@ and so was the first under "A DISTINCT may be sorted".
 **Cost.** `(sort key 0)` may show in an `EXPLAIN`. That name has a character in it that Unicode never assigns, because a first form of the fix dropped a column that was called just so.
 
 **Independent check.** Such keys were tried with groups, windows, set operations, brackets, `WITH` and lists of columns, and compared with DuckDB. The column called `(sort key 0)` was lost, and was seen
-to be kept after the mending. Two rare forms are still refused as ambiguous: one whose `*` has the hidden name too, and one in a subquery whose outer table has it. The test was not run without the fix.
+to be kept after the mending. Two rare forms are still refused as ambiguous: one whose `*` has the hidden name too, and one in a subquery whose outer table has it. The test was later run on 5aa71dc, where eight of the nine statements of its first group, and two of the three of its second, failed.

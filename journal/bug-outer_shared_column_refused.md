@@ -13,4 +13,4 @@ The others show that the subquery's own column still comes first, which a first 
 **Cost.** None.
 
 **Independent check.** Twenty statements gave the subquery a table, an alias or a column of the same name as the outer one. Eighteen had DuckDB's answer, and one was refused. In the last, a `WHERE` named
-an alias of its own select list. DuckDB takes that alias, but Skyweave takes the outer column, as standard SQL does. The test was not run without the fix.
+an alias of its own select list. DuckDB takes that alias, but Skyweave takes the outer column, as standard SQL does. The test was later run on 5aa71dc, where two of its four statements failed.

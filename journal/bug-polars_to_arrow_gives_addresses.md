@@ -16,7 +16,8 @@ Nine kinds of object were all noticed, in columns of 1 to 100,000 rows, even aft
 
 **Cost.** A few system calls for each of those values that could be an address, and nothing for any other table. An honest value is refused if it happens to be the
 address of an object. With ten million objects, that is about one in ten million of the values between 2³² and 2⁴⁷, and none outside them.
-Only a table is looked at. Once the caller has made a stream or a file of the addresses, they are stored as the bytes that they are.
+A stream or a dataset is looked at too, batch by batch, and so is a Polars table into which the addresses were read back. Those cases were added to the test later, and it
+failed until they were mended. [A file of the addresses](bug-addresses_in_a_file_are_stored.md) cannot be told from an honest one.
 
 **Independent check.** The addresses were refused in a record batch too. Honest eight-byte values in the range of addresses were stored. If the Arrow table is then turned into a pandas one,
-the addresses become Python `bytes` of no fixed length, and were still stored as such. Those are now refused too, and the test has that case. The test was not run without the fix.
+the addresses become Python `bytes` of no fixed length, and were still stored as such. Those are now refused too, and the test has that case. The test was later run on 5aa71dc, where it failed.

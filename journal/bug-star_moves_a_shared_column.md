@@ -14,4 +14,4 @@ A first form of the fix took `EXCLUDE (b.mag)` for every table's `mag`. That is 
 **Cost.** Some answers have their columns in another order than before.
 
 **Independent check.** 265 statements were written by hand against this fix and those that came with it, and compared with DuckDB. A `*` was tried over several joins, joins in brackets, semi joins,
-`VALUES` and subqueries with no name. The only wrong answers were those of `EXCLUDE (b.mag)` and its like, named above, and they were seen to be gone after the mending. The test was not run without the fix.
+`VALUES` and subqueries with no name. The only wrong answers were those of `EXCLUDE (b.mag)` and its like, named above, and they were seen to be gone after the mending. The test was later run on 5aa71dc, where eight of its nine statements failed.

@@ -15,4 +15,4 @@ A first form of the fix gave every column of pandas' times its precision as a un
 **Cost.** A column of Python's dates or times is gone through once more, in Python. A batch that had such a changed value is refused, or is a `Conflict`, if it is sent again with its key.
 
 **Independent check.** About forty columns, most of them of times, were sent in lists, NumPy, pandas, Polars and astropy, to this build and to 5aa71dc. That found the three faults named above, which were seen to be gone
-after the mending. No column that 5aa71dc had stored rightly was newly refused. The test was not run without the fix.
+after the mending. No column that 5aa71dc had stored rightly was newly refused. The test was later run on 5aa71dc, where all ten cases of its first test, and five of the seven of its second, failed.

@@ -16,4 +16,4 @@ to fail first, and the last test of `tests/test_spelling.py`.
 they come back as `subquery_1_p` and `subquery_2_p`.
 
 **Independent check.** Among [265 statements](bug-star_moves_a_shared_column.md), such subqueries read the outer table directly, through a `WITH`, under an alias in another case, and beside a join.
-Each had DuckDB's answer, or was refused for where its subquery stood. The test was not run without the fix.
+Each had DuckDB's answer, or was refused for where its subquery stood. The test was later run on 5aa71dc, where all nine of its statements and its test of spelling failed.

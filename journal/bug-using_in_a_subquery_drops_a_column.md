@@ -14,4 +14,4 @@ were seen to fail first. Those show that such a subquery may still use the outer
 **Cost.** None that was seen.
 
 **Independent check.** Among [265 statements](bug-star_moves_a_shared_column.md), a `USING` stood inside `EXISTS`, `IN`, `NOT IN`, `ANY`, `ALL` and subqueries that count, many of them tied to the outer row.
-None was answered wrongly. Some were refused, such as one with an `OFFSET` or a `GROUP BY` above its use of the outer row. The test was not run without the fix.
+None was answered wrongly. Some were refused, such as one with an `OFFSET` or a `GROUP BY` above its use of the outer row. The test was later run on 5aa71dc, where six of its ten statements and its refusal failed.

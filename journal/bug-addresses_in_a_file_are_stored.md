@@ -1,0 +1,15 @@
+# The addresses of Polars' objects are stored if they come in a file
+
+**This is open, and no fix is possible.** It is what remains of [a bug that was fixed](bug-polars_to_arrow_gives_addresses.md) for tables and streams.
+
+**How it shows.** In `addresses_in_a_file_are_stored`, the caller writes the `to_arrow()` of a Polars table with a column of Python objects to a Parquet file.
+Skyweave stores the eight meaningless bytes that the file has for each value.
+
+**Cause.** The values were lost before the file was written. Polars' own `write_parquet`, `write_ipc` and `write_csv` refuse such a column.
+
+**Why it cannot be fixed.** Such a file was compared with one that had honest values of the same eight bytes, and the two were identical, byte for byte. In memory the addresses
+are known by leading to objects. A file is usually read by another process, in which they lead nowhere. To refuse every column of eight bytes would refuse honest ones.
+
+**What to do.** Pass the Polars table itself, or convert the column before you write it.
+
+**Its test** is [`addresses_in_a_file_are_stored.py`](../tests/known_issues/addresses_in_a_file_are_stored.py), which is expected to fail.

@@ -1,0 +1,12 @@
+# Text in a NumPy column was cut short at its first NUL
+
+**How it showed.** `np.array([b"a\0b", b"a\0c"])` was stored as `a` twice. So ids or hashes of a fixed number of bytes could become equal, without a word. It has no script.
+
+**Cause.** pyarrow takes NumPy's text of a fixed width for C's, which ends at a NUL. NumPy itself drops only those at the end.
+
+**Fix.** Such a column is refused, for its meaning is in doubt: it may hold bytes, or text from a FITS file, where what follows a NUL means nothing.
+The records of `fits.getdata` are known to be the latter, and are cut as their file is.
+
+**Test.** `test_numpys_text_is_not_cut_short_at_a_nul` in `tests/files/test_ways_in.py`, which was seen to fail first. The test after it shows what still works.
+
+**Cost.** One more pass over each such column. `Table.read` of a FITS file that has stray bytes after a NUL is now refused, so pass the file's path.
