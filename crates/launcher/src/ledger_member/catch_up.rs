@@ -8,12 +8,13 @@
 //! The list of members never changes. So any number may return at once, one that dies halfway leaves
 //! nothing to clear up, and a quorum is always a majority of them all.
 
+use std::cell::Cell;
 use std::io::Write;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use etcd_client::{Client, ConnectOptions};
 use futures::StreamExt;
-use futures::future::select_ok;
+use futures::future::{join_all, select_ok};
 use futures::stream::FuturesUnordered;
 use skyweave_error::{Error, Result, invalid};
 use tokio::time::timeout;
@@ -28,6 +29,8 @@ const BARRIER: &str = "skyweave-launcher/barrier";
 const PATIENCE: Duration = Duration::from_secs(1);
 /// For a request that has a member read or sync its whole database.
 const LONG_PATIENCE: Duration = Duration::from_secs(30);
+/// How long a leader's messages are given to arrive, once it has stepped down.
+const LAST_WORDS: Duration = Duration::from_secs(3);
 
 /// A write that the others committed after this member had stopped.
 #[derive(Clone, Copy)]
@@ -42,6 +45,7 @@ pub(super) struct Others {
     me: PeerUrls,
     peer_address: String,
     clients: Vec<Client>,
+    interregnum: Interregnum,
 }
 
 impl Others {
@@ -64,6 +68,7 @@ impl Others {
             me: me.peer_urls(&member.members),
             peer_address: me.peer_address.clone(),
             clients,
+            interregnum: Interregnum::default(),
         })
     }
 
@@ -125,13 +130,27 @@ impl Others {
         Err(Error::Unavailable("no two members agree on the database".into()))
     }
 
-    pub(super) async fn have_a_leader(&self) -> bool {
-        let leads = |client: &Client| {
-            let mut client = client.clone();
-            async move { ask(PATIENCE, client.status()).await.is_ok_and(|it| leader::leads(&it)) }
-        };
-        let answers: FuturesUnordered<_> = self.clients.iter().map(leads).collect();
-        answers.any(async |leads| leads).await
+    /// Whether a leader may yet speak to this member, whose log ends at entry `end`. A leader
+    /// remembers how far that log once went, and etcd dies if told that it has more than it has.
+    pub(super) async fn may_send_as_leader(&self, end: u64) -> bool {
+        let status = async |mut client: Client| ask(PATIENCE, client.status()).await;
+        let answers = join_all(self.clients.iter().cloned().map(status)).await;
+        let is_led = answers.iter().flatten().any(leader::leads);
+        let is_behind = answers.iter().flatten().any(|status| status.raft_index() > end);
+        self.interregnum.is_too_young(is_led, is_behind, Instant::now())
+    }
+}
+
+/// Since when the others have been seen without a leader.
+#[derive(Default)]
+struct Interregnum(Cell<Option<Instant>>);
+
+impl Interregnum {
+    /// What a leader sent before it stepped down may still be queued. That can harm only a member
+    /// that `is_behind` what was committed, and it is used up while that member turns it away.
+    fn is_too_young(&self, is_led: bool, is_behind: bool, now: Instant) -> bool {
+        self.0.set((!is_led).then(|| self.0.get().unwrap_or(now)));
+        self.0.get().is_none_or(|began| is_behind && now < began + LAST_WORDS)
     }
 }
 
@@ -151,4 +170,21 @@ async fn ask<T>(
 
 fn incomplete() -> Error {
     Error::internal("etcd's reply has no header")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_member_that_is_behind_waits_out_the_last_words_of_each_leader() {
+        for (is_behind, expected) in [(true, "www-www-"), (false, "w---w---")] {
+            let (interregnum, began) = (Interregnum::default(), Instant::now());
+            let waits = (0..8).map(|step| {
+                let now = began + LAST_WORDS / 2 * step;
+                if interregnum.is_too_young(step % 4 == 0, is_behind, now) { 'w' } else { '-' }
+            });
+            assert_eq!(String::from_iter(waits), expected);
+        }
+    }
 }

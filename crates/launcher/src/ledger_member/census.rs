@@ -180,6 +180,11 @@ impl<'a> Census<'a> {
         said.next().filter(|first| said.all(|other| other == *first))
     }
 
+    /// The number of the last entry on this member's disk, or 0 if it cannot start from that.
+    pub(super) fn end_of_log(&self) -> u64 {
+        if let Seen::Waiting(end, _) = &self.own.borrow().seen { end.index } else { 0 }
+    }
+
     /// Changes what the others are told, and returns what they were told before.
     pub(super) fn publish(&self, seen: Seen) -> Seen {
         let ledger = self.own.borrow().ledger;

@@ -149,8 +149,9 @@ impl LedgerMember {
                     Ok(()) => return disk.adopt().map(|()| false),
                     Err(obstacle) => format!("a copy of the ledger ({obstacle})"),
                 },
-                // It remembers how far this log once went, and etcd dies if told that it is shorter.
-                Plan::Resume | Plan::LendVote if others.have_a_leader().await => {
+                Plan::Resume | Plan::LendVote
+                    if others.may_send_as_leader(census.end_of_log()).await =>
+                {
                     "the leader to step down".into()
                 }
                 Plan::LendVote => match census.identity(me).await {
