@@ -15,6 +15,8 @@ from tests.audit.statements import Statement
 FEW_PLACES = "--queries=18"
 # An answer fits in its link, so a stall holds no place. It takes numbers to be refused to the end.
 STREAMS, STALL_SECONDS, TIMEOUT_SECONDS = 240, 4, 3
+# A fast machine may serve all of those in time. So among them come others, which cannot wait.
+HASTY_AFTER_EACH, HASTY_SECONDS = 4, 0.5
 KINDS = ["kill a rack and a node", "pause a gateway", "wipe a rack", "kill most nodes"]
 
 
@@ -23,9 +25,11 @@ def flood(nemesis):
     recorder = AnalystRecorder(sky, nemesis.record, FLOODER)
     statement = Statement("pairs", "plates", "plates", WIDEST_ARCSEC)
     stall = partial(time.sleep, STALL_SECONDS)
-    with ThreadPoolExecutor(STREAMS) as pool:
-        ask = partial(recorder.stream, statement, stall, timeout_seconds=TIMEOUT_SECONDS)
-        for stream in [pool.submit(ask) for _ in range(STREAMS)]:
+    ask = partial(recorder.stream, statement, stall)
+    timeouts = [*[TIMEOUT_SECONDS] * HASTY_AFTER_EACH, HASTY_SECONDS]
+    timeouts *= STREAMS // HASTY_AFTER_EACH
+    with ThreadPoolExecutor(len(timeouts)) as pool:
+        for stream in [pool.submit(ask, timeout_seconds=seconds) for seconds in timeouts]:
             stream.result()
 
 
