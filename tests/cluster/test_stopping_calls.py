@@ -167,6 +167,20 @@ def test_a_command_heeds_its_timeout_while_it_opens_files(endless_survey, tmp_pa
     assert "timed out" in subprocess.run(line, capture_output=True, text=True, timeout=60).stderr
 
 
+@pytest.mark.parametrize(
+    "command", [("search", "stars"), ("sql", "-")], ids=["unread", "unwritten"]
+)
+def test_a_command_heeds_its_timeout_while_it_waits_for_a_pipe(tmp_path, command):
+    # These rows are more than a pipe holds.
+    ids = np.arange(20_000)
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("stars", {"id": ids, "ra": ids / 7001, "dec": ids / 9001})
+    line, pipe = [BINARY, *command, "--store", tmp_path, "--timeout=2"], subprocess.PIPE
+    with subprocess.Popen(line, stdin=pipe, stdout=pipe, stderr=pipe, text=True) as process:
+        assert process.wait(timeout=60) == 6
+        assert "timed out" in process.stderr.read()
+
+
 def test_verify_heeds_its_timeout_while_it_reads_the_claims(endless_survey, tmp_path):
     skyweave.open(tmp_path).ingest("stars", STARS)
     line = [BINARY, "verify", "stars", "stars", endless_survey, "-r1"]

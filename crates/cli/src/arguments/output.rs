@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use skyweave_client::Answer;
+use skyweave_client::{Answer, on_own_thread};
 use skyweave_error::Result;
 use skyweave_formats::write_csv;
 
@@ -71,11 +71,15 @@ impl OutputOptions {
                 pages::print(answer.schema(), batches, |page| bar.above(|| terminal::print(page)))?;
             return Ok(format!("printed {}", terminal::rows(rows)));
         }
-        let mut batches = answer.rows(watch.call_with_bar(doing));
+        let bar = Arc::new(Bar::new());
+        let mut batches = answer.rows(watch.call_with(bar.clone(), doing));
         // Bad input fails before the first batch, and should not leave a header that looks whole.
         let first = batches.next().transpose()?;
         let batches = first.into_iter().map(Ok).chain(batches);
-        let rows = write_csv(io::stdout().lock(), answer.schema(), batches)?;
-        Ok(format!("wrote {}", terminal::rows(rows)))
+        // A write to a pipe that nobody reads cannot be broken off.
+        let write = move || write_csv(io::stdout().lock(), answer.schema(), batches);
+        let rows = on_own_thread("output", watch.call(), write);
+        bar.wipe();
+        Ok(format!("wrote {}", terminal::rows(rows?)))
     }
 }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use skyweave_client::{ColumnNames, Input, Statement, Version, open_table};
+use skyweave_client::{ColumnNames, Input, Statement, Version, on_own_thread, open_table};
 use skyweave_error::{Result, invalid};
 use skyweave_formats::Format;
 
@@ -38,8 +38,9 @@ pub(crate) struct Sql {
 
 impl Sql {
     pub(crate) fn run(self) -> Result<()> {
-        let (text, output) = (self.text()?, self.output.file());
-        let watch = self.store.watch();
+        let (watch, given, output) = (self.store.watch(), self.statement, self.output.file());
+        // The statement may come down a pipe that never ends.
+        let text = on_own_thread("statement", watch.call(), move || text_of(&given))?;
         output.map(Format::of).transpose()?;
         let open = |(name, path): &(String, PathBuf)| {
             Ok((name.clone(), Input::new(open_table(path, watch.call())?, ColumnNames::default())?))
@@ -61,21 +62,20 @@ impl Sql {
         }
         Ok(())
     }
+}
 
-    /// No statement is a single word, so such a word is a file's name even if the file is missing.
-    fn text(&self) -> Result<String> {
-        let given = self.statement.as_str();
-        let read = match given {
-            "-" => io::read_to_string(io::stdin()),
-            _ if given.contains(char::is_whitespace) && !Path::new(given).is_file() => {
-                Ok(given.to_owned())
-            }
-            _ => fs::read_to_string(given),
-        };
-        read.map_err(|cause| {
-            invalid!("cannot read {given} ({cause}); give a file of SQL, or a statement in quotes")
-        })
-    }
+/// No statement is a single word, so such a word is a file's name even if the file is missing.
+fn text_of(given: &str) -> Result<String> {
+    let read = match given {
+        "-" => io::read_to_string(io::stdin()),
+        _ if given.contains(char::is_whitespace) && !Path::new(given).is_file() => {
+            Ok(given.to_owned())
+        }
+        _ => fs::read_to_string(given),
+    };
+    read.map_err(|cause| {
+        invalid!("cannot read {given} ({cause}); give a file of SQL, or a statement in quotes")
+    })
 }
 
 fn named_file(given: &str) -> Result<(String, PathBuf), &'static str> {
