@@ -17,5 +17,6 @@ The four tests after it show what must still be refused.
 
 **Cost.** None in ordinary use. The first opening after such a copying reads the ledger twice.
 
-**What remains.** If the mirror's reader is killed, or loses power, between an entry of its tidying and the note of that entry, the mirror can still be refused after the next copying.
-Nothing is deleted then, and the guarantees say what to do.
+**A fault in the first fix.** Only the name of that file said which entries were tidying. The opening of a mirror was then killed at every second write in turn, and in 8 of 76 cases
+the mirror was refused after the next copying, for the kill had come between an entry and its name. The ledger itself now says so, by the name of the writer.
+The test is `test_a_mirror_is_accepted_though_its_reader_died_before_it_noted_a_merge`.

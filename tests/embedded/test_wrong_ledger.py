@@ -290,6 +290,18 @@ def test_a_mirror_that_has_merged_is_refused_to_a_process_that_had_it_open(tmp_p
             sky.search("stars", timeout=60).count()
 
 
+def test_a_mirror_is_accepted_though_its_reader_died_before_it_noted_a_merge(tmp_path):
+    ours, mirror = tmp_path / "ours", tmp_path / "mirror"
+    fill(ours, 60)
+    shutil.copytree(ours, mirror)
+    merged_on_opening(mirror)
+    shutil.rmtree(mirror / "segments/last-entry")
+    shutil.copytree(ours / "segments/last-entry", mirror / "segments/last-entry")
+    assert count(mirror) == 6000
+    shutil.copytree(ours, mirror, dirs_exist_ok=True)
+    assert count(mirror) == 6000
+
+
 def as_of_an_earlier_build(store):
     shutil.rmtree(store / "segments/last-entry")
     with closing(sqlite3.connect(store / "ledger.sqlite")) as ledger:

@@ -45,6 +45,8 @@ const TABLES: &str = "
 /// Each opening of the log is a writer, with a random name. A row says who wrote the entries from
 /// its position up to that of the next row. Copies of a store agree on that only for the entries
 /// from before they parted. Rows are never trimmed. Earlier builds did not make this table.
+///
+/// That name is even. Entries that only tidy the store are written under the odd name after it.
 const WRITERS: &str = "CREATE TABLE IF NOT EXISTS
     writers (position INTEGER PRIMARY KEY, writer INTEGER NOT NULL) STRICT";
 
@@ -62,7 +64,7 @@ pub struct EmbeddedLog {
     /// Its name among the [`WRITERS`].
     writer: u64,
     /// The entries through here are known to survive a loss of power.
-    synced: AtomicU64,
+    synced: Arc<AtomicU64>,
     is_tidying: AtomicBool,
 }
 
@@ -110,7 +112,7 @@ impl EmbeddedLog {
             ));
         }
         let (path, database) = (path.to_owned(), Arc::new(database));
-        let writer = fresh_id().as_u64_pair().1;
+        let writer = fresh_id().as_u64_pair().1 & !1;
         let (synced, is_tidying) = Default::default();
         Ok(Self { path, database, lock: None, witness: None, writer, synced, is_tidying })
     }
@@ -134,12 +136,11 @@ impl EmbeddedLog {
     /// earlier build. The caller has that entry pinned, and is sure that the log is the store's own.
     pub fn confirm_to_store(&self) -> Result<()> {
         let Some(witness) = &self.witness else { return Ok(()) };
-        let head = self.database.with(|of| witnessed_head(of, &self.path, Some(witness)));
-        let (head, seen) = head.map_err(|cause| unavailable(&self.path, &cause))??;
-        if seen.notes != [seen.note_of(head)] {
-            witness.note(seen.note_of(head), &seen);
-        }
-        Ok(())
+        let confirm = |connection: &mut Connection| {
+            let seen = witness.seen();
+            confirm_head(connection, &self.path, witness, &seen, &seen)
+        };
+        self.database.with(confirm).map_err(|cause| unavailable(&self.path, &cause))?
     }
 
     /// Says whether the entries that are appended from now on only tidy the store, and change no answer.
@@ -167,8 +168,7 @@ impl EmbeddedLog {
         let (lock, path) = (self.held_lock()?, self.path.clone());
         let forget = self.with(move |connection| {
             let (_held, seen) = (lock, witness.seen());
-            let head = checked_head(connection, &path, &seen.without_tidying())?;
-            Ok(head.map(|head| witness.note(seen.note_of(head), &seen)))
+            confirm_head(connection, &path, &witness, &seen, &seen.without_tidying())
         });
         forget.await?
     }
@@ -246,21 +246,22 @@ impl Log for EmbeddedLog {
 
     async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
         let (lock, path) = (self.held_lock().map_err(WriteError::Refused)?, self.path.clone());
-        let (witness, writer) = (self.witness.clone(), self.writer);
-        let is_tidying = self.is_tidying.load(Ordering::Relaxed);
+        let (witness, synced) = (self.witness.clone(), self.synced.clone());
+        let writer = self.writer + u64::from(self.is_tidying.load(Ordering::Relaxed));
         let appended = self.with(move |connection| {
             let _held = lock;
-            Ok(insert_entry(connection, &entry, is_tidying, writer, &path, witness.as_ref()))
+            let inserted = insert_entry(connection, &entry, writer, &path, witness.as_ref());
+            Ok(inserted.inspect(|position| _ = synced.fetch_max(position.0, Ordering::Relaxed)))
         });
-        let position = appended.await??;
-        self.synced.fetch_max(position.0, Ordering::Relaxed);
-        Ok(position)
+        appended.await?
     }
 
     async fn pin(&self) -> Result<Position> {
         let (path, witness) = (self.path.clone(), self.witness.clone());
-        let synced = self.synced.load(Ordering::Relaxed);
+        let synced = self.synced.clone();
         let pinned = self.with(move |connection| {
+            // Other threads may have committed, and so synced, while this waited for the connection.
+            let synced = synced.load(Ordering::Relaxed);
             let sync = |head: Position| if head.0 > synced { sync_journal(&path) } else { Ok(()) };
             let head = witnessed_head(connection, &path, witness.as_ref())?;
             Ok(head.and_then(|(head, _)| sync(head.position).map(|()| head.position)))
@@ -309,7 +310,6 @@ impl Log for EmbeddedLog {
 fn insert_entry(
     connection: &mut Connection,
     entry: &[u8],
-    is_tidying: bool,
     writer: u64,
     path: &Path,
     witness: Option<&Witness>,
@@ -325,11 +325,10 @@ fn insert_entry(
         let row = [position.0 as i64, writer as i64];
         transaction.execute("REPLACE INTO writers VALUES (?, ?)", row).map_err(refused)?;
     }
+    let note = note_of(&transaction, Mark { position, writer }).map_err(refused)?;
     match transaction.commit() {
         Ok(()) => {
-            let last = Mark { position, writer };
-            let asked_for = if is_tidying { seen.note_of(head).asked_for } else { last };
-            witness.inspect(|witness| witness.note(Note { last, asked_for }, &seen));
+            witness.inspect(|witness| witness.note(note, &seen));
             Ok(position)
         }
         Err(cause) if is_rolled_back(&cause) => Err(refused(cause)),
@@ -340,10 +339,9 @@ fn insert_entry(
 /// The one of the [`WRITERS`] who wrote the entry at `position`. For an entry of an earlier build
 /// it is a hash of the entry instead, and nothing once that has been trimmed.
 fn writer_at(connection: &Connection, position: Position) -> rusqlite::Result<Option<u64>> {
-    let table = "SELECT 1 FROM sqlite_schema WHERE name = 'writers'";
     let last = "SELECT writer FROM writers WHERE position <= ? ORDER BY position DESC LIMIT 1";
     let position = [position.0 as i64];
-    if connection.prepare_cached(table)?.exists([])? {
+    if has_writers(connection)? {
         let writer = |row: &Row| Ok(row.get::<_, i64>(0)? as u64);
         if let Some(writer) =
             connection.prepare_cached(last)?.query_row(position, writer).optional()?
@@ -354,6 +352,41 @@ fn writer_at(connection: &Connection, position: Position) -> rusqlite::Result<Op
     let hash = |row: &Row| Ok(xxh3_64(row.get_ref(0)?.as_blob()?));
     let entry = "SELECT entry FROM log WHERE position = ?";
     connection.prepare_cached(entry)?.query_row(position, hash).optional()
+}
+
+fn has_writers(connection: &Connection) -> rusqlite::Result<bool> {
+    connection.prepare_cached("SELECT 1 FROM sqlite_schema WHERE name = 'writers'")?.exists([])
+}
+
+/// What a witness should remember of a log that ends in `last`.
+fn note_of(connection: &Connection, last: Mark) -> rusqlite::Result<Note> {
+    if last.writer.is_multiple_of(2) || !has_writers(connection)? {
+        return Ok(Note::of(last));
+    }
+    let before_tidying = "SELECT coalesce(min(position) - 1, ?) FROM writers WHERE position >
+        (SELECT coalesce(max(position), 0) FROM writers WHERE writer % 2 = 0)";
+    let position = connection.query_row(before_tidying, [last.position.0 as i64], position_in)?;
+    let asked_for = writer_at(connection, position)?.map(|writer| Mark { position, writer });
+    Ok(Note { last, asked_for: asked_for.unwrap_or(last) })
+}
+
+/// Has the `witness` remember the last entry instead of what it has `seen`, if the log has all that
+/// is `required`.
+fn confirm_head(
+    connection: &Connection,
+    path: &Path,
+    witness: &Witness,
+    seen: &Seen,
+    required: &Seen,
+) -> rusqlite::Result<Result<()>> {
+    let note = match checked_head(connection, path, required)? {
+        Ok(head) => note_of(connection, head)?,
+        Err(refusal) => return Ok(Err(refusal)),
+    };
+    if seen.notes != [note] {
+        witness.note(note, seen);
+    }
+    Ok(Ok(()))
 }
 
 /// The last entry and what the `witness` has seen, unless the log lacks some of that.

@@ -108,11 +108,6 @@ impl Seen {
         Self { highest: self.highest, notes: notes.collect() }
     }
 
-    /// The note for a log that ends in `head`. It is only tidying if that is known.
-    pub(crate) fn note_of(&self, head: Mark) -> Note {
-        self.notes.iter().copied().find(|note| note.last == head).unwrap_or(Note::of(head))
-    }
-
     /// Succeeds if the `ledger` that ends at `head` has all of this. `own` are those of the notes'
     /// entries that it has.
     pub(crate) fn check(&self, ledger: &Path, head: Position, own: &[Mark]) -> Result<()> {
