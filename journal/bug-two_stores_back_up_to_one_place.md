@@ -13,3 +13,5 @@ manifest is written, for a copy of the store has the same name and may have gone
 **Cost.** A first back-up that fails still keeps its place from other stores. Each back-up reads the newest manifest twice.
 
 **Independent check.** The script passes, and the tests fail on commit 5aa71dc. Two back-ups of each of two stores were started at once into a new folder, 40 times. Each time both of one store succeeded, both of the other were refused, and the place was restored.
+
+A later check found that [a copy of a store could still get in](bug-a_copy_backs_up_beside_a_store_that_forgot.md), which is fixed.

@@ -162,6 +162,33 @@ def test_copies_that_differ_only_by_what_they_took_away_are_told_apart(store, tm
     assert run(store, "backup", vault)["version"] == 4
 
 
+@pytest.mark.parametrize("is_first", [True, False])
+def test_a_copy_is_told_apart_though_the_other_has_forgotten_all_it_did_since(
+    store, tmp_path, is_first
+):
+    """Otherwise a restore could give the other's rows, in place of those last backed up."""
+    copy, vault = shutil.copytree(store, tmp_path / "copy"), tmp_path / "vault"
+    with skyweave.open(store) as ours, skyweave.open(copy) as theirs:
+        for _ in range(2):
+            ours.ingest("scratch", crowds(2))
+            ours.expire(ours.drop("scratch"))
+        theirs.ingest("optical", crowds(3))
+    first, second = (store, copy) if is_first else (copy, store)
+    run(first, "backup", vault)
+    assert "another store" in refusal(CONFLICT, second, "backup", vault)
+
+
+def test_a_store_that_has_forgotten_what_its_back_up_has_is_still_its_owner(store, vault):
+    with skyweave.open(store) as sky:
+        for _ in range(2):
+            sky.retract("optical", sky.ingest("optical", crowds(2)).key)
+            sky.search("optical").save("saved")
+            run(store, "backup", vault)
+            sky.drop("saved")
+            sky.expire(sky.drop("optical"))
+            run(store, "backup", vault)
+
+
 @pytest.mark.parametrize("inside", [".", "segments", "segments/new/vault"])
 def test_a_back_up_is_never_put_among_a_stores_own_files(store, tmp_path, inside):
     (tmp_path / "link").symlink_to(store)

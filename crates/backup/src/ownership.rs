@@ -17,6 +17,16 @@ enum Change<'a> {
     Drop { catalog: &'a str },
 }
 
+impl Change<'_> {
+    fn catalog(&self) -> &str {
+        match self {
+            Self::Batch { catalog, .. }
+            | Self::Retraction { catalog, .. }
+            | Self::Drop { catalog } => catalog,
+        }
+    }
+}
+
 /// Succeeds if `place` is ours, after making it so if nobody has begun a back-up there.
 ///
 /// It is another's if its newest back-ups, or those of our own version, are not of our past.
@@ -51,20 +61,24 @@ pub(crate) async fn check(place: &Place, ours: &Contents) -> Result<()> {
     Ok(())
 }
 
-/// Either may have forgotten a dropped catalog, but at one version both have the same live ones.
 fn have_diverged(ours: &Contents, theirs: &Contents) -> bool {
-    let known: HashMap<_, _> = history(ours).collect();
-    history(theirs).any(|(version, change)| known.get(&version).is_some_and(|of| *of != change))
-        || (ours.origin == theirs.origin && live_history(ours) != live_history(theirs))
+    !fits_in_the_past_of(ours, theirs) || !fits_in_the_past_of(theirs, ours)
+}
+
+/// Whether `other` has made each change that `one` knows of, as far as it has come. It may have
+/// forgotten one, but only if it has dropped that catalog since.
+fn fits_in_the_past_of(one: &Contents, other: &Contents) -> bool {
+    let known: HashMap<_, _> = history(other).collect();
+    let fits = |(version, change): (Version, Change)| match known.get(&version) {
+        Some(known) => *known == change,
+        None => other.last_dropped.get(change.catalog()).is_some_and(|last| *last >= version),
+    };
+    history(one).filter(|(version, _)| *version <= other.origin.version).all(fits)
 }
 
 fn history(contents: &Contents) -> impl Iterator<Item = (Version, Change<'_>)> {
     let drops = contents.last_dropped.iter().map(|(catalog, at)| (*at, Change::Drop { catalog }));
     contents.catalogs.iter().flat_map(changes).chain(drops)
-}
-
-fn live_history(contents: &Contents) -> HashMap<Version, Change<'_>> {
-    contents.catalogs.iter().filter(|of| of.dropped.is_none()).flat_map(changes).collect()
 }
 
 fn changes(of: &Catalog) -> impl Iterator<Item = (Version, Change<'_>)> {
