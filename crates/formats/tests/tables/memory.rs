@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{RecordBatch, new_null_array};
 use arrow::datatypes::{DataType, Field};
+use parquet::arrow::ArrowWriter;
 use skyweave_formats::Table;
 use tempfile::tempdir;
 
@@ -36,8 +37,16 @@ fn null_arrays_are_read_a_few_at_a_time() {
     let header = "# %ECSV 1.0\n# ---\n# datatype:\n\
         # - {name: flux, datatype: string, subtype: 'float32[8000]'}\nflux\n";
     fs::write(&text, header.to_owned() + &"null\n".repeat(ROWS)).unwrap();
-    for path in [save(folder.path(), "a.parquet", &batch), text] {
-        let (rows, bytes) = rows_and_most_bytes(&Table::open(&path).unwrap());
+    // Our own writer would cut these into row groups that are small anyway.
+    let binary = folder.path().join("a.parquet");
+    let file = fs::File::create(&binary).unwrap();
+    let mut writer = ArrowWriter::try_new(file, batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    writer.close().unwrap();
+    for path in [binary, text] {
+        let table = Table::open(&path).unwrap();
+        assert!(matches!(table.schema().field(0).data_type(), DataType::FixedSizeList(_, 8000)));
+        let (rows, bytes) = rows_and_most_bytes(&table);
         assert!(rows == ROWS && bytes < 17 << 20, "{path:?}: {rows} rows in {bytes} bytes");
     }
 }
