@@ -17,3 +17,5 @@ sweep rewrites them. An old pack that had the wrong bytes before that sweep cann
 embedded store when it is first opened, which makes that one opening as slow as copying the store.
 
 **Independent check.** The script passes, and the test fails when the fix is taken out. Two things were found. A pack that had the bytes of another pack of its own staging passed, and the sweep then deleted that other as a spare copy. The checksum now covers the whole span of segments that the name gives (`a_pack_that_has_the_bytes_of_another_of_its_staging_never_stands_in_for_that`). And [an older build did not refuse such packs by name](bug-older_build_misreads_signed_packs.md). The test of a flipped bit in the format writes 7 where it wrote 3. That is as strict: 3 is now the format, and 7 is a higher number one bit away.
+
+The test of a pack of the same staging was later seen to fail when the checksum covered only the staging.

@@ -14,3 +14,5 @@ refused as "other data". A sender who chose a new key would have stored the rows
 
 **What is still refused, and rightly.** A table whose positions are in radians. That commit took them for degrees, so the stored stars are in the wrong place.
 A receipt would tell the sender that the table is stored, which is not so. The batch should be retracted, and the table sent under a new key.
+
+The real `5aa71dc` then stored eight kinds of such file, each as a table, a dataset, a stream and a path. Apart from those in radians, each that it had stored got its first receipt, and a variant with one other id was a `Conflict`.

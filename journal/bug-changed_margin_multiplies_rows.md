@@ -24,3 +24,5 @@ beyond that margin move rows between nodes. Cells that had already split too far
 
 **Independent check.** The script passes. With the setting lowered, the older catalog's rows gained no copies. With it raised, 24 MB took 0.3 GiB.
 The places that split cells were read: an ingest, a direct visit, a restore and the scattering of busy cells all use the widest margin. No other attack was run.
+
+Both tests were later seen to fail on `5aa71dc`.

@@ -13,3 +13,5 @@
 **Independent check.** In twelve fresh processes, a thread opened a store, ingested, searched, ran statements with aggregates, windows and joins, wrote and read five formats
 and exported HATS, all for the first time, while the main thread forked every few milliseconds. Each of the 693 children then did all the same. None hung or failed.
 A window of microseconds, such as that of a value which a library makes on first use, would not show in so few.
+
+The test was later seen to fail with the fix taken out.

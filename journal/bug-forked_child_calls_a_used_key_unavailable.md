@@ -13,3 +13,5 @@ This was seen on `5aa71dc`.
 **Cost.** A program that caught `Unavailable` in order to open the store again must catch `InvalidInput`.
 
 **Independent check.** It was only read. The changed test is as strict as before: it still asks for one kind of error and for its advice, and now does so for a second call. Nothing else in the code or the tests looks for that message.
+
+The test was later seen to fail on `5aa71dc`, and with only the kind of error put back.

@@ -10,4 +10,4 @@
 
 **The cost.** Nothing that can be measured.
 
-**Independent check.** The script passes, with 1,531 children. Earlier runs sometimes missed the bug, so that proves little. Forking during a process's first query showed [another hang](bug-child_forked_in_the_first_query_hangs.md), which is fixed. The test was not run with the fix taken out.
+**Independent check.** The script passes, with 1,531 children. Earlier runs sometimes missed the bug, so that proves little. Forking during a process's first query showed [another hang](bug-child_forked_in_the_first_query_hangs.md), which is fixed. With the fix taken out, the test fails.

@@ -13,10 +13,10 @@ A ledger that lacks the tidying is accepted if all of these hold:
 - No other process has the store open. Such a process would apply the original's later entries on top of the mirror's merges, so it is still refused.
 
 **Tests.** `test_a_mirror_that_has_merged_may_be_copied_over_again`, in `tests/embedded/test_wrong_ledger.py`, was seen to fail without the fix.
-The four tests after it show what must still be refused.
+The four tests after it show what must still be refused. Three of those were seen to fail when the condition that they guard was taken out.
 
 **Cost.** None in ordinary use. The first opening after such a copying reads the ledger twice.
 
 **A fault in the first fix.** Only the name of that file said which entries were tidying. The opening of a mirror was then killed at every second write in turn, and in 8 of 76 cases
 the mirror was refused after the next copying, for the kill had come between an entry and its name. The ledger itself now says so, by the name of the writer.
-The test is `test_a_mirror_is_accepted_though_its_reader_died_before_it_noted_a_merge`.
+The test is `test_a_mirror_is_accepted_though_its_reader_died_before_it_noted_a_merge`, which failed with the first fix. None of the 76 cases is refused now.

@@ -23,3 +23,5 @@ A wide catalog is merged in more rounds: with 1,300 columns, 171 segments at a t
 
 **Independent check.** The script passes with 400 MiB. A store with 4,000 one-row batches of 1,300 columns in one cell was then backed up in 401 MiB.
 But [reading it took 3 GiB](bug-nearest_opens_every_column_of_every_batch.md), which is now fixed too.
+
+The test was later seen to fail with the fix taken out.

@@ -12,3 +12,6 @@
 
 **Independent check.** Its script passes. It held 1,369 MiB for the ECSV and 1,172 MiB for the Parquet file, where it
 allows 2,048. No other input was tried.
+
+**A second independent check.** The Parquet half of the test passed with its fix taken out, because our own writer cut its rows into small row groups. It now writes one large group, and was
+seen to fail without the fix, with 66 MB in a batch. The ECSV half was not run without its fix.

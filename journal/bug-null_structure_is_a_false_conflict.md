@@ -19,4 +19,4 @@ for the null structure that was stored, as it did in that build.
 **Independent check.** Reading showed that the key was looked up afresh once the rows had come. If the catalog had been dropped and made anew with those very rows meanwhile,
 they were given the receipt of the dropped batch, which had other rows. The key must now still have the fingerprint that it had when the batch was admitted
 (`other_rows_are_not_given_a_batchs_receipt_because_a_later_catalog_has_them`).
-That test passes, but was not run without the fix.
+That test was seen to fail with the fix taken out.

@@ -13,4 +13,4 @@ An entry that names a node which never joined is void, so a ledger that already 
 **The cost.** Briefs and vouchers are 17 bytes longer.
 
 **Independent check.** The script passes for both sizes of cluster. It had to be adapted in one respect: it now takes the ledger members' addresses from what etcd advertises.
-The first test failed with the gateway's check taken out. The second was not tried without its fix.
+The first test failed with the gateway's check taken out. With the ledger's check taken out, the second panics as the gateways did.

@@ -25,3 +25,6 @@ its files: a child that had been forked meanwhile would have kept everyone out. 
 **Independent check.** In a second one, two threads opened stores of 5aa71dc with 280 small batches, under random short timeouts, and sent a batch whenever they got in. 111 openings were given up and 39 were not, and no row was lost or doubled.
 One of the new tests could have hung by chance, because `os.path.realpath` fails if a descriptor is closed while it looks. It now passes over such a descriptor.
 `ctrl_c_when` now waits until a call has begun. That is as strict as before, for the limits still count from before the call.
+
+Each part of that fix was later taken out in turn. The three new cases of `test_opening_heeds_its_timeout_whatever_it_waits_for` then failed, and so did the test of the sweep and that of the forked child.
+Two more waits were found, [for a command's pipes](bug-command_waits_for_a_pipe_past_its_timeout.md).

@@ -13,3 +13,5 @@ let go after them.
 The names and types of the columns are still kept for each file, at a few hundred bytes a column.
 
 **Independent check.** Its script passes. The fix was read, and nothing was found. No other input was tried.
+
+The test was later seen to fail on `5aa71dc`.

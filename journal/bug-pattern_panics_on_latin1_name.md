@@ -12,3 +12,5 @@ real name.
 **Cost.** None.
 
 **Independent check.** Its script passes. The fix was read, and nothing was found. No other input was tried.
+
+The test was later seen to fail on `5aa71dc`.

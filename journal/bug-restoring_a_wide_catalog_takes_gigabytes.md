@@ -22,3 +22,5 @@ A batch that is wide or touches very many cells is staged in more groups, each w
 
 **Independent check.** The script passes: 19 MB in 2,550 cells were restored in 430 MiB. The fix was read, and no fault was found in it.
 [Other uses of a wide catalog](bug-merging_a_wide_catalog_takes_gigabytes.md) were tried too.
+
+The test was later seen to fail with the fix taken out.

@@ -16,4 +16,4 @@ That was tried once, on four cores, with one batch of 6 GiB. The ingest took 2.5
 
 **Independent check.** Two catalogs of 1.5 GB, each sent as one batch, were backed up and restored on four cores. One had rows of 100 kB, all at one spot, and the other rows of 1 kB over much of the sky.
 No segment was over 96 MiB in either. The back-ups took 1.4 and 1.5 GiB, and the restores 1.1 and 1.2 GiB, and both gave the right count and sum of ids. That is within the 16 segments above,
-though catalogs of this size are too small to show that it grows no further. The test was not run without the fix.
+though catalogs of this size are too small to show that it grows no further. With the fix taken out, the test fails in its restore.

@@ -8,7 +8,7 @@ If the last part came between those two steps, the unfinished load was gone, and
 
 **Fix.** The ledger now says that such an attempt is outdated. No attempt with that version can ever take effect, so the client begins again with a newer one, and retracts the whole batch.
 
-**Test.** `a_load_that_becomes_whole_while_it_is_being_retracted_is_retracted_all_the_same`, in `crates/client/src/session.rs`. That test was not itself run without the fix, but the race was. With the fix, all 200 retractions succeeded and left no rows.
+**Test.** `a_load_that_becomes_whole_while_it_is_being_retracted_is_retracted_all_the_same`, in `crates/client/src/session.rs`. It was seen to fail with the fix taken out. With the fix, all 200 retractions succeeded and left no rows.
 
 **Cost.** Two more round trips in that race. Such an entry changed nothing before either, so old logs build the same state.
 

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Independent check.** Its script passes. The fix was read, and nothing was found. No other input was tried.
+
+The test was later seen to fail with the fix taken out.

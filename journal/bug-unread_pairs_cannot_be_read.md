@@ -16,3 +16,5 @@ own rule, `catalog_for_batch`. That also mends `sky.match(..., batch=key)` and `
 
 **Independent check.** The script passes. On a cluster, both catalogs of a receipt with 13 million unread pairs were dropped and made anew, with the same key and other rows.
 The receipt still gave all 13.2 million pairs. Once its version had expired, reading them raised an error that said so.
+
+The test was later seen to fail on `5aa71dc`.

@@ -16,3 +16,5 @@ were one small batch and 12 GB of output. With a timeout of one second, that was
 The test is `writing_fits_can_be_stopped_inside_a_batch_whose_strings_are_padded`, in `crates/formats/tests/tables/writing.rs`.
 
 **Independent check.** The check after each mebibyte was only read in a second one. Its test waits for bytes in the file, and not for a time.
+
+The first test was later seen to fail on `5aa71dc`, and the second with its check taken out.
