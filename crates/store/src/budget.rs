@@ -153,7 +153,7 @@ mod tests {
     #[test]
     fn memory_that_is_resident_counts_though_nothing_holds_it() {
         assert_eq!([1500, 2000, 2700].map(|own| room_mib(2000, own, 100_000)), [4096, 4096, 3396]);
-        assert_eq!([2000, 2700].map(|own| room_mib(2000, own, 1000)), [3512, 3512]);
+        assert_eq!([2000, 2700].map(|own| room_mib(2000, own, 500)), [3012, 3012]);
     }
 
     #[test]
