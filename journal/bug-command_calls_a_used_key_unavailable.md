@@ -15,5 +15,5 @@ Python's `ingest` already had the rule.
 
 **Independent check.** It was only read. Each of the three steps before the sending passes its error through the new rule.
 
-**A second independent check.** With the fix taken out, the test fails with exit code 6. Then an ingest with a key was run on an embedded store some 850 times, while one of its calls to the system
+**A second independent check.** With the fix taken out, the test fails with exit code 6. Then an ingest with a key was run on an embedded store 880 times, while one of its calls to the system
 failed, or all from that one on, or the process was killed there. After exit code 6 the rows were never stored, after 0 they always were, and the same command again always left them there once.

@@ -7,7 +7,7 @@ second or third where there were hundreds. At that call it was killed, or got Ct
 Afterwards the rows had to agree with the exit code, and an ingest, a back-up or a restore had to succeed when it was run again.
 
 The commands were a first and a later ingest, a retraction, a drop, a first and a second back-up, restores of our own back-up and of one from commit 5aa71dc, the first opening of that commit's store,
-the merging of a mirror, reading folders of seven formats and of HATS, and writing four formats. That came to over 5,000 runs.
+the merging of a mirror, reading folders of seven formats and of HATS, and writing four formats. That came to about 4,500 runs.
 
 Three processes also used one store for 50 seconds, with timeouts of a few milliseconds and random interrupts, while they were killed 25 times and the store was backed up.
 The outcome of each of their 1,424 calls agreed with what was stored. And a process of commit 5aa71dc that shared a store with this build refused to go on after the first new entry.
