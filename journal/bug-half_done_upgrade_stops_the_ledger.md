@@ -12,3 +12,6 @@ The trial with 5aa71dc was made again. With one member upgraded, an old one rest
 Then all five were upgraded in turn, and the aliases appeared after the last. All twelve batches between those steps were acknowledged, and were there at the end.
 
 **The cost.** An upgraded ledger on loopback is protected from an impostor only once all its members have run the new build.
+
+**Independent check.** It was only read. A front is known by its first reply, which has no certificate. So whoever takes the port of an old member that is down could have the aliases given too early.
+That would keep the old member out until it is upgraded, as before the fix, and would lose nothing.

@@ -26,7 +26,7 @@ Past 32,768 mappings, each read opens its file again, which is slower. An embedd
 its 900 s on a crowded disk, and then passed with its folder in memory. Its first 7,500 batches take as much processor time as on `5aa71dc`. The fix was read, and no other attack was run.
 
 **A second independent check.** Each test fails with its part of the fix taken out. `many_batches_run_out_of_mappings` again ran out of its 900 s on a crowded disk, having used only 97 s of processor time.
-With its folder in memory, the same 66,000 batches gave their 296 pairs, where `5aa71dc` ran out of mappings. The script is slow because each batch takes seven syncs, and because a batch
+With its folder in memory it passed, in five minutes on a busy machine. There the same 66,000 batches still made `5aa71dc` run out of mappings. The script is slow because each batch takes seven syncs, and because a batch
 costs more as its cell fills with unmerged ones: about 2 ms of processor time at first and 10 ms at the end on `5aa71dc`, and 3 and 10 ms now.
 
 The fixes of the embedded ledger did add to that. Three alternating runs of 1,500 one-row batches took a median of 2.45 ms of processor time for each on `5aa71dc`, and 3.14 ms on `aa8d266`.

@@ -11,3 +11,6 @@ Repairs and renewals still try for as long as before. The code is `is_cut_off_fr
 **The test** is `a_node_whose_calls_are_lost_soon_gives_up_the_pieces_of_many_saves`, in `crates/cluster/tests/mishaps/cut_links.rs`. In the trial above, each of the twelve saves now took 6 or 7 s, and the one after them 0.4 s.
 
 **The cost.** A maker that has just come back, and needs over 200 ms for its first ping, may have the pieces of one save carried needlessly.
+
+**Independent check.** By reading, a piece that is given up is only reported as not copied, so no copy is counted that does not exist. Twice, a node was paused for six seconds under three saves, and three more
+began as it woke. All twelve tables had the right count and sum of ids. No link was cut in that trial, so it does not repeat the timings above.
