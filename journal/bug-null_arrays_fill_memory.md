@@ -14,4 +14,4 @@
 allows 2,048. No other input was tried.
 
 **A second independent check.** The Parquet half of the test passed with its fix taken out, because our own writer cut its rows into small row groups. It now writes one large group, and was
-seen to fail without the fix, with 66 MB in a batch. The ECSV half was not run without its fix.
+seen to fail without the fix, with 66 MB in a batch. The ECSV half fails without its fix too.
