@@ -11,5 +11,10 @@ With the copy's ledger in its place, the store opened without a word, and lacked
 
 **Cost.** Until this build adds an entry to such a store, each call reads its last entry.
 
-**What remains.** Until then, a copy still passes if it has the very same entry at that position, such as the same retraction, or has folded that entry away.
+**What remains.** Until then, a copy still passes if it has the very same entry at that position, such as the same retraction.
 The earlier build recorded nothing else by which to tell them.
+
+**Independent check.** At first a copy also passed if it had folded that entry away. That was tried with stores of the real `5aa71dc`, whose copy took 3,600 more batches and was then copied over the store.
+The store opened without a word, lacked its own batches, and deleted all 41 of its packs. Now an entry that cannot be compared is not taken for the store's own, and the same trial is refused with nothing deleted.
+The test is `test_such_a_copy_is_refused_too_if_it_has_folded_away_the_entry_that_would_tell`, which was seen to fail without that. The price is that a mirror which was last refreshed with that commit's
+entries is refused too, if its original has folded its log twice since. It must then be copied once into an empty folder.

@@ -20,3 +20,8 @@ The four tests after it show what must still be refused. Three of those were see
 **A fault in the first fix.** Only the name of that file said which entries were tidying. The opening of a mirror was then killed at every second write in turn, and in 8 of 76 cases
 the mirror was refused after the next copying, for the kill had come between an entry and its name. The ledger itself now says so, by the name of the writer.
 The test is `test_a_mirror_is_accepted_though_its_reader_died_before_it_noted_a_merge`, which failed with the first fix. None of the 76 cases is refused now.
+
+**Independent check.** Three copies of a store took random batches, retractions and expiries, and were copied over one another, whole or only the ledger, about 400 times. That was with the first fix.
+No copy that lacked a change of the store's was accepted, and no refusal deleted a pack. With both fixes, a mirror was refreshed 22 times after it had merged, and each time had exactly its original's rows.
+Mirrors with a batch, a retraction or a drop of their own were refused 61 times of 61, five of them after they had merged as well. No process was killed in these trials.
+The check did find [a way to lose the batches of a store of 5aa71dc](bug-copies_of_an_old_store_look_alike.md).

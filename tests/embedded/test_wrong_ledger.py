@@ -318,6 +318,24 @@ def test_copies_that_parted_under_an_earlier_build_are_told_apart(tmp_path):
     )
 
 
+def test_such_a_copy_is_refused_too_if_it_has_folded_away_the_entry_that_would_tell(tmp_path):
+    ours, copy = parted(tmp_path)
+    # Each of these openings writes a checkpoint, and the second trims what the first covers.
+    for numbers in range(4), range(4, 12):
+        with skyweave.open(copy) as sky:
+            for number in numbers:
+                sky.ingest(f"wide{number}", described(300_000))
+        count(copy)
+    for store in ours, copy:
+        as_of_an_earlier_build(store)
+    assert count(ours) == 6
+    packs = set(ours.glob("segments/*.pack"))
+    shutil.copytree(copy, ours, dirs_exist_ok=True)
+    with pytest.raises(skyweave.Unavailable, match="older or has gone its own way"):
+        skyweave.open(ours)
+    assert packs <= set(ours.glob("segments/*.pack"))
+
+
 def test_a_store_remembers_its_last_entry_once_it_has_been_opened(tmp_path):
     """An earlier build's store does not, and this build may never add an entry to it."""
     ours, copy = parted(tmp_path)

@@ -411,7 +411,8 @@ fn checked_head(
     let head = Mark { position, writer: writer_at(connection, position)?.unwrap_or_default() };
     let mut own = vec![head];
     for mark in seen.notes.iter().map(|note| note.last).filter(|mark| mark.position < position) {
-        if writer_at(connection, mark.position)?.is_none_or(|writer| writer == mark.writer) {
+        // An earlier build's entry that has been trimmed cannot be compared, and so proves nothing.
+        if writer_at(connection, mark.position)? == Some(mark.writer) {
             own.push(mark);
         }
     }
