@@ -21,3 +21,6 @@ It now counts the writes of the head, which every commit of an entry makes and n
 
 **Independent check.** The replaced test is as strict as the old one, and would also see a copy that committed after the answer. With the test of the entry's key taken out of the transaction, it failed with "a later copy committed too".
 The turns were only read, and their two tests run. An append that waits has sent nothing that could commit, so it is rightly refused and not left in doubt.
+
+**Independent check.** A later one was a trial of crowds, on a real cluster for 100 s. Forty-eight threads sent visits, and eight sent loads of three small parts, some of them twice at once. Meanwhile up to five members
+of the ledger crawled, up to three were paused or one was killed, or a gateway crawled or was killed. All 18,242 visits were acknowledged, each with a version of its own, and each was stored once. Both tests failed with the turns taken out.

@@ -22,3 +22,5 @@ Nothing.
 
 **Independent check.** The script passes. The other places that find a node by its address were read. In one, a later member that has left hides an earlier one, but that only
 has the node greeted in every round. No other attack was run.
+
+In a later check, the test failed with the fix taken out.

@@ -16,3 +16,5 @@ The other two show that slow and silent members are still left.
 **The cost.** If a member falls silent while the ledger is slow, it may be left up to a second later. That this caused the audit's spells is likely, and not proved.
 
 **Independent check.** It was only read. It changes when copies are sent and who is asked first, but not which answers are believed or when a request is in doubt.
+
+**Independent check.** In [the trial of crowds](bug-a_crowd_of_appends_buries_the_ledger.md), members ran for only 40 ms at a time. No visit failed, was lost or was stored twice.

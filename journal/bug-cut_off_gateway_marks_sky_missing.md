@@ -12,3 +12,6 @@ The answer said what it lacked, and the rest was right. But within the promised 
 **The cost.** When sky really is missing, such a query is surveyed five times, sends its uploads as often, and begins up to one survey later. A client that knows only one gateway has only its word.
 
 **Independent check.** It was only read. A survey that wrongly finds too little missing cannot give a wrong answer, for reading then fails on what is unreachable.
+
+**Independent check.** A later one killed four to six of ten nodes, paused up to two of four gateways, and brought a node back in the meantime. Six kinds of match were asked 36 times, with uploads on either side among them.
+Each had exactly the pairs of the left rows outside its missing sky, and 25 lacked some sky. When sky was missing and a gateway was paused, the query took about five seconds longer, for that gateway's survey is waited for.

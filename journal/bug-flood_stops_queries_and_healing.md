@@ -74,5 +74,5 @@ Then a cluster of ten nodes was given 447,000 segments under `5aa71dc`, four tim
 other rows under that key got a `Conflict`, and `health` and the metrics showed the debt. The steward's rack and one more node were then killed and left down. The refused batch
 got through after 120 s. A load of 90 scattered parts went in from twelve threads while it was being slowed, and was read back with exactly its ids.
 The check found [a way between the two limits](bug-small_catalogs_pass_between_the_limits.md), [bad segments that held up their cell](bug-one_bad_segment_holds_up_its_cell.md)
-and [loads that gave up too soon](bug-a_refused_load_gives_up_at_once.md). It did not take the fix out to see the tests above fail.
+and [loads that gave up too soon](bug-a_refused_load_gives_up_at_once.md). A later check took each part of the fix out, and each of the three tests above failed. [The scripts were run again](the-scripts-that-stalled.md) then too.
 [The audit of 30 machines](bug-the_audit_of_thirty_machines.md) has an entry of its own.

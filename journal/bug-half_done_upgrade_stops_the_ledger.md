@@ -7,7 +7,7 @@ An old member that was restarted never came back. After a cold start the ledger 
 
 **The fix.** Unless it has just founded the ledger, a member changes no address until it has seen a front at every member's port. Its log says whom it is waiting for. The code is `wait_for_fronts`, in `ledger_member/alias.rs`.
 
-**The test** is `a_ledger_that_is_being_upgraded_gets_no_alias_until_every_member_has_a_front`, in `crates/launcher/tests/ledger_members/front.rs`. It has no old build, so a member that is down stands in for one.
+**The test** is `a_ledger_that_is_being_upgraded_gets_no_alias_until_every_member_has_a_front`, in `crates/launcher/tests/ledger_members/front.rs`. It has no old build, so a member that is down stands in for one. It failed with the fix taken out.
 The trial with 5aa71dc was made again. With one member upgraded, an old one restarted, all started cold, and the new one was stopped and even put back to the old build.
 Then all five were upgraded in turn, and the aliases appeared after the last. All twelve batches between those steps were acknowledged, and were there at the end.
 

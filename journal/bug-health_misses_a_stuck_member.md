@@ -12,3 +12,6 @@ An operator would then have restarted another member, or lost a rack, with less 
 **The cost.** `health` takes two seconds longer while a member is stuck, and a tenth of a second if one is a little behind.
 
 **Independent check.** It was only read. A member is named only if it stays behind two others, so one that is stuck while nothing is being written is not noticed until the next write.
+
+**Independent check.** A later one delayed every sync of one or two members by nine seconds, under a steady writer, so that each of the five had its turn. `health` named just those members each time, and none afterwards.
+It named none whose syncs were only 100 ms late. No ingest failed. The test failed with the rule taken out.

@@ -22,3 +22,5 @@ mostly start and restart members, took 88 s of processor time in place of 59, wi
 **Independent check.** The five members of a running cluster of 5aa71dc were replaced by this build one at a time. Every ingest before and after each step succeeded, and so did a cold start.
 But the first new member gave all five their aliases, which the old ones could not look up. [That has been mended](bug-half_done_upgrade_stops_the_ledger.md).
 The two tests with an impostor passed four times of four on an overloaded machine. No other impostor was tried.
+
+**Independent check.** In a later one, the test failed with the aliases taken out, though it did so while it waited for them, before it met the impostor.

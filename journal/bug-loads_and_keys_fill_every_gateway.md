@@ -19,7 +19,7 @@ batch once all records take 1 GiB (`gateway/records.rs`). A repeat is still ackn
 **Cost.** Those three limits. At a thousand visits a night, the records fill in about six years, unless old catalogs are
 dropped or the gateways are given more memory. One commit in 2,048 waits for the records to be counted.
 
-**Independent check.** This was by reading only, and the Rust test has not been run without the fix. A visit's record
+**Independent check.** This was by reading, but both Rust tests were later seen to fail without the limit. A visit's record
 takes about 500 bytes, so the reference night uses a two-thousandth of the limit. Expiry frees a record's matches and
 footprint, but its key and the rest stay until its catalog has been dropped and has expired. So a cluster that is full,
 and can drop nothing, needs gateways with more memory. Drops and expiry are not refused meanwhile. The fingerprints of

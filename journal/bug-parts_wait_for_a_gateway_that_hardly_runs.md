@@ -18,3 +18,5 @@ Under the same fault, the audit's parts of 5,000 rows had taken 16 to 22 s. They
 A part counts as small by its rows alone, so one with very many columns may be sent twice sooner than it deserves.
 
 **Independent check.** The night that showed it was played again, with the same seed, on `6aa31af`. The same machines crawled for 45 s, and no part timed out.
+
+**Independent check.** In [the trial of crowds](bug-a_crowd_of_appends_buries_the_ledger.md), a gateway sometimes ran for 40 ms in every two seconds. Each of the 76 loads that were kept had its rows exactly once.

@@ -12,7 +12,7 @@ The code is `ledger_member/consent.rs`, and `hold_for_consent` in `plan.rs`.
 
 One or two names still need no confirmation, as in 5aa71dc. Those members count among the two disks of P24 for as long as the flag is on.
 
-**The tests.** `three_names_that_were_left_in_the_flag_lose_no_write_when_only_one_disk_is_lost`, in `crates/launcher/tests/ledger_members/main.rs`, and a unit test in `plan.rs`.
+**The tests.** `three_names_that_were_left_in_the_flag_lose_no_write_when_only_one_disk_is_lost`, in `crates/launcher/tests/ledger_members/main.rs`, and a unit test in `plan.rs`. Both failed with the fix taken out.
 The trial above now ends with 20 rows of 20. The test of the rescue now creates the files that the members ask for, and checks all that it did before.
 
 **The cost.** A rescue takes one more step, on up to three machines.

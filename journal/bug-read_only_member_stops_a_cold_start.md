@@ -15,3 +15,6 @@ If not, it may have the last copy of a write, so they wait, and say for what. It
 **The cost.** Nothing.
 
 **Independent check.** The rule was only read, and its two tests passed four times of four on an overloaded machine. No order of starts was found in which a quorum forms without a disk as new as the read-only one.
+
+**Independent check.** A later one ran ten cold starts, in random order and with one member killed on the way. The last batch was on three members, of which one could not make its probe file, and one or two had old or empty disks.
+With one such disk the others started by themselves, and with two they waited until the first could write. No row was lost. Both tests failed with the probe taken out.

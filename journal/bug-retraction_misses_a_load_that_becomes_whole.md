@@ -14,3 +14,6 @@ If the last part came between those two steps, the unfinished load was gone, and
 
 **Independent check.** It was only read. The client asks again at most once for each time that the load is made whole, because the next rehearsal knows of the batch.
 An attempt that knew only of the unfinished load can never retract that batch, so it is right that it leaves no doubt.
+
+**Independent check.** In [the trial of crowds](bug-a_crowd_of_appends_buries_the_ledger.md), 329 loads were retracted at a random moment around their last part, which was sent twice. Every retraction succeeded, and left no rows.
+How many of them met this very race was not counted.

@@ -16,3 +16,6 @@ that are to leave or reach either node, without waiting for them to fail too.
 **Independent check.** It was only read. A carried piece counts only once its taker has staged it, on the same disk and in the same epoch as a fetched one. It was not tried with a maker that fails while a piece is being carried.
 
 **Independent check.** The two cuts that had shown it were played once more, with a new seed, on a build that had the fix. No patient call failed. The code was not read.
+
+**Independent check.** In a third, no node could call another, and 300,000 rows with dictionaries, lists, structures and nulls were saved 18 times. During each save two nodes were killed or paused at a random moment.
+Every save had exactly the rows of its query, also with a rack and a node down afterwards. The gateways carried 752 pieces in twelve of those saves. But [saves could wait for one another](bug-saves_queue_behind_fetches_that_must_fail.md).

@@ -34,3 +34,5 @@ No process had over 763 MiB. Catalogs of four batches each [got round both limit
 [The audit of 30 machines](bug-the_audit_of_thirty_machines.md) showed that a visit to a finely split field can touch over 1,000 cells, and would have been refused as scattered.
 All the cells in one place of about a square degree now count as one. The test is `a_visit_to_very_many_small_cells_is_not_taken_for_a_scattered_batch`.
 The entry had said that large catalogs are not limited, which was not so.
+
+With the limits taken out, seven tests in `debt.rs` failed, among them those of batches that come at once, of parts and of dropped catalogs. [The script was run again](the-scripts-that-stalled.md) in each form.

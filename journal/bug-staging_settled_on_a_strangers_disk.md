@@ -12,3 +12,5 @@ What it deleted could never have been committed, so no rows were lost.
 **The cost.** Garbage that is discarded just as a node starts stays until a sweep.
 
 **Independent check.** It was only read. A gateway discards only a whole staging that can never commit, so word that reaches the wrong node cannot delete a copy that counts. Word that is ignored leaves only garbage.
+
+**Independent check.** A later one held six batches half staged, exchanged the disks of two nodes, and let the batches time out. With `5aa71dc`, 37 packs were deleted from those disks. With the fix none was, in two runs of two.

@@ -20,3 +20,6 @@ A unit test in `plan.rs` lists the cases in which no vote may be lent. The scrip
 
 **Independent check.** The rule was only read, and its test passed five times of five on an overloaded machine. No way was found to lend a vote unless a person has named a majority.
 But if the flag is left on, and later one of the named members is empty while the other two are only down, a vote is lent without anybody being asked again. That [did lose a batch when it was tried](bug-presume_lost_left_on_loses_writes.md), and a person must now confirm each rescue.
+
+**Independent check.** A later one ran four rescues in turn on one cluster, after 3,500 batches: of three disks and of four, with the rest running and with the rest stopped. In two of them the first lender was killed
+three times as it started. Each took 5 to 13 s, and left exactly the acknowledged rows. The test of the rescue failed with `plan_rescue` taken out.
