@@ -205,6 +205,7 @@ mod tests {
     use tokio::time::sleep;
 
     use super::*;
+    use crate::workers::tests::FORKING;
 
     const MOMENT: Duration = Duration::from_millis(5);
 
@@ -227,6 +228,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_commit_that_lands_after_its_store_was_closed_and_opened_again_keeps_its_rows() {
+        let _turn = FORKING.lock().await;
         let folder = tempfile::tempdir().unwrap();
         let open = async || open_embedded(folder.path(), TilingPolicy::default()).await.unwrap();
         let (gateway, lock) = open().await;
@@ -255,6 +257,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_commit_keeps_its_rows_though_the_lock_file_is_deleted_and_the_store_opened_again() {
+        let _turn = FORKING.lock().await;
         let folder = tempfile::tempdir().unwrap();
         let open = async || open_embedded(folder.path(), TilingPolicy::default()).await.unwrap();
         let (gateway, lock) = open().await;

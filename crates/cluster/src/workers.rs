@@ -261,7 +261,7 @@ pub(crate) async fn take_turn(
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::cell::Cell;
     use std::io::ErrorKind;
     use std::os::unix::process::CommandExt;
@@ -270,6 +270,10 @@ mod tests {
     use std::thread;
 
     use super::*;
+
+    /// A fork waits for any commit that has begun, and keeps everyone else out of the ledger's file
+    /// meanwhile. So a test that holds a commit up until it has opened a store takes turns with forks.
+    pub(crate) static FORKING: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
     thread_local!(static ON_LOCKING: Cell<Option<Sender<()>>> = const { Cell::new(None) });
 
@@ -284,6 +288,7 @@ mod tests {
     #[test]
     #[expect(unsafe_code, reason = "there is no safe way to run code in a forked child")]
     fn a_child_that_is_forked_while_sql_finds_its_threads_does_not_inherit_the_lock() {
+        let _turn = FORKING.blocking_lock();
         let (sender, has_locked) = channel();
         let holder = thread::spawn(|| {
             ON_LOCKING.set(Some(sender));

@@ -164,7 +164,10 @@ impl Members {
                 let said = ALL.map(|member| fs::read_to_string(self.output(member)).unwrap());
                 let requests = said.iter().flat_map(|said| said.split(CREATE_THE_FILE).skip(1));
                 for (path, _) in requests.filter_map(|rest| rest.split_once(" (")) {
-                    File::create(path).unwrap();
+                    // An old request may name a folder that has been wiped, and is yet to be made again.
+                    if let Err(cause) = File::create(path) {
+                        assert_eq!(cause.kind(), std::io::ErrorKind::NotFound, "{path}");
+                    }
                 }
                 sleep(Duration::from_millis(50)).await;
             }
