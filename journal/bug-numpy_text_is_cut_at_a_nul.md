@@ -10,3 +10,6 @@ The records of `fits.getdata` are known to be the latter, and are cut as their f
 **Test.** `test_numpys_text_is_not_cut_short_at_a_nul` in `tests/files/test_ways_in.py`, which was seen to fail first. The test after it shows what still works.
 
 **Cost.** One more pass over each such column. `Table.read` of a FITS file that has stray bytes after a NUL is now refused, so pass the file's path.
+
+**Independent check.** About forty kinds of column were tried, among them big-endian, masked, strided and nested ones. A pandas column whose type is NumPy's bytes was still cut short.
+It is now refused too, and `test_pandas_bytes_of_a_fixed_width_are_not_cut_short_at_a_nul` was seen to fail first. A single column that is taken out of `fits.getdata` is refused even if only blanks follow its NUL.

@@ -176,4 +176,7 @@ def _from_pandas(frame: Any) -> pa.Table:
             values, unit = _nested.restore(field.name, rows, table[position])
             labelled = field if unit is None else field.with_metadata({"unit": str(unit)})
             table = table.set_column(position, labelled, values)
+        elif field.type == pa.binary() and frame.dtypes.iloc[position].kind == "S":
+            # This refuses the column if pyarrow has cut a value short.
+            _columns.array_and_unit(field.name, frame.iloc[:, position])
     return table
