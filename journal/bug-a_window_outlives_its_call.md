@@ -15,3 +15,7 @@ What remains of the old known issue is [the compiling of a condition, and a step
 **Test.** `test_a_window_stops_when_its_call_times_out` in `tests/sharing/test_stopping_windows.py`, for both of DataFusion's operators. It was seen to fail first.
 
 **Cost.** A lock that nobody else wants is taken for each row of a window. That was not timed.
+
+**Independent check.** Five windows, with frames of `ROWS`, `RANGE` and `GROUPS` and up to 1.5 million rows, timed out. The gateway then computed for 0.22 s at most.
+To see that the wrapping changes no answer, 220 random statements of two windows each were compared with DuckDB. They differed only in a `corr` that is null where DuckDB's is NaN,
+and in the sliding `DISTINCT` aggregates that sql.md says are refused.

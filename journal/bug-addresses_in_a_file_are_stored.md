@@ -13,3 +13,6 @@ are known by leading to objects. A file is usually read by another process, in w
 **What to do.** Pass the Polars table itself, or convert the column before you write it.
 
 **Its test** is [`addresses_in_a_file_are_stored.py`](../tests/known_issues/addresses_in_a_file_are_stored.py), which is expected to fail.
+
+**Independent check.** A stream, one whose first 5,000 values were null, and a lazy Polars table were all refused, and 2,000 random values of eight bytes passed in each of three types.
+Addresses that the caller has put inside a struct, or has encoded as a dictionary, are not looked for, and are stored even from memory.

@@ -12,3 +12,6 @@ Text that is neither is still an error.
 "A column of text is read in every spelling of a date" in `tests/test_forms.sql`. They were seen to fail first.
 
 **Cost.** None that was measured.
+
+**Independent check.** Text such as `59215`, `210102`, `2021010105`, `20210101T050000` and `2021-1-1 05:00:00` was compared with a date, and none was silently taken for one.
+Text is read to the microsecond, so `2021-01-01T00:00:00.0000001` is not after its date. The test failed on a build from before the fix.

@@ -9,3 +9,6 @@
 **Test.** Two refusals "list the keys" in `tests/test_forms.py`, which were seen to fail first.
 
 **Cost.** Such a statement is refused even if there are rows, and it would have been answered rightly.
+
+**Independent check.** About twenty forms of `GROUP BY ALL` were compared with DuckDB, and none was grouped wrongly. But a subquery that uses the row is no constant,
+and as the only key it is now refused too. That is [open](bug-three_sql_forms_refused.md). Both refusals of the test failed on a build from before the fix.

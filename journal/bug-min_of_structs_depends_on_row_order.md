@@ -10,3 +10,7 @@ inside a struct or a list first, while `ORDER BY` puts it last, as DuckDB does i
 **Test.** `test_the_least_and_the_greatest_struct_or_list_are_those_of_order_by` in `tests/test_nested_columns.py`, and the test of a window after it. Both were seen to fail first.
 
 **Cost.** Each struct or list that is compared so is copied once. That was not timed.
+
+**Independent check.** Over 200 statements on structs, lists, maps and lists of structs, with nulls and NaNs inside, were compared with DuckDB, in an embedded store and in a cluster.
+They used `min`, `max`, sorts with limits, comparisons, `BETWEEN`, `ANY`, `ALL`, joins and windows. None had a wrong answer. A window that is ordered by a struct
+[is refused unless it is given a frame](bug-three_sql_forms_refused.md), as in 5aa71dc. Both tests failed on a build from before the fix.

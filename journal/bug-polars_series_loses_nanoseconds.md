@@ -10,3 +10,6 @@ would change the types of columns that catalogs have already.
 **Test.** `test_a_series_of_polars_does_not_lose_its_nanoseconds` in `tests/files/test_ways_in.py`, which was seen to fail first.
 
 **Cost.** None.
+
+**Independent check.** Times with and without a zone, durations, times of day, structs and slices were refused with nanoseconds, and kept without them.
+A struct with a field called `Time` was not mistaken for one. The test failed on a build from before the fix.

@@ -16,3 +16,7 @@ in `tests/test_forms.py`, and the last test of `tests/test_nested_columns.py`. T
 
 **Cost.** None. A name that could mean two columns is still refused, as sql.md says. That is so if two things have the same `AS`, if an `ORDER BY` uses the bare name,
 or if the two are columns of a subquery or a `WITH` table, even one whose reader never uses the name. Two `*` that select the same columns are still refused too.
+
+**Independent check.** About ninety statements with repeated names were compared with DuckDB: with `USING`, `DISTINCT ON`, `QUALIFY`, set operations whose sides have their own order,
+and `WITH` tables that hide others in either case. None had a wrong answer, no mark reached an answer's names, and this fix newly refused none of them.
+A subquery that has its own `WITH`, and whose column has the name of another selected column, is still refused until it is given an `AS`.
