@@ -222,7 +222,7 @@ async fn batches_are_refused_before_their_records_fill_the_gateway() {
     while stored < 30 && send(stored, 0).await.is_ok() {
         stored += 1;
     }
-    assert!((10..=20).contains(&stored), "{stored}");
+    assert!((5..=7).contains(&stored), "{stored}: each key must count with its two copies");
     assert!(send(stored, 0).await.is_err_and(|of| of.contains("records of all batches")));
     assert_eq!(send(0, 0).await, Ok(()), "a repeat is still acknowledged");
 

@@ -17,6 +17,10 @@ const BYTES_PER_UNCOUNTED_ENTRY: usize = 512 << 10;
 /// What a key or a name takes besides its text.
 const BYTES_PER_NAME: usize = 48;
 
+/// A back-up writes all the records out at once and then copies that, and so does a checkpoint. So a
+/// record that is mostly text or fingerprints, and hardly shrinks when written, counts so many times.
+const COPIES_WHILE_WRITTEN: usize = 3;
+
 /// The last count: where the ledger stood, and how many bytes there were.
 #[derive(Default)]
 pub(super) struct Records(Mutex<Option<(Position, usize)>>);
@@ -58,12 +62,16 @@ impl Gateway {
 fn bytes_of_all(catalogs: &Catalogs) -> usize {
     let batches = catalogs.kept().flat_map(|catalog| catalog.batches.iter());
     let loads = catalogs.loads().filter_map(|(name, key)| catalogs.load(name, key));
-    let of_batches = batches.map(|(key, batch)| BYTES_PER_NAME + key.len() + bytes_of(batch));
+    let of_batches = batches.map(|(key, batch)| bytes_of(key, batch));
     of_batches.chain(loads.map(Load::bytes_of_parts)).sum()
 }
 
-fn bytes_of(batch: &Batch) -> usize {
-    let matched: usize = batch.matches.iter().map(|(name, _)| BYTES_PER_NAME + name.len()).sum();
+fn bytes_of(key: &str, batch: &Batch) -> usize {
+    let names: usize = batch.matches.iter().map(|(name, _)| name.len()).sum();
+    let written = key.len() + names + size_of_val(&*batch.parts);
     // The nodes of the map that it is in are about half full.
-    2 * size_of::<Batch>() + matched + size_of_val(&*batch.parts) + size_of_val(&*batch.footprint)
+    let besides = 2 * size_of::<Batch>()
+        + BYTES_PER_NAME * (1 + batch.matches.len())
+        + size_of_val(&*batch.footprint);
+    (written + besides).max(COPIES_WHILE_WRITTEN * written)
 }

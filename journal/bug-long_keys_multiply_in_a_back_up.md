@@ -1,0 +1,17 @@
+# Back-ups of very many batches with long keys could have taken a gateway past 4 GiB
+
+**How it showed.** It was found by reading, and then measured at a twentieth of the size. With 40,000 batches whose keys had 1,000 bytes, a gateway held 65 MiB.
+One back-up took 80 MiB more, and three at once took 200. The limit on records allowed about 800,000 such batches. That comes to about 3 GiB with one back-up,
+and to over 4 GiB with two. The full size was not run.
+
+**Cause.** A back-up writes the records of all batches into one message, which is then copied for the network. An ordinary record is far smaller when it is written
+than it is in memory, but a long key is not, and the limit counted it only once.
+
+**Fix.** A record counts as the larger of what it takes in memory, and three times its key, its names and its fingerprints (`gateway/records.rs`).
+Those now come to a third of a gibibyte at most. Ordinary batches count as they did.
+
+**Test.** `batches_are_refused_before_their_records_fill_the_gateway`, in `crates/cluster/tests/requests.rs`, now allows 5 to 7 such keys in 20,000 bytes. It used to demand 10 to 20.
+
+**Cost.** A cluster takes about 350,000 batches with the longest keys, and not 800,000.
+
+**What is left.** Nothing limits how many back-ups an administrator begins at the same moment. At that limit each takes about 700 MiB until its first message has left.
