@@ -16,5 +16,8 @@ Uploads now have an account within their query's, so by the usual rule they leav
 The test that showed the bug also demands that its crowd take the gateway past 2,048 MiB. Chance decides which of its readers are ended, and it has
 reached as little as 2,388. It now adds slow readers until that is so, where it used only to wait. Its limits are the same.
 
-**Cost.** A statement that is too large in any case may be told `overloaded` for as long as the gateway is busy, and learns the truth only when it is not.
+**Cost.** A statement that is too large in any case is told `overloaded` for as long as others hold over a sixth of the working memory, and learns the truth only when they do not.
 An upload goes to disk from 256 MiB, and not from 341.
+
+**Independent check.** At first, 8 MiB in other hands were enough for a sort of 1.3 GB to be told `overloaded` every time, because its share ended just short of the limit that it would have had alone.
+A statement may now have its whole third while the others hold no more than a sixth, and the test of a statement that cannot fit runs beside another.

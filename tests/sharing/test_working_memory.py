@@ -41,10 +41,10 @@ def ask(cluster, statement):
         return session.post(f"{cluster.description['http']}/tap/sync", query)
 
 
-def hold_memory(cluster, user):
+def hold_memory(cluster, user, upload=UPLOAD):
     """The batches of an endless answer, whose upload has all the memory that it can get."""
     endless = "SELECT t.x, s.id FROM t, (SELECT id FROM stars LIMIT 100) s"
-    batches = cluster.connect(user).sql(endless, tables={"t": UPLOAD}).batches(timeout=600)
+    batches = cluster.connect(user).sql(endless, tables={"t": upload}).batches(timeout=600)
     next(batches)
     return batches
 
@@ -60,7 +60,9 @@ def test_a_statement_that_others_have_left_no_memory_is_told_to_try_again(cluste
         eventually(lambda: 'value="OK"' in ask(cluster, statement).text)  # noqa: B023
 
 
-def test_a_statement_that_cannot_fit_by_itself_is_told_so(cluster):
+def test_a_statement_that_cannot_fit_by_itself_is_told_so_beside_a_small_one(cluster):
+    _holder = hold_memory(cluster, "ada", UPLOAD[:1_000_000])
+
     # Until the statements of other tests have let go, it is rightly told to try again.
     def is_refused_for_good():
         response = ask(cluster, TOO_LARGE)

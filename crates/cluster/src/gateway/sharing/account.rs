@@ -20,6 +20,9 @@ const CREDIT_IN_STOCKS: usize = 4;
 /// who asks a question for each batch of a large answer does not wait for the others' readers.
 const SURE_CREDIT_IS_ONE_IN: usize = 8;
 
+/// With this part of a stock and a query's third, its user still has no more than half.
+const LITTLE_IS_ONE_IN: usize = 6;
+
 /// What somebody holds of a stock, which is also counted in every account above it.
 #[derive(Debug)]
 pub(crate) struct Account {
@@ -82,6 +85,19 @@ impl Account {
             self.add(amount);
         }
         fits
+    }
+
+    /// The same, but while others hold little, it may have as much as it could alone. So whoever
+    /// needs more than that finds out, though the stock is seldom wholly unused.
+    pub(super) fn try_add_as_if_alone(&self, amount: usize) -> bool {
+        let taking = self.stock.taking.lock();
+        let by_others = self.line().last().map_or(0, Self::held).saturating_sub(self.held());
+        if by_others <= self.stock.size / LITTLE_IS_ONE_IN && self.would_fit_alone(amount) {
+            self.add(amount);
+            return true;
+        }
+        drop(taking);
+        self.try_add(amount)
     }
 
     /// Whether the rule would allow `amount` more if nobody else held any of the stock.

@@ -50,7 +50,7 @@ impl MemoryPool for Pool {
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
-        if self.account.try_add(bytes) {
+        if self.account.try_add_as_if_alone(bytes) {
             return Ok(());
         }
         self.was_crowded.fetch_or(self.account.would_fit_alone(bytes), Relaxed);
