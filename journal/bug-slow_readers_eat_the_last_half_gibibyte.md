@@ -15,7 +15,8 @@ difference. A server may still always hold 512 MiB, so memory that cannot be giv
 And while memory is tight, a gateway looks for queries to end every 10 ms, and not every 50.
 
 **Tests.** `test_memory_that_nothing_holds_counts_too_and_is_given_back`, in `tests/sharing/test_budget.py`, gives a gateway 1.5 GiB of resident memory that nothing counts, and then slow readers.
-With six readers, the gateway reached 4,620 MiB without the fix and 2,749 with it. The arithmetic has tests in `store/budget.rs`. No test pins the 64 KiB or the 10 ms.
+The script now reaches 2,729 MiB on 32 cores and 2,675 on eight, both on a busy machine.
+With six readers, the test's gateway reached 4,620 MiB without the fix and 2,749 with it. The arithmetic has tests in `store/budget.rs`. No test pins the 64 KiB or the 10 ms.
 
 **Cost.** Availability: queries are ended, and large messages refused, some hundreds of megabytes sooner. Speed: huge pages are broken up when a part of one is given back, which was not timed.
 
