@@ -21,3 +21,5 @@ An upload goes to disk from 256 MiB, and not from 341.
 
 **Independent check.** At first, 8 MiB in other hands were enough for a sort of 1.3 GB to be told `overloaded` every time, because its share ended just short of the limit that it would have had alone.
 A statement may now have its whole third while the others hold no more than a sixth, and the test of a statement that cannot fit runs beside another.
+After that mending, the sort was refused for good beside 8 and 150 MiB, and was told `overloaded` beside 200, as the cost says. Nine sorts that each fit alone, sent at once by three users, were all answered within 38 s.
+The change to the test that showed the bug was read. It keeps every limit and assertion, and only adds readers, though it no longer shows that the first crowd was enough by itself.

@@ -21,5 +21,7 @@ With six readers, the test's gateway reached 4,620 MiB without the fix and 2,749
 **Cost.** Availability: queries are ended, and large messages refused, some hundreds of megabytes sooner. Speed: huge pages are broken up when a part of one is given back, which was not timed.
 
 **Independent check.** Two bursts of 96 slow readers reached 2,667 MiB, and all 227 visits beside them passed. A sort, a union and an upload of 480 MB were each answered right afterwards.
+The script `slow_readers_kill_gateway` passed, at 2,675 MiB. These runs had five cores, and not the 32 on which the bug showed.
+`TAP_SCHEMA.columns`, which now comes in smaller batches, gave all of 1,800 columns with descriptions of up to 8 KB.
 
 **What is left.** Pieces that have been asked for still arrive until their query has been ended, so the limit is kept by reacting quickly, with 1.5 GiB to spare, and not by construction.
