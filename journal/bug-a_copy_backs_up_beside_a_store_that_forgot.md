@@ -17,3 +17,6 @@ This is what somebody would meet who went back to an older copy of a store, and 
 Its back-up is then accepted. It replaces nothing, and `restore --at` gives it. That is [a known issue](bug-a_copy_backs_up_where_its_catalog_expired.md).
 
 Forty random histories of batches, loads, saves, retractions, drops and expiries were backed up 644 times along the way, and none was refused. Of the forty copies that then took ten random steps of their own, 39 were refused, and 36 before the fix.
+
+**Independent check.** Seventy-two more random histories of batches, parts, saves, retractions, drops and expiries were backed up 360 times, and none was refused. A copy of each then took a batch in a catalog
+that both kept, while the store made and dropped another, and both went on at random. All 72 copies were refused. What remains, above, was not tried.

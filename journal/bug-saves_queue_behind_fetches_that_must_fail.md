@@ -9,6 +9,7 @@ It was then tried on a cluster in which the calls of a rack and one more node we
 Repairs and renewals still try for as long as before. The code is `is_cut_off_from`, in `cluster/src/node/fetch.rs`.
 
 **The test** is `a_node_whose_calls_are_lost_soon_gives_up_the_pieces_of_many_saves`, in `crates/cluster/tests/mishaps/cut_links.rs`. It failed with the fix taken out. In the trial above, each of the twelve saves now took 6 or 7 s, and the one after them 0.4 s.
+The fault of that night in which the save had timed out was then played again, with the same seed, and no promise was broken. The machine was far less crowded by then.
 
 **The cost.** A maker that has just come back, and needs over 200 ms for its first ping, may have the pieces of one save carried needlessly.
 
