@@ -14,5 +14,5 @@ a constant in quotes is still a date, and a date with a number is refused.
 **Cost.** Such a column of the answer is now a timestamp, where it was a date. `ELSE 0` beside a date is refused, as in PostgreSQL and DuckDB.
 
 **Independent check.** Unions and cases of dates and text were filtered, grouped, sorted and used as the key of a `RANGE`, and each kept its time of day.
-Two things were found and are open. [The default of `lag`](bug-number_as_a_default_date.md) can still be a number, and a constant in quotes
+Two things were found. [The default of `lag`](bug-number_as_a_default_date.md) could still be a number, which is now mended. And a constant in quotes
 [does not stay a date in every `UNION`](bug-three_sql_forms_refused.md). The new statements of the test failed on a build from before the fix.

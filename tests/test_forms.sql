@@ -724,3 +724,6 @@ SELECT id, sum(id) OVER v, sum(id) OVER w FROM a WINDOW v AS (PARTITION BY id > 
 SELECT n % 3 AS k, count(*) FROM a GROUP BY ALL HAVING k > 1
 SELECT n AS k, band, max(mag) + 1 AS m FROM a GROUP BY ALL HAVING n > 1 ORDER BY n, band
 SELECT 1 + 1 AS two, n, count(*) FROM a GROUP BY ALL ORDER BY n
+
+-- The default of a column of dates may be a date in quotes, or a null.
+SELECT id, lag(CAST(t AS DATE), 1, '2021-01-01') OVER (ORDER BY id), lead(CAST(t AS DATE), 1, NULL) OVER (ORDER BY id) FROM a

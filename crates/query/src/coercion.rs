@@ -251,6 +251,11 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
             keep_fraction_of_mean(call.func.name(), &mut call.params.args, schema)
         }
         Expr::WindowFunction(call) => {
+            // The default is cast to the column's type, which must not make a date of a number.
+            if let ("lag" | "lead", [column, _, default]) = (call.fun.name(), &call.params.args[..])
+            {
+                types_to_mix_in(&[column.get_type(schema)?, default.get_type(schema)?])?;
+            }
             keep_fraction_of_mean(call.fun.name(), &mut call.params.args, schema)
         }
         // Arithmetic with a double is right as it is, and asking a long sum for its type is slow.
