@@ -12,4 +12,4 @@ so that an error of the disk could have a margin read as part of its catalog.
 
 **Cost.** A pattern that passes through a link which leads only to itself is refused too.
 
-**What remains.** A link to a disk that is not mounted is a broken link. As in a shell, it is passed over unless the whole pattern matches its name.
+**What remains.** A link to a disk that is not mounted is a broken link. As in a shell, it is passed over unless the whole pattern matches its name. That is [an open bug](bug-pattern_passes_over_a_broken_link.md).
