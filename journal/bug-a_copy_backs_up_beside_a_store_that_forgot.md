@@ -20,3 +20,6 @@ Forty random histories of batches, loads, saves, retractions, drops and expiries
 
 **Independent check.** Seventy-two more random histories of batches, parts, saves, retractions, drops and expiries were backed up 360 times, and none was refused. A copy of each then took a batch in a catalog
 that both kept, while the store made and dropped another, and both went on at random. All 72 copies were refused. What remains, above, was not tried.
+
+**Independent check.** A later one looked for false refusals. The real `5aa71dc` made 28 random histories of batches, loads, saves, retractions, drops and expiries, and backed each up twice.
+This build went on with them, and backed them up to the same places 588 times, mostly two at once and while the history grew. None was refused, and every restore had the store's rows.

@@ -16,3 +16,6 @@ refused as "other data". A sender who chose a new key would have stored the rows
 A receipt would tell the sender that the table is stored, which is not so. The batch should be retracted, and the table sent under a new key.
 
 The real `5aa71dc` then stored eight kinds of such file, each as a table, a dataset, a stream and a path. Apart from those in radians, each that it had stored got its first receipt, and a variant with one other id was a `Conflict`.
+
+**Independent check.** The real `5aa71dc` stored seven mixtures of NaNs, bytes, masks and times, each as pyarrow's table, a slice of it, a dataset and a stream, in an embedded store.
+All 28 were acknowledged when they were sent again. All 56 variants with one other value or one row fewer were a `Conflict`, and no count changed.

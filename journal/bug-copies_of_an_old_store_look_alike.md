@@ -18,3 +18,6 @@ The earlier build recorded nothing else by which to tell them.
 The store opened without a word, lacked its own batches, and deleted all 41 of its packs. Now an entry that cannot be compared is not taken for the store's own, and the same trial is refused with nothing deleted.
 The test is `test_such_a_copy_is_refused_too_if_it_has_folded_away_the_entry_that_would_tell`, which was seen to fail without that. The price is that a mirror which was last refreshed with that commit's
 entries is refused too, if its original has folded its log twice since. It must then be copied once into an empty folder.
+
+**Independent check.** A later one looked for honest stores that are now refused. A store of the real `5aa71dc` with 3,700 batches took 5,600 more, was folded until its old entries were trimmed, and opened each time with all its rows.
+But [one whose `segments/last-entry` belongs to another user is refused](bug-store_first_opened_by_root_is_refused.md) after two folds.

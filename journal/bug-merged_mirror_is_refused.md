@@ -25,3 +25,6 @@ The test is `test_a_mirror_is_accepted_though_its_reader_died_before_it_noted_a_
 No copy that lacked a change of the store's was accepted, and no refusal deleted a pack. With both fixes, a mirror was refreshed 22 times after it had merged, and each time had exactly its original's rows.
 Mirrors with a batch, a retraction or a drop of their own were refused 61 times of 61, five of them after they had merged as well. No process was killed in these trials.
 The check did find [a way to lose the batches of a store of 5aa71dc](bug-copies_of_an_old_store_look_alike.md).
+
+**Independent check.** A later one began with stores of the real `5aa71dc`, and killed their writers 147 times at random moments, one or three at once, while they opened, merged and committed.
+The store was copied over its mirror 85 times, and about half of those times the mirror's first reader was killed too. Neither was ever refused, and each had every acknowledged row once.
