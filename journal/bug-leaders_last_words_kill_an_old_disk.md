@@ -15,3 +15,6 @@ Meanwhile it holds its port and turns those messages away. A member that is not 
 **Test.** That test is unchanged. With the fix it passed 105 times in 105, on a machine that was about as busy. The rule itself has a test in `catch_up.rs`.
 
 **Cost.** When a quorum can only be completed by an old disk, it returns three seconds later. This is a wait and not a proof: a message that is delayed for longer would still end the member, which must then be started again.
+
+**Independent check.** The test passed 15 times of 15, three at once on four cores. That proves little of so rare a failure, and the rest was by reading.
+The change can only delay a start, so it can lose no write. A member looks for a leader only while it is about to start. So if one comes and goes while it waits for something else, the three seconds are not counted afresh.

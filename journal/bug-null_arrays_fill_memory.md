@@ -15,3 +15,6 @@ allows 2,048. No other input was tried.
 
 **A second independent check.** The Parquet half of the test passed with its fix taken out, because our own writer cut its rows into small row groups. It now writes one large group, and was
 seen to fail without the fix, with 66 MB in a batch. The ECSV half fails without its fix too.
+
+**Independent check.** The later change to the Parquet half of `null_arrays_are_read_a_few_at_a_time` was read, and not run. It keeps the rows and the limit,
+puts them in one row group, and also checks the column's type, so it is stricter.

@@ -12,3 +12,6 @@ Later, side by side on one machine, the tests of that process stood still for ov
 
 **A failure.** `told_that_three_disks_are_lost_the_ledger_goes_on_from_the_newer_of_the_other_two` failed twice in 27 runs. It creates every file that a member has ever asked a person for,
 and an old request named a folder that had just been wiped. It now passes over a folder that is not there, and tries again as it always did. All five members must still get their vote. It then passed ten times in ten.
+
+**Independent check.** Both changes were read, and not run. They alter no assertion and no limit, and the tests are as strict as before.
+Only a missing folder is passed over, and a file that is never made still leaves a member without its vote, which fails the test.
