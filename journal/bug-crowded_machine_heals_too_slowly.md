@@ -19,3 +19,10 @@ Either may have had a part. The limits on small segments are not likely to help,
 
 The trial has not been repeated, so this is neither proved nor refuted on the present code. A file and a sync for each visit is still what a visit costs, so on a disk that is
 crowded enough, healing must still be expected to take longer than any fixed limit. [The starved nights](../tests/audit/test_starved_nights.py) hold a milder case to the audit's limits in every run of the tests.
+
+## Seen again, for want of cores
+
+Night 800 of [the independent check](../docs/promises.md#the-nights) flooded a cluster of `32c4edf` with small visits. Its disks were in memory, and all its processes were scheduled as one group,
+on eight cores that they shared with a compiler. The machine's load average rose to over 1,000. While two members of the ledger came back with damaged disks, the other three kept losing their leader for about 50 s.
+After a later wipe, over 60,000 segments waited for repair, errands timed out, and the steward was replaced twice. Health did not come within 150 s, but did once the flood had ended.
+55 patient calls failed. No answer was wrong, and no row was lost. Starvation is the likely cause, but that is not proved.

@@ -15,3 +15,5 @@ The fault of that night in which the save had timed out was then played again, w
 
 **Independent check.** By reading, a piece that is given up is only reported as not copied, so no copy is counted that does not exist. Twice, a node was paused for six seconds under three saves, and three more
 began as it woke. All twelve tables had the right count and sum of ids. No link was cut in that trial, so it does not repeat the timings above.
+
+The whole night was then played again with the fix. No save timed out under the cut that had shown this, where the slowest took 47 s. But [one did under another cut](bug-large_saves_are_slow_beside_a_cut.md).
