@@ -47,3 +47,19 @@ None had a wrong answer. Yet another search on the same commit found three, in f
 
 After those were fixed, 23,258 more were run, in the worlds 2101 to 2112, on an earlier form of commit bd46fa1. Of them, 23,026 had DuckDB's answer, 190 were refused as
 sql.md says, and DuckDB gave no answer to 42. None differed. The last small changes to names came after that run.
+
+## A third long run
+
+It came after the fixes of [repeated names](bug-rare_sql_forms_refused.md), [the order of structs](bug-min_of_structs_depends_on_row_order.md) and [windows](bug-a_window_outlives_its_call.md),
+with new data and new seeds. World `w` again had the 2,500 seeds from `10000 * w`. The worlds 3101 to 3127 were played on a release build of f79db1c. The worlds 3001 to 3015 were played on a build
+with assertions of the same SQL, which lacked only a change to the refusal for lack of memory.
+
+| statements | what came of them |
+|---|---|
+| 104,091 | They had DuckDB's answer, which had rows in 57,383 of them. |
+| 1 | Seed 30131084 was [wrongly refused](bug-floor_in_a_list_breaks_the_engine.md). That is a known issue. |
+| 2 | Seeds 31052444 and 31181615 were refused for having over 64 tables and `SELECT`s. The checker does not excuse that, but sql.md announces it, and each uses a large `WITH` table eight times or more. |
+| 749 | They were refused as sql.md says. |
+| 157 | DuckDB refused them, or they took too long. |
+
+None of the 105,000 had a wrong answer. One change to SQL came while they ran, and is not in those builds: [the refusal of a number as the default for a date](bug-number_as_a_default_date.md).
