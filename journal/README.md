@@ -18,24 +18,31 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the README's [known issues](../README.md#known-issues).
 
-- [A window or a sort in SQL goes on for some seconds after its call has ended](bug-a_window_outlives_its_call.md)
-- [A column of text such as 20210101 cannot be compared with a date](bug-compact_dates_in_text_refused.md)
+- [A copy of a store can back up to the store's place, if the store has forgotten the catalog in which they differ](bug-a_copy_backs_up_where_its_catalog_expired.md)
+- [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
+- [A command outlasts its timeout if its terminal is paused, or its standard error is a full pipe](bug-blocked_output_outlasts_the_timeout.md)
+- [The compiling of a very long condition goes on for some seconds after its call has ended](bug-compiling_outlives_its_call.md)
 - [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
+- [The floor of a coalesce of decimals, in the list of an IN, is refused as having broken the engine](bug-floor_in_a_list_breaks_the_engine.md)
 - [With one member of the ledger gone, a loss of power leaves the cluster down until a person acts](bug-lost_machine_stops_a_cold_start.md)
-- [A few honest statements in which two things have one name are refused](bug-rare_sql_forms_refused.md)
-- [Slow readers can take a gateway of many cores past 4 GiB](bug-slow_readers_eat_the_last_half_gibibyte.md)
+- [A pattern leaves out the files behind a broken link to a folder](bug-pattern_passes_over_a_broken_link.md)
+- [A store of 5aa71dc is later refused to its owner, if root was the first to open it with this build](bug-store_first_opened_by_root_is_refused.md)
+- [Three rare kinds of statement are refused](bug-three_sql_forms_refused.md)
 
 ### Fixed, and checked independently
 
+- [A copy of a store was let into the store's place for back-ups, and a restore then gave the other's rows](bug-a_copy_backs_up_beside_a_store_that_forgot.md)
 - [A crowd of appends could bury a ledger that was only slow](bug-a_crowd_of_appends_buries_the_ledger.md)
 - [A long list that a statement named many times took a gateway past 4 GiB](bug-a_list_is_copied_into_every_clause.md)
 - [A file with another pack's bytes passed every checksum](bug-a_pack_with_anothers_bytes_passes.md)
 - [A bulk load that was refused after a long upload was not tried again](bug-a_refused_load_gives_up_at_once.md)
+- [A window in SQL went on for some seconds after its call had ended](bug-a_window_outlives_its_call.md)
 - [A node that took the address of a drained one was taken for dead](bug-address_of_a_drained_node_is_never_greeted.md)
 - [Two aggregates that differed only in their subqueries were refused](bug-aggregates_with_different_subqueries_refused.md)
 - [A ledger whose database had once passed its quota never served again](bug-alarm_for_space_is_permanent.md)
 - [An ORDER BY was refused if an alias had the name of a table's column](bug-alias_in_order_by_refused.md)
 - [An ORDER BY took an alias for the aggregate that it was spelled like](bug-alias_is_taken_for_an_aggregate.md)
+- [pyarrow's table of an astropy file was a `Conflict` when it was sent again after the upgrade](bug-arrow_repeat_conflicts_after_the_upgrade.md)
 - [A pyarrow table lost the ids, units and masks that its Parquet file kept](bug-arrow_table_ignores_its_metadata.md)
 - [An astropy table with a NaN was a `Conflict` when it was sent again after the upgrade](bug-astropy_repeat_conflicts_after_the_upgrade.md)
 - [An astropy table that declared FK4 was taken for ICRS](bug-astropy_table_in_fk4_taken_for_icrs.md)
@@ -48,15 +55,20 @@ These are the README's [known issues](../README.md#known-issues).
 - [A child that was forked during its parent's first query hung in its own](bug-child_forked_in_the_first_query_hangs.md)
 - [A member that was cloned from its neighbour stopped the ledger's cold start for ever](bug-cold_start_believes_another_members_disk.md)
 - [`skyweave ingest --key` said that a batch was not stored, without having looked for its key](bug-command_calls_a_used_key_unavailable.md)
+- [A command that waited for a pipe ignored its timeout](bug-command_waits_for_a_pipe_past_its_timeout.md)
+- [A column of text such as 20210101 could not be compared with a date](bug-compact_dates_in_text_refused.md)
 - [A long sum in a condition made nodes seem unreachable](bug-compiling_a_condition_cuts_a_node_off.md)
 - [Three more ways in which an entry could count a copy that was not there](bug-copies_counted_that_nobody_confirmed.md)
+- [Two copies of a store that had parted under commit 5aa71dc were not told apart](bug-copies_of_an_old_store_look_alike.md)
 - [Several gateways together could bury a slow ledger in copies of their requests](bug-copies_of_requests_bury_a_slow_ledger.md)
 - [One reader's costly condition kept a node's core from everybody else for minutes](bug-costly_condition_blocks_other_users.md)
+- [A statement was told that it was too large when other queries held the memory](bug-crowded_statement_is_refused_for_good.md)
 - [A CSV was refused if a column of floats happened to be whole or empty](bug-csv_with_whole_or_empty_column_refused.md)
 - [Ctrl-C in an ingest without a key threw away the key that had been made](bug-ctrl_c_hides_the_key.md)
 - [A gateway that was cut off from the nodes gave a partial answer, though the others could give it all](bug-cut_off_gateway_marks_sky_missing.md)
 - [Cutting a large table read as much of it back from the disk as there were cores](bug-cutting_reads_back_every_run_at_once.md)
 - [Beside a date, text lost its time of day, and a number counted days since 1970](bug-date_against_text_or_a_number.md)
+- [In a CASE or a UNION with a date, text lost its time of day, and a number became a day of 1970](bug-date_and_text_in_one_column.md)
 - [A constant that was cast to DECIMAL gained or lost digits](bug-decimal_constant_passes_through_a_double.md)
 - [Where a decimal met a float, the float was forced into a decimal of 15 places](bug-decimals_against_doubles.md)
 - [A column that was a dict was stored by its keys](bug-dict_of_dicts_stores_the_keys.md)
@@ -90,8 +102,10 @@ These are the README's [known issues](../README.md#known-issues).
 - [The Gaia archive's ECSV was refused if its query had two lines](bug-gaia_archive_ecsv_refused.md)
 - [One gateway's stuck disk made calls time out, though other gateways were sound](bug-gateway_with_stuck_disk_hangs_calls.md)
 - [A stranger who began a thousand handshakes at once held up the ledger](bug-greetings_hold_up_the_ledger.md)
+- [GROUP BY ALL took a computed constant for a key, so a count of no rows had no row](bug-group_by_all_takes_a_constant_for_a_key.md)
 - [With GROUP BY, corr of Julian dates was far off](bug-grouped_corr_loses_its_digits.md)
 - [percentile_cont over many small groups panicked](bug-grouped_percentile_panics.md)
+- [On loopback, a ledger whose upgrade was half done did not survive a restart](bug-half_done_upgrade_stops_the_ledger.md)
 - [Members of the ledger that were starting spent half their processor time on handshakes](bug-handshakes_starve_the_ledger.md)
 - [A catalog's own `Npix`, `Dir`, `Norder` or `_healpix_29` was lost in a HATS export](bug-hats_loses_own_columns.md)
 - [Naming only `ra` could take the declination of another pair](bug-hats_ra_alone_mixes_pairs.md)
@@ -105,6 +119,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [Of VOTables that were joined end to end, only the first was read](bug-joined_votables_give_only_the_first.md)
 - [TAP and xMatch wrote infinities and NaNs as null in JSON](bug-json_writes_infinity_as_null.md)
 - [A merge that was recorded late named a segment that no disk had, and the sound originals were then deleted](bug-late_merge_destroys_acknowledged_batches.md)
+- [A member with an old disk could die of a message from a leader that had already stepped down](bug-leaders_last_words_kill_an_old_disk.md)
 - [The ledger of a copy of an embedded store had the original's later batches deleted](bug-ledger_of_a_copy_deletes_later_batches.md)
 - [A mutual match with an uploaded field on the left killed the gateway too](bug-left_upload_for_a_mutual_match.md)
 - [A file that links led to was read once for each of its names](bug-links_repeat_rows.md)
@@ -117,8 +132,10 @@ These are the README's [known issues](../README.md#known-issues).
 - [A server that waited for a page of a mapped file called its disk sound](bug-mapped_pages_are_not_watched.md)
 - [A byte-order mark at the start of `revoked` left its first name admitted](bug-marked_list_admits_the_revoked.md)
 - [A member of the ledger was now and then killed as it started](bug-member_dies_as_it_starts.md)
+- [A mirror that had only been read was refused after its next copying](bug-merged_mirror_is_refused.md)
 - [The originals of a load's merged parts were deleted though nobody had looked for the merged segment](bug-merged_parts_of_a_load_are_swept_unseen.md)
 - [Merging a few megabytes of a catalog with very many columns took gigabytes](bug-merging_a_wide_catalog_takes_gigabytes.md)
+- [min and max of structs were wrong if a field was null](bug-min_of_structs_depends_on_row_order.md)
 - [A reader's list of missing ranges took a gateway past 4 GiB](bug-missing_ranges_fill_memory.md)
 - [A bare name in a subquery meant the outer table's column if the subquery's table had it in another case](bug-name_in_another_case_takes_outer_column.md)
 - [A NaN was a number in an astropy table and its Parquet file, but null in its other files](bug-nan_differs_between_table_and_file.md)
@@ -130,6 +147,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A small file of null arrays took gigabytes to read](bug-null_arrays_fill_memory.md)
 - [A message of 304 bytes aborted the gateway or node that read it](bug-null_column_aborts_servers.md)
 - [A batch with a null structure was a `Conflict` when it was sent again to a newer build](bug-null_structure_is_a_false_conflict.md)
+- [Text in a NumPy column was cut short at its first NUL](bug-numpy_text_is_cut_at_a_nul.md)
 - [ORDER BY with an OFFSET and no LIMIT skipped arbitrary rows](bug-offset_without_limit_loses_order.md)
 - [A sender that outlived its cluster cut visits by the old chart, and the new cluster stored them](bug-old_chart_corrupts_a_new_cluster.md)
 - [An old copy of the ledger was believed if a gateway started before the nodes](bug-old_ledger_passes_if_nodes_start_late.md)
@@ -153,18 +171,22 @@ These are the README's [known issues](../README.md#known-issues).
 - [The parts of a load timed out at gateways that hardly ran, though others were sound](bug-parts_wait_for_a_gateway_that_hardly_runs.md)
 - [Anyone who had ever been a sender could fill a node's memory](bug-pass_fills_node_memory.md)
 - [A pattern panicked beside a file whose name was not UTF-8](bug-pattern_panics_on_latin1_name.md)
+- [A pattern left out the files behind a link that it was not allowed to follow](bug-pattern_passes_over_a_forbidden_link.md)
 - [A pattern over a HATS collection read the margin's copies too](bug-pattern_reads_hats_margins.md)
 - [A pattern went into hidden folders, such as Spark's `_temporary`](bug-pattern_reads_hidden_folders.md)
 - [Writing grpc:// for grpc+tls:// sent the token in the clear](bug-plain_url_leaks_the_token.md)
 - [A wide VALUES was planned for minutes, and nobody else's SQL, uploads or loads ran meanwhile](bug-planning_blocks_everyone.md)
 - [A Polars column of objects was stored as memory addresses](bug-polars_objects_stored_as_addresses.md)
+- [A Polars series of times lost its nanoseconds in a dict of columns](bug-polars_series_loses_nanoseconds.md)
 - [Polars' own to_arrow() handed over the addresses of objects, which were stored](bug-polars_to_arrow_gives_addresses.md)
 - [A polygon of many vertices could not be stopped, and held up other users of a gateway](bug-polygon_outlives_its_call.md)
+- [Three names that were left in `--presume-lost` lost acknowledged batches at the next loss of power](bug-presume_lost_left_on_loses_writes.md)
 - [Python never exited after a pyarrow scanner had read only part of a result](bug-python_never_exits_after_a_scanner.md)
 - [An integer quotient in an angle escaped its refusal by way of a name](bug-quotient_in_an_angle_not_refused.md)
 - [A quotient, a mean or a median of decimals lost digits](bug-quotients_of_decimals_lose_digits.md)
 - [A named RA with no twin went with the declination of another pair](bug-ra_alone_takes_another_pairs_dec.md)
 - [A RANGE frame that ends in n PRECEDING gave equal keys different frames](bug-range_frame_splits_null_keys.md)
+- [A few honest statements in which two things have one name were refused](bug-rare_sql_forms_refused.md)
 - [One read-only disk failed calls that other machines could have answered](bug-read_only_disk_fails_calls.md)
 - [A member of the ledger on a read-only disk could stop a cold start, and kept the others busy](bug-read_only_member_stops_a_cold_start.md)
 - [Ten messages with a polygon in them stopped a gateway's visits for half a minute](bug-reading_a_polygon_stops_visits.md)
@@ -180,6 +202,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A running node emptied another cluster's disk that was mounted in its folder](bug-running_node_sweeps_a_strangers_disk.md)
 - [A save waited a whole minute for one node whose disk stood still](bug-save_waits_for_one_stuck_disk.md)
 - [Large saves timed out while some nodes could reach the gateways, but not the other nodes](bug-saves_fail_when_nodes_cannot_reach_each_other.md)
+- [While some nodes could not call the others, saves took longer the more of them there were](bug-saves_queue_behind_fetches_that_must_fail.md)
 - [Batches that were scattered over the sky made a segment in every cell, until a gateway or a node ran out of memory](bug-scattered_batches_fill_memory.md)
 - [A pack that was written to during its scrub counted as checked](bug-scrub_passes_a_file_that_changed_under_it.md)
 - [Every user of a node's machine could read its segments](bug-segments_readable_by_everyone.md)
@@ -187,6 +210,8 @@ These are the README's [known issues](../README.md#known-issues).
 - [A dishonest sender could make the pairs of its own batch false](bug-sender_makes_its_own_pairs_false.md)
 - [A gateway and a node that shared a machine of 4 GiB could together outgrow it](bug-servers_on_one_machine_outgrow_it.md)
 - [690 bytes of SQL took a gateway past 4 GiB while they were planned](bug-short_statement_kills_gateway.md)
+- [A short timeout could decide the outcome of some tests](bug-short_timeouts_decide_some_tests.md)
+- [Slow readers could take a gateway of many cores past 4 GiB](bug-slow_readers_eat_the_last_half_gibibyte.md)
 - [A few users' slowly read statements took a gateway past 4 GiB](bug-slow_readers_kill_gateway.md)
 - [A table in small batches, each with a large dictionary, killed the gateway](bug-small_batches_keep_their_messages.md)
 - [Catalogs of four batches each got round both limits on small segments, and others were refused for their debt](bug-small_catalogs_pass_between_the_limits.md)
@@ -210,6 +235,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [Frames of one byte filled a server's memory, with no credentials](bug-tiny_frames_fill_memory.md)
 - [`to_pandas` raised on some nested types](bug-to_pandas_raises_on_nested_types.md)
 - [Of two nested subqueries that read alike and had no names, one was left out](bug-two_like_subqueries_count_once.md)
+- [Two Rust tests could hang or fail by chance](bug-two_rust_tests_fail_by_chance.md)
 - [Two stores could make their first back-ups in one place, and then neither could be restored](bug-two_stores_back_up_to_one_place.md)
 - [The columns of a union's side were matched by name, and so exchanged](bug-union_swaps_columns.md)
 - [The systemd unit never restarted a member of the ledger that had crashed](bug-unit_never_restarts_a_crashed_ledger.md)
@@ -229,7 +255,12 @@ These are the README's [known issues](../README.md#known-issues).
 ### Fixed or looked into, and not yet checked independently
 
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
+- [On a fast machine, the audit's flood might have met no refusal](bug-fast_machine_serves_the_whole_flood.md)
+- [Large saves can still time out while a rack and a machine are cut off from the other nodes](bug-large_saves_are_slow_beside_a_cut.md)
+- [Back-ups of very many batches with long keys could have taken a gateway past 4 GiB](bug-long_keys_multiply_in_a_back_up.md)
 - [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
+- [A number as the default of lag or lead became a day of 1970](bug-number_as_a_default_date.md)
+- [Queries of TAP_SCHEMA took gigabytes when columns had long descriptions](bug-tap_schema_fills_memory.md)
 - [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](bug-the_audit_of_thirty_machines.md)
 
 ## The decisions
@@ -299,4 +330,6 @@ These are the README's [known issues](../README.md#known-issues).
 - [Limits on what arrives](0063-limits-on-what-arrives.md)
 - [A search from outside](0064-a-search-from-outside.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
+- [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)
+- [The scripts of the bugs that stalled a cluster, run together](the-scripts-that-stalled.md)
