@@ -15,4 +15,4 @@ a constant in quotes is still a date, and a date with a number is refused.
 
 **Independent check.** Unions and cases of dates and text were filtered, grouped, sorted and used as the key of a `RANGE`, and each kept its time of day.
 Two things were found. [The default of `lag`](bug-number_as_a_default_date.md) could still be a number, which is now mended. And a constant in quotes
-[does not stay a date in every `UNION`](bug-three_sql_forms_refused.md). The new statements of the test failed on a build from before the fix.
+[did not stay a date in every `UNION`](bug-three_sql_forms_refused.md), which is mended too. The new statements of the test failed on a build from before the fix.

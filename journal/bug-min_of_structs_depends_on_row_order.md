@@ -13,4 +13,4 @@ inside a struct or a list first, while `ORDER BY` puts it last, as DuckDB does i
 
 **Independent check.** Over 200 statements on structs, lists, maps and lists of structs, with nulls and NaNs inside, were compared with DuckDB, in an embedded store and in a cluster.
 They used `min`, `max`, sorts with limits, comparisons, `BETWEEN`, `ANY`, `ALL`, joins and windows. None had a wrong answer. A window that is ordered by a struct
-[is refused unless it is given a frame](bug-three_sql_forms_refused.md), as in 5aa71dc. Both tests failed on a build from before the fix.
+[was refused unless it was given a frame](bug-three_sql_forms_refused.md), as in 5aa71dc, which is now mended. Both tests failed on a build from before the fix.

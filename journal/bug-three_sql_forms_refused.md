@@ -1,16 +1,19 @@
-# Three rare kinds of statement are refused
+# Three rare kinds of statement were refused
 
-**This is open.** No answer is wrong. An independent check found them, and no fix has been tried yet. 5aa71dc answered the first two.
+**How it showed.** No answer was wrong. An independent check found them, and `three_sql_forms_refused.py` had one statement of each kind. 5aa71dc answered the first two.
 
-**How it shows.** `three_sql_forms_refused` has one statement of each kind.
+- A `GROUP BY ALL` whose only key is a subquery that uses the row.
+- Arithmetic on the days of a `UNION` whose other side is a quoted date in a `VALUES`, under a `LIMIT` or after `BY NAME`.
+- A window that is ordered by a struct and has the default frame.
 
-- A `GROUP BY ALL` whose only key is a subquery that uses the row. [The check for constant keys](bug-group_by_all_takes_a_constant_for_a_key.md) does not look into subqueries, and so takes it for a constant.
-  For an `EXISTS`, `GROUP BY 1` works. For a subquery that gives a value, that is refused too, so select the value in an inner query.
-- Arithmetic on the days of a `UNION` whose other side is a quoted date in a `VALUES`, under a `LIMIT` or after `BY NAME`. There the constant is taken for
-  [a column of text](bug-date_and_text_in_one_column.md), so the column becomes a timestamp. Write `DATE '2021-01-01'`.
-- A window that is ordered by a struct and has the default frame, for which DataFusion gives an internal error. Give it a frame of `ROWS`, or order by the fields.
+**Cause.** [The check for constant keys](bug-group_by_all_takes_a_constant_for_a_key.md) read only the syntax, which does not show whose column a name in a subquery is.
+The quoted date was taken for [a column of text](bug-date_and_text_in_one_column.md), so the column became a timestamp. And DataFusion has no `RANGE` of structs.
 
-**What could fix it.** `has_keys_but_no_column`, in `guard/allowed/queries.rs`, could count a subquery's use of the outer row as a column, and `selected`, in `exact/types.rs`, could look through more steps.
-A window's struct could be given its sort key before DataFusion checks the frame.
+**Fix.** If the syntax shows no column among the keys, the plan decides (`guard/groups.rs`). A subquery that does not use the row is still refused as the only key, so that a count of no rows cannot lose its row.
+A side of a `UNION` is followed down to its constants, which are dates if none is long enough to have a time of day (`quoted` in `exact/types.rs`).
+A `RANGE` of structs becomes a frame of `GROUPS`, which has the same rows, since it has no offsets.
 
-**Its test** is [`three_sql_forms_refused.py`](../tests/known_issues/three_sql_forms_refused.py), which is expected to fail.
+**Test.** The statements under "A subquery that uses the row is a key" and "A quoted day stays a date" in `tests/test_forms.sql`, and `test_a_window_in_the_order_of_structs_has_equal_ones_for_peers` in `tests/test_nested_columns.py`.
+All were seen to fail first, but for the one that shows that a time of day is still kept. By hand, 18 windows over 40,000 structs with nulls and NaNs had DuckDB's answers. No independent check has tried this fix.
+
+**Cost.** A statement that has such a `GROUP BY ALL`, and elsewhere lists only constants as the keys of another `GROUP BY`, is still refused.

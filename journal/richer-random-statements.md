@@ -57,7 +57,7 @@ with assertions of the same SQL, which lacked only a change to the refusal for l
 | statements | what came of them |
 |---|---|
 | 104,091 | They had DuckDB's answer, which had rows in 57,383 of them. |
-| 1 | Seed 30131084 was [wrongly refused](bug-floor_in_a_list_breaks_the_engine.md). That is a known issue. |
+| 1 | Seed 30131084 was [wrongly refused](bug-floor_in_a_list_breaks_the_engine.md). That is now mended. |
 | 2 | Seeds 31052444 and 31181615 were refused for having over 64 tables and `SELECT`s. The checker does not excuse that, but sql.md announces it, and each uses a large `WITH` table eight times or more. |
 | 749 | They were refused as sql.md says. |
 | 157 | DuckDB refused them, or they took too long. |

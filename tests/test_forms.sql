@@ -727,3 +727,23 @@ SELECT 1 + 1 AS two, n, count(*) FROM a GROUP BY ALL ORDER BY n
 
 -- The default of a column of dates may be a date in quotes, or a null.
 SELECT id, lag(CAST(t AS DATE), 1, '2021-01-01') OVER (ORDER BY id), lead(CAST(t AS DATE), 1, NULL) OVER (ORDER BY id) FROM a
+
+-- A subquery that uses the row is a key of a GROUP BY ALL, and no constant.
+SELECT EXISTS (SELECT 1 FROM b WHERE b.id = a.id + 1) AS m, count(*) FROM a GROUP BY ALL
+SELECT (SELECT max(n) FROM b WHERE b.id = a.id) AS m, count(*) FROM a GROUP BY ALL
+SELECT 3 IN (SELECT n FROM b WHERE b.id = k) AS m, 1 + 1, count(*) FROM (SELECT id AS k FROM a) GROUP BY ALL
+SELECT EXISTS (SELECT 1 FROM b WHERE b.id = a.id) AS m, count(*) FROM a WHERE id < 0 GROUP BY ALL
+
+-- A quoted day stays a date in a UNION, wherever its side has it from.
+SELECT d + 1 FROM (SELECT CAST(t AS DATE) AS d FROM a UNION ALL VALUES ('2021-01-01'), (NULL), ('2021-1-5'))
+  -- SELECT CAST(t AS DATE) + 1 FROM a UNION ALL VALUES (DATE '2021-01-02'), (NULL), (DATE '2021-01-06')
+SELECT d + 1 FROM (SELECT CAST(t AS DATE) AS d FROM a UNION ALL (SELECT '2021-01-01' FROM b ORDER BY id LIMIT 1))
+  -- SELECT CAST(t AS DATE) + 1 FROM a UNION ALL SELECT DATE '2021-01-02'
+SELECT d + 1, id FROM (SELECT CAST(t AS DATE) AS d, id FROM a UNION ALL BY NAME SELECT 1 AS id, '2021-01-01' AS d)
+  -- SELECT CAST(t AS DATE) + 1, id FROM a UNION ALL SELECT DATE '2021-01-02', 1
+SELECT CAST(t AS DATE) FROM a UNION ALL VALUES ('2021-01-01'), ('2021-01-01 12:00:00')
+  -- SELECT CAST(t AS DATE) FROM a UNION ALL VALUES (TIMESTAMP '2021-01-01'), (TIMESTAMP '2021-01-01 12:00:00')
+
+-- The floor or the ceiling of a choice of decimals may be an item of a list.
+SELECT id FROM (SELECT id, CAST(mag AS DECIMAL(4, 2)) AS m FROM a) WHERE m IN (floor(coalesce(m, m, CAST(4 AS DECIMAL(4, 2)))), 15.25)
+SELECT id FROM (SELECT id, CAST(mag AS DECIMAL(4, 2)) AS m FROM a) WHERE m NOT IN (ceil(coalesce(m, m, CAST(4 AS DECIMAL(4, 2)))), 15.25)

@@ -207,6 +207,20 @@ def test_a_window_in_the_order_of_lists_has_a_null_inside_one_for_the_greatest(s
     assert found.to_arrow()["n"].to_pylist() == [3, 2, 1, 4]
 
 
+def test_a_window_in_the_order_of_structs_has_equal_ones_for_peers(sky):
+    low, middle, high = IN_ORDER["structs"]
+    table = {"id": range(6), "x": pa.array([high, None, low, middle, low, None])}
+    windows = {
+        "rank() OVER (ORDER BY x)": [4, 5, 1, 3, 1, 5],
+        "count(*) OVER (ORDER BY x)": [4, 6, 2, 3, 2, 6],
+        "count(*) OVER (ORDER BY x DESC, id)": [3, 1, 5, 4, 6, 2],
+        "count(*) OVER (PARTITION BY id % 2 ORDER BY x)": [3, 3, 2, 1, 2, 3],
+        "sum(id) OVER (ORDER BY x RANGE BETWEEN CURRENT ROW AND CURRENT ROW)": [0, 6, 6, 3, 6, 6],
+    }
+    found = sky.sql(f"SELECT {', '.join(windows)} FROM t ORDER BY id", tables={"t": table})
+    assert [column.to_pylist() for column in found.to_arrow().columns] == list(windows.values())
+
+
 def test_an_order_may_name_a_column_though_a_field_is_selected_under_its_name(sky):
     table = {"id": [2, 1], "fit": [{"id": 5}, {"id": 6}]}
     found = sky.sql("SELECT fit.id AS id FROM t ORDER BY t.id", tables={"t": table})

@@ -217,6 +217,16 @@ pub fn exactly(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
             }
             among.list.iter_mut().chain([&mut *among.expr]).collect()
         }
+        // These two panic if they are given a single decimal for no rows, as an item of a list may be.
+        Expr::ScalarFunction(call) if matches!(call.name(), "floor" | "ceil") => {
+            if let [number] = &mut call.args[..]
+                && std::ptr::eq(as_written(number), number)
+                && number.get_type(schema)?.is_decimal()
+            {
+                *number = NumberFunction::Canonical.call([std::mem::take(number)]);
+            }
+            Vec::new()
+        }
         Expr::Case(case) => match &mut case.expr {
             Some(value) => {
                 let choices = case.when_then_expr.iter_mut().map(|(when, _)| &mut **when);

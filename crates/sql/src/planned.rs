@@ -188,6 +188,7 @@ fn analyse(
     session: &SessionState,
     checkpoint: &Checkpoint,
 ) -> SqlResult<(LogicalPlan, SchemaRef)> {
+    let may_group_by_constants = guard::may_group_all_by_constants(&statement);
     exact::name_subqueries(&mut statement);
     exact::spell_names(&mut statement, &tables.all()).map_err(carry)?;
     exact::qualify_shared_columns(&mut statement).map_err(carry)?;
@@ -202,6 +203,9 @@ fn analyse(
     guard::check_weight(&plan)?;
     guard::check_types(&plan)?;
     guard::check_frames(&plan)?;
+    if may_group_by_constants {
+        guard::check_keys_use_the_row(&plan)?;
+    }
     checkpoint().map_err(carry)?;
     let plan = if language == Language::Adql { adql::double_backslashes(plan)? } else { plan };
     let plan = session.analyzer().execute_and_check(plan, tables.options, |_, _| {})?;

@@ -10,12 +10,14 @@ use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Projection, Union, Values,
+    Distinct, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Projection, Union,
+    Values, WindowFrame, WindowFrameBound as Bound, WindowFrameUnits,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use skyweave_query::{
-    coerce, give_comparable_types, take_constants_for_dates, types_to_compare_in, types_to_mix_in,
+    coerce, give_comparable_types, needs_sort_key, take_constants_for_dates, types_to_compare_in,
+    types_to_mix_in,
 };
 
 use super::fence::fenced;
@@ -71,13 +73,34 @@ fn settle(mut operator: LogicalPlan, schema: &DFSchema, around: &DFSchema) -> Re
     if let LogicalPlan::Join(join) = &mut operator {
         prepare_keys(join)?;
     }
-    let operator = operator.map_expressions(|whole| {
+    let operator = operator.map_expressions(|mut whole| {
         let name = names.save(&whole);
+        frame_structs_by_groups(&mut whole, schema);
         Ok(Transformed::yes(name.restore(coerce(whole, schema)?)))
     })?;
     match operator.data {
         LogicalPlan::Union(union) => settle_union(union),
         other => TypeCoercionRewriter::new(schema).coerce_plan(other)?.recompute_schema(),
+    }
+}
+
+/// DataFusion has no `RANGE` of structs. With no offsets, a frame of `GROUPS` has the same rows.
+fn frame_structs_by_groups(value: &mut Expr, schema: &DFSchema) {
+    let is_struct = |of: DataType| matches!(of, DataType::Struct(_)) && needs_sort_key(&of);
+    match value {
+        Expr::Alias(named) => frame_structs_by_groups(&mut named.expr, schema),
+        Expr::WindowFunction(window) => {
+            let (keys, frame) = (&window.params.order_by, &mut window.params.window_frame);
+            let is_plain = |end: &Bound| end.is_unbounded() || *end == Bound::CurrentRow;
+            if frame.units == WindowFrameUnits::Range
+                && [&frame.start_bound, &frame.end_bound].into_iter().all(is_plain)
+                && keys.first().is_some_and(|key| key.expr.get_type(schema).is_ok_and(is_struct))
+            {
+                let (start, end) = (frame.start_bound.clone(), frame.end_bound.clone());
+                *frame = WindowFrame::new_bounds(WindowFrameUnits::Groups, start, end);
+            }
+        }
+        _ => {}
     }
 }
 
@@ -115,7 +138,7 @@ fn align_sides(Union { inputs, schema }: Union) -> Result<Union> {
     let types_at = |place| {
         let types = inputs.iter().map(|side| side.schema().field(place).data_type().clone());
         let mut types = Vec::from_iter(types);
-        take_constants_for_dates(&mut types, |side| selected(&inputs[side], place));
+        take_constants_for_dates(&mut types, |side| quoted(&inputs[side], place));
         types_to_mix_in(&types)
     };
     let wanted = (0..schema.fields().len()).map(types_at).collect::<Result<Vec<_>>>()?;
@@ -141,13 +164,58 @@ fn align_sides(Union { inputs, schema }: Union) -> Result<Union> {
     Union::try_new_with_loose_types(inputs.iter().enumerate().map(align).collect::<Result<_>>()?)
 }
 
-/// What `side` selects at `place`, without its name.
-fn selected(side: &LogicalPlan, place: usize) -> Option<&Expr> {
-    let LogicalPlan::Projection(projection) = side else { return None };
-    Some(match &projection.expr[place] {
-        Expr::Alias(named) => &named.expr,
-        unnamed => unnamed,
-    })
+/// A constant text that stands for all that `side` has at `place`.
+///
+/// One that the side does not select itself counts only if a date would lose nothing of the column.
+fn quoted(side: &LogicalPlan, place: usize) -> Option<&Expr> {
+    if let LogicalPlan::Projection(projection) = side
+        && let constant @ Expr::Literal(..) = unnamed(&projection.expr[place])
+    {
+        return Some(constant);
+    }
+    let has_no_time = |value: &&Expr| {
+        let text = value.as_literal().and_then(|constant| constant.try_as_str()?);
+        text.is_some_and(|text| text.len() <= "2021-01-01".len())
+    };
+    let mut values = origins(side, place)?;
+    values.retain(|value| !is_null(value));
+    values.first().copied().filter(|_| values.iter().all(has_no_time))
+}
+
+/// The expressions from which `rows` has all its values at `place`, if they can be told.
+fn origins(rows: &LogicalPlan, place: usize) -> Option<Vec<&Expr>> {
+    use LogicalPlan as P;
+    match rows {
+        P::Projection(Projection { expr, input, .. }) => match unnamed(&expr[place]) {
+            Expr::Column(column) => origins(input, input.schema().maybe_index_of_column(column)?),
+            computed => Some(vec![computed]),
+        },
+        P::Values(Values { values, .. }) => Some(values.iter().map(|row| &row[place]).collect()),
+        P::Limit(_)
+        | P::Sort(_)
+        | P::Filter(_)
+        | P::SubqueryAlias(_)
+        | P::Distinct(Distinct::All(_))
+        | P::Union(_) => {
+            let inputs = rows.inputs().into_iter().map(|input| origins(input, place));
+            Some(inputs.collect::<Option<Vec<_>>>()?.concat())
+        }
+        _ => None,
+    }
+}
+
+fn unnamed(value: &Expr) -> &Expr {
+    match value {
+        Expr::Alias(named) => unnamed(&named.expr),
+        other => other,
+    }
+}
+
+fn is_null(value: &Expr) -> bool {
+    match value {
+        Expr::Cast(cast) => is_null(&cast.expr),
+        other => other.as_literal().is_some_and(|constant| constant.is_null()),
+    }
 }
 
 /// DataFusion would give a column the unit and the description of any one side. Here it has only

@@ -3,12 +3,14 @@
 //!
 //! The tokens are checked before they are parsed (`text`), the syntax before it is planned (`size`,
 //! `width`, `allowed`, `order`, `copies`), and the plan before it is optimised (`weight`, `types`,
-//! `frames`, `quotients`). Whatever gets past all that is stopped while it is optimised (`passes`).
+//! `frames`, `groups`, `quotients`). Whatever gets past all that is stopped while it is optimised
+//! (`passes`).
 
 mod allowed;
 mod copies;
 mod dialect;
 mod frames;
+mod groups;
 mod order;
 mod passes;
 mod quotients;
@@ -20,6 +22,7 @@ mod width;
 
 pub(crate) use copies::count_terms;
 pub(crate) use frames::check_frames;
+pub(crate) use groups::{check_keys_use_the_row, may_group_all_by_constants};
 pub use passes::Checkpoint;
 pub(crate) use passes::optimise_within_bounds;
 pub(crate) use quotients::check_quotients;

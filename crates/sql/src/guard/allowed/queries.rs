@@ -1,19 +1,15 @@
 //! The clauses of a query, and of a `SELECT`.
 
-use std::ops::ControlFlow::{self, Break, Continue};
-
 use datafusion::sql::sqlparser::ast::{
     Cte, Distinct, Expr, GroupByExpr, LimitClause, Offset, OrderBy, OrderByExpr, OrderByKind,
     OrderByOptions, Query, Select, SelectFlavor, SelectItem, SelectItemQualifiedWildcardKind,
-    SetExpr, SetOperator, SetQuantifier, Value, Values, Visit, Visitor, WildcardAdditionalOptions,
-    With,
+    SetExpr, SetOperator, SetQuantifier, Value, Values, WildcardAdditionalOptions, With,
 };
 use skyweave_error::Result;
 
 use super::tables::{check_alias, check_joins};
 use super::windows::check_definitions;
 use super::{LEAVE_OUT, REWRITE, constant, is_number, refuse, refuse_any, refuse_text};
-use crate::exact::takes_many_rows;
 use crate::guard::order::has_distinct_on;
 use crate::guard::text::read_only;
 
@@ -221,48 +217,9 @@ fn check_groups(groups: &GroupByExpr, selected: &[SelectItem]) -> Result<()> {
         (!modifiers.is_empty(), "ROLLUP, CUBE or TOTALS", "write a UNION ALL of the groups"),
         // It would be taken for a key, and then a count of no rows would have no row.
         (
-            matches!(groups, GroupByExpr::All(_))
-                && (selected.iter().any(is_constant) || has_keys_but_no_column(selected)),
+            matches!(groups, GroupByExpr::All(_)) && selected.iter().any(is_constant),
             "GROUP BY ALL beside a constant",
             "list the keys",
         ),
     ])
-}
-
-/// Whether all that is selected beside the aggregates is such as `1 + 1`, or a subquery.
-fn has_keys_but_no_column(selected: &[SelectItem]) -> bool {
-    let mut keys = selected.iter().filter_map(|item| {
-        let is_star = matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..));
-        let mut key = Key { has_column: is_star, open_queries: 0 };
-        item.visit(&mut key).is_continue().then_some(key)
-    });
-    keys.next().is_some_and(|first| !first.has_column && keys.all(|key| !key.has_column))
-}
-
-/// Looks at one selected item, but not into its subqueries. It breaks off at an aggregate.
-struct Key {
-    has_column: bool,
-    open_queries: usize,
-}
-
-impl Visitor for Key {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
-        self.open_queries += 1;
-        Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
-        self.open_queries -= 1;
-        Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, value: &Expr) -> ControlFlow<()> {
-        if self.open_queries > 0 {
-            return Continue(());
-        }
-        self.has_column |= matches!(value, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
-        if takes_many_rows(value) { Break(()) } else { Continue(()) }
-    }
 }
