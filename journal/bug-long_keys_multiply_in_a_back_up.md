@@ -14,4 +14,6 @@ Those now come to a third of a gibibyte at most. Ordinary batches count as they 
 
 **Cost.** A cluster takes about 350,000 batches with the longest keys, and not 800,000.
 
-**What is left.** Nothing limits how many back-ups an administrator begins at the same moment. At that limit each takes about 700 MiB until its first message has left.
+**Many back-ups at once.** At that limit each back-up takes about 700 MiB until its first message has left, and nothing limited how many began together. One is now refused as `overloaded`
+while its gateway is short of memory, and the client tries again. `crates/cluster/tests/short_of_memory.rs` shows that, and failed without it. This too was not run at full size.
+On a gateway of several cores, as many back-ups as it has threads can still pass that check in the same instant.

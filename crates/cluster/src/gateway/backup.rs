@@ -8,7 +8,7 @@ use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Holders, Layout, Members, Placement, Segment};
 use skyweave_protocol::Shipment;
-use skyweave_store::SegmentId;
+use skyweave_store::{SegmentId, budget};
 
 use super::Gateway;
 use super::stalls::LapsingLease;
@@ -24,6 +24,13 @@ impl Gateway {
         wanted: BoxStream<'static, Result<SegmentId>>,
     ) -> Result<Shipment> {
         let state = self.latest().await?;
+        // Each back-up makes its own copies of the records of all batches.
+        if budget::is_short() {
+            metrics::counter!("skyweave_overloads_total").increment(1);
+            return Err(Error::overloaded(
+                "the gateway is too short of memory to begin a back-up; try again",
+            ));
+        }
         // A client may spend hours checking the files that it has, so a silent one is not ended. It
         // only loses its lease. What it asks for after that is either still there, or an error.
         let lease = LapsingLease::new(self.roster.lease(&state), self.settings.limits.idle);
