@@ -20,4 +20,4 @@ The test is `test_such_a_copy_is_refused_too_if_it_has_folded_away_the_entry_tha
 entries is refused too, if its original has folded its log twice since. It must then be copied once into an empty folder.
 
 **Independent check.** A later one looked for honest stores that are now refused. A store of the real `5aa71dc` with 3,700 batches took 5,600 more, was folded until its old entries were trimmed, and opened each time with all its rows.
-But [one whose `segments/last-entry` belongs to another user is refused](bug-store_first_opened_by_root_is_refused.md) after two folds.
+But [one whose `segments/last-entry` belongs to another user was refused](bug-store_first_opened_by_root_is_refused.md) after two folds, which has since been mended.

@@ -2,6 +2,8 @@
 
 import shutil
 import sqlite3
+import subprocess
+import sys
 from contextlib import closing, suppress
 
 import pyarrow as pa
@@ -344,6 +346,56 @@ def test_a_store_remembers_its_last_entry_once_it_has_been_opened(tmp_path):
     assert count(ours) == 6
     shutil.copytree(copy, ours, dirs_exist_ok=True)
     with pytest.raises(skyweave.Unavailable, match="older or has gone its own way"):
+        skyweave.open(ours)
+
+
+def fold_twice(store):
+    for numbers in range(4), range(4, 12):
+        with skyweave.open(store) as sky:
+            for number in numbers:
+                sky.ingest(f"wide{number}", described(300_000))
+        count(store)
+
+
+def test_a_store_is_accepted_though_it_has_folded_away_the_old_entry_that_it_remembers(tmp_path):
+    """So it is if an earlier build goes on with it, or if the note cannot be replaced."""
+    ours, notes = tmp_path / "ours", tmp_path / "ours/segments/last-entry"
+    fill(ours, 1)
+    as_of_an_earlier_build(ours)
+    count(ours)
+    (stale,) = notes.iterdir()
+    fold_twice(ours)
+    with closing(sqlite3.connect(ours / "ledger.sqlite")) as ledger:
+        (first,) = ledger.execute("SELECT min(position) FROM log").fetchone()
+    assert first > int(stale.name.split("-")[0])
+    as_of_an_earlier_build(ours)
+    notes.mkdir()
+    stale.touch()
+    assert count(ours) == 100
+
+
+ADD_WITHOUT_PRIVILEGES = f"""
+import ctypes, sys
+# Root could write anywhere, so this gives up all its capabilities before any thread starts.
+assert ctypes.CDLL(None).capset((ctypes.c_uint32 * 2)(0x20080522, 0), bytes(24)) == 0
+import skyweave
+with skyweave.open(sys.argv[1]) as sky:
+    sky.ingest("later", {STAR})
+"""
+
+
+def test_a_store_is_still_guarded_after_another_user_was_the_first_to_open_it(tmp_path):
+    ours, copy = tmp_path / "ours", tmp_path / "copy"
+    fill(ours, 1)
+    as_of_an_earlier_build(ours)
+    count(ours)
+    shutil.copytree(ours, copy)
+    # This is how the folder looks to the store's owner when it is another user's.
+    (ours / "segments/last-entry").chmod(0o555)
+    subprocess.run([sys.executable, "-c", ADD_WITHOUT_PRIVILEGES, ours], check=True)
+    fill(copy, 5)
+    shutil.copytree(copy, ours, dirs_exist_ok=True)
+    with pytest.raises(skyweave.Unavailable, match="gone its own way"):
         skyweave.open(ours)
 
 

@@ -50,6 +50,11 @@ const TABLES: &str = "
 const WRITERS: &str = "CREATE TABLE IF NOT EXISTS
     writers (position INTEGER PRIMARY KEY, writer INTEGER NOT NULL) STRICT";
 
+/// An earlier build's entry has no writer, so a witness knows it by its hash. That hash is kept here,
+/// and never trimmed, so that the log can still show that it had the entry.
+const HASHES: &str = "CREATE TABLE IF NOT EXISTS
+    hashes (position INTEGER PRIMARY KEY, hash INTEGER NOT NULL) STRICT";
+
 /// Each chunk is a transaction of its own, so that appends can pass between them.
 const CHUNK_BYTES: usize = 2 << 20;
 /// The longest that SQLite waits between two tries at a lock.
@@ -337,30 +342,46 @@ fn insert_entry(
 }
 
 /// The one of the [`WRITERS`] who wrote the entry at `position`. For an entry of an earlier build
-/// it is a hash of the entry instead, and nothing once that has been trimmed.
+/// it is a hash of the entry instead, and nothing if that was trimmed and is not in the [`HASHES`].
 fn writer_at(connection: &Connection, position: Position) -> rusqlite::Result<Option<u64>> {
-    let last = "SELECT writer FROM writers WHERE position <= ? ORDER BY position DESC LIMIT 1";
-    let position = [position.0 as i64];
-    if has_writers(connection)? {
-        let writer = |row: &Row| Ok(row.get::<_, i64>(0)? as u64);
-        if let Some(writer) =
-            connection.prepare_cached(last)?.query_row(position, writer).optional()?
-        {
-            return Ok(Some(writer));
-        }
+    if let Some(writer) = recorded_writer(connection, position)? {
+        return Ok(Some(writer));
     }
     let hash = |row: &Row| Ok(xxh3_64(row.get_ref(0)?.as_blob()?));
-    let entry = "SELECT entry FROM log WHERE position = ?";
-    connection.prepare_cached(entry)?.query_row(position, hash).optional()
+    let (entry, position) = ("SELECT entry FROM log WHERE position = ?", [position.0 as i64]);
+    let hash = connection.prepare_cached(entry)?.query_row(position, hash).optional()?;
+    if hash.is_some() || !has_table(connection, "hashes")? {
+        return Ok(hash);
+    }
+    let kept = "SELECT hash FROM hashes WHERE position = ?";
+    connection.prepare_cached(kept)?.query_row(position, number_in).optional()
 }
 
-fn has_writers(connection: &Connection) -> rusqlite::Result<bool> {
-    connection.prepare_cached("SELECT 1 FROM sqlite_schema WHERE name = 'writers'")?.exists([])
+fn recorded_writer(connection: &Connection, position: Position) -> rusqlite::Result<Option<u64>> {
+    if !has_table(connection, "writers")? {
+        return Ok(None);
+    }
+    let last = "SELECT writer FROM writers WHERE position <= ? ORDER BY position DESC LIMIT 1";
+    connection.prepare_cached(last)?.query_row([position.0 as i64], number_in).optional()
+}
+
+/// Adds `mark` to the [`HASHES`], if its entry is an earlier build's.
+fn keep_hash(connection: &Connection, mark: Mark) -> rusqlite::Result<()> {
+    if recorded_writer(connection, mark.position)?.is_none() {
+        connection.execute_batch(HASHES)?;
+        let row = [mark.position.0 as i64, mark.writer as i64];
+        connection.execute("INSERT OR IGNORE INTO hashes VALUES (?, ?)", row)?;
+    }
+    Ok(())
+}
+
+fn has_table(connection: &Connection, name: &str) -> rusqlite::Result<bool> {
+    connection.prepare_cached("SELECT 1 FROM sqlite_schema WHERE name = ?")?.exists([name])
 }
 
 /// What a witness should remember of a log that ends in `last`.
 fn note_of(connection: &Connection, last: Mark) -> rusqlite::Result<Note> {
-    if last.writer.is_multiple_of(2) || !has_writers(connection)? {
+    if last.writer.is_multiple_of(2) || !has_table(connection, "writers")? {
         return Ok(Note::of(last));
     }
     let before_tidying = "SELECT coalesce(min(position) - 1, ?) FROM writers WHERE position >
@@ -384,6 +405,8 @@ fn confirm_head(
         Err(refusal) => return Ok(Err(refusal)),
     };
     if seen.notes != [note] {
+        // A ledger that cannot be written may still be read, and its segments are still guarded.
+        let _ = keep_hash(connection, note.last);
         witness.note(note, seen);
     }
     Ok(Ok(()))
@@ -411,7 +434,7 @@ fn checked_head(
     let head = Mark { position, writer: writer_at(connection, position)?.unwrap_or_default() };
     let mut own = vec![head];
     for mark in seen.notes.iter().map(|note| note.last).filter(|mark| mark.position < position) {
-        // An earlier build's entry that has been trimmed cannot be compared, and so proves nothing.
+        // An earlier build's entry of which nothing is left cannot be compared, and proves nothing.
         if writer_at(connection, mark.position)? == Some(mark.writer) {
             own.push(mark);
         }
@@ -499,7 +522,11 @@ fn entries_between(
 }
 
 fn position_in(row: &Row<'_>) -> rusqlite::Result<Position> {
-    row.get(0).map(|position: i64| Position(position as u64))
+    number_in(row).map(Position)
+}
+
+fn number_in(row: &Row<'_>) -> rusqlite::Result<u64> {
+    row.get(0).map(|number: i64| number as u64)
 }
 
 /// These failures come before the journal is cut, which is the moment of commit.

@@ -8,11 +8,12 @@
 //! only tidying, the name also says which was the last that anybody asked for.
 
 use std::fs::{self, File};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use skyweave_error::{Error, Result};
-use skyweave_store::Store;
+use skyweave_store::{Store, fresh_id};
 
 use crate::Position;
 
@@ -93,11 +94,24 @@ impl Witness {
     pub(crate) fn note(&self, note: Note, earlier: &Seen) {
         self.store.note_position(note.last.position.0);
         let create = || File::create(self.folder.join(note.name()));
-        if create().or_else(|_| fs::create_dir(&self.folder).and_then(|()| create())).is_ok() {
+        if create().or_else(|cause| self.make_folder(&cause).and_then(|()| create())).is_ok() {
             for outdone in earlier.notes.iter().filter(|&&other| other != note) {
                 let _ = fs::remove_file(self.folder.join(outdone.name()));
             }
         }
+    }
+
+    /// Makes the folder, after a note could not be made in it for this `cause`.
+    fn make_folder(&self, cause: &io::Error) -> io::Result<()> {
+        // Another user, such as root, may have made it. It can then be renamed, but not emptied.
+        if cause.kind() == ErrorKind::PermissionDenied {
+            fs::rename(&self.folder, self.folder.with_extension(format!("old-{}", fresh_id())))?;
+        }
+        fs::create_dir(&self.folder)?;
+        // Users who share a store should not take turns at setting the folder aside.
+        let segments = fs::metadata(self.folder.join(".."));
+        let _ = segments.and_then(|like| fs::set_permissions(&self.folder, like.permissions()));
+        Ok(())
     }
 }
 
