@@ -1,14 +1,17 @@
 # A pattern leaves out the files behind a broken link to a folder
 
-**This bug is open.** Its script is `tests/known_issues/pattern_passes_over_a_broken_link.py`. Commit 5aa71dc has it too.
+Commit 5aa71dc has it too.
 
 **How it shows.** `survey/night2` is a link to a disk that is not mounted. An ingest of `survey/*/*.csv`, `survey/**/*.csv` or even `survey/night[12]/a.csv` stores the first night alone, without a word.
 [The documents](../docs/files.md#folders-patterns-and-s3) list all that is skipped, and this is not among it. The folder `survey` is rightly refused, and so is `survey/*`.
 
-**Cause.** Nothing says whether a broken link led to a folder or to a file. `Walk::entry`, in `crates/formats/src/files.rs`, refuses one only if the whole pattern matches it. A shell passes over it too.
+**Cause.** Nothing says whether a broken link led to a folder or to a file. `Walk::entry`, in `crates/formats/src/files.rs`, refused one only if the whole pattern matched it. A shell passes over it too.
 
-**What was tried.** [A link that may not be followed](bug-pattern_passes_over_a_forbidden_link.md) is now refused. For a broken one no fix was tried, for lack of time.
-It should be refused whenever the pattern could go on into it. With `**` that would also refuse a broken `gone.fits` beside the CSV files,
-which `test_a_broken_link_is_refused_only_if_it_is_asked_for` allows, so a name that ends like a table's could still be taken for a file.
+**Fix.** A broken link is refused whenever the pattern could go on into it. The one exception is a link that is named like a table of another format than the files that were found,
+such as `gone.fits` under `**/*.csv`. One of the same format is refused, because Spark gives its folders names such as `night2.parquet`.
 
-**What to do meanwhile.** Name the folder and not a pattern, or look for such links first with `find survey -xtype l`.
+**Test.** `test_a_pattern_does_not_pass_over_a_broken_link_that_may_be_a_folder`, in `tests/files/test_folders.py`. All its five cases were seen to fail without the fix.
+
+**Cost.** A pattern with `**` is now refused for any other broken link below it, even one that led to a plot. The message names the link.
+
+**What remains.** A mount point with nothing mounted on it is an empty folder, and nothing tells it from any other.

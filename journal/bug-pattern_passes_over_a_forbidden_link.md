@@ -12,6 +12,6 @@ so that an error of the disk could have a margin read as part of its catalog.
 
 **Cost.** A pattern that passes through a link which leads only to itself is refused too.
 
-**What remains.** A link to a disk that is not mounted is a broken link. As in a shell, it is passed over unless the whole pattern matches its name. That is [an open bug](bug-pattern_passes_over_a_broken_link.md).
+**What remained.** A link to a disk that is not mounted is a broken link, and was still passed over. That [has since been mended](bug-pattern_passes_over_a_broken_link.md).
 
 **Independent check.** The code was read, and five ways to name a folder with a broken link in it were run on this build and on `5aa71dc`. Both refused the same two, and passed over the link in the other three.

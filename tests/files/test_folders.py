@@ -178,6 +178,36 @@ def test_a_broken_link_is_refused_only_if_it_is_asked_for(load, tmp_path):
         load(tmp_path)
 
 
+@pytest.mark.parametrize(
+    ("link", "pattern"),
+    [
+        ("night2", "*/*.csv"),
+        ("night2", "**/*.csv"),
+        ("night2", "night[12]/a.csv"),
+        ("night2.csv", "*/*.csv"),
+        ("night2.csv", "**/a.csv"),
+    ],
+)
+def test_a_pattern_does_not_pass_over_a_broken_link_that_may_be_a_folder(
+    load, tmp_path, link, pattern
+):
+    survey = tmp_path / "survey"
+    (survey / "night1").mkdir(parents=True)
+    write_stars(survey / "night1", "a.csv")
+    (survey / link).symlink_to(tmp_path / "unmounted")
+    with pytest.raises(InvalidInput, match=f"{link} is a broken link"):
+        load(survey / pattern)
+
+
+def test_a_broken_link_that_a_pattern_does_not_lead_into_is_no_error(load, tmp_path):
+    survey = tmp_path / "survey"
+    (survey / "night1").mkdir(parents=True)
+    write_stars(survey / "night1", "a.csv")
+    for link in "plots", "night1/latest":
+        (survey / link).symlink_to(tmp_path / "unmounted")
+    assert load(survey / "night*/*.csv").count() == 1
+
+
 COUNT_WITHOUT_PRIVILEGES = """
 import ctypes, sys, skyweave
 # Root would be let in anywhere, so this gives up all its capabilities.

@@ -64,6 +64,8 @@ struct Walk<'a> {
     /// A file that is linked into two partitions gives other rows in each, so it counts in both.
     seen: HashSet<(Identity, Progress, Partition)>,
     files: Vec<InputFile>,
+    /// Broken links that the pattern does not match, but would go on into if they were folders.
+    dead_ends: Vec<PathBuf>,
 }
 
 /// What all the names of one file or folder have in common.
@@ -76,9 +78,21 @@ enum Identity {
 
 impl<'a> Walk<'a> {
     fn from(root: &'a Path, steps: &'a Steps) -> Result<Vec<InputFile>> {
-        let mut walk =
-            Self { root, steps, trail: Vec::new(), seen: HashSet::new(), files: Vec::new() };
+        let (trail, seen, files, dead_ends) = Default::default();
+        let mut walk = Self { root, steps, trail, seen, files, dead_ends };
         walk.folder(root, steps.start())?;
+        // Nothing says what a broken link led to. One that is named like a table is taken for a
+        // file, unless it has the format of the rest, for Spark names its folders like their files.
+        let wanted = walk.files.first().and_then(|file| Format::of(&file.path).ok());
+        let may_be_folder =
+            |link: &&PathBuf| Format::of(link).ok().is_none_or(|of| Some(of) == wanted);
+        if let Some(link) = walk.dead_ends.iter().find(may_be_folder) {
+            return Err(invalid!(
+                "{} is a broken link, and may stand for a folder of tables; mount its disk, remove \
+                 it, or use a pattern that does not lead into it",
+                link.display()
+            ));
+        }
         Ok(walk.files)
     }
 
@@ -115,13 +129,12 @@ impl<'a> Walk<'a> {
     fn entry(&mut self, path: PathBuf, progress: Progress, is_spelt_out: bool) -> Result<()> {
         let is_match = self.steps.is_match(&progress);
         let Some(found) = look_at(&path)? else {
-            // A broken link stands for missing rows only if the pattern asks for it.
-            let may_lack = if path.is_symlink() { !is_match } else { is_spelt_out };
-            return if may_lack {
-                Ok(())
-            } else {
-                Err(unreadable(&path, &ErrorKind::NotFound.into()))
-            };
+            match path.is_symlink() {
+                true if !is_match => self.dead_ends.push(path),
+                false if is_spelt_out => {}
+                _ => return Err(unreadable(&path, &ErrorKind::NotFound.into())),
+            }
+            return Ok(());
         };
         if found.is_dir() {
             if is_spelt_out || !holds_copies(&path)? {
