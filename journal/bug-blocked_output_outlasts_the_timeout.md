@@ -1,13 +1,17 @@
 # A command outlasts its timeout if its terminal is paused, or its standard error is a full pipe
 
-**This bug is open.** Its script is `tests/known_issues/blocked_output_outlasts_the_timeout.py`.
-
 **How it shows.** `skyweave search stars --timeout 2` was still running after ten seconds when its terminal had been paused, as by Ctrl-S.
 So it was when both its outputs went into one pipe that nobody read, as with `2>&1 |`. No answer is wrong, and nothing is lost.
 
 **Cause.** The rows for a terminal, and every line for standard error, are written by the thread that looks at the timeout. With the pipe the time is seen to be up, but the message that says so cannot be written.
 
-**What was tried.** [Rows for a pipe are now written by another thread](bug-command_waits_for_a_pipe_past_its_timeout.md). For these two cases no fix was tried, for lack of time.
-The terminal's pages and the bar could go the same way, and the last message could be given a second before the command ends without it.
+**Fix.** If a command has a timeout, each line, page and drawing of the bar is written on another thread (`crates/cli/src/terminal.rs`). Once the time is up, a write to standard output
+is given one more second and one to standard error three. After that the stream is given up, and the command ends with its usual code. `bench` is left out, because its timeout is for each call.
 
-**What to do meanwhile.** Send standard error to a file, or run the command under the system's `timeout`.
+A result that cannot be printed must not pass for a change that was not made. But `skyweave drop stars > /dev/full` dropped the catalog and ended with 6, which says that nothing was applied.
+Now `retract`, `drop`, `expire`, `backup`, `restore`, `join`, `drain` and `cancel` end with 7 in that case, as `ingest` did already.
+
+**Tests.** `test_a_command_heeds_its_timeout_while_both_its_outputs_are_blocked` and `test_a_change_whose_result_cannot_be_printed_does_not_claim_that_nothing_was_done`,
+in `tests/cluster/test_stopping_calls.py`. All three cases were seen to fail without the fix.
+
+**Cost.** A short-lived thread for each write, if there is a timeout. A blocked command ends up to four seconds after its timeout, and its last message may be lost.

@@ -11,7 +11,7 @@ The first also kept its store open all that time. Ctrl-C did end both. It has no
 
 **Cost.** One more thread. Output that is cut short by the timeout may end in the middle of a line.
 
-**Not covered.** A terminal that has been paused, and a pipe for standard error that nobody reads, still hold a command until they go on or it gets Ctrl-C. That is [an open bug](bug-blocked_output_outlasts_the_timeout.md).
+**Not covered.** A terminal that has been paused, and a pipe for standard error that nobody reads, still held a command. That [has since been mended](bug-blocked_output_outlasts_the_timeout.md).
 
 **Independent check.** With a timeout of one second, a search whose output nobody read, and a statement from a named pipe that nobody opened, both ended with 6 after a second.
 Without a timeout, a reader that began two seconds late got all 200,000 rows, one that closed the pipe caused no error, and a full disk was reported. Both cases that are not covered were seen to hang.

@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import sys
+import termios
 import threading
 import time
 import traceback
@@ -179,6 +180,41 @@ def test_a_command_heeds_its_timeout_while_it_waits_for_a_pipe(tmp_path, command
     with subprocess.Popen(line, stdin=pipe, stdout=pipe, stderr=pipe, text=True) as process:
         assert process.wait(timeout=60) == 6
         assert "timed out" in process.stderr.read()
+
+
+@contextmanager
+def blocked(kind):
+    """A terminal that is paused, as by Ctrl-S, or a pipe that is full."""
+    reader, writer = os.openpty() if kind == "terminal" else os.pipe()
+    if kind == "terminal":
+        termios.tcflow(writer, termios.TCOOFF)
+    else:
+        os.write(writer, bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))
+    try:
+        yield writer
+    finally:
+        os.close(writer)
+        os.close(reader)
+
+
+@pytest.mark.parametrize("kind", ["terminal", "pipe"])
+def test_a_command_heeds_its_timeout_while_both_its_outputs_are_blocked(tmp_path, kind):
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("stars", STARS)
+    line = [BINARY, "search", "stars", "--store", tmp_path, "--timeout=1"]
+    with blocked(kind) as output:
+        # Without a known kind of terminal there would be no bar.
+        settings = {"env": os.environ | {"TERM": "xterm"}, "timeout": 60}
+        assert subprocess.run(line, stdout=output, stderr=output, **settings).returncode == 6
+
+
+def test_a_change_whose_result_cannot_be_printed_does_not_claim_that_nothing_was_done(tmp_path):
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("stars", STARS)
+    with open("/dev/full", "w") as full:
+        line = [BINARY, "drop", "stars", "--store", tmp_path]
+        assert subprocess.run(line, stdout=full).returncode == 7
+    assert not skyweave.open(tmp_path).catalogs()
 
 
 def test_verify_heeds_its_timeout_while_it_reads_the_claims(endless_survey, tmp_path):

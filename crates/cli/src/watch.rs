@@ -1,12 +1,14 @@
 //! Watching over a command: its progress bar, its deadline and Ctrl-C.
 
 use std::fmt::Display;
+use std::io::{self, IsTerminal};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
 use skyweave_client::{Call, Progress};
+use skyweave_error::Result;
 
 use crate::{signals, terminal};
 
@@ -20,6 +22,7 @@ pub(crate) struct Watch {
 
 impl Watch {
     pub(crate) fn since(started: Instant, timeout: Option<Duration>) -> Self {
+        terminal::wait_until(timeout.and_then(|timeout| started.checked_add(timeout)));
         Self { started, timeout }
     }
 
@@ -67,7 +70,7 @@ impl Watch {
 }
 
 /// A bar on standard error, if that is a terminal. It is wiped when it is dropped.
-pub(crate) struct Bar(ProgressBar);
+pub(crate) struct Bar(Option<ProgressBar>);
 
 impl Bar {
     pub(crate) fn new() -> Self {
@@ -75,21 +78,37 @@ impl Bar {
             "{prefix:>9.bold} [{bar:30.cyan}] {percent:>3}% {elapsed:>3}  {wide_msg}",
         );
         let style = style.unwrap_or_else(|_| ProgressStyle::default_bar());
-        Self(ProgressBar::new(BAR_STEPS).with_style(style.progress_chars("=> ")))
+        let bar = || ProgressBar::new(BAR_STEPS).with_style(style.progress_chars("=> "));
+        Self(io::stderr().is_terminal().then(bar))
     }
 
     pub(crate) fn show(&self, doing: &'static str, share: f64, rows: u64) {
-        self.0.set_prefix(doing);
-        self.0.set_position((share * BAR_STEPS as f64) as u64);
-        self.0.set_message(terminal::rows(rows));
+        self.draw(move |bar| {
+            bar.set_prefix(doing);
+            bar.set_position((share * BAR_STEPS as f64) as u64);
+            bar.set_message(terminal::rows(rows));
+        });
     }
 
-    /// Takes the bar away while `print` writes to the same terminal.
-    pub(crate) fn above<T>(&self, print: impl FnOnce() -> T) -> T {
-        self.0.suspend(print)
+    /// Takes the bar away while a `page` is printed on the same terminal.
+    pub(crate) fn print_above(&self, page: String) -> Result<()> {
+        let Some(bar) = self.0.clone() else { return terminal::print(page) };
+        terminal::NOTES.write(move || bar.suspend(|| terminal::print(page)))?
     }
 
     pub(crate) fn wipe(&self) {
-        self.0.finish_and_clear();
+        self.draw(|bar| bar.finish_and_clear());
+    }
+
+    fn draw(&self, draw: impl FnOnce(ProgressBar) + Send + 'static) {
+        if let Some(bar) = self.0.clone() {
+            let _ = terminal::NOTES.write(move || draw(bar));
+        }
+    }
+}
+
+impl Drop for Bar {
+    fn drop(&mut self) {
+        self.wipe();
     }
 }

@@ -67,8 +67,7 @@ impl OutputOptions {
         if io::stdout().is_terminal() {
             let bar = Arc::new(Bar::new());
             let batches = answer.rows(watch.call_with(bar.clone(), doing));
-            let rows =
-                pages::print(answer.schema(), batches, |page| bar.above(|| terminal::print(page)))?;
+            let rows = pages::print(answer.schema(), batches, |page| bar.print_above(page))?;
             return Ok(format!("printed {}", terminal::rows(rows)));
         }
         let bar = Arc::new(Bar::new());

@@ -51,7 +51,7 @@ impl Backup {
         let BackupSummary { version, segments, copied_segments, copied_bytes } =
             store.open()?.back_up(destination, watch.call_with_bar("copying"))?;
         if *json {
-            terminal::print(json!({
+            terminal::print_done(json!({
                 "version": version.0,
                 "segments": segments,
                 "copied_segments": copied_segments,
@@ -74,7 +74,7 @@ impl Restore {
         signals::defer();
         let version = sky.restore(source, at.map(Version), watch.call_with_bar("restoring"))?;
         if *json {
-            terminal::print(json!({"version": version.0}))?;
+            terminal::print_done(json!({"version": version.0}))?;
         }
         watch.summarize(format_args!("restored version {version} from {source}"));
         Ok(())

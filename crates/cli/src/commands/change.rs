@@ -76,8 +76,8 @@ impl Expire {
 impl Options {
     fn report(&self, what: &str, version: Version) -> Result<()> {
         if self.json {
-            return terminal::print(json!({"version": version.0}));
+            return terminal::print_done(json!({"version": version.0}));
         }
-        terminal::print(format_args!("{what} {version}"))
+        terminal::print_done(format_args!("{what} {version}"))
     }
 }

@@ -125,13 +125,13 @@ fn print_line([name, rack, status, rows, stored, free, trouble]: [String; 7]) ->
 impl Join {
     pub(crate) fn run(self) -> Result<()> {
         let name = self.store.open()?.join(&self.address, self.store.watch().call())?;
-        terminal::print(format_args!("{name} is serving"))
+        terminal::print_done(format_args!("{name} is serving"))
     }
 }
 
 impl Drain {
     pub(crate) fn run(self) -> Result<()> {
         self.store.open()?.drain(&self.name, self.store.watch().call())?;
-        terminal::print(format_args!("{} is draining; watch `skyweave health`", self.name))
+        terminal::print_done(format_args!("{} is draining; watch `skyweave health`", self.name))
     }
 }

@@ -63,6 +63,6 @@ fn print_line([id, user, age, done, rows, question]: [String; 6]) -> Result<()> 
 impl Cancel {
     pub(crate) fn run(self) -> Result<()> {
         self.store.open()?.cancel(&self.id, self.store.watch().call())?;
-        terminal::print(format_args!("query {} is cancelled", self.id))
+        terminal::print_done(format_args!("query {} is cancelled", self.id))
     }
 }

@@ -17,6 +17,7 @@ use skyweave_error::Result;
 use skyweave_synth::Cone;
 
 use crate::arguments::{StoreOptions, values};
+use crate::terminal;
 
 const USUAL_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -38,6 +39,8 @@ pub(crate) enum Bench {
 
 impl Bench {
     pub(crate) fn run(self) -> Result<ExitCode> {
+        // Here the timeout is for each call, and not for the command.
+        terminal::wait_until(None);
         match self {
             Self::Load(command) => command.run().map(|()| ExitCode::SUCCESS),
             Self::Night(command) => command.run(),
