@@ -14,4 +14,4 @@ Now `retract`, `drop`, `expire`, `backup`, `restore`, `join`, `drain` and `cance
 **Tests.** `test_a_command_heeds_its_timeout_while_both_its_outputs_are_blocked` and `test_a_change_whose_result_cannot_be_printed_does_not_claim_that_nothing_was_done`,
 in `tests/cluster/test_stopping_calls.py`. All three cases were seen to fail without the fix.
 
-**Cost.** A short-lived thread for each write, if there is a timeout. A blocked command ends up to four seconds after its timeout, and its last message may be lost.
+**Cost.** A short-lived thread for each write, if there is a timeout. A blocked command ends about four seconds after its timeout, and its last message may be lost.

@@ -8,14 +8,14 @@ as about 8,200 ordinary ones would. From then on the store was refused, as if it
 **Cause.** Whoever first opens such a store makes the folder `segments/last-entry`, and notes there a hash of the old build's last entry. The owner may not write in root's folder, and a failure to note an entry is ignored.
 So that note stays. Once its entry has been trimmed from the ledger it cannot be compared, and it is taken for another ledger's. Until then the store is also less well guarded against a copy's ledger.
 
-The same refusal came without root, if the owner read the store once with this build and then went on with the earlier one for two folds.
+It would be the same with any other reason for which the note cannot be replaced.
 
 **Fix.** Before such a hash is noted, the ledger keeps it too, in a table that is never trimmed (`crates/ledger/src/embedded.rs`). So the store's own ledger can always show that it had the entry.
 A copy that parted before that entry has no such row, or has another hash, and is refused as before. And if a note cannot be made in `last-entry` for lack of permission, that folder is renamed and made anew,
 so the store is guarded again (`witness.rs`).
 
 **Tests.** `test_a_store_is_accepted_though_it_has_folded_away_the_old_entry_that_it_remembers` and `test_a_store_is_still_guarded_after_another_user_was_the_first_to_open_it`,
-in `tests/embedded/test_wrong_ledger.py`. Both were seen to fail without the fix. In the second, a diverged copy was accepted.
+in `tests/embedded/test_wrong_ledger.py`. Both were seen to fail without the fix. In the second, a diverged copy was accepted. The first trial, with the real `5aa71dc` and two real users, now took twenty such batches and still opened.
 
 **Cost.** The first opening of such a store writes one row to its ledger. The other user's folder stays as `segments/last-entry.old-…`, which is never read and may be deleted.
 

@@ -358,7 +358,7 @@ def fold_twice(store):
 
 
 def test_a_store_is_accepted_though_it_has_folded_away_the_old_entry_that_it_remembers(tmp_path):
-    """So it is if an earlier build goes on with it, or if the note cannot be replaced."""
+    """That is how a store looks if its note could never be replaced."""
     ours, notes = tmp_path / "ours", tmp_path / "ours/segments/last-entry"
     fill(ours, 1)
     as_of_an_earlier_build(ours)
