@@ -747,3 +747,15 @@ SELECT CAST(t AS DATE) FROM a UNION ALL VALUES ('2021-01-01'), ('2021-01-01 12:0
 -- The floor or the ceiling of a choice of decimals may be an item of a list.
 SELECT id FROM (SELECT id, CAST(mag AS DECIMAL(4, 2)) AS m FROM a) WHERE m IN (floor(coalesce(m, m, CAST(4 AS DECIMAL(4, 2)))), 15.25)
 SELECT id FROM (SELECT id, CAST(mag AS DECIMAL(4, 2)) AS m FROM a) WHERE m NOT IN (ceil(coalesce(m, m, CAST(4 AS DECIMAL(4, 2)))), 15.25)
+
+-- A subquery may be a key in any spelling, and be used in a HAVING.
+SELECT (SELECT max(n) FROM b WHERE b.id = a.id) AS m, count(*) FROM a GROUP BY 1 HAVING m > 2 ORDER BY m
+SELECT (SELECT max(n) FROM b WHERE b.id = a.id), (SELECT max(n) FROM b WHERE b.id = a.n), count(*) FROM a GROUP BY ALL
+SELECT count(*) FROM a GROUP BY (SELECT count(*) FROM b WHERE b.n = a.n)
+SELECT EXISTS (SELECT 1 FROM b WHERE b.id = a.id + 1) AS m, count(*) FROM a GROUP BY ALL HAVING m
+SELECT (SELECT max(n) FROM b WHERE b.id = a.id) AS m, f, (SELECT min(n) FROM b) + count(*) FROM a GROUP BY ALL HAVING m > 2
+
+-- An aggregate in an ORDER BY is not taken for the column of a subquery that is a key.
+SELECT (SELECT count(*) FROM b) AS k, f, count(*) FROM a GROUP BY 1, 2 ORDER BY count(*)
+SELECT (SELECT max(id) FROM a) + 1 AS k, band, count(*) FROM a GROUP BY 1, 2 ORDER BY max(id) + 1
+SELECT (SELECT count(*) FROM b WHERE b.n = a.n) AS k, count(*) FROM a GROUP BY ALL ORDER BY count(*), k

@@ -3,16 +3,19 @@
 //! DataFusion names a subquery after its column, and calls every `IN` just that. It then refuses two
 //! aggregates that differ only there, as `count(*) FILTER (WHERE id IN (SELECT ...))` may. So the
 //! second such subquery is put in one pair of brackets that count, the third in two, and so on.
+//!
+//! Beside a `GROUP BY`, a key that is `(SELECT count(*) ...)` would also be taken for the query's own
+//! `count(*)`, and be sorted by in its place. So there the name says that it is a subquery's.
 
 use std::convert::Infallible;
 use std::mem::replace;
 use std::ops::ControlFlow::{self, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, OrderBy, Query, SetExpr, Statement, Value, VisitMut, VisitorMut,
+    Expr, GroupByExpr, OrderBy, Query, SetExpr, Statement, Value, VisitMut, VisitorMut,
 };
 
-use super::names::{NAMED, call};
+use super::names::{NAMED, call, named_as_subquery};
 use super::sorts::takes_many_rows;
 
 pub(crate) fn name_subqueries_apart(statement: &mut Statement) {
@@ -36,7 +39,10 @@ fn name_apart_in(body: &mut SetExpr, order: &mut Option<OrderBy>) -> ControlFlow
             name_apart_in(right, &mut None)
         }
         SetExpr::Select(select) => {
-            let mut subqueries = Subqueries { are_columns: true, ..Subqueries::default() };
+            let is_grouped =
+                !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
+            let mut subqueries =
+                Subqueries { are_columns: true, is_grouped, ..Subqueries::default() };
             select.projection.visit(&mut subqueries)?;
             select.named_window.visit(&mut subqueries)?;
             select.group_by.visit(&mut subqueries)?;
@@ -54,6 +60,7 @@ fn name_apart_in(body: &mut SetExpr, order: &mut Option<OrderBy>) -> ControlFlow
 struct Subqueries {
     /// Whether this clause makes columns. In any other, only aggregates and windows have names.
     are_columns: bool,
+    is_grouped: bool,
     open_calls: usize,
     open_subqueries: usize,
     seen: Vec<Expr>,
@@ -82,7 +89,11 @@ impl VisitorMut for Subqueries {
         if (self.are_columns || self.open_calls > 0) && !self.seen.contains(value) {
             self.seen.push(value.clone());
         }
-        for _ in 0..self.seen.iter().position(|seen| seen == value).unwrap_or(0) {
+        let brackets = self.seen.iter().position(|seen| seen == value).unwrap_or(0);
+        if self.is_grouped && matches!(value, Expr::Subquery(_)) {
+            *value = named_as_subquery(replace(value, Expr::value(Value::Null)));
+        }
+        for _ in 0..brackets {
             *value = call(NAMED, [replace(value, Expr::value(Value::Null))]);
         }
         Continue(())

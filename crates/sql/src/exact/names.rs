@@ -106,6 +106,11 @@ impl Binding {
     }
 }
 
+/// The same value, whose name no aggregate or column has. The answer shows its usual one.
+pub(super) fn named_as_subquery(value: Sql) -> Sql {
+    call(NAMED, [value, Sql::value(Value::Null)])
+}
+
 pub(crate) fn call(name: &str, arguments: impl IntoIterator<Item = Sql>) -> Sql {
     Sql::Function(Function {
         name: Ident::new(name).into(),
@@ -128,7 +133,7 @@ pub(crate) struct Named(Signature);
 
 impl Named {
     pub(crate) fn function() -> Arc<ScalarUDF> {
-        Arc::new(ScalarUDF::new_from_impl(Self(Signature::any(1, Volatility::Immutable))))
+        Arc::new(ScalarUDF::new_from_impl(Self(Signature::variadic_any(Volatility::Immutable))))
     }
 }
 
@@ -149,6 +154,8 @@ impl ScalarUDFImpl for Named {
             [Expr::TryCast(TryCast { expr, field })] => {
                 format!("TRY_CAST({} AS {})", expr.schema_name(), field.data_type())
             }
+            // No table is given this number, and `without_given_names` takes it off again.
+            [subquery, _] => format!("(subquery 00).{}", subquery.schema_name()),
             _ => arguments.iter().map(|value| format!("({})", value.schema_name())).collect(),
         })
     }

@@ -5,16 +5,15 @@ use std::mem::replace;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    CastKind, CharacterLength, DataType, Distinct, Expr, Function, GroupByExpr, Ident,
+    self, CastKind, CharacterLength, DataType, Distinct, Expr, Function, GroupByExpr, Ident,
     NamedWindowExpr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Statement,
-    TableFactor, TypedString, UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound,
-    WindowFrameUnits, WindowSpec, WindowType, visit_expressions, visit_expressions_mut,
+    TableFactor, TypedString, UnaryOperator, Value, VisitMut, Visitor, VisitorMut,
+    WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use skyweave_error::{Error, Result};
 
-use super::alike::has_own_subquery;
 use super::call;
 use super::sorts::takes_many_rows;
 use super::using::for_bare_names;
@@ -146,26 +145,51 @@ fn sort_by_places(query: &mut Query) {
 /// The keys of a `GROUP BY ALL` by their places, if one has an `AS`. DataFusion would group by that
 /// name, and then not find the key itself in a `HAVING` or an `ORDER BY`.
 ///
-/// Beside a `*`, a window or a subquery, it is left to DataFusion to say which the keys are.
+/// Beside a `*` or a window, it is left to DataFusion to say which the keys are.
 fn places_of_keys(items: &[SelectItem]) -> Option<Vec<Expr>> {
     let (mut places, mut has_alias) = (Vec::new(), false);
     for (place, item) in items.iter().enumerate() {
         let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else {
             return None;
         };
-        let mut is_key = true;
-        let look = |part: &Expr| {
-            is_key &= !takes_many_rows(part);
-            let is_window = matches!(part, Expr::Function(call) if call.over.is_some());
-            if is_window || has_own_subquery(part) { Break(()) } else { Continue(()) }
-        };
-        visit_expressions(expr, look).continue_value()?;
-        if is_key {
+        let mut calls = OwnCalls::default();
+        ast::Visit::visit(expr, &mut calls).continue_value()?;
+        if !calls.has_aggregate {
             has_alias |= matches!(item, SelectItem::ExprWithAlias { .. });
             places.push(Expr::value(Value::Number((place + 1).to_string(), false)));
         }
     }
     has_alias.then_some(places)
+}
+
+/// Looks at one selected item, but not into its subqueries. It breaks off at a window.
+#[derive(Default)]
+struct OwnCalls {
+    has_aggregate: bool,
+    open_queries: usize,
+}
+
+impl Visitor for OwnCalls {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+        self.open_queries += 1;
+        Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+        self.open_queries -= 1;
+        Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, part: &Expr) -> ControlFlow<()> {
+        match part {
+            _ if self.open_queries > 0 => {}
+            Expr::Function(call) if call.over.is_some() => return Break(()),
+            _ => self.has_aggregate |= takes_many_rows(part),
+        }
+        Continue(())
+    }
 }
 
 /// The text of `number`, if it is a constant with no exponent.
