@@ -12,4 +12,4 @@ Inside the function that names it, DataFusion also accepts it as a key. The name
 **Test.** The statements under "An aggregate in an ORDER BY is not taken" and "A subquery may be a key in any spelling" in `tests/test_forms.sql`. The first two of the former were seen in the wrong order first,
 and all five of the latter were seen to be refused. No independent check has tried this fix.
 
-**Cost.** None is known. `EXPLAIN` may show the longer name.
+**Cost.** [Two rare statements](bug-subquery_beside_groups_refused.md) that were answered are now refused. An error or an `EXPLAIN` may show the longer name.
