@@ -24,7 +24,9 @@ export function logarithmic(low, high, name) {
 /** Empties `chart` but for its axes, and gives the functions from values to its pixels. */
 export function drawAxes(chart, across, up, caption) {
   const { left, right, top, bottom } = BORDER_PIXELS;
-  const [end, floor] = [chart.clientWidth - right, chart.clientHeight - bottom];
+  // A hidden chart has no room even for its borders.
+  const end = Math.max(left, chart.clientWidth - right);
+  const floor = Math.max(top, chart.clientHeight - bottom);
   const x = (value) => left + across.fraction(value) * (end - left);
   const y = (value) => floor - up.fraction(value) * (floor - top);
   const text = (words, x, y, anchor) => svg("text", { x, y, "text-anchor": anchor }, words);

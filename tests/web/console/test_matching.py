@@ -42,6 +42,18 @@ def test_the_histogram_and_the_file_are_those_of_one_version(console, site, scra
     assert in_order(downloaded(console)) == in_order(pairs)
 
 
+@on_the_cluster
+def test_no_script_fails_when_a_lost_token_hides_the_histogram(console, site):
+    console.open(site)
+    console.start_match("optical", "infrared", radius_arcsec=4)
+    assert "pairs in" in console.outcome()
+    console.run("sessionStorage.clear()")
+    eventually(console.find("#token").is_displayed)
+    # The charts are drawn again within a frame. Closing the console checks that none complained.
+    for _ in range(2):
+        console.run("return new Promise(requestAnimationFrame)")
+
+
 def test_a_cone_is_typed_or_picked_on_the_map(console, anonymous):
     def pairs_in(*cone):
         return anonymous.sky.match("optical", "infrared", radius=5, region=Cone(*cone)).to_arrow()
