@@ -20,14 +20,10 @@ These are the README's [known issues](../README.md#known-issues).
 
 - [A copy of a store can back up to the store's place, if the store has forgotten the catalog in which they differ](bug-a_copy_backs_up_where_its_catalog_expired.md)
 - [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
-- [A command outlasts its timeout if its terminal is paused, or its standard error is a full pipe](bug-blocked_output_outlasts_the_timeout.md)
 - [The compiling of a very long condition goes on for some seconds after its call has ended](bug-compiling_outlives_its_call.md)
 - [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
-- [The floor of a coalesce of decimals, in the list of an IN, is refused as having broken the engine](bug-floor_in_a_list_breaks_the_engine.md)
 - [With one member of the ledger gone, a loss of power leaves the cluster down until a person acts](bug-lost_machine_stops_a_cold_start.md)
-- [A pattern leaves out the files behind a broken link to a folder](bug-pattern_passes_over_a_broken_link.md)
-- [A store of 5aa71dc is later refused to its owner, if root was the first to open it with this build](bug-store_first_opened_by_root_is_refused.md)
-- [Three rare kinds of statement are refused](bug-three_sql_forms_refused.md)
+- [Two rare uses of a subquery beside a GROUP BY are refused](bug-subquery_beside_groups_refused.md)
 
 ### Fixed, and checked independently
 
@@ -254,14 +250,21 @@ These are the README's [known issues](../README.md#known-issues).
 
 ### Fixed or looked into, and not yet checked independently
 
+- [A command outlasts its timeout if its terminal is paused, or its standard error is a full pipe](bug-blocked_output_outlasts_the_timeout.md)
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
 - [On a fast machine, the audit's flood might have met no refusal](bug-fast_machine_serves_the_whole_flood.md)
-- [Large saves can still time out while a rack and a machine are cut off from the other nodes](bug-large_saves_are_slow_beside_a_cut.md)
+- [The floor of a coalesce of decimals, in the list of an IN, was refused as having broken the engine](bug-floor_in_a_list_breaks_the_engine.md)
+- [The console drew bars of a negative size when its token was lost](bug-hidden_histogram_has_negative_bars.md)
+- [Wide matches and large saves timed out while a rack and a machine were cut off from the other nodes](bug-large_saves_are_slow_beside_a_cut.md)
 - [Back-ups of very many batches with long keys could have taken a gateway past 4 GiB](bug-long_keys_multiply_in_a_back_up.md)
 - [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
 - [A number as the default of lag or lead became a day of 1970](bug-number_as_a_default_date.md)
+- [An ORDER BY sorted by a key that is a subquery, in place of the query's own aggregate](bug-order_takes_a_subquery_for_an_aggregate.md)
+- [A pattern leaves out the files behind a broken link to a folder](bug-pattern_passes_over_a_broken_link.md)
+- [A store of 5aa71dc is later refused to its owner, if root was the first to open it with this build](bug-store_first_opened_by_root_is_refused.md)
 - [Queries of TAP_SCHEMA took gigabytes when columns had long descriptions](bug-tap_schema_fills_memory.md)
 - [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](bug-the_audit_of_thirty_machines.md)
+- [Three rare kinds of statement were refused](bug-three_sql_forms_refused.md)
 
 ## The decisions
 

@@ -1,6 +1,6 @@
-# Wide matches and large saves can still time out while a rack and a machine are cut off from the other nodes
+# Wide matches and large saves timed out while a rack and a machine were cut off from the other nodes
 
-**This bug is open.** It breaks P60 of [the promises](../docs/promises.md). The script is `tests/known_issues/large_saves_are_slow_beside_a_cut.py`, which needs root.
+It broke P60 of [the promises](../docs/promises.md).
 
 **How it showed.** In `python -m tests.audit.rough links --seed 716`, on `f79db1c`, a save of a match with 118,264 pairs timed out at 60 s, and so did its repeat. A rack and one more machine could reach the gateways and the ledger, but not the other nodes.
 Its radius was 600″, and the catalog's margin 5″. Other saves of that match ran beside both tries. The save succeeded when it was sent again at the end of the night. No answer was wrong, and ingests and queries went on.
@@ -28,11 +28,13 @@ The code explains that as follows. These steps were read, and not timed one by o
 3. The node answers the gateway's pings, so the gateway keeps choosing it. When a request for several cells fails, their units are sent again in smaller requests, which may go to the same node, or to another on its side (`cluster/src/gateway/routing.rs`).
 4. A query asks another node as well once the first has finished nothing for three seconds. A save waits for 60 s (`SAVING_PATIENCE`), so it sits through every one of those failures.
 
-**The best idea for a fix**, which has not been tried, is to fail such a fetch at once. `Fetcher::is_cut_off_from` already does so for the pieces of a save. `fetch_lacking` should ask it about the holders of each segment, and `keep` should ask again when its turn comes.
-That removes steps 1 and 2, and makes the others cheap. A save would still take some seconds to find a new cut. The risk is that a query fails needlessly when the only holder has just come back.
-The gateway asks at most four nodes for a unit, so it would also do well to rank last a node that has just failed to fetch.
+**The fix.** A fetch for a unit now fails at once if all the holders have been silent for four seconds and miss one more ping, as it did already for the pieces of a save (`are_out_of_reach`, in `cluster/src/node/fetch.rs`).
+That removes step 1, and makes the others cheap. The script that gave the times above, `large_saves_are_slow_beside_a_cut.py`, then took 7.4 s for the save that found the cut, and 1.5 and 1.1 s for the next two.
+It was a known issue's script, and so has been deleted.
 
-**What was tried.** The same night has shown two other causes, and both have been mended: [pieces that could not be fetched](bug-saves_fail_when_nodes_cannot_reach_each_other.md),
-and [saves that queued behind such fetches](bug-saves_queue_behind_fetches_that_must_fail.md). Its three plays had nine, one and two timeouts.
+**The test** is `a_node_whose_calls_are_lost_soon_gives_up_the_units_that_need_anothers_rows`, in `crates/cluster/tests/mishaps/cut_links.rs`. Without the fix its twenty units took 100 s, and it allows 20.
 
-**What to do meanwhile.** Ask again, or save the same `Result` again, with a longer timeout, and one at a time. That is always safe. Matches within the catalog's margin do not have this fault.
+**The cost.** If the only holder has just come back, and needs over 200 ms for its first ping, that node refuses the unit, and the gateway must ask another.
+
+The same night has shown two other causes: [pieces that could not be fetched](bug-saves_fail_when_nodes_cannot_reach_each_other.md),
+and [saves that queued behind such fetches](bug-saves_queue_behind_fetches_that_must_fail.md). Its three plays before this fix had nine, one and two timeouts.

@@ -65,19 +65,9 @@ impl Fetcher {
         addresses.iter().find(|(of, _)| *of == node).map(|(_, address)| self.peers.get(address))
     }
 
-    /// Whether all these nodes have lately been silent for seconds, and still miss a ping.
     pub(super) async fn is_cut_off_from(&self, addresses: &Addresses) -> bool {
-        for (_, address) in addresses {
-            let Ok(peer) = self.peers.get(address) else { continue };
-            let ping =
-                async { timeout(Patience::SHORT.silence, peer.check(peer.far.ping())).await };
-            if !peer.is_suspect(Patience::LONG) || matches!(ping.await, Ok(Ok(_))) {
-                return false;
-            }
-            // A slow link may need longer than that to show that it is back.
-            peer.probe();
-        }
-        true
+        let peers = addresses.iter().filter_map(|(_, address)| self.peers.get(address).ok());
+        are_out_of_reach(&Vec::from_iter(peers)).await
     }
 
     /// Every column of each segment. Most are small, so each holder that is first for any is asked
@@ -96,7 +86,7 @@ impl Fetcher {
             async move {
                 let arrays = match read {
                     Some(arrays) => arrays,
-                    None => self.fetch((id, None), holders, addresses).await?,
+                    None => read_from(self.peers_of(holders, addresses)?, &(id, None)).await?,
                 };
                 if arrays.is_empty() || arrays.iter().any(|array| array.len() != rows as usize) {
                     return Err(Error::internal(format!("segment {id} came with other rows")));
@@ -130,15 +120,8 @@ impl Fetcher {
         join_all(asks.into_iter().map(ask)).await.into_iter().flatten().flatten().collect()
     }
 
-    /// Reads from the first of `holders` that can answer.
-    async fn fetch(
-        &self,
-        wanted: Wanted,
-        holders: Vec<NodeId>,
-        addresses: &Addresses,
-    ) -> Result<Vec<ArrayRef>> {
-        let peers = holders.into_iter().filter_map(|holder| self.peer(holder, addresses));
-        read_from(peers.collect::<Result<_>>()?, &wanted).await
+    fn peers_of(&self, holders: Vec<NodeId>, addresses: &Addresses) -> Result<Vec<NodePeer>> {
+        holders.into_iter().filter_map(|holder| self.peer(holder, addresses)).collect()
     }
 
     /// Lets go of segments that a unit failed on, in case their files are what is damaged.
@@ -182,7 +165,15 @@ impl Fetcher {
         let (wanted, holders) = ((slice.segment, Some(columns)), holders_of(slice, work));
         let rows = nameless(match read {
             Some(arrays) => arrays,
-            None => self.fetch(wanted, holders, &work.addresses).await?,
+            None => {
+                let peers = self.peers_of(holders, &work.addresses)?;
+                // The gateway has other nodes to ask. To wait out the same silence for one unit
+                // after another would only keep it from them.
+                if !peers.is_empty() && are_out_of_reach(&peers).await {
+                    return Err(Error::Unavailable("no node that holds it answers".into()));
+                }
+                read_from(peers, &wanted).await?
+            }
         })?;
         metrics::counter!("skyweave_rows_fetched_total").increment(rows.num_rows() as u64);
         let scratch = self.spill.share();
@@ -191,6 +182,20 @@ impl Fetcher {
         }
         self.workers.blocking(move || Kept::new(rows, scratch)).await
     }
+}
+
+/// Whether all these nodes have lately been silent for seconds, and still miss a ping.
+async fn are_out_of_reach(peers: &[NodePeer]) -> bool {
+    if !peers.iter().all(|peer| peer.is_suspect(Patience::LONG)) {
+        return false;
+    }
+    let pings = peers.iter().map(|peer| async move {
+        let ping = timeout(Patience::SHORT.silence, peer.check(peer.far.ping())).await;
+        // A slow link may need longer than that to show that it is back.
+        peer.probe();
+        matches!(ping, Ok(Ok(_)))
+    });
+    !join_all(pings).await.contains(&true)
 }
 
 /// The likeliest to answer first.

@@ -17,7 +17,7 @@ use skyweave_protocol::{
     Connect, Delivered, Delivery, Errand, Greeting, Hello, Made, Node, Ping, Priority, SegmentList,
     Stage, Stock, Sweep, Wanted, Work,
 };
-use skyweave_query::Piece;
+use skyweave_query::{Binding, Piece, Query, Slice, Source, Task, Unit};
 use skyweave_sky::Cell;
 use skyweave_store::memory::Memory;
 use skyweave_store::{
@@ -54,10 +54,7 @@ fn a_node_whose_calls_are_lost_soon_gives_up_the_pieces_of_many_saves() {
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn time_to_give_up_pieces(count: u32) -> Duration {
-    let store = Arc::new(Store::on(Arc::new(Memory::default())).unwrap());
-    let (disk, connect): (_, Connect) = (store.disk(), Arc::new(|_| Ok(Arc::new(Unheard))));
-    let taker =
-        StorageNode::new("a", "a", store, Scratch::in_memory(), Workers::inline(), connect, None);
+    let (taker, disk) = node_that_is_cut_off();
     let (rows, maker) = (nameless(vec![Arc::new(Int64Array::from(vec![1]))]).unwrap(), NodeId(1));
     let copy = |_| {
         let mut piece = Segment::saved(StagingId::fresh().segment(0), Cell::point(0), &rows);
@@ -70,6 +67,49 @@ async fn time_to_give_up_pieces(count: u32) -> Duration {
         assert_eq!(copied, Ok(vec![false]));
     }
     began.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_calls_are_lost_soon_gives_up_the_units_that_need_anothers_rows() {
+    let state = Site::with_stars().await.state().await;
+    let stars = state.catalogs.get("stars").unwrap();
+    let segment = stars.segments.iter().next().unwrap();
+    let left = Slice {
+        segment: segment.id,
+        versions: segment.versions,
+        shown: None,
+        keys: segment.cell.keys(),
+        rows: 0..segment.rows(),
+        holders: segment.holders.clone(),
+    };
+    let (query, layouts) =
+        (Query::search(Source::Catalog("stars".into())), vec![stars.layout.clone()]);
+    let (left_since, is_count, pushdown) = Default::default();
+    let task = Task::new(Binding { query, layouts, left_since, is_count, pushdown }).unwrap();
+    let work = Work {
+        task: Arc::new(task),
+        units: vec![Unit { left, right: [].into(), rivals: [].into(), is_for_unmatched: false }],
+        carried: Default::default(),
+        addresses: vec![(segment.holders[0].node, "b".into())],
+        user: Default::default(),
+        job: 0,
+        expected_time: Duration::ZERO,
+        destination: None,
+    };
+
+    let ((node, _), began) = (node_that_is_cut_off(), Instant::now());
+    for answer in join_all((0..20).map(|_| node.answer(work.clone()))).await {
+        assert!(answer.is_err_and(|error| error.may_pass() && !error.is_overload()));
+    }
+    assert!(began.elapsed() < Duration::from_secs(20), "{:?}", began.elapsed());
+}
+
+/// It has an empty disk, and no call that it makes is answered.
+fn node_that_is_cut_off() -> (Arc<StorageNode>, DiskId) {
+    let store = Arc::new(Store::on(Arc::new(Memory::default())).unwrap());
+    let (disk, connect): (_, Connect) = (store.disk(), Arc::new(|_| Ok(Arc::new(Unheard))));
+    let (spill, workers) = (Scratch::in_memory(), Workers::inline());
+    (StorageNode::new("a", "a", store, spill, workers, connect, None), disk)
 }
 
 /// A node that no call reaches.
