@@ -13,3 +13,6 @@ The records of `fits.getdata` are known to be the latter, and are cut as their f
 
 **Independent check.** About forty kinds of column were tried, among them big-endian, masked, strided and nested ones. A pandas column whose type is NumPy's bytes was still cut short.
 It is now refused too, and `test_pandas_bytes_of_a_fixed_width_are_not_cut_short_at_a_nul` was seen to fail first. A single column that is taken out of `fits.getdata` is refused even if only blanks follow its NUL.
+
+**Independent check.** A second one tried eleven pandas columns and tables, among them strided, empty and categorical ones. Each was refused or kept whole, except the `.array` of such a column, which was still cut short.
+That is now refused too, and was added to the same test, which was seen to fail first.

@@ -199,7 +199,7 @@ def test_numpys_text_is_not_cut_short_at_a_nul(select, kind):
 
 def test_pandas_bytes_of_a_fixed_width_are_not_cut_short_at_a_nul(select):
     series = pd.Series(np.array([b"a\0b", b"a\0c", b"d"]))
-    for table in [{"x": series}, series.to_frame("x").astype("S3")]:
+    for table in [{"x": series}, {"x": series.array}, series.to_frame("x").astype("S3")]:
         with pytest.raises(InvalidInput, match="goes on after a NUL"):
             select(table).to_arrow()
     assert select(series[2:].to_frame("x").astype("S3")).to_arrow()["x"].to_pylist() == [b"d"]
