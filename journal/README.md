@@ -21,6 +21,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A copy of a store can back up to the store's place, if the store has forgotten the catalog in which they differ](bug-a_copy_backs_up_where_its_catalog_expired.md)
 - [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
 - [The compiling of a very long condition goes on for some seconds after its call has ended](bug-compiling_outlives_its_call.md)
+- [The default of lag or lead is changed to fit its column, without a word](bug-default_of_lag_is_cast_silently.md)
 - [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
 - [With one member of the ledger gone, a loss of power leaves the cluster down until a person acts](bug-lost_machine_stops_a_cold_start.md)
 - [Two rare uses of a subquery beside a GROUP BY are refused](bug-subquery_beside_groups_refused.md)

@@ -23,3 +23,8 @@ An upload goes to disk from 256 MiB, and not from 341.
 A statement may now have its whole third while the others hold no more than a sixth, and the test of a statement that cannot fit runs beside another.
 After that mending, the sort was refused for good beside 8 and 150 MiB, and was told `overloaded` beside 200, as the cost says. Nine sorts that each fit alone, sent at once by three users, were all answered within 38 s.
 The change to the test that showed the bug was read. It keeps every limit and assertion, and only adds readers, though it no longer shows that the first crowd was enough by itself.
+
+**Independent check.** A second one only read the code. The changed test keeps its bounds of 2,048 and 4,096 MiB, its crowd and all its assertions, and the readers that it adds are under the same watch.
+Only their own `Unavailable` is passed over. So it is as strict about Skyweave, and a visit must still pass after the gateway has been filled.
+In the mending, looking and taking are one step under the stock's lock.
+One large request can be given all that it could have had alone, which may be more than a third. With the others' sixth, the working memory can then be overdrawn by up to 171 MiB. That was not tried.

@@ -17,3 +17,11 @@ Those now come to a third of a gibibyte at most. Ordinary batches count as they 
 **Many back-ups at once.** At that limit each back-up takes about 700 MiB until its first message has left, and nothing limited how many began together. One is now refused as `overloaded`
 while its gateway is short of memory, and the client tries again. `crates/cluster/tests/short_of_memory.rs` shows that, and failed without it. This too was not run at full size.
 On a gateway of several cores, as many back-ups as it has threads can still pass that check in the same instant.
+
+**Independent check.** The new way of counting was read, and its sizes were worked out by hand. Nothing was run, and the refusal of back-ups was not looked at.
+A record counts exactly as before while its key, names and fingerprints come to 136 bytes or less. A visit with a key that the client made, matched with `optical` and `infrared`, has 51.
+It counts as at most 611 bytes, so the reference night takes under a thousandth of the limit, and as 308 once its version has expired.
+That makes about 3.5 million visits, which is nine and a half years at a thousand every night. **Ten such years do not quite fit** at the usual limit, unless keys have 20 bytes or fewer, but they did not before this fix either.
+
+The changed test is as strict. Each of its keys now counts as 3,000 bytes, so 7 are stored, and the old way of counting would store 16 and fail. The range of 5 to 7 is narrower than the old one, and every other assertion is kept.
+No test shows that ordinary batches count as they did.

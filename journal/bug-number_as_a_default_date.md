@@ -10,3 +10,6 @@ Its script, `number_as_a_default_date`, was a known issue.
 **Test.** The refusal of that `lag` in `tests/test_forms.py`, which fails without the fix. The last statement of `tests/test_forms.sql` shows what still works.
 
 **Cost.** None.
+
+**Independent check.** A dozen uses of `lag` and `lead` were run. Whole and fractional numbers were refused as the default for dates, and so was a date as the default for numbers.
+A date in quotes, a null and no default were answered rightly. [The same mistake with a column of timestamps](bug-default_of_lag_is_cast_silently.md) is not refused, and is open.
