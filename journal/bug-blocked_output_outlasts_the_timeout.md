@@ -15,3 +15,6 @@ Now `retract`, `drop`, `expire`, `backup`, `restore`, `join`, `drain` and `cance
 in `tests/cluster/test_stopping_calls.py`. All three cases were seen to fail without the fix.
 
 **Cost.** A short-lived thread for each write, if there is a timeout. A blocked command ends about four seconds after its timeout, and its last message may be lost.
+
+**Independent check.** `ingest`, `drop`, `backup --json` and `sql` were run on an embedded store with a full pipe and a timeout of one second. All ended within about four seconds.
+Each change that was made ended with 7. With both outputs blocked, an `ingest` ended with 6, and had indeed stored nothing. A paused terminal was not tried.

@@ -8,6 +8,8 @@
 
 **Fix.** A decimal that is given to `floor` or `ceil` is first made an array, as [the items themselves are](bug-case_in_a_list_is_taken_for_a_constant.md) (`query/src/numbers.rs`).
 
-**Test.** The two statements under "The floor or the ceiling of a choice of decimals" in `tests/test_forms.sql`, which were seen to fail first. The seed now has DuckDB's answer. No independent check has tried this fix.
+**Test.** The two statements under "The floor or the ceiling of a choice of decimals" in `tests/test_forms.sql`, which were seen to fail first. The seed now has DuckDB's answer.
 
 **Cost.** None is known. The function hands on a column of decimals without copying it.
+
+**Independent check.** 72 statements took the floor or the ceiling of decimals, in a select list, an `IN` list and a key. Some decimals were negative, null or at the end of their range. None had another answer than DuckDB's, or an internal error.

@@ -10,3 +10,5 @@ Every test of the console forgets its token just before it leaves the page, so a
 **Test.** `test_no_script_fails_when_a_lost_token_hides_the_histogram`, in `tests/web/console/test_matching.py`, waits for that refresh. It failed without the fix, and passed five times of five with it.
 
 **Cost.** None.
+
+**Independent check.** The fix was only read, and not run. It changes nothing for a chart that is larger than its borders.

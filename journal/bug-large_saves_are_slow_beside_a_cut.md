@@ -28,7 +28,7 @@ The code explains that as follows. These steps were read, and not timed one by o
 3. The node answers the gateway's pings, so the gateway keeps choosing it. When a request for several cells fails, their units are sent again in smaller requests, which may go to the same node, or to another on its side (`cluster/src/gateway/routing.rs`).
 4. A query asks another node as well once the first has finished nothing for three seconds. A save waits for 60 s (`SAVING_PATIENCE`), so it sits through every one of those failures.
 
-**The fix.** A fetch for a unit now fails at once if all the holders have been silent for four seconds and miss one more ping, as it did already for the pieces of a save (`are_out_of_reach`, in `cluster/src/node/fetch.rs`).
+**The fix.** A fetch for a unit now fails at once if all the holders have been silent for four seconds, have failed a ping or have an ailing disk, and miss one more ping, as it did already for the pieces of a save (`are_out_of_reach`, in `cluster/src/node/fetch.rs`).
 That removes step 1, and makes the others cheap. The script that gave the times above, `large_saves_are_slow_beside_a_cut.py`, then took 7.4 s for the save that found the cut, and 1.5 and 1.1 s for the next two.
 It was a known issue's script, and so has been deleted.
 
@@ -38,3 +38,6 @@ It was a known issue's script, and so has been deleted.
 
 The same night has shown two other causes: [pieces that could not be fetched](bug-saves_fail_when_nodes_cannot_reach_each_other.md),
 and [saves that queued behind such fetches](bug-saves_queue_behind_fetches_that_must_fail.md). Its three plays before this fix had nine, one and two timeouts.
+
+**Independent check.** The fix was only read, and not run. It can only turn a wait into `Unavailable`, so it gives no wrong answer. A holder that answers the ping within 200 ms is still read from, and each miss starts a longer ping that can clear the suspicion.
+A holder with an ailing disk stays suspect, however, and so is given up whenever its ping takes over 200 ms. A query fails by that only if no other holder of the segment answers, at every attempt.

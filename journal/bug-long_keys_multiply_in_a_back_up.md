@@ -25,3 +25,5 @@ That makes about 3.5 million visits, which is nine and a half years at a thousan
 
 The changed test is as strict. Each of its keys now counts as 3,000 bytes, so 7 are stored, and the old way of counting would store 16 and fail. The range of 5 to 7 is narrower than the old one, and every other assertion is kept.
 No test shows that ordinary batches count as they did.
+
+A second check read the refusal of back-ups, but did not run it. It comes before the lease is taken and before anything is sent, so it leaves nothing behind.

@@ -10,6 +10,9 @@ unless it came from `GROUP BY ALL` and had an `AS`; and a `HAVING` that uses a s
 Inside the function that names it, DataFusion also accepts it as a key. The named keys of a `GROUP BY ALL` are now listed by their places beside a subquery too (`exact/rephrase.rs`).
 
 **Test.** The statements under "An aggregate in an ORDER BY is not taken" and "A subquery may be a key in any spelling" in `tests/test_forms.sql`. The first two of the former were seen in the wrong order first,
-and all five of the latter were seen to be refused. No independent check has tried this fix.
+and all five of the latter were seen to be refused.
 
 **Cost.** [Two rare statements](bug-subquery_beside_groups_refused.md) that were answered are now refused. An error or an `EXPLAIN` may show the longer name.
+
+**Independent check.** Twelve subqueries were each put in 22 statements, most of them grouped, and compared with DuckDB. Every grouped one had its answer or was refused.
+One with no `GROUP BY` had [another order, as it has in 5aa71dc](bug-order_takes_a_subquery_for_a_column.md).

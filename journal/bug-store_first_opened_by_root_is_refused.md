@@ -20,3 +20,7 @@ in `tests/embedded/test_wrong_ledger.py`. Both were seen to fail without the fix
 **Cost.** The first opening of such a store writes one row to its ledger. The other user's folder stays as `segments/last-entry.old-…`, which is never read and may be deleted.
 
 **What remains.** If the first opening can write in `segments` but not in the ledger, the hash is not kept. The note is then replaced only when this build adds an entry.
+
+**Independent check.** Stores of the real 5aa71dc were used. One was opened by root, and then folded by its owner until the noted entry was trimmed. It kept all its rows, and was backed up and restored.
+A store that 5aa71dc had folded, two mirrors that were copied over again, six first openings at once and two back-ups of 5aa71dc were all accepted, with the right counts of rows.
+Four copies that had gone their own way, three of them folded, were refused when they were copied over the store. Nothing was found.

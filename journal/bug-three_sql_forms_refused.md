@@ -14,6 +14,9 @@ A side of a `UNION` is followed down to its constants, which are dates if none i
 A `RANGE` of structs becomes a frame of `GROUPS`, which has the same rows, since it has no offsets.
 
 **Test.** The statements under "A subquery that uses the row is a key" and "A quoted day stays a date" in `tests/test_forms.sql`, and `test_a_window_in_the_order_of_structs_has_equal_ones_for_peers` in `tests/test_nested_columns.py`.
-All were seen to fail first, but for the one that shows that a time of day is still kept. By hand, 18 windows over 40,000 structs with nulls and NaNs had DuckDB's answers. No independent check has tried this fix.
+All were seen to fail first, but for the one that shows that a time of day is still kept. By hand, 18 windows over 40,000 structs with nulls and NaNs had DuckDB's answers.
 
 **Cost.** A statement that has such a `GROUP BY ALL`, and elsewhere lists only constants as the keys of another `GROUP BY`, is still refused.
+
+**Independent check.** Twelve subqueries as keys of a `GROUP BY ALL`, also over no rows, 20 unions of dates with texts, and 36 windows in the order of structs with nulls were compared with DuckDB.
+Each had DuckDB's answer or was refused. The refusals were not looked into.
