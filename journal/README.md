@@ -21,7 +21,6 @@ These are the README's [known issues](../README.md#known-issues).
 - [A copy of a store can back up to the store's place, if the store has forgotten the catalog in which they differ](bug-a_copy_backs_up_where_its_catalog_expired.md)
 - [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
 - [The compiling of a very long condition goes on for some seconds after its call has ended](bug-compiling_outlives_its_call.md)
-- [The default of lag or lead is changed to fit its column, without a word](bug-default_of_lag_is_cast_silently.md)
 - [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
 - [With one member of the ledger gone, a loss of power leaves the cluster down until a person acts](bug-lost_machine_stops_a_cold_start.md)
 - [Two rare uses of a subquery beside a GROUP BY are refused](bug-subquery_beside_groups_refused.md)
@@ -44,6 +43,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [An astropy table with a NaN was a `Conflict` when it was sent again after the upgrade](bug-astropy_repeat_conflicts_after_the_upgrade.md)
 - [An astropy table that declared FK4 was taken for ICRS](bug-astropy_table_in_fk4_taken_for_icrs.md)
 - [A back-up after `expire` destroyed the one before it](bug-back_up_overwrites_the_last.md)
+- [A command outlasts its timeout if its terminal is paused, or its standard error is a full pipe](bug-blocked_output_outlasts_the_timeout.md)
 - [`parallax ^ 2` dropped the fraction and flipped a bit](bug-caret_of_a_float_is_no_power.md)
 - [A CASE or a coalesce in the list of an IN was taken for a constant](bug-case_in_a_list_is_taken_for_a_constant.md)
 - [Some hundreds of wide, empty catalogs killed every gateway, and again at each restart](bug-catalogs_kill_gateways_for_good.md)
@@ -90,6 +90,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [One damaged entry on one member of the ledger stopped every gateway that started later](bug-flipped_entry_stops_every_gateway.md)
 - [One float in an IN or a BETWEEN rounded long ids for all of its comparisons](bug-float_in_a_list_rounds_long_ids.md)
 - [A flood of small visits made segments faster than they were merged, until queries timed out and lost copies did not come back](bug-flood_stops_queries_and_healing.md)
+- [The floor of a coalesce of decimals, in the list of an IN, was refused as having broken the engine](bug-floor_in_a_list_breaks_the_engine.md)
 - [A store that an older copy of itself was copied over forgot its later batches, and deleted their rows](bug-folder_copied_over_a_store_loses_batches.md)
 - [One file's unit was applied to the positions of files that had none](bug-folder_lends_a_unit_to_other_files.md)
 - [A forked child was told that a stored batch was not stored](bug-forked_child_calls_a_used_key_unavailable.md)
@@ -109,12 +110,14 @@ These are the README's [known issues](../README.md#known-issues).
 - [In a HAVING or a QUALIFY, an alias was taken for a column that a join shares](bug-having_takes_an_alias_for_a_shared_column.md)
 - [`health` passed while a member of the ledger was stuck on its disk](bug-health_misses_a_stuck_member.md)
 - [A disk that went away and came back counted as checked](bug-health_passes_a_disk_that_came_back_unread.md)
+- [The console drew bars of a negative size when its token was lost](bug-hidden_histogram_has_negative_bars.md)
 - [On loopback, whoever took a dead member's port could crash the rest of the ledger](bug-impostor_on_loopback_kills_ledger.md)
 - [An ingest that began after a drop could end at once as `OutcomeUnknown`, if one gateway was slow](bug-ingest_after_a_drop_is_left_in_doubt.md)
 - [A join on distance was refused as too much for a single row when one row had many partners](bug-join_with_many_partners_refused.md)
 - [Parquet files that were joined end to end gave the rows of one](bug-joined_parquet_files_lose_rows.md)
 - [Of VOTables that were joined end to end, only the first was read](bug-joined_votables_give_only_the_first.md)
 - [TAP and xMatch wrote infinities and NaNs as null in JSON](bug-json_writes_infinity_as_null.md)
+- [Wide matches and large saves timed out while a rack and a machine were cut off from the other nodes](bug-large_saves_are_slow_beside_a_cut.md)
 - [A merge that was recorded late named a segment that no disk had, and the sound originals were then deleted](bug-late_merge_destroys_acknowledged_batches.md)
 - [A member with an old disk could die of a message from a leader that had already stepped down](bug-leaders_last_words_kill_an_old_disk.md)
 - [The ledger of a copy of an embedded store had the original's later batches deleted](bug-ledger_of_a_copy_deletes_later_batches.md)
@@ -124,6 +127,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A load could not finish if a batch created its catalog with another margin at the same moment](bug-load_stranded_by_a_different_margin.md)
 - [Unfinished loads, and the records of empty batches, could fill every gateway for good](bug-loads_and_keys_fill_every_gateway.md)
 - [A nearest match among rows with very long ids could take a node past 4 GiB](bug-long_ids_in_ties_fill_a_node.md)
+- [Back-ups of very many batches with long keys could have taken a gateway past 4 GiB](bug-long_keys_multiply_in_a_back_up.md)
 - [One reader's pattern of table names took a gateway a gibibyte and four seconds](bug-long_pattern_fills_a_gateway.md)
 - [Stores with tens of thousands of batches used up their process's memory mappings](bug-mapped_packs_use_up_the_process.md)
 - [A server that waited for a page of a mapped file called its disk sound](bug-mapped_pages_are_not_watched.md)
@@ -144,6 +148,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A small file of null arrays took gigabytes to read](bug-null_arrays_fill_memory.md)
 - [A message of 304 bytes aborted the gateway or node that read it](bug-null_column_aborts_servers.md)
 - [A batch with a null structure was a `Conflict` when it was sent again to a newer build](bug-null_structure_is_a_false_conflict.md)
+- [A number as the default of lag or lead became a day of 1970](bug-number_as_a_default_date.md)
 - [Text in a NumPy column was cut short at its first NUL](bug-numpy_text_is_cut_at_a_nul.md)
 - [ORDER BY with an OFFSET and no LIMIT skipped arbitrary rows](bug-offset_without_limit_loses_order.md)
 - [A sender that outlived its cluster cut visits by the old chart, and the new cluster stored them](bug-old_chart_corrupts_a_new_cluster.md)
@@ -161,6 +166,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A call heeded neither its timeout nor Ctrl-C while it opened its files](bug-opening_files_ignores_timeout_and_ctrl_c.md)
 - [An ORDER BY could not name a table's column if an alias had that name](bug-order_by_a_hidden_column_refused.md)
 - [ORDER BY sorted by a subquery's column, and not by the selected column of that name](bug-order_by_takes_a_subquerys_column.md)
+- [An ORDER BY sorted by a key that is a subquery, in place of the query's own aggregate](bug-order_takes_a_subquery_for_an_aggregate.md)
 - [A subquery could not use an outer column whose type had been widened](bug-outer_column_of_a_settled_type_refused.md)
 - [A subquery could not use a column that the outer query's join shares](bug-outer_shared_column_refused.md)
 - [FITS, VOTable and ECSV output dropped the mark of another frame](bug-output_drops_other_frame.md)
@@ -168,6 +174,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [The parts of a load timed out at gateways that hardly ran, though others were sound](bug-parts_wait_for_a_gateway_that_hardly_runs.md)
 - [Anyone who had ever been a sender could fill a node's memory](bug-pass_fills_node_memory.md)
 - [A pattern panicked beside a file whose name was not UTF-8](bug-pattern_panics_on_latin1_name.md)
+- [A pattern leaves out the files behind a broken link to a folder](bug-pattern_passes_over_a_broken_link.md)
 - [A pattern left out the files behind a link that it was not allowed to follow](bug-pattern_passes_over_a_forbidden_link.md)
 - [A pattern over a HATS collection read the margin's copies too](bug-pattern_reads_hats_margins.md)
 - [A pattern went into hidden folders, such as Spark's `_temporary`](bug-pattern_reads_hidden_folders.md)
@@ -221,6 +228,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [`cluster start` could return before the cluster was healthy again](bug-start_returns_before_the_disk_is_checked.md)
 - [A slow but steady reader was ended as if it were idle](bug-steady_reader_is_ended.md)
 - [Over HTTP/1.0, a gateway that was stopped in mid-answer gave a short table that looked whole](bug-stopped_gateway_cuts_csv_short_silently.md)
+- [A store of 5aa71dc is later refused to its owner, if root was the first to open it with this build](bug-store_first_opened_by_root_is_refused.md)
 - [One connection with no credentials could take a node or a gateway past 4 GiB](bug-stranger_fills_memory.md)
 - [One TLS handshake with no credentials killed a member of the ledger](bug-stranger_kills_ledger.md)
 - [A query waited for a node whose reads hung, as long as that node stored batches](bug-stuck_reads_hold_queries.md)
@@ -228,6 +236,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [TAP read the wrong file when two parts had like names](bug-tap_takes_the_wrong_upload.md)
 - [Text that was compared with a decimal was rounded to the decimal's places](bug-text_is_rounded_to_a_decimals_places.md)
 - [With three of the ledger's disks lost, it waited for ever though two current copies ran](bug-three_lost_disks_end_the_ledger.md)
+- [Three rare kinds of statement were refused](bug-three_sql_forms_refused.md)
 - [Some times in a list or a NumPy array were changed on their way in](bug-times_in_memory_are_changed.md)
 - [Frames of one byte filled a server's memory, with no credentials](bug-tiny_frames_fill_memory.md)
 - [`to_pandas` raised on some nested types](bug-to_pandas_raises_on_nested_types.md)
@@ -251,21 +260,13 @@ These are the README's [known issues](../README.md#known-issues).
 
 ### Fixed or looked into, and not yet checked independently
 
-- [A command outlasts its timeout if its terminal is paused, or its standard error is a full pipe](bug-blocked_output_outlasts_the_timeout.md)
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
+- [The default of lag or lead was changed to fit its column, without a word](bug-default_of_lag_is_cast_silently.md)
 - [On a fast machine, the audit's flood might have met no refusal](bug-fast_machine_serves_the_whole_flood.md)
-- [The floor of a coalesce of decimals, in the list of an IN, was refused as having broken the engine](bug-floor_in_a_list_breaks_the_engine.md)
-- [The console drew bars of a negative size when its token was lost](bug-hidden_histogram_has_negative_bars.md)
-- [Wide matches and large saves timed out while a rack and a machine were cut off from the other nodes](bug-large_saves_are_slow_beside_a_cut.md)
-- [Back-ups of very many batches with long keys could have taken a gateway past 4 GiB](bug-long_keys_multiply_in_a_back_up.md)
 - [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
-- [A number as the default of lag or lead became a day of 1970](bug-number_as_a_default_date.md)
-- [An ORDER BY sorted by a key that is a subquery, in place of the query's own aggregate](bug-order_takes_a_subquery_for_an_aggregate.md)
-- [A pattern leaves out the files behind a broken link to a folder](bug-pattern_passes_over_a_broken_link.md)
-- [A store of 5aa71dc is later refused to its owner, if root was the first to open it with this build](bug-store_first_opened_by_root_is_refused.md)
+- [An ORDER BY took a subquery that has no AS for the table's column of the same name](bug-order_takes_a_subquery_for_a_column.md)
 - [Queries of TAP_SCHEMA took gigabytes when columns had long descriptions](bug-tap_schema_fills_memory.md)
 - [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](bug-the_audit_of_thirty_machines.md)
-- [Three rare kinds of statement were refused](bug-three_sql_forms_refused.md)
 
 ## The decisions
 

@@ -1,16 +1,15 @@
-# An ORDER BY takes a subquery that has no AS for the table's column of the same name
+# An ORDER BY took a subquery that has no AS for the table's column of the same name
 
-**This is open.** An independent check of [a related fix](bug-order_takes_a_subquery_for_an_aggregate.md) found it. Commit 5aa71dc has it too. No fix has been tried, for lack of time.
+An independent check of [a related fix](bug-order_takes_a_subquery_for_an_aggregate.md) found it. Commit 5aa71dc has it too.
 
-**How it shows.** `SELECT (SELECT n FROM t ORDER BY id LIMIT 1), id FROM t ORDER BY n, id` is sorted by the subquery's value, and so only by `id`. DuckDB sorts by `t.n`.
+**How it showed.** The script was `order_takes_a_subquery_for_a_column`. `SELECT (SELECT n FROM t ORDER BY id LIMIT 1), id FROM t ORDER BY n, id` is sorted by the subquery's value, and so only by `id`. DuckDB sorts by `t.n`.
 So it is with `ORDER BY n + 0`, and with a `LIMIT` other rows are returned. `ORDER BY t.n` is refused as ambiguous.
 [The reference](../docs/sql.md) says only of a name given by `AS` that it hides a column's. With a `GROUP BY`, the same statement has DuckDB's order.
 
 **Cause.** DataFusion names a subquery after its column, so the answer has a column `n`, and an `ORDER BY` looks among the answer's columns first.
 
-**What could fix it.** `exact/alike.rs` plans a subquery under a name of its own only beside a `GROUP BY`. It could do so in any query that has an `ORDER BY`,
-once [the refusals that this brings](bug-subquery_beside_groups_refused.md) are mended.
+**Fix.** `exact/alike.rs` planned a subquery under a name of its own only beside a `GROUP BY`. It now does so too in a query that has an `ORDER BY` and selects a subquery without an `AS`.
 
-**What to do meanwhile.** Give the subquery another name with `AS`. The order was then right.
+**Test.** The cases under "A subquery that has no AS" in `tests/test_forms.sql`. The first two failed without the fix.
 
-**Its test** is [`order_takes_a_subquery_for_a_column.py`](../tests/known_issues/order_takes_a_subquery_for_a_column.py), which is expected to fail.
+**Cost.** By reading, [the refusal to use such a column from outside](bug-subquery_beside_groups_refused.md) now applies to those queries too. Give the subquery an `AS`.

@@ -130,6 +130,7 @@ REFUSED_VALUES = {
     "CAST(t AS DATE) IN (SELECT n FROM b)": "write a date in quotes",
     "CASE WHEN f THEN CAST(t AS DATE) ELSE 2021-01-01 END": "write a date in quotes",
     "lag(CAST(t AS DATE), 1, 2021-01-01) OVER (ORDER BY id)": "write a date in quotes",
+    "lead(t, 1, 2021-01-01) OVER (ORDER BY id)": "write a date in quotes",
     "n XOR 3": "cannot use 'XOR'",
     "CAST(mag AS FLOAT(53))": "cannot use 'FLOAT(53)'",
     "CAST(mag AS DECIMAL(261, 2))": "cannot use 'DECIMAL",

@@ -759,3 +759,16 @@ SELECT (SELECT max(n) FROM b WHERE b.id = a.id) AS m, f, (SELECT min(n) FROM b) 
 SELECT (SELECT count(*) FROM b) AS k, f, count(*) FROM a GROUP BY 1, 2 ORDER BY count(*)
 SELECT (SELECT max(id) FROM a) + 1 AS k, band, count(*) FROM a GROUP BY 1, 2 ORDER BY max(id) + 1
 SELECT (SELECT count(*) FROM b WHERE b.n = a.n) AS k, count(*) FROM a GROUP BY ALL ORDER BY count(*), k
+
+-- The default of lag or lead is not cut to fit its column.
+SELECT id, lag(n, 1, 1.5) OVER (ORDER BY id) FROM a
+  -- SELECT id, lag(n::DOUBLE, 1, 1.5) OVER (ORDER BY id) FROM a
+SELECT id, 2 * lead(CAST(n AS DECIMAL(5, 1)), 1, CAST(0.125 AS DECIMAL(4, 3))) OVER (ORDER BY id) FROM a
+  -- SELECT id, 2 * lead(n::DOUBLE, 1, 0.125) OVER (ORDER BY id) FROM a
+SELECT id, lag(CAST(t AS DATE), 1, TIMESTAMP '2021-01-01 06:00:00') OVER (ORDER BY id) FROM a
+  -- SELECT id, lag(t::DATE::TIMESTAMP, 1, TIMESTAMP '2021-01-01 06:00:00') OVER (ORDER BY id) FROM a
+
+-- A subquery that has no AS does not hide the table's column from an ORDER BY.
+SELECT (SELECT n FROM b ORDER BY id LIMIT 1), id FROM a ORDER BY n, id
+SELECT ((SELECT n FROM b ORDER BY id LIMIT 1)), id FROM a ORDER BY a.n + 0, id LIMIT 7
+SELECT DISTINCT (SELECT max(n) FROM b), band FROM a WHERE n > (SELECT min(n) FROM b) ORDER BY 1, band

@@ -16,6 +16,7 @@ use datafusion::common::tree_node::{
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::expr::{Exists, InList, InSubquery, SetComparison};
 use datafusion::logical_expr::expr_schema::cast_subquery;
+use datafusion::logical_expr::type_coercion::binary::comparison_coercion;
 use datafusion::logical_expr::{
     Between, BinaryExpr, Case, Expr, ExprSchemable, Operator, cast, lit,
 };
@@ -251,10 +252,10 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
             keep_fraction_of_mean(call.func.name(), &mut call.params.args, schema)
         }
         Expr::WindowFunction(call) => {
-            // The default is cast to the column's type, which must not make a date of a number.
-            if let ("lag" | "lead", [column, _, default]) = (call.fun.name(), &call.params.args[..])
+            if let ("lag" | "lead", [column, _, default]) =
+                (call.fun.name(), &mut call.params.args[..])
             {
-                types_to_mix_in(&[column.get_type(schema)?, default.get_type(schema)?])?;
+                make_room_for_default(column, default, schema)?;
             }
             keep_fraction_of_mean(call.fun.name(), &mut call.params.args, schema)
         }
@@ -303,6 +304,25 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+/// DataFusion casts the default of `lag` or `lead` to its column's type, whatever that makes of it.
+fn make_room_for_default(column: &mut Expr, default: &Expr, schema: &DFSchema) -> Result<()> {
+    let types = [column.get_type(schema)?, default.get_type(schema)?];
+    let [own, other] = types.each_ref().map(unpacked);
+    if own.is_temporal() && other.is_numeric() {
+        return plan_err!(
+            "a number cannot stand for a time; write a date in quotes, as in '2021-01-01', or an INTERVAL"
+        );
+    }
+    let mixed = types_to_mix_in(&types)?;
+    let would_cut = (own.is_integer() || own.is_decimal())
+        && (other.is_floating() || other.is_decimal())
+        || is_date(own) && matches!(other, DataType::Timestamp(..));
+    if would_cut && let Some(wider) = comparison_coercion(&mixed[0], &mixed[1]) {
+        *column = take(column).cast_to(&wider, schema)?;
+    }
+    Ok(())
 }
 
 /// A decimal with no places may be an id, of which a double could not hold every digit.

@@ -5,14 +5,15 @@
 //! second such subquery is put in one pair of brackets that count, the third in two, and so on.
 //!
 //! Beside a `GROUP BY`, a key that is `(SELECT count(*) ...)` would also be taken for the query's own
-//! `count(*)`, and be sorted by in its place. So there the name says that it is a subquery's.
+//! `count(*)`, and be sorted by in its place. Likewise an `ORDER BY n` would take a selected
+//! `(SELECT n ...)` for the table's column. So there the name says that it is a subquery's.
 
 use std::convert::Infallible;
 use std::mem::replace;
 use std::ops::ControlFlow::{self, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, OrderBy, Query, SetExpr, Statement, Value, VisitMut, VisitorMut,
+    Expr, GroupByExpr, OrderBy, Query, SelectItem, SetExpr, Statement, Value, VisitMut, VisitorMut,
 };
 
 use super::names::{NAMED, call, named_as_subquery};
@@ -41,8 +42,11 @@ fn name_apart_in(body: &mut SetExpr, order: &mut Option<OrderBy>) -> ControlFlow
         SetExpr::Select(select) => {
             let is_grouped =
                 !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
+            let has_bare_subquery = (select.projection.iter())
+                .any(|item| matches!(item, SelectItem::UnnamedExpr(value) if is_subquery(value)));
+            let may_be_mistaken = is_grouped || order.is_some() && has_bare_subquery;
             let mut subqueries =
-                Subqueries { are_columns: true, is_grouped, ..Subqueries::default() };
+                Subqueries { are_columns: true, may_be_mistaken, ..Subqueries::default() };
             select.projection.visit(&mut subqueries)?;
             select.named_window.visit(&mut subqueries)?;
             select.group_by.visit(&mut subqueries)?;
@@ -60,7 +64,8 @@ fn name_apart_in(body: &mut SetExpr, order: &mut Option<OrderBy>) -> ControlFlow
 struct Subqueries {
     /// Whether this clause makes columns. In any other, only aggregates and windows have names.
     are_columns: bool,
-    is_grouped: bool,
+    /// Whether a subquery's usual name could be taken for something else's.
+    may_be_mistaken: bool,
     open_calls: usize,
     open_subqueries: usize,
     seen: Vec<Expr>,
@@ -90,12 +95,19 @@ impl VisitorMut for Subqueries {
             self.seen.push(value.clone());
         }
         let brackets = self.seen.iter().position(|seen| seen == value).unwrap_or(0);
-        if self.is_grouped && matches!(value, Expr::Subquery(_)) {
+        if self.may_be_mistaken && matches!(value, Expr::Subquery(_)) {
             *value = named_as_subquery(replace(value, Expr::value(Value::Null)));
         }
         for _ in 0..brackets {
             *value = call(NAMED, [replace(value, Expr::value(Value::Null))]);
         }
         Continue(())
+    }
+}
+
+fn is_subquery(value: &Expr) -> bool {
+    match value {
+        Expr::Nested(inner) => is_subquery(inner),
+        other => matches!(other, Expr::Subquery(_)),
     }
 }
