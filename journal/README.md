@@ -260,6 +260,7 @@ These are the README's [known issues](../README.md#known-issues).
 
 ### Fixed or looked into, and not yet checked independently
 
+- [A test's first visit was once relayed, where the test expects it to go directly](bug-a_first_visit_was_relayed_by_chance.md)
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
 - [The default of lag or lead was changed to fit its column, without a word](bug-default_of_lag_is_cast_silently.md)
 - [On a fast machine, the audit's flood might have met no refusal](bug-fast_machine_serves_the_whole_flood.md)

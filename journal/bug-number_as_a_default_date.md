@@ -12,4 +12,4 @@ Its script, `number_as_a_default_date`, was a known issue.
 **Cost.** None.
 
 **Independent check.** A dozen uses of `lag` and `lead` were run. Whole and fractional numbers were refused as the default for dates, and so was a date as the default for numbers.
-A date in quotes, a null and no default were answered rightly. [The same mistake with a column of timestamps](bug-default_of_lag_is_cast_silently.md) is not refused, and is open.
+A date in quotes, a null and no default were answered rightly. [The same mistake with a column of timestamps](bug-default_of_lag_is_cast_silently.md) was not refused, and has since been mended.
