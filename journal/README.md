@@ -23,6 +23,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [The compiling of a very long condition goes on for some seconds after its call has ended](bug-compiling_outlives_its_call.md)
 - [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
 - [With one member of the ledger gone, a loss of power leaves the cluster down until a person acts](bug-lost_machine_stops_a_cold_start.md)
+- [A few rare statements still get another order, or another default of lag](bug-rare_sql_forms_answered_wrongly.md)
 - [Two rare uses of a subquery beside a GROUP BY are refused](bug-subquery_beside_groups_refused.md)
 
 ### Fixed, and checked independently
@@ -68,6 +69,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [In a CASE or a UNION with a date, text lost its time of day, and a number became a day of 1970](bug-date_and_text_in_one_column.md)
 - [A constant that was cast to DECIMAL gained or lost digits](bug-decimal_constant_passes_through_a_double.md)
 - [Where a decimal met a float, the float was forced into a decimal of 15 places](bug-decimals_against_doubles.md)
+- [The default of lag or lead was changed to fit its column, without a word](bug-default_of_lag_is_cast_silently.md)
 - [A column that was a dict was stored by its keys](bug-dict_of_dicts_stores_the_keys.md)
 - [Some DISTINCT aggregates failed beside others](bug-distinct_aggregates_fail_in_company.md)
 - [The pattern `survey/**` left out the files that lay directly in `survey`](bug-double_star_pattern_drops_files.md)
@@ -166,6 +168,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A call heeded neither its timeout nor Ctrl-C while it opened its files](bug-opening_files_ignores_timeout_and_ctrl_c.md)
 - [An ORDER BY could not name a table's column if an alias had that name](bug-order_by_a_hidden_column_refused.md)
 - [ORDER BY sorted by a subquery's column, and not by the selected column of that name](bug-order_by_takes_a_subquerys_column.md)
+- [An ORDER BY took a subquery that has no AS for the table's column of the same name](bug-order_takes_a_subquery_for_a_column.md)
 - [An ORDER BY sorted by a key that is a subquery, in place of the query's own aggregate](bug-order_takes_a_subquery_for_an_aggregate.md)
 - [A subquery could not use an outer column whose type had been widened](bug-outer_column_of_a_settled_type_refused.md)
 - [A subquery could not use a column that the outer query's join shares](bug-outer_shared_column_refused.md)
@@ -262,10 +265,8 @@ These are the README's [known issues](../README.md#known-issues).
 
 - [A test's first visit was once relayed, where the test expects it to go directly](bug-a_first_visit_was_relayed_by_chance.md)
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
-- [The default of lag or lead was changed to fit its column, without a word](bug-default_of_lag_is_cast_silently.md)
 - [On a fast machine, the audit's flood might have met no refusal](bug-fast_machine_serves_the_whole_flood.md)
 - [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
-- [An ORDER BY took a subquery that has no AS for the table's column of the same name](bug-order_takes_a_subquery_for_a_column.md)
 - [Queries of TAP_SCHEMA took gigabytes when columns had long descriptions](bug-tap_schema_fills_memory.md)
 - [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](bug-the_audit_of_thirty_machines.md)
 

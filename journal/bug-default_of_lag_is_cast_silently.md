@@ -15,3 +15,7 @@ and a column of dates whose default has a time of day.
 **Test.** The cases under "The default of lag or lead" in `tests/test_forms.sql`, and a refusal in `tests/test_forms.py`. All but the case of two decimals failed without the fix.
 
 **Cost.** As with `coalesce`, a column of integers with a default such as `1.5` becomes doubles, which cannot hold every digit of a long id.
+
+**Independent check.** About 180 statements were compared with DuckDB, for this fix and for [that of the order](bug-order_takes_a_subquery_for_a_column.md). The fix had caused a wrong answer: a default of `0.0` made doubles of a column of long ids, and so rounded them.
+It also refused dates after 2262 beside a timestamp. Now a constant that fits its column leaves it as it is, and dates are widened only to microseconds. Two more cases in `tests/test_forms.sql` failed before that change, which nobody else has checked.
+[Some defaults are still changed](bug-rare_sql_forms_answered_wrongly.md).

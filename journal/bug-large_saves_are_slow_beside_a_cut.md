@@ -41,3 +41,6 @@ and [saves that queued behind such fetches](bug-saves_queue_behind_fetches_that_
 
 **Independent check.** The fix was only read, and not run. It can only turn a wait into `Unavailable`, so it gives no wrong answer. A holder that answers the ping within 200 ms is still read from, and each miss starts a longer ping that can clear the suspicion.
 A holder with an ailing disk stays suspect, however, and so is given up whenever its ping takes over 200 ms. A query fails by that only if no other holder of the segment answers, at every attempt.
+
+**Independent check.** Rough night 716 was played once more, unchanged, on `f3c529f`. It had no violation in 13,556 calls, but the machine was less busy than when it failed.
+Night 840, with four such cuts among its faults, had 14,676 calls, and none that was owed an answer timed out.

@@ -761,6 +761,8 @@ SELECT (SELECT max(id) FROM a) + 1 AS k, band, count(*) FROM a GROUP BY 1, 2 ORD
 SELECT (SELECT count(*) FROM b WHERE b.n = a.n) AS k, count(*) FROM a GROUP BY ALL ORDER BY count(*), k
 
 -- The default of lag or lead is not cut to fit its column.
+SELECT id, big - lag(big, 1, 0.0) OVER (ORDER BY id), big - lag(big, 1, -1.0) OVER (ORDER BY id) FROM (SELECT id, id + 4611686018427387904 AS big FROM a)
+SELECT id, lag(DATE '2500-01-01', 1, TIMESTAMP '2021-01-01 00:00:00') OVER (ORDER BY id) FROM a
 SELECT id, lag(n, 1, 1.5) OVER (ORDER BY id) FROM a
   -- SELECT id, lag(n::DOUBLE, 1, 1.5) OVER (ORDER BY id) FROM a
 SELECT id, 2 * lead(CAST(n AS DECIMAL(5, 1)), 1, CAST(0.125 AS DECIMAL(4, 3))) OVER (ORDER BY id) FROM a

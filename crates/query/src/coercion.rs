@@ -316,10 +316,20 @@ fn make_room_for_default(column: &mut Expr, default: &Expr, schema: &DFSchema) -
         );
     }
     let mixed = types_to_mix_in(&types)?;
-    let would_cut = (own.is_integer() || own.is_decimal())
-        && (other.is_floating() || other.is_decimal())
-        || is_date(own) && matches!(other, DataType::Timestamp(..));
-    if would_cut && let Some(wider) = comparison_coercion(&mixed[0], &mixed[1]) {
+    // A double would round a long id, so a default such as `0.0` leaves its column as it is.
+    let fits = default.as_literal().is_some_and(|value| {
+        value.cast_to(own).and_then(|cast| cast.cast_to(other)).is_ok_and(|back| back == *value)
+    });
+    let wider = match other {
+        DataType::Timestamp(..) if is_date(own) => Some(TIME_BESIDE_DATE),
+        _ if (own.is_integer() || own.is_decimal())
+            && (other.is_floating() || other.is_decimal()) =>
+        {
+            comparison_coercion(&mixed[0], &mixed[1])
+        }
+        _ => None,
+    };
+    if let Some(wider) = wider.filter(|_| !fits) {
         *column = take(column).cast_to(&wider, schema)?;
     }
     Ok(())
