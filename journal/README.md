@@ -266,6 +266,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A test's first visit was once relayed, where the test expects it to go directly](bug-a_first_visit_was_relayed_by_chance.md)
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
 - [On a fast machine, the audit's flood might have met no refusal](bug-fast_machine_serves_the_whole_flood.md)
+- [A gateway said that there was no such catalog, a moment after that catalog had been acknowledged](bug-later_catalog_is_not_found.md)
 - [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
 - [Queries of TAP_SCHEMA took gigabytes when columns had long descriptions](bug-tap_schema_fills_memory.md)
 - [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](bug-the_audit_of_thirty_machines.md)

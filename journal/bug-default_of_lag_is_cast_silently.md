@@ -12,7 +12,7 @@ An independent check of [the same bug for dates](bug-number_as_a_default_date.md
 **Fix.** `make_room_for_default`, in `query/src/coercion.rs`, refuses a number as the default for any column of times or intervals. It widens a column of integers or decimals whose default has a fraction,
 and a column of dates whose default has a time of day.
 
-**Test.** The cases under "The default of lag or lead" in `tests/test_forms.sql`, and a refusal in `tests/test_forms.py`. All but the case of two decimals failed without the fix.
+**Test.** The cases under "The default of lag or lead" in `tests/test_forms.sql`, and a refusal in `tests/test_forms.py`. They failed without the fix, but the case of two decimals was not run without it.
 
 **Cost.** As with `coalesce`, a column of integers with a default such as `1.5` becomes doubles, which cannot hold every digit of a long id.
 
