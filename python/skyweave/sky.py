@@ -149,6 +149,10 @@ class Sky:
         right_dec: str | None = None,
         batch: str | None = None,
         at: int | None = None,
+        # This gives an answer where unreachable data would fail the call, a gain that was not
+        # measured. It is off because a short answer could be taken for a whole one. Turn it on if
+        # part of the sky is of use and you read what is missing. See
+        # journal/bug-cut_off_gateway_marks_sky_missing.md.
         allow_partial: bool = False,
         timeout: float | None = None,
         progress: bool | None = None,
@@ -199,6 +203,7 @@ class Sky:
         columns: Sequence[str] | None = None,
         where: str | None = None,
         at: int | None = None,
+        # `match` says why this is off, and when to turn it on.
         allow_partial: bool = False,
         timeout: float | None = None,
         progress: bool | None = None,
@@ -217,6 +222,7 @@ class Sky:
         *,
         tables: Mapping[str, Any] | None = None,
         at: int | None = None,
+        # `match` says why this is off, and when to turn it on.
         allow_partial: bool = False,
         timeout: float | None = None,
         progress: bool | None = None,

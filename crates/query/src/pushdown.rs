@@ -72,6 +72,8 @@ pub fn session_config() -> SessionConfig {
     // The nodes are the parallelism, and each part of a statement takes one core.
     let mut config = SessionConfig::new().with_target_partitions(1);
     // Given many small groups, it would pass rows on as states, and `percentile_cont` then panics.
+    // The speed that this shortcut would gain was not measured. Turn it on once DataFusion has
+    // mended that: see journal/bug-grouped_percentile_panics.md.
     config.options_mut().execution.skip_partial_aggregation_probe_rows_threshold = usize::MAX;
     config
 }

@@ -31,6 +31,11 @@ const UNTRUSTED_JOIN_RULES: [&str; 9] = [
     "ProjectionPushdown",
 ];
 
+// The optimizations of DataFusion that are switched off here would gain only speed, which was not
+// measured. Some gave wrong answers (journal/0029-wrong-answers-in-sql.md), and some would undo the
+// planning onto cells (journal/0022-sql.md). For `join_reordering`, `enable_topk_aggregation` and
+// `enable_leaf_expression_pushdown` no reason was recorded, and they are untested here. Turn one on
+// only when its reason has gone and the tests' random statements still agree with DuckDB.
 pub(crate) fn session(Context { memory, stop, .. }: &Context) -> Result<SessionState> {
     let mut config = session_config().with_extension(Arc::new(stop.clone()));
     let options = config.options_mut();

@@ -32,6 +32,9 @@ pub(crate) enum Cluster {
         /// How many gateways [default: one in each of up to five racks]
         #[arg(long, value_name = "N")]
         gateways: Option<usize>,
+        // This makes each process behave as on a machine of one core, a gain that was not measured.
+        // It is off because it needs taskset, and leaves a process waiting while other cores are
+        // idle. Turn it on to compare timings, as journal/0036-small-queries-first.md did.
         /// Keep each process to one core, as on a small machine. This needs taskset
         #[arg(long)]
         pin: bool,

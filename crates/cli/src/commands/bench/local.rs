@@ -22,6 +22,9 @@ pub(super) struct LocalOptions {
     /// How many racks to spread them over
     #[arg(long, value_name = "N", default_value_t = 5, requires = "local_nodes")]
     racks: usize,
+    // This makes each process behave as on a machine of one core, a gain that was not measured. It
+    // is off because it needs taskset, and leaves a process waiting while other cores are idle.
+    // Turn it on to compare timings, as journal/0036-small-queries-first.md did.
     /// Give each of its processes one core, and the load the rest. This needs taskset
     #[arg(long, requires = "local_nodes")]
     pin: bool,

@@ -77,6 +77,10 @@ pub(crate) struct Night {
     /// Begin at this time, which must leave enough to generate the visits
     #[arg(long, value_name = "UNIX_SECONDS", value_parser = values::seconds)]
     start_at: Option<Duration>,
+    // This frees the cluster before the answers are checked. The time that it saves was not
+    // measured. It is off because a figure means nothing until its answers have been checked. Turn
+    // it on when the machines are paid for by the hour. No journal entry is about the switch
+    // itself; docs/benchmark.md shows its use.
     /// Leave the answers to be checked later, by bench check
     #[arg(long, requires = "json")]
     unchecked: bool,

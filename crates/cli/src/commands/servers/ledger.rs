@@ -37,14 +37,27 @@ pub(crate) struct Ledger {
     /// A member and its two addresses; repeat it for each, this one included
     #[arg(long = "member", value_name = "NAME=CLIENT,PEER", required = true, value_parser = member)]
     members: Vec<Member>,
+    // This is how a cluster comes to be, so there is no gain to measure. It is off because members
+    // whose disks are all empty or unmounted would otherwise take a lost ledger for a new one. See
+    // journal/0017-ledger-members-that-return.md.
     /// Found a new, empty ledger if no member has one. Give it on the first start only
     #[arg(long)]
     found: bool,
+    // This ends a wait for members that will never return. The time that it saves was not measured,
+    // for that wait has no end. It is off because nothing but a person can tell a member that is
+    // gone from one that is slow. Turn it on for one start, when you know that they are gone. See
+    // journal/0017-ledger-members-that-return.md and
+    // journal/bug-presume_lost_left_on_loses_writes.md.
     /// With no quorum running, start without these absent members. If they hold the last copy of an
     /// acknowledged write, because other disks are old or empty, it is lost. Do not leave this on.
     /// If they are a majority, the member's log asks you to confirm that
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     presume_lost: Vec<String>,
+    // With this a cluster that has lost one machine starts again by itself after a loss of power.
+    // The time that it saves was not measured, for it is however long a person takes. It is off
+    // because such a start survives one old, damaged or empty disk, where two are promised. Turn it
+    // on if being down until someone comes is worse than that risk. See
+    // journal/bug-lost_machine_stops_a_cold_start.md.
     /// With no quorum running, start without a member that alone has been absent this long. That
     /// needs no person, but an acknowledged write can be lost if two other disks are old or empty
     /// [default: wait for ever]

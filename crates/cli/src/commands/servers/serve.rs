@@ -36,12 +36,18 @@ pub(crate) struct Serve {
     /// Where to listen for Skyweave's own clients and for Flight SQL, likewise
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:0")]
     listen: SocketAddr,
+    // This serves clients that cannot send a token, a gain that was not measured. It is off because
+    // anyone who reaches the port can then read the whole store. Turn it on if all of it is public.
+    // See journal/0043-the-http-port.md.
     /// Answer HTTP requests that have no token
     #[arg(long)]
     anonymous_read: bool,
     /// The folder that `skyweave secrets` made [default: make one in the store, and print a token]
     #[arg(long, value_name = "DIR")]
     secrets: Option<PathBuf>,
+    // TLS keeps tokens and rows from others on the network. It is off because loopback has no such
+    // others. Turn it on to listen anywhere else, where it is required. Its cost was not measured.
+    // See journal/bug-plain_url_leaks_the_token.md.
     /// Serve over TLS, on both ports
     #[arg(long, requires = "secrets")]
     tls: bool,
