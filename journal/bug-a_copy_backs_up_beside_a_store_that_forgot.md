@@ -1,5 +1,7 @@
 # A copy of a store was let into the store's place for back-ups, and a restore then gave the other's rows
 
+**Found by** a developer or a checker (the record does not say which), by reading.
+
 **How it showed.** It was found by reading, and has no script. A store was copied. It then made a catalog, dropped it, expired it, and was backed up at version 5.
 The copy took a batch, and its back-up of version 2 to the same place succeeded. A restore takes the highest version, which lacked that batch.
 This is what somebody would meet who went back to an older copy of a store, and kept backing up to the same place. [The documents](../docs/backup.md) promise a refusal.

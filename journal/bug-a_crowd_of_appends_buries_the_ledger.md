@@ -1,5 +1,7 @@
 # A crowd of appends could bury a ledger that was only slow
 
+**Found by** runs of the tests on a busy machine.
+
 **How it showed.** It has no script. On a busy machine, `concurrent_appends_are_read_once_each_in_order` once failed with "the ledger kept overtaking an append".
 With ten of the logs' tests on one core, it and one other failed in three runs of three, with "no quorum of the ledger served a request".
 

@@ -1,5 +1,7 @@
 # A test's first visit was once relayed, where the test expects it to go directly
 
+**Found by** runs of the tests on a busy machine.
+
 **How it showed.** `a_visit_gets_round_a_stuck_disk_though_its_order_has_no_spare`, in `crates/fuzz/tests/hostile/senders.rs`, failed once at its first assertion, before any disk was jammed.
 The build was barely optimised, and the machine was running the Python tests and two builds. Eight other tests of that binary then failed too, because they count the panics of the whole process.
 The visit itself succeeded, so no promise was broken.

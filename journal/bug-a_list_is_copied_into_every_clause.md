@@ -1,5 +1,7 @@
 # A long list that a statement named many times took a gateway past 4 GiB
 
+**Found by** an independent check of another fix.
+
 **How it showed.** An independent check of [the bounds on planning](bug-short_statement_kills_gateway.md) sent `SELECT
 id IN (100,000 constants) AS y ... HAVING y OR y OR ...`, of 200 kB. Planning passed 3 GiB in seconds, and was still
 growing when it was stopped. So did `QUALIFY`, `GROUP BY 1, 1, ...`, `ORDER BY 1, 1, ...`, `DISTINCT ON` and a named

@@ -1,5 +1,7 @@
 # A file with another pack's bytes passed every checksum
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `a_pack_with_anothers_bytes_passes`, one pack is copied over another, as a repair of the file system might do.
 Queries then gave the first batch's rows twice and the second's not at all, while `health --check` passed.
 

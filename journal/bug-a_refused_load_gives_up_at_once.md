@@ -1,5 +1,7 @@
 # A bulk load that was refused after a long upload was not tried again
 
+**Found by** an independent check of another fix.
+
 ## How it showed
 
 An independent check of the fix for `scattered_batches_fill_memory` refused a part a minute into its first attempt. The client gave up at once, though the refusal was only an overload.

@@ -1,5 +1,7 @@
 # A window in SQL went on for some seconds after its call had ended
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** The script `a_window_outlives_its_call`, which was a known issue, let a window of 1.8 s time out after 0.6 s. The gateway computed for 1.1 s more.
 
 **Cause.** DataFusion computes such a window over all the rows that it holds at one go, and never gives way meanwhile.

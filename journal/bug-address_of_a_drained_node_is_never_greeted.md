@@ -1,5 +1,7 @@
 # A node that took the address of a drained one was taken for dead
 
+**Found by** the independent search of commit 5aa71dc.
+
 ## How it showed
 
 `address_of_a_drained_node_is_never_greeted`. `join` accepted the node, and gateways then never greeted it.

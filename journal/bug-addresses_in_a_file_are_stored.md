@@ -1,5 +1,7 @@
 # The addresses of Polars' objects are stored if they come in a file
 
+**Found by** a developer, in what remained of another bug.
+
 **This is open, and no fix is possible.** It is what remains of [a bug that was fixed](bug-polars_to_arrow_gives_addresses.md) for tables and streams.
 
 **How it shows.** In `addresses_in_a_file_are_stored`, the caller writes the `to_arrow()` of a Polars table with a column of Python objects to a Parquet file.

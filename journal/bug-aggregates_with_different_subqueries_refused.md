@@ -1,5 +1,7 @@
 # Two aggregates that differed only in their subqueries were refused
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** `SELECT count(*) FILTER (WHERE id IN (SELECT id FROM b)), count(*) FILTER (WHERE id IN (SELECT id FROM c)) FROM a` failed with
 "duplicate unqualified field name", even with aliases. Two windows or two keys of a `GROUP BY` did the same, and so did
 `SELECT (SELECT count(*) FROM a), (SELECT count(*) FROM b)`. Beside another aggregate in a `GROUP BY`,

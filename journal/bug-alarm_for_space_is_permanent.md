@@ -1,5 +1,7 @@
 # A ledger whose database had once passed its quota never served again
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** [Journal 0015](0015-folding-the-log.md) suspected it, and the test below proves it with a quota of 1 MB in place of 8 GiB.
 Once the database had outgrown the quota, the ledger refused writes. After a cold start, two members could not even come back.
 It is unlikely at 8 GiB, and nobody has met it in use.

@@ -1,5 +1,7 @@
 # An ORDER BY was refused if an alias had the name of a table's column
 
+**Found by** a run of random SQL statements.
+
 **How it showed.** `SELECT band, max(n) AS n ... GROUP BY band ORDER BY max(n)` was refused with a message of
 DataFusion's. Inside a subquery, an `ORDER BY` of aliases that two joined tables also had as columns could be refused
 for using the outer row. 5aa71dc does both. It has no script.

@@ -1,5 +1,7 @@
 # An ORDER BY took an alias for the aggregate that it was spelled like
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** `SELECT -max(id) AS "max(t.id)" FROM t GROUP BY g ORDER BY max(id)` sorted the wrong way round. The same happened with a
 window, and with a computed key of a `GROUP BY`. It has no script.
 

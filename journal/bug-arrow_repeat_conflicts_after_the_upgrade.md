@@ -1,5 +1,7 @@
 # pyarrow's table of an astropy file was a `Conflict` when it was sent again after the upgrade
 
+**Found by** an independent check of another fix.
+
 **How it showed.** In the independent check of [the fix for astropy's tables](bug-astropy_repeat_conflicts_after_the_upgrade.md). It has no script.
 Commit 5aa71dc stored `pq.read_table(path)` of a file that astropy had written, with a column of bytes, a masked column or a `Time`. The same call with the same key was then
 refused as "other data". A sender who chose a new key would have stored the rows twice.

@@ -1,5 +1,7 @@
 # A pyarrow table lost the ids, units and masks that its Parquet file kept
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `arrow_table_ignores_its_metadata.py`: through `pq.read_table`, an index of ids was renumbered,
 radians were taken for degrees, and masked values for real ones.
 

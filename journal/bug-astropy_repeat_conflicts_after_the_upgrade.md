@@ -1,5 +1,7 @@
 # An astropy table with a NaN was a `Conflict` when it was sent again after the upgrade
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** Commit 5aa71dc stored an astropy table that had a NaN and an empty string. This build was sent the same table with the same key, and said
 that the key "was used with other data". A sender who took the message's advice and chose a new key would have stored the rows twice.
 

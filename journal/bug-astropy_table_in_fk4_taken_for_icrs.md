@@ -1,5 +1,7 @@
 # An astropy table that declared FK4 was taken for ICRS
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `astropy_table_in_fk4_taken_for_icrs.py`: the path was refused, but `Table.read(path)` found no
 pairs.
 

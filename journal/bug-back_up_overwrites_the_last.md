@@ -1,5 +1,7 @@
 # A back-up after `expire` destroyed the one before it
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `back_up_overwrites_the_last`, a store is backed up, its old versions are expired, and it is backed up again.
 A catalog that only the old versions had could then no longer be restored.
 

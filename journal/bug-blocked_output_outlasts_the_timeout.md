@@ -1,5 +1,7 @@
 # A command outlasts its timeout if its terminal is paused, or its standard error is a full pipe
 
+**Found by** an independent check of another fix.
+
 **How it shows.** `skyweave search stars --timeout 2` was still running after ten seconds when its terminal had been paused, as by Ctrl-S.
 So it was when both its outputs went into one pipe that nobody read, as with `2>&1 |`. No answer is wrong, and nothing is lost.
 

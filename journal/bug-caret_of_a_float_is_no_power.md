@@ -1,5 +1,7 @@
 # `parallax ^ 2` dropped the fraction and flipped a bit
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** `mag ^ 2` gave 17 for 19.5, without a word, and `10 ^ (mag / 2.5)` gave 13. In PostgreSQL and DuckDB these are powers. It has no script.
 
 **Cause.** Here `^` is exclusive or, as sql.md says. But DataFusion casts a float to an integer for it.

@@ -1,5 +1,7 @@
 # A CASE or a coalesce in the list of an IN was taken for a constant
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `case_in_a_list_is_taken_for_a_constant.py` showed it. `id IN (coalesce(a, b, 3), 100)` was read as
 `id IN (3, 100)`.
 

@@ -1,5 +1,7 @@
 # Some hundreds of wide, empty catalogs killed every gateway, and again at each restart
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `catalogs_kill_gateways_for_good` and `catalogs_fill_every_gateway`, each with only the `ingest`
 right.
 

@@ -1,5 +1,7 @@
 # 128 INTERSECTs of VALUES spun a core until the timeout
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `chain_of_values_never_ends`.
 
 **Cause.** `VALUES` inside a set operation were not counted among a statement's 64 tables and `SELECT`s, so such a chain

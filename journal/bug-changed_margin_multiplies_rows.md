@@ -1,5 +1,7 @@
 # After the `margin` setting was changed, each row of a catalog was copied into dozens of cells
 
+**Found by** the independent search of commit 5aa71dc.
+
 ## How it showed
 
 `changed_margin_multiplies_rows`. When the setting was lowered, an older catalog's rows had 15 copies or more. When it was raised, ingesting 24 MB took 4 GiB.

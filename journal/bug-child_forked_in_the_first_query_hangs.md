@@ -1,5 +1,7 @@
 # A child that was forked during its parent's first query hung in its own
 
+**Found by** an independent check of another fix.
+
 **How it showed.** A thread made a process's first queries while the main thread forked. 3 of 69 children never finished theirs.
 
 **Cause.** The tables of SQL's functions are made on first use. A child that is forked meanwhile waits for a thread that it does not have.

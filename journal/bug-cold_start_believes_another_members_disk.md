@@ -1,5 +1,7 @@
 # A member that was cloned from its neighbour stopped the ledger's cold start for ever
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `cold_start_believes_another_members_disk.py` copied one member's folder to another. Both started under one identity, so the three that started were no quorum.
 
 **The cause.** Only the ledger's id in the log was checked, and not the member's.

@@ -1,5 +1,7 @@
 # `skyweave ingest --key` said that a batch was not stored, without having looked for its key
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** A batch was stored under a key. The same command was run again while no gateway could be reached, as a script would do to settle exit code 7.
 It exited with 6, `Unavailable`. For a key of one's own, [that promises](../docs/guarantees.md#what-the-errors-mean) that the ledger does not have the key.
 A script that believed it, and sent the rows later under a new key, would have stored them twice.

@@ -1,5 +1,7 @@
 # A command that waited for a pipe ignored its timeout
 
+**Found by** an independent check of another fix.
+
 **How it showed.** `skyweave search stars --timeout 1` never ended if nobody read its output, and nor did `skyweave sql - --timeout 1` if its input was never closed.
 The first also kept its store open all that time. Ctrl-C did end both. It has no script.
 

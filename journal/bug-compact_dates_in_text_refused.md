@@ -1,5 +1,7 @@
 # A column of text such as 20210101 could not be compared with a date
 
+**Found by** an independent check of another fix.
+
 **How it showed.** In the script `compact_dates_in_text_refused`, which was a known issue, `where="night > day"` failed with "Error parsing timestamp".
 Text such as `2021-1-1` did too. 5aa71dc answered both.
 

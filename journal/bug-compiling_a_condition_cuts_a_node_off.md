@@ -1,5 +1,7 @@
 # A long sum in a condition made nodes seem unreachable
 
+**Found by** runs of the tests on a busy machine.
+
 **How it showed.** `test_a_long_list_and_the_deepest_sum_allowed_are_answered`, in `tests/test_conditions.py`, failed twice on a busy machine, after 400 s each time.
 The link to a node had timed out. With 5aa71dc the same test also ran for over four minutes there.
 

@@ -1,5 +1,7 @@
 # Three more ways in which an entry could count a copy that was not there
 
+**Found by** an independent check of another fix, by reading.
+
 **How they showed.** All three were found by reading, in a check of `visit_acknowledged_with_no_copy_left`, and have no script. Each would leave a segment with one copy
 fewer than the ledger believes, until the next census. Each was reproduced by its test, and none on a cluster of real processes.
 

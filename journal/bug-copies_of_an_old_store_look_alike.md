@@ -1,5 +1,7 @@
 # Two copies of a store that had parted under commit 5aa71dc were not told apart
 
+**Found by** a developer or a checker (the record does not say which), by reading.
+
 **How it showed.** It was found by reading, and has no script. A store and its copy each went on under that commit, the copy for longer. This build then opened the store, and added nothing.
 With the copy's ledger in its place, the store opened without a word, and lacked its own last batch.
 

@@ -1,5 +1,7 @@
 # Several gateways together could bury a slow ledger in copies of their requests
 
+**Found by** a developer, while looking into a failed audit.
+
 **How it showed.** It was found by looking for the cause of the two spells in [the audit of 30 machines](bug-the_audit_of_thirty_machines.md), and has no script.
 A model of a ledger took 4 ms for each transaction. A hundred senders should then each have waited 0.8 s. Instead, appends ended in doubt after 5 s, with "no quorum of the ledger served a request".
 

@@ -1,5 +1,7 @@
 # One reader's costly condition kept a node's core from everybody else for minutes
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `costly_condition_blocks_other_users`: a filter on the right side of a match, or a condition on its
 pairs.
 

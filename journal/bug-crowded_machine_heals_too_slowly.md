@@ -1,5 +1,7 @@
 # With 19 nights on one disk, two did not heal within 120 s, and a save timed out
 
+**Found by** the independent search of commit 5aa71dc.
+
 There is no script for this. It was seen once, in [the crowded trial](0055-why-the-fault-tests-failed.md#the-nights-load-was-an-accident), and is L2 among [the promises](../docs/promises.md).
 
 ## What is known

@@ -1,5 +1,7 @@
 # A statement was told that it was too large when other queries held the memory
 
+**Found by** CI.
+
 **How it showed.** `test_no_process_passes_4_gib_and_no_visit_fails` failed once in CI. A count over an upload of 130 MB, which is answered when it is alone,
 got HTTP 400 and "the statement needs more memory than it may have". No client tries that again.
 

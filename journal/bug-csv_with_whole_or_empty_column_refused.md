@@ -1,5 +1,7 @@
 # A CSV was refused if a column of floats happened to be whole or empty
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** "column 'mag' is Int64, but the catalog's is Float64". It has no script.
 
 **Cause.** CSV declares no types, and each file's are guessed from its own values.

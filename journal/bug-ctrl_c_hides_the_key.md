@@ -1,5 +1,7 @@
 # Ctrl-C in an ingest without a key threw away the key that had been made
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `ctrl_c_hides_the_key`, Python is interrupted just after its batch was committed. The `KeyboardInterrupt` did not
 say which key the batch had, so it could be neither looked up nor retracted, and running the line again stored every row twice.
 

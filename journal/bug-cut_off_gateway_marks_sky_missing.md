@@ -1,5 +1,7 @@
 # A gateway that was cut off from the nodes gave a partial answer, though the others could give it all
 
+**Found by** the independent audit.
+
 **How it showed.** In [the same rough night](bug-saves_fail_when_nodes_cannot_reach_each_other.md), a query with `allow_partial` had 52 ranges missing while only a rack and one more machine were cut off from the nodes.
 The answer said what it lacked, and the rest was right. But within the promised faults nothing should be missing.
 

@@ -1,5 +1,7 @@
 # Cutting a large table read as much of it back from the disk as there were cores
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** While a gateway of 32 cores matched [an upload of 1.2 GB](bug-right_upload_kills_gateways.md), its memory leapt for a moment by 500 to 1,200 MiB. This has no script.
 
 **Cause.** A large table waits on disk in sorted runs of 32 MiB. To find a run's margin copies, each core read all of a run's text back, even if it had no margins, and reserved no memory for it.

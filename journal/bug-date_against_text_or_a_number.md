@@ -1,5 +1,7 @@
 # Beside a date, text lost its time of day, and a number counted days since 1970
 
+**Found by** an independent check of another fix.
+
 **How it showed.** For times that a FITS file holds as text, `observed > DATE '2021-01-01'` missed that whole day, though a column of timestamps did not.
 For a column of dates, `night > 2021-01-01` without quotes kept every row, and `night > 59000` none. It has no script.
 

@@ -1,5 +1,7 @@
 # In a CASE or a UNION with a date, text lost its time of day, and a number became a day of 1970
 
+**Found by** an independent check of another fix.
+
 **How it showed.** `SELECT day FROM a UNION SELECT observed FROM b`, where `observed` is a time that a FITS file holds as text, gave only dates, and so
 made one row of all the times of a day. `CASE WHEN ... THEN day ELSE 2021-01-01 END` gave a day in 1975. It has no script.
 

@@ -1,5 +1,7 @@
 # A constant that was cast to DECIMAL gained or lost digits
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** `jd = CAST(2460000.13582 AS DECIMAL(38, 18))` missed its row, and `CAST(1.005 AS DECIMAL(5, 2))` was
 1.00. It has no script.
 

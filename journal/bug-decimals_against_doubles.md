@@ -1,5 +1,7 @@
 # Where a decimal met a float, the float was forced into a decimal of 15 places
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `decimals_against_doubles.py` showed it. `mag = 17.35` missed 40 of 100 stored magnitudes, and a flux
 of 1.5e-17 became 0 in a `coalesce` or a `UNION`.
 

@@ -1,5 +1,7 @@
 # The default of lag or lead was changed to fit its column, without a word
 
+**Found by** an independent check of another fix.
+
 An independent check of [the same bug for dates](bug-number_as_a_default_date.md) found it.
 
 **How it showed.** `default_of_lag_is_cast_silently` had one statement of each kind.

@@ -1,5 +1,7 @@
 # A column that was a dict was stored by its keys
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `dict_of_dicts_stores_the_keys.py`: `frame.to_dict()` stored stars at (0, 0), (1, 1) and (2, 2).
 
 **Cause.** pyarrow iterates over whatever it is given.

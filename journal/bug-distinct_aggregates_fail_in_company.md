@@ -1,5 +1,7 @@
 # Some DISTINCT aggregates failed beside others
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** A `sum` of decimals beside a `count(DISTINCT ...)` was an error, and so was a `stddev(DISTINCT ...)`
 beside another aggregate. It has no script.
 

@@ -1,5 +1,7 @@
 # The pattern `survey/**` left out the files that lay directly in `survey`
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `double_star_pattern_drops_files.py` stored one file of four, without a word.
 
 **Cause.** Patterns on a disk were expanded by the `glob` crate, for which a last `**` matches only subfolders.

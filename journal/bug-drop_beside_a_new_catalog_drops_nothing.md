@@ -1,5 +1,7 @@
 # A drop was acknowledged, though the catalog was still there
 
+**Found by** the independent audit.
+
 **How it showed.** The independent check of the promises saw it about four times in one night, with no fault. A name had only an unfinished load
 when its drop was asked for, and a batch created the catalog before the drop landed. The drop returned "the first version without it", and the
 catalog was in that version and in all later ones. That breaks P34. The code of 5aa71dc is the same.

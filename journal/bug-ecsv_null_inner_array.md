@@ -1,5 +1,7 @@
 # An ECSV with a null inner array could not be read back
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** Our own file was refused for "an array of the wrong size". It has no script.
 
 **Cause.** The inner array was written as one `null`, which does not fit the declared shape.

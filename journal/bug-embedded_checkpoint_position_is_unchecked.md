@@ -1,5 +1,7 @@
 # One flipped bit in a checkpoint's position hid batches from an embedded store, which then deleted them
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `embedded_checkpoint_position_is_unchecked.py`, and the first half of `one_bit_in_the_embedded_ledger.py`, raised the position under which the checkpoint is filed. The entries between were skipped.
 
 **The cause.** The log chooses entries by the position that it filed, which has no checksum. The state inside has one, and holds the position too, but the two were never compared.

@@ -1,5 +1,7 @@
 # An embedded store acknowledged a commit that a loss of power could still undo
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `embedded_receipt_for_an_unsynced_commit.py` killed a sender between cutting SQLite's journal and syncing it. The repeat got a receipt, and the batch then went with the power.
 
 **The cause.** Other processes see a commit as soon as the journal is cut, and nobody else synced it.

@@ -1,5 +1,7 @@
 # Opening an embedded store with the wrong ledger deleted all its rows
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `embedded_store_deletes_a_strangers_segments.py` opened a store with another store's ledger, with none, and with its own from before a merge. Every pack was swept.
 
 **The cause.** The sweep took whichever ledger was in the folder for proof. A refused label only made the node count as absent, and merges never raised the position that the segments remember.

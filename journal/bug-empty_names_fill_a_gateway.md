@@ -1,5 +1,7 @@
 # A query that listed millions of empty names took three times the memory that it was charged
 
+**Found by** an independent check of another fix.
+
 **How it showed.** The independent check of [hand-made schemas](bug-small_schemas_fill_memory.md) sent a note of 31 MiB that was one list of columns. The gateway grew by 790 MiB, and had charged 256. This has no script.
 
 **Cause.** An empty name is one byte of a message, and 24 of memory.

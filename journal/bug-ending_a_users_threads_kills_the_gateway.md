@@ -1,5 +1,7 @@
 # A gateway died of a segmentation fault when it ended an idle user's threads
 
+**Found by** a night of the audit.
+
 **How it showed.** Once, in the audit's night "old disks", a gateway that no fault had struck was found dead, with nothing in its log. The kernel had logged a
 segmentation fault in the C library, on one of its low threads. The instructions that it printed read as those of `pthread_detach`.
 

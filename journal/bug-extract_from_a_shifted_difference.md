@@ -1,5 +1,7 @@
 # EXTRACT(DAY ...) of a difference of times was 0 once it had become an interval
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `extract_from_a_shifted_difference.py` showed it. Adding an interval to the difference, a cast or a
 `coalesce` was enough.
 

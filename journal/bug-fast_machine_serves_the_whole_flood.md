@@ -1,5 +1,7 @@
 # On a fast machine, the audit's flood might have met no refusal
 
+**Found by** a developer or a checker (the record does not say which).
+
 This was a fault of a test, and there is no script for it.
 
 **How it showed.** `test_the_analysts_meet_what_they_are_there_for` requires that some statement of the nights was refused as `overloaded`. Only the flood brings that about: 240 streams, which each have three seconds.

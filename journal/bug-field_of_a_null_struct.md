@@ -1,5 +1,7 @@
 # A field of a null struct was read as 0
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `field_of_a_null_struct.py` showed it. `fit.flag = 0` chose rows that had no fit, and `avg(fit.mag)`
 counted them, in SQL and in a `where`.
 

@@ -1,5 +1,7 @@
 # A file that was overwritten while it was read gave a mix of old and new rows
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `file_overwritten_while_read_is_mixed.py` committed both as one batch.
 
 **Cause.** A file was checked for changes only as it was opened.

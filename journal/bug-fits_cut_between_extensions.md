@@ -1,5 +1,7 @@
 # A FITS file that is cut exactly between two extensions loses the later tables
 
+**Found by** an independent check of another fix.
+
 **This is open**, for files that have no `NEXTEND`.
 
 **How it shows.** In `fits_cut_between_extensions`, a file of two tables is cut where the second begins. Three rows of six are

@@ -1,5 +1,7 @@
 # Only the first table of a FITS file was read
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `fits_further_tables_dropped.py` stored one CCD of four, without a word.
 
 **Cause.** The reader stopped at the first binary table.

@@ -1,5 +1,7 @@
 # astropy misread or refused some FITS files that we wrote
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `fits_output_misread_by_astropy.py`: lists of unsigned integers came back as other numbers, and a
 null in a list or a very long name made `Table.read` raise.
 

@@ -1,5 +1,7 @@
 # The records of `fits.getdata` lost their nulls and units
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `fits_record_array_loses_nulls_and_units.py` stored 999999 for a null, and radians as degrees.
 
 **Cause.** They were taken for a plain NumPy array.

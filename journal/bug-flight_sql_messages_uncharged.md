@@ -1,5 +1,7 @@
 # One reader's unfinished messages of Flight SQL could fill a gateway
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `flight_sql_messages_uncharged` begins 1,500 messages of 4 MB, and ends none.
 
 **The cause.** The meter was on the route of our own protocol only.

@@ -1,5 +1,7 @@
 # A Flight SQL parameter with a time zone lost its time of day beside a date
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `flight_time_with_a_zone_becomes_text.py` showed it. `night = ?` held for noon.
 
 **Cause.** It was bound as a string, which takes the type of what it is compared with.

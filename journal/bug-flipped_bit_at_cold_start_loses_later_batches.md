@@ -1,5 +1,7 @@
 # A damaged member of the ledger acknowledged batches that the other four had refused
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `flipped_bit_at_cold_start_loses_later_batches.py` lowered one member's note of the last entry applied. It applied some entries twice, so its revisions ran ahead, and the batches that it acknowledged were gone when it restarted.
 
 **The cause.** Each member decides from its own database whether a transaction's tests hold, and an append believed the first answer.

@@ -1,5 +1,7 @@
 # One damaged entry on one member of the ledger stopped every gateway that started later
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `flipped_entry_stops_every_gateway.py` changed a byte of an entry in a running member. Gateways refused the entry, and asked the same member again for ever.
 
 **The cause.** A member that had answered stayed the first choice, whatever its answer was worth.

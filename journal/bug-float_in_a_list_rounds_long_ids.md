@@ -1,5 +1,7 @@
 # One float in an IN or a BETWEEN rounded long ids for all of its comparisons
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** `id IN (4611686018427387905, 2.5)` also found that id's neighbours. It has no script.
 
 **Cause.** DataFusion gives the column and all the items one type, which is then a double.

@@ -1,5 +1,7 @@
 # A flood of small visits made segments faster than they were merged, until queries timed out and lost copies did not come back
 
+**Found by** the independent search of commit 5aa71dc.
+
 ## How it showed
 
 `flood_stops_queries_and_healing`, also with `down` and `retracted`. Small visits to three patches of sky made 1.6 million segments in four minutes.

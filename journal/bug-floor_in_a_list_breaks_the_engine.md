@@ -1,5 +1,7 @@
 # The floor of a coalesce of decimals, in the list of an IN, was refused as having broken the engine
 
+**Found by** a run of random SQL statements.
+
 **How it showed.** One statement of [a long random run](richer-random-statements.md) failed with "the statement broke the SQL engine". It was seed 30131084 of world 3013.
 `floor_in_a_list_breaks_the_engine.py` was a shorter form of it. Only that statement failed, and no answer was wrong. 5aa71dc has it too, and `ceil` did the same.
 

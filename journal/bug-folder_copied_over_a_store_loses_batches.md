@@ -1,5 +1,7 @@
 # A store that an older copy of itself was copied over forgot its later batches, and deleted their rows
 
+**Found by** an independent check of another fix.
+
 **How it showed.** A store's folder was copied, and the store then took another batch. The copy was copied back over it, as `cp -r copy/. store` or `rsync`
 would do. The store opened without a word, had no such batch, and swept its pack. So even with the right ledger put back, the rows were gone.
 It was the same if the copy had gone its own way meanwhile. A process that had the store open counted 3 rows, where the store had 6 and the copy 1.

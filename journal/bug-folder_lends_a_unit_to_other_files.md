@@ -1,5 +1,7 @@
 # One file's unit was applied to the positions of files that had none
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `folder_lends_a_unit_to_other_files.py` multiplied degrees by 15 or by 57.3.
 
 **Cause.** A folder's column took the first unit that any file declared, and was then converted as a whole.

@@ -1,5 +1,7 @@
 # A forked child was told that a stored batch was not stored
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** A parent stored a batch under a key, and forked. The child sent the batch again through the store that it had inherited, and got `Unavailable`.
 For a key of one's own, [that promises](../docs/guarantees.md#what-the-errors-mean) that the ledger does not have the key. It also invites the caller to try again, which could never work.
 This was seen on `5aa71dc`.

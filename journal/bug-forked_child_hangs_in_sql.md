@@ -1,5 +1,7 @@
 # A forked child's first SQL statement could hang for ever
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `forked_child_hangs_in_sql.py` forked beside threads that run SQL. About one child in 500 hung.
 
 **The cause.** The lock on the threads that plan SQL was copied while another thread held it.

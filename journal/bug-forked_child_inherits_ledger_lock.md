@@ -1,5 +1,7 @@
 # A child that was forked while a thread used an embedded store hung, and could lock everyone else out
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `forked_child_inherits_ledger_lock.py` and `fork_beside_a_thread_locks_the_store.py` forked beside threads that ingest or query. Some children could not open the store, or commit to it.
 
 **The cause.** SQLite keeps one record of a file's locks for the whole process. The child copied the record, but not the thread that would have cleared it.

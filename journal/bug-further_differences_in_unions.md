@@ -1,5 +1,7 @@
 # Not all the differences from DuckDB in nested unions came from exchanged columns
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** An earlier search had put 17 differences down to
 [`union_swaps_columns.py`](bug-union_swaps_columns.md) without reading them, and had not kept them. So 2,000 new nested
 unions, whose sides use two names in either order, were put to 5aa71dc. It answered 23 wrongly, and failed on 21 with

@@ -1,5 +1,7 @@
 # The Gaia archive's ECSV was refused if its query had two lines
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `gaia_archive_ecsv_refused.py`: "an unsound ECSV header".
 
 **Cause.** The archive puts the `|` that starts a long text on its own line, no further in than its key. PyYAML allows

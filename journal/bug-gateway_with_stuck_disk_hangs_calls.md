@@ -1,5 +1,7 @@
 # One gateway's stuck disk made calls time out, though other gateways were sound
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `gateway_with_stuck_disk_hangs_calls.py`, one gateway of five had a scratch disk that stood still. Once an
 upload had spilled to that disk, other users' tiny statements that reached the same gateway hung until their timeout, and `health`
 passed. `stuck_disk_hangs_calls.py` showed the same for uploads of ten rows, and for a save beside a stuck node.

@@ -1,5 +1,7 @@
 # A stranger who began a thousand handshakes at once held up the ledger
 
+**Found by** an independent check of another fix.
+
 **How it showed.** It was found while checking the fix of `stranger_kills_ledger`. With bursts of 1,000 handshakes at each member's
 peer port, on a busy machine, an ingest waited 14 s in one run and 16 s in another.
 

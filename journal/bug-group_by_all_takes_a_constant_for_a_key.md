@@ -1,5 +1,7 @@
 # GROUP BY ALL took a computed constant for a key, so a count of no rows had no row
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** `SELECT 1 + 1, count(*) FROM a WHERE id < 0 GROUP BY ALL` gave no row, where DuckDB gives one with a count of 0. So did a subquery in the place of `1 + 1`. It has no script.
 
 **Cause.** DataFusion groups by whatever is not an aggregate. Databases disagree on whether that should include constants, so a plain one was refused already, but a computed one was not.

@@ -1,5 +1,7 @@
 # With GROUP BY, corr of Julian dates was far off
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `grouped_corr_loses_its_digits.py` showed it. It gave 0.55 for 0.95, and sometimes more than 1.
 
 **Cause.** DataFusion's grouped `corr` adds up raw squares. Its variances and regressions do not, but they round the

@@ -1,5 +1,7 @@
 # percentile_cont over many small groups panicked
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `grouped_percentile_panics.py` showed it. It took over 100,000 rows in a piece or an upload.
 
 **Cause.** Given many small groups, DataFusion stops grouping and passes each row on as a state. Its code for that does

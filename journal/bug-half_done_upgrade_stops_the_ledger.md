@@ -1,5 +1,7 @@
 # On loopback, a ledger whose upgrade was half done did not survive a restart
 
+**Found by** an independent check of another fix.
+
 **How it showed.** It has no script, and was noted by the check of [the aliases](bug-impostor_on_loopback_kills_ledger.md). It was then tried on a cluster of 5aa71dc, of which one member was given the new build.
 An old member that was restarted never came back. After a cold start the ledger stayed down, until three members had the new build. No acknowledged batch was lost.
 

@@ -1,5 +1,7 @@
 # Members of the ledger that were starting spent half their processor time on handshakes
 
+**Found by** runs of the tests on a busy machine.
+
 **How it showed.** It has no script. On a busy machine, three of the members' tests each failed once, because the ledger had no leader for five seconds.
 
 **The cause.** While a member is waiting to start, it and the others call one another many times a second, and every call takes one to three handshakes.

@@ -1,5 +1,7 @@
 # A catalog's own `Npix`, `Dir`, `Norder` or `_healpix_29` was lost in a HATS export
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `hats_loses_own_columns.py`: three columns vanished when the export was read back, and ids were
 overwritten.
 

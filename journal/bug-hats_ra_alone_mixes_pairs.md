@@ -1,5 +1,7 @@
 # Naming only `ra` could take the declination of another pair
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `hats_ra_alone_mixes_pairs.py` and `ra_alone_takes_another_pairs_dec.py` missed every pair.
 
 **Cause.** A HATS catalog's properties filled in whichever name was missing. And a name with no twin went with the

@@ -1,5 +1,7 @@
 # In a HAVING or a QUALIFY, an alias was taken for a column that a join shares
 
+**Found by** a run of random SQL statements.
+
 **How it showed.** `SELECT -n AS n, count(*) FROM a JOIN b USING (n) GROUP BY a.n HAVING n > 3` gave no rows, without a
 word. With one table, the same `HAVING` tests the column. A random statement that was refused for a nested aggregate led
 to it. It has no script.

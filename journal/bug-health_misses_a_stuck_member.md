@@ -1,5 +1,7 @@
 # `health` passed while a member of the ledger was stuck on its disk
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** It has no script. The file system of one follower was frozen under load. No call failed, but after twelve seconds `health` still said that the cluster was healthy.
 An operator would then have restarted another member, or lost a rack, with less to spare than they thought. With the leader and a follower frozen, it named only one of them.
 

@@ -1,5 +1,7 @@
 # A disk that went away and came back counted as checked
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `health_passes_a_disk_that_came_back_unread`, a running node's folder is moved away, damaged and moved back.
 `health --check` passed at once. The loss of a rack and a node, which a healthy cluster must survive, then lost rows.
 

@@ -1,5 +1,7 @@
 # The console drew bars of a negative size when its token was lost
 
+**Found by** a test that failed once, by chance.
+
 **How it showed.** `test_a_download_that_breaks_off_leaves_no_file` failed once, by chance, because the browser had logged errors about rectangles with a negative width. It has no script.
 
 **Cause.** When a token stops working, the console hides its panels and asks for another. The histogram is then drawn again to fit its size, which is less than its borders.

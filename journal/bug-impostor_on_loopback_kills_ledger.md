@@ -1,5 +1,7 @@
 # On loopback, whoever took a dead member's port could crash the rest of the ledger
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** `impostor_on_loopback_kills_ledger` kills one member of a local cluster, listens at its peer port, and answers with
 a chain that ends in a key of no known kind. The other four members panicked. Their disks were not harmed.
 

@@ -1,5 +1,7 @@
 # An ingest that began after a drop could end at once as `OutcomeUnknown`, if one gateway was slow
 
+**Found by** an independent check of another fix, in a night of faults.
+
 **How it showed.** A night of faults met it twice, with two gateways paused. An ingest that had 30 seconds failed after 0.4, though its catalog had been dropped before it began. Sent again, it succeeded.
 
 **The cause** was the fix of `write_beside_a_drop_spins_until_its_timeout`. A connection's first attempts know only of the version that it last heard of, which may be from before the drop.

@@ -1,5 +1,7 @@
 # A join on distance was refused as too much for a single row when one row had many partners
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `join_with_many_partners_refused`.
 
 **Cause.** A piece of which a statement made too much was halved by its left rows only.

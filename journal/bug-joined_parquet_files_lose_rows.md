@@ -1,5 +1,7 @@
 # Parquet files that were joined end to end gave the rows of one
 
+**Found by** an independent check of another fix.
+
 **How it showed.** `cat a.parquet a.parquet` gave the rows of one copy, without a word. It was found by
 [an independent check](bug-joined_votables_give_only_the_first.md), and has no script.
 

@@ -1,5 +1,7 @@
 # Of VOTables that were joined end to end, only the first was read
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `cat a.vot b.vot` gave the rows of `a.vot`, without a word. It was found by reading, and has no
 script.
 

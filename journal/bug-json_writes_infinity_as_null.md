@@ -1,5 +1,7 @@
 # TAP and xMatch wrote infinities and NaNs as null in JSON
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `json_writes_infinity_as_null.py` showed it. They could not be told from each other, or from a
 missing value.
 

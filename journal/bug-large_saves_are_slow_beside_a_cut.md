@@ -1,5 +1,7 @@
 # Wide matches and large saves timed out while a rack and a machine were cut off from the other nodes
 
+**Found by** the independent audit.
+
 It broke P60 of [the promises](../docs/promises.md).
 
 **How it showed.** In `python -m tests.audit.rough links --seed 716`, on `f79db1c`, a save of a match with 118,264 pairs timed out at 60 s, and so did its repeat. A rack and one more machine could reach the gateways and the ledger, but not the other nodes.

@@ -1,5 +1,7 @@
 # A merge that was recorded late named a segment that no disk had, and the sound originals were then deleted
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `late_merge_destroys_acknowledged_batches`, the steward stalled between merging a cell and recording that. The cell's nodes came back one at
 a time on disks from just before the merge, with `health --check` passing after each. The merge was recorded, and 40 acknowledged batches were swept away.
 

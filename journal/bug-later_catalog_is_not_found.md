@@ -1,5 +1,7 @@
 # A gateway said that there was no such catalog, a moment after that catalog had been acknowledged
 
+**Found by** a test that failed once, by chance.
+
 **How it showed.** `test_unread_pairs_can_be_read_after_closing_and_with_a_catalog_that_came_later` failed once, by chance. A match of a batch with a catalog that came after it ended with `NotFound`. It has no script.
 
 **Cause.** A query at an old version is answered from what its gateway knows already, which may be a moment out of date. But a query that names a batch may also name a later catalog, which that gateway had not yet heard of.

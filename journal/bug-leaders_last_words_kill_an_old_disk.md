@@ -1,5 +1,7 @@
 # A member with an old disk could die of a message from a leader that had already stepped down
 
+**Found by** repeated runs of the tests.
+
 There is no script for this. It is in `5aa71dc` too, by reading.
 
 **How it showed.** `an_old_disk_can_complete_the_quorum_that_a_leader_has_just_lost`, in `crates/launcher/tests/ledger_members`, failed three times in about fifty runs on a busy machine.

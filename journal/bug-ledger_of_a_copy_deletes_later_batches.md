@@ -1,5 +1,7 @@
 # The ledger of a copy of an embedded store had the original's later batches deleted
 
+**Found by** an independent check of another fix.
+
 **How it showed.** A store was copied. The original took one more batch, and the copy four retractions. With the copy's ledger in its place, the original opened, and swept that batch.
 
 **Cause.** That ledger has the right name, is further on, and names no missing segment. So it passed every check of [the earlier fix](bug-embedded_store_deletes_a_strangers_segments.md).

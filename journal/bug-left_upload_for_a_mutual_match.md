@@ -1,5 +1,7 @@
 # A mutual match with an uploaded field on the left killed the gateway too
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** It was suspected from reading, and has no script. The test below proves it.
 
 **Cause.** A mutual match names the rival left rows within twice the radius, and the request carried them all.

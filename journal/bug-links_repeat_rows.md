@@ -1,5 +1,7 @@
 # A file that links led to was read once for each of its names
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `links_repeat_rows.py`: `latest -> v2` doubled the rows, and two links back to the folder made the
 walk endless.
 

@@ -1,5 +1,7 @@
 # Lists of catalogs that nobody read could fill a gateway
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `listing_catalogs_kills_gateway` asks many times for the catalogs, or for Flight SQL's tables, and
 reads nothing.
 

@@ -1,5 +1,7 @@
 # A load could not finish if a batch created its catalog with another margin at the same moment
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `load_stranded_by_a_different_margin`, two gateways differed in `--margin`. A load's first part and a batch were both acknowledged, and every other part was then refused for its columns.
 
 **The cause.** A gateway gave way to an unfinished load just before it proposed a commit, but the ledger did not. Two commits that crossed on their way to the log both passed.

@@ -1,5 +1,7 @@
 # Unfinished loads, and the records of empty batches, could fill every gateway for good
 
+**Found by** an independent check of another fix.
+
 **How it showed.** An independent check of [the limit on catalogs](bug-catalogs_kill_gateways_for_good.md) began 700
 loads into one wide catalog, and none was refused. A checkpoint that was made after 260 of them had 107 MB, and the
 gateway that read it reached 603 MiB. That a few thousand would kill every gateway at each start is inferred. The

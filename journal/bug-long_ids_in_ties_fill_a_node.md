@@ -1,5 +1,7 @@
 # A nearest match among rows with very long ids could take a node past 4 GiB
 
+**Found by** an independent check of another fix.
+
 **How it showed.** An independent check of [the bounds on a piece](bug-nearest_with_a_large_k.md) stored 990 rows at one
 position, with ids of 4 MB. The search for the nearest took the node to 3,882 MiB, which is all of those ids. It has no
 script.

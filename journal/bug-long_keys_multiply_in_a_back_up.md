@@ -1,5 +1,7 @@
 # Back-ups of very many batches with long keys could have taken a gateway past 4 GiB
 
+**Found by** a developer or a checker (the record does not say which), by reading.
+
 **How it showed.** It was found by reading, and then measured at a twentieth of the size. With 40,000 batches whose keys had 1,000 bytes, a gateway held 65 MiB.
 One back-up took 80 MiB more, and three at once took 200. The limit on records allowed about 800,000 such batches. That comes to about 3 GiB with one back-up,
 and to over 4 GiB with two. The full size was not run.

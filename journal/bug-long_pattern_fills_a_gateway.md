@@ -1,5 +1,7 @@
 # One reader's pattern of table names took a gateway a gibibyte and four seconds
 
+**Found by** an independent check.
+
 **How it showed.** An independent check asked Flight SQL for the tables whose names match a pattern of 3 MB. The gateway grew by 1,080 MiB, and one of the threads that serve queries stood still for 3.9 s.
 That six such calls at once would take it past 4 GiB is inferred. This has no script.
 

@@ -1,5 +1,7 @@
 # With one member of the ledger gone, a loss of power leaves the cluster down until a person acts
 
+**Found by** the independent search of commit 5aa71dc.
+
 **This bug is open,** because no fix can keep P24. It breaks P65 of [the promises](../docs/promises.md). A site can choose otherwise, with a setting that is off by default.
 
 **How it shows.** In `lost_machine_stops_a_cold_start.py`, one of the ledger's five members is gone for good. Then the power fails, or two

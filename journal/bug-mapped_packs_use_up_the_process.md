@@ -1,5 +1,7 @@
 # Stores with tens of thousands of batches used up their process's memory mappings
 
+**Found by** the independent search of commit 5aa71dc.
+
 ## How it showed
 
 `mapped_packs_use_up_the_process` and `many_batches_run_out_of_mappings`. A query failed and blamed a sound file, and the program could no longer allocate an array.

@@ -1,5 +1,7 @@
 # A server that waited for a page of a mapped file called its disk sound
 
+**Found by** an independent check of another fix.
+
 **How it showed.** It was found in a check of [`stuck_reads_hold_queries`](bug-stuck_reads_hold_queries.md), and has no script of its own. With the pages of one node's packs
 made to hang, its queries stood still, and `health` did not name it in three minutes. That broke P60 of [the promises](../docs/promises.md).
 

@@ -1,5 +1,7 @@
 # A byte-order mark at the start of `revoked` left its first name admitted
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** It was found by reading. Some editors begin a file with such a mark.
 
 **The cause.** The mark was taken for part of the name.

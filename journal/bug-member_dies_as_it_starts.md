@@ -1,5 +1,7 @@
 # A member of the ledger was now and then killed as it started
 
+**Found by** an independent check of another fix.
+
 **How it showed.** On a busy machine `skyweave cluster up` said that a member had died, and its log ended at "founding a new ledger".
 This came with the fix of `stranger_kills_ledger`.
 

@@ -1,5 +1,7 @@
 # A mirror that had only been read was refused after its next copying
 
+**Found by** an independent check of another fix.
+
 **How it showed.** A store with 300 small batches was copied to a mirror with `cp -r`, and somebody read the mirror. After the next copying the mirror
 was refused as a copy that had gone its own way. Nothing was deleted. It has no script, for it was caused by [another fix](bug-folder_copied_over_a_store_loses_batches.md).
 

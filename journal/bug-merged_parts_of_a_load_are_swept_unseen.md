@@ -1,5 +1,7 @@
 # The originals of a load's merged parts were deleted though nobody had looked for the merged segment
 
+**Found by** an independent check of another fix, by reading.
+
 **How it showed.** It was found by reading, in a check of `late_merge_destroys_acknowledged_batches`, and has no script of its own.
 With the merged segment of an unfinished load taken off its disk, the sweep still deleted the segments that it had replaced.
 

@@ -1,5 +1,7 @@
 # Merging a few megabytes of a catalog with very many columns took gigabytes
 
+**Found by** the independent search of commit 5aa71dc.
+
 ## How it showed
 
 `merging_a_wide_catalog_takes_gigabytes`. An embedded store with 17 MB of rows in 1,300 columns took over 4 GiB to open.

@@ -1,5 +1,7 @@
 # Millions of keys were tried, and nothing broke
 
+**Found by** nobody: this is a developer's trial, which showed no bug.
+
 This is a trial and not a bug. It follows up [the limit on records](bug-loads_and_keys_fill_every_gateway.md), which nobody had come near.
 
 A back-up was made by hand with the records of very many empty batches, and restored into a cluster of five nodes and two gateways. Each process had one core, which it shared with others.

@@ -1,5 +1,7 @@
 # min and max of structs were wrong if a field was null
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** For a column `fit` in which one row had a null `mag`, `min(fit)` and `max(fit)` both gave that row. `first_value(id ORDER BY fit)` was wrong too if the rows came in several batches. `<`, `least` and `greatest` put a null
 inside a struct or a list first, while `ORDER BY` puts it last, as DuckDB does in all of them. It has no script.
 

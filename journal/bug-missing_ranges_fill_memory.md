@@ -1,5 +1,7 @@
 # A reader's list of missing ranges took a gateway past 4 GiB
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `missing_ranges_fill_memory`.
 
 **Cause.** The gateway split its tiling down to each end of each range, which can take 29 splits, outside every budget.

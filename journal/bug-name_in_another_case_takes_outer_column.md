@@ -1,5 +1,7 @@
 # A bare name in a subquery meant the outer table's column if the subquery's table had it in another case
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `name_in_another_case_takes_outer_column.py` showed it. With `ID` in an upload, `id IN (SELECT id
 FROM upload)` gave the whole catalog, and a `NATURAL JOIN` became a cross join.
 

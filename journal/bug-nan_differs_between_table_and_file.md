@@ -1,5 +1,7 @@
 # A NaN was a number in an astropy table and its Parquet file, but null in its other files
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `nan_differs_between_table_and_file.py`: `mag > 20` kept a NaN from two of the five forms of one
 table.
 

@@ -1,5 +1,7 @@
 # A decimal of 32 or 64 bits was cast to an integer when it met one
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `narrow_decimals_become_integers.py` showed it. `17.50 > 17` was false, and `17.50 * 2` was 34.
 
 **Cause.** DataFusion finds no decimal of the same width that holds a `BIGINT`, and falls back on the integer's type.

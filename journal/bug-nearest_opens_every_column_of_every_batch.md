@@ -1,5 +1,7 @@
 # Reading a very wide catalog that was in thousands of small segments took gigabytes
 
+**Found by** an independent check of another fix.
+
 ## How it showed
 
 An independent check of the fix for `merging_a_wide_catalog_takes_gigabytes` sent 4,000 batches of one row and 1,300 columns to one cell of a store that stayed open.

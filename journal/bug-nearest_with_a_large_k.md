@@ -1,5 +1,7 @@
 # A nearest match with a large k kept a node busy for minutes, or took it past 4 GiB
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `nearest_with_a_large_k`.
 
 **Cause.** Each neighbour was inserted into a sorted list, which took time in `k` and was not counted as work. And all

@@ -1,5 +1,7 @@
 # Inside a list or a struct, -0.0 and 0.0 made two groups, and so did two NaNs
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** `GROUP BY` of such a column gave five groups for three. It has no script.
 
 **Cause.** Only plain floats were given one zero and one NaN before they were compared.

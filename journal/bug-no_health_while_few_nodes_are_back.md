@@ -1,5 +1,7 @@
 # A new gateway refused queries and `health` while fewer than half the racks were back
 
+**Found by** an independent check of another fix, by reading.
+
 **How it showed.** It has no script. Five nodes and the gateway were killed, and two nodes and the gateway were started again. `health` and the list of catalogs both failed with
 "too few nodes have answered", just when an operator needs to see which nodes are missing.
 

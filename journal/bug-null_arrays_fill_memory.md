@@ -1,5 +1,7 @@
 # A small file of null arrays took gigabytes to read
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `null_arrays_fill_memory.py`: under 1 MB of ECSV or Parquet passed 2 GiB.
 
 **Cause.** Batches were sized by their bytes in the file, where a null array takes almost nothing.

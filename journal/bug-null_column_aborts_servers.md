@@ -1,5 +1,7 @@
 # A message of 304 bytes aborted the gateway or node that read it
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `null_column_aborts_servers` sends a struct whose field declares 2^62 nulls, with a ping, as a
 parameter of Flight SQL, and to a node.
 

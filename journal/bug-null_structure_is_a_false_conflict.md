@@ -1,5 +1,7 @@
 # A batch with a null structure was a `Conflict` when it was sent again to a newer build
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** It was found by reading. Commit 51ed86c changed the fingerprint of a null structure, and the ledger's format stayed the same.
 The test below gives a store the fingerprints that commit 63309cb would have taken, and the very same rows were then refused as "other data".
 A sender who took the advice to choose a new key would have stored them twice.

@@ -1,5 +1,7 @@
 # A number as the default of lag or lead became a day of 1970
 
+**Found by** an independent check of another fix.
+
 **How it showed.** An independent check found that `lag(day, 1, 2021-01-01)` gave 1975-07-13 for the first row, because the unquoted date is the number 2019. DuckDB refuses the statement.
 Its script, `number_as_a_default_date`, was a known issue.
 

@@ -1,5 +1,7 @@
 # Text in a NumPy column was cut short at its first NUL
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** `np.array([b"a\0b", b"a\0c"])` was stored as `a` twice. So ids or hashes of a fixed number of bytes could become equal, without a word. It has no script.
 
 **Cause.** pyarrow takes NumPy's text of a fixed width for C's, which ends at a NUL. NumPy itself drops only those at the end.

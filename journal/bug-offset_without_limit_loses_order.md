@@ -1,5 +1,7 @@
 # ORDER BY with an OFFSET and no LIMIT skipped arbitrary rows
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `offset_without_limit_loses_order.py` showed it. It happened in subqueries, and beside a subquery
 with one value.
 

@@ -1,5 +1,7 @@
 # A sender that outlived its cluster cut visits by the old chart, and the new cluster stored them
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `old_chart_corrupts_a_new_cluster`, a cluster was made anew on the same machines while a sender stayed connected. Its next visit was stored with
 two columns exchanged, and with the old, narrower margin, so pairs were missed.
 

@@ -1,5 +1,7 @@
 # An old copy of the ledger was believed if a gateway started before the nodes
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `old_ledger_passes_if_nodes_start_late.py` put all five members back, and started the nodes 25 seconds after the gateway. A search gave 10 rows of 20.
 
 **The cause.** A roll that nobody answered counted as having asked. The steward's beats then carried the ledger past the position that the nodes remembered.

@@ -1,5 +1,7 @@
 # A machine that booted again after it had been replaced stopped every gateway
 
+**Found by** the independent search of commit 5aa71dc.
+
 ## How it showed
 
 `old_machine_returns_and_stops_gateways`. `health` failed, and each gateway that restarted refused every call with "two nodes are called 'node-2'".

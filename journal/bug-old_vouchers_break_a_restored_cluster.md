@@ -1,5 +1,7 @@
 # A restored cluster committed its predecessor's vouchers, for rows that none of its disks had
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `old_vouchers_break_a_restored_cluster`, a sender was held up between delivering a visit and committing it, while its cluster was restored from a back-up on
 the same machines. The new cluster acknowledged the visit. If it had fewer nodes, every gateway panicked on that entry, for ever.
 

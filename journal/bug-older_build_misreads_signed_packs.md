@@ -1,5 +1,7 @@
 # An older build took a store with signed packs for one that had lost its files
 
+**Found by** an independent check of another fix.
+
 **How it showed.** A store of commit 5aa71dc was opened by the new build, and then by the old one again. That said "segment ... is not in ...; restore the file from a copy".
 
 **Cause.** Opening rewrites the packs, under names that the old build passes over. It adds nothing to the ledger, so nothing told the old build that the format had changed.

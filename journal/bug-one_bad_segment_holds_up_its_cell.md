@@ -1,5 +1,7 @@
 # One segment that could not be merged held up its whole cell, and in the end its catalog
 
+**Found by** an independent check of another fix.
+
 ## How it showed
 
 An independent check of the fix for `one_catalog_stops_all_merging` looked for other segments that cannot be merged, and wrote a test for each.

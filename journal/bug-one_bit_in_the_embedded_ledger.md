@@ -1,5 +1,7 @@
 # One flipped bit in an embedded ledger undid a retraction
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** The second half of `one_bit_in_the_embedded_ledger.py` lowered a page's count of rows, which hid the last entry. For its first half, see [the checkpoint's position](bug-embedded_checkpoint_position_is_unchecked.md).
 
 **The cause.** Only batches raised the position that the segments remember, and it was compared with the ledger only on opening.

@@ -1,5 +1,7 @@
 # One catalog that could not be merged stopped all merging on its nodes, and `health` did not show it
 
+**Found by** the independent search of commit 5aa71dc.
+
 ## How it showed
 
 `one_catalog_stops_all_merging`. After four batches with long lists of nulls, no other catalog's segments were merged again, even once that catalog was dropped.

@@ -1,5 +1,7 @@
 # One damaged disk of five stopped the ledger's cold start for ever
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `one_damaged_disk_stops_a_cold_start.py` gave one member a bad sector, or flipped a bit in the kind of a record of its log. That member exited at every start, and the others waited for it.
 
 **The cause.** A failed read was taken to say nothing of the disk. And no checksum covers a record's kind, so a record could pass for another.

@@ -1,5 +1,7 @@
 # One flipped bit in a running member of the ledger hid a batch, which was then swept
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `one_flipped_bit_loses_a_batch.py` changed the revision that etcd keeps beside an entry. A new gateway passed over the entry, and as steward deleted its rows.
 
 **The cause.** A gateway believed whichever member answered first. Checksums cover an entry's bytes, but not its place, its presence, the head or the manifest.

@@ -1,5 +1,7 @@
 # One sender's idle batches shut out everybody's visits, even once it was revoked
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `one_sender_shuts_out_visits` begins 320 batches, and sends no rows.
 
 **The cause.** A gateway's 256 places for batches went to whoever came first, and a token was checked only when a call

@@ -1,5 +1,7 @@
 # Opening an embedded store heeded neither `--timeout` nor Ctrl-C, and `verify` ran past its timeout
 
+**Found by** an independent check of another fix.
+
 **How it showed.** An independent check of [the fix for opening files](bug-opening_files_ignores_timeout_and_ctrl_c.md) looked for other waits. Whoever opens
 a store alone first merges its small batches, and other processes wait for that. If that process was paused, `skyweave catalogs --timeout 1`
 waited for ever. In Python, Ctrl-C ended that wait with an error that blamed the disk, and nothing looked for it during the merging. `skyweave verify --timeout 1` read its files and ran the reference for as long as that took.

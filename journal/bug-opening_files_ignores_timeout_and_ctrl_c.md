@@ -1,5 +1,7 @@
 # A call heeded neither its timeout nor Ctrl-C while it opened its files
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `opening_files_ignores_timeout_and_ctrl_c`, an ingest of a large folder of CSV files with `timeout=1` was still
 running after 12 s, in Python and on the command line. So was an ingest from an S3 that never answered. In Python, Ctrl-C stopped neither.
 

@@ -1,5 +1,7 @@
 # An ORDER BY could not name a table's column if an alias had that name
 
+**Found by** an independent check of another fix.
+
 **How it showed.** `SELECT round(mag) AS mag FROM a ORDER BY a.mag` was refused as ambiguous, and so was `SELECT -id AS n, n AS id FROM t ORDER BY t.n, t.id`.
 `SELECT DISTINCT floor(mag) FROM a ORDER BY floor(mag)` was refused too, as if its key were not selected.
 The first was found by [an independent check](bug-alias_in_order_by_refused.md), and has no script.

@@ -1,5 +1,7 @@
 # ORDER BY sorted by a subquery's column, and not by the selected column of that name
 
+**Found by** a run of random SQL statements.
+
 **How it showed.** `SELECT q AS p, p AS r FROM (SELECT ...) ORDER BY p LIMIT 4` gave the first rows by `r`, without a
 word. So did `ORDER BY 1`. It took a subquery with no name. It was found among [random nested
 unions](bug-further_differences_in_unions.md), and 5aa71dc has it too. It has no script.

@@ -1,5 +1,7 @@
 # An ORDER BY took a subquery that has no AS for the table's column of the same name
 
+**Found by** an independent check of another fix.
+
 An independent check of [a related fix](bug-order_takes_a_subquery_for_an_aggregate.md) found it. Commit 5aa71dc has it too.
 
 **How it showed.** The script was `order_takes_a_subquery_for_a_column`. `SELECT (SELECT n FROM t ORDER BY id LIMIT 1), id FROM t ORDER BY n, id` is sorted by the subquery's value, and so only by `id`. DuckDB sorts by `t.n`.

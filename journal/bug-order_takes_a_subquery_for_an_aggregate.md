@@ -1,5 +1,7 @@
 # An ORDER BY sorted by a key that is a subquery, in place of the query's own aggregate
 
+**Found by** a developer, while mending another bug.
+
 **How it showed.** `SELECT (SELECT count(*) FROM b) AS k, f, count(*) FROM a GROUP BY 1, 2 ORDER BY count(*)` gave its rows in the wrong order. 5aa71dc does too.
 It was found while [a refusal](bug-three_sql_forms_refused.md) was being mended, and has no script. Two more refusals were found with it: a key that is a subquery of the row and gives a value,
 unless it came from `GROUP BY ALL` and had an `AS`; and a `HAVING` that uses a subquery among the keys of a `GROUP BY ALL`.

@@ -1,5 +1,7 @@
 # A subquery could not use an outer column whose type had been widened
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** A column from a `UNION` or a `CASE` of several types was refused in a subquery, with the advice to
 cast it. Once [decimals met floats as doubles](bug-decimals_against_doubles.md), that caught more statements. It has no
 script.

@@ -1,5 +1,7 @@
 # A subquery could not use a column that the outer query's join shares
 
+**Found by** a run of random SQL statements.
+
 **How it showed.** `SELECT n FROM a JOIN b USING (n) WHERE EXISTS (SELECT 1 FROM q WHERE q.id = n)` failed with "No field named n". Two of
 [the random statements](richer-random-statements.md) found it, with the seeds 20202118 and 20312338 in the worlds 2020 and 2031. It has no script.
 

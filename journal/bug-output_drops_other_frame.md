@@ -1,5 +1,7 @@
 # FITS, VOTable and ECSV output dropped the mark of another frame
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** Positions in FK4 that were written to such a file, or turned into an astropy table, were taken for
 ICRS when they came back. It was found by reading, and has no script.
 

@@ -1,5 +1,7 @@
 # The footers of all a folder's Parquet files were held at once
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `parquet_footers_fill_memory.py`: 20,000 row groups of 152 columns took 1.6 GiB.
 
 **Cause.** Each footer was parsed when the table was opened, and kept.

@@ -1,5 +1,7 @@
 # The parts of a load timed out at gateways that hardly ran, though others were sound
 
+**Found by** the independent audit.
+
 **How it showed.** An independent audit let a rack and one more machine run for only 40 ms in every two seconds. Visits went on, but all four small parts of a load timed out at 30 s.
 That broke P59 of [the promises](../docs/promises.md).
 

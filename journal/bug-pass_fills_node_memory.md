@@ -1,5 +1,7 @@
 # Anyone who had ever been a sender could fill a node's memory
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `pass_fills_node_memory` sends a node large messages that never end. The pass also went on working
 after its user was revoked, and after `--relay-visits` was turned on.
 

@@ -1,5 +1,7 @@
 # A pattern panicked beside a file whose name was not UTF-8
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `pattern_panics_on_latin1_name.py` exited with 101.
 
 **Cause.** The `glob` crate's walk unwraps each name as text.

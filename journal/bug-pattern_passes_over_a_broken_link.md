@@ -1,5 +1,7 @@
 # A pattern leaves out the files behind a broken link to a folder
 
+**Found by** an independent check of another fix.
+
 Commit 5aa71dc has it too.
 
 **How it shows.** `survey/night2` is a link to a disk that is not mounted. An ingest of `survey/*/*.csv`, `survey/**/*.csv` or even `survey/night[12]/a.csv` stores the first night alone, without a word.

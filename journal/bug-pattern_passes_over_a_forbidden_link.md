@@ -1,5 +1,7 @@
 # A pattern left out the files behind a link that it was not allowed to follow
 
+**Found by** a developer or a checker (the record does not say which), by reading.
+
 **How it showed.** `survey/night2` was a link into a folder that the user could not enter. An ingest of `survey/*/*.csv` stored the first night alone, without a word.
 It was found by reading, after each of an ingest's calls to the system had been made to fail in turn, and has no script.
 

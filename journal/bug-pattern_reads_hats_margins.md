@@ -1,5 +1,7 @@
 # A pattern over a HATS collection read the margin's copies too
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `pattern_reads_hats_margins.py` gave 20,298 pairs for 20,000 stars.
 
 **Cause.** Only a folder that was itself a HATS catalog was recognised. A pattern took every Parquet file that it

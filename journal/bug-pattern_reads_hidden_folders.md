@@ -1,5 +1,7 @@
 # A pattern went into hidden folders, such as Spark's `_temporary`
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `pattern_reads_hidden_folders.py` stored every row twice.
 
 **Cause.** Only the last name of each match was checked for being hidden.

@@ -1,5 +1,7 @@
 # Writing grpc:// for grpc+tls:// sent the token in the clear
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** It was found by reading. The examples in `--help` even had such urls.
 
 **The cause.** The client sent its first call, with the token, before it could learn that the gateway wanted TLS.

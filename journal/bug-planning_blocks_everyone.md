@@ -1,5 +1,7 @@
 # A wide VALUES was planned for minutes, and nobody else's SQL, uploads or loads ran meanwhile
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `planning_blocks_everyone`: two statements with 40,000 columns, from a caller who hung up.
 
 **Cause.** DataFusion takes time in the square of the number of columns, before any check of ours saw them. And planning

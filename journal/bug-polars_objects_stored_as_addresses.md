@@ -1,5 +1,7 @@
 # A Polars column of objects was stored as memory addresses
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `polars_objects_stored_as_addresses.py` was acknowledged, and stored eight meaningless bytes for each
 value.
 

@@ -1,5 +1,7 @@
 # A Polars series of times lost its nanoseconds in a dict of columns
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** `{"t": frame["t"]}` stored times, durations and times of day to the microsecond, though `frame` itself kept their nanoseconds. It has no script.
 
 **Cause.** pyarrow takes the values of such a series one by one, as Python's own times.

@@ -1,5 +1,7 @@
 # Polars' own to_arrow() handed over the addresses of objects, which were stored
 
+**Found by** an independent check of another fix.
+
 It is what remained of [a bug that was fixed](bug-polars_objects_stored_as_addresses.md) for Polars' own tables.
 
 **How it showed.** In the script `polars_to_arrow_gives_addresses`, which was a known issue, the caller converted a Polars table with a column of

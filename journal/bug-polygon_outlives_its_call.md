@@ -1,5 +1,7 @@
 # A polygon of many vertices could not be stopped, and held up other users of a gateway
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `polygon_outlives_its_call`: a comb of 4,096 vertices.
 
 **Cause.** Every row and cell is tested against every edge. A node tested a whole segment at one go, and a gateway

@@ -1,5 +1,7 @@
 # Three names that were left in `--presume-lost` lost acknowledged batches at the next loss of power
 
+**Found by** an independent check of another fix.
+
 **How it showed.** It has no script, and was noted by the check of [the rescue of three lost disks](bug-three_lost_disks_end_the_ledger.md). It was then tried on a cluster.
 Every member had `--presume-lost` with the first three names, as after a rescue. Those three acknowledged a batch while the other two were down. Then the power failed, the first member's disk
 was lost, and the second and third were slow to boot. The other three started without them, and the cluster answered with 10 rows of 20, without a word. Only one disk had been lost.

@@ -1,5 +1,7 @@
 # Python never exited after a pyarrow scanner had read only part of a result
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `python_never_exits_after_a_scanner`, a program gave a `Result` to `pyarrow.dataset.Scanner.from_batches`, and read
 only its first three rows. It ran its last line, and then never exited.
 

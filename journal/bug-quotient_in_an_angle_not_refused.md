@@ -1,5 +1,7 @@
 # An integer quotient in an angle escaped its refusal by way of a name
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `quotient_in_an_angle_not_refused.py` showed it. `dist < radius / 3600` gave an empty answer if
 `dist` or the quotient was computed in a subquery.
 

@@ -1,5 +1,7 @@
 # A quotient, a mean or a median of decimals lost digits
 
+**Found by** an independent check of another fix.
+
 **How it showed.** `1 / mag` was 0.0576 for 17.35, and a `median` was cut to the places of its column. For decimals with
 no places, the median of 3 and 4 was 3. It has no script.
 

@@ -1,5 +1,7 @@
 # A named RA with no twin went with the declination of another pair
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `ra_alone_takes_another_pairs_dec.py` missed every pair.
 
 **Cause.** The table's one usual declination was taken, even if it had an RA of its own.

@@ -1,5 +1,7 @@
 # A RANGE frame that ends in n PRECEDING gave equal keys different frames
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `range_frame_splits_null_keys.py` showed it. Rows with a null key saw only those of their peers that
 came in the same or an earlier batch. So did NaNs and infinities.
 

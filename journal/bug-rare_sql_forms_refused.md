@@ -1,5 +1,7 @@
 # A few honest statements in which two things have one name were refused
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** The script `rare_sql_forms_refused`, which was a known issue, listed six. They select a column twice, as `SELECT ra, *` does, or give an alias the name of a table or of a column that is
 also selected or sorted by. One has a `WITH` table inside another of the same name, and one has named windows that differ only in their subqueries.
 A search found more: `SELECT id, n FROM a UNION SELECT n + 1, id FROM b`, `SELECT (SELECT count(*) FROM b), count(*) FROM a`, `SELECT fit.id AS id FROM t ORDER BY t.id`,

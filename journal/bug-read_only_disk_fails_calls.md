@@ -1,5 +1,7 @@
 # One read-only disk failed calls that other machines could have answered
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** A file system often turns read-only after a disk error. In `read_only_disk_fails_calls.py`, with one such node
 among ten, every large save and every wide match failed with `Denied`. With one such gateway among three, a third of the large uploads did.
 A gateway whose folder had been deleted gave `InvalidInput`. `health` passed throughout. That broke P22 and P60 of [the promises](../docs/promises.md).

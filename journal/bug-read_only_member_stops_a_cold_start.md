@@ -1,5 +1,7 @@
 # A member of the ledger on a read-only disk could stop a cold start, and kept the others busy
 
+**Found by** a developer or a checker (the record does not say which), by reading.
+
 **How it showed.** It has no script, and was found by reading. A member whose disk had turned read-only could still read it, and so offered it for a cold start. If it was one of the three newest,
 its etcd died as it started, and the others waited for it. Beside a running quorum, it asked for a copy that it could not store, again and again. Each try has all the others write, and read their whole databases.
 

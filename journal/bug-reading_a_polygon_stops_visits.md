@@ -1,5 +1,7 @@
 # Ten messages with a polygon in them stopped a gateway's visits for half a minute
 
+**Found by** an independent check of another fix.
+
 **How it showed.** A sender, who had no right to read, sent ten queries of 64 KiB on the connection for visits. Each had a polygon of 4,000 vertices round the equator. Another user's visit then failed after 37 s. This has no script.
 
 **Cause.** A polygon was checked while its message was decoded. That is before rights are checked, and on the threads that serve the connection. To find that this one fits in no hemisphere took 4 s. A node decodes

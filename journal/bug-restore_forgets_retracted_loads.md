@@ -1,5 +1,7 @@
 # A late part of a retracted load was accepted after a restore
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** It was found by reading, and the test below proves it. A load is retracted while one of its parts is still being sent.
 The store is backed up and restored, and the part arrives there. It was accepted, and so could take the place of a part of the next load with that key.
 

@@ -1,5 +1,7 @@
 # `restore` said "restored" to a target whose rows were gone
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `restore_says_restored_and_does_nothing`, a back-up is restored, and the catalog is then dropped and expired, or its
 packs are deleted. Restoring the same back-up there again exited with 0, and did nothing.
 

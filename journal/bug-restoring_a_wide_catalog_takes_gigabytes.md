@@ -1,5 +1,7 @@
 # Restoring a few megabytes of a catalog with very many columns took gigabytes
 
+**Found by** the independent search of commit 5aa71dc.
+
 ## How it showed
 
 `restoring_a_wide_catalog_takes_gigabytes`. A back-up of 19 MB in 1,300 columns and some thousands of cells took about 4 GiB to restore.

@@ -1,5 +1,7 @@
 # A restore into an embedded store read up to 768 MiB ahead of its disk
 
+**Found by** a new test of a catalog that is larger than memory.
+
 **How it showed.** Nothing had tested a catalog that is larger than a process's memory (P77). The first test to do so ingests 2 GiB, backs it up,
 restores it, matches it and writes every row, and allows each process 512 MiB of its own. The restore took 952 MiB, and the other steps under 300.
 

@@ -1,5 +1,7 @@
 # A retraction that lost a race with a drop was acknowledged with the drop's version
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** It was seen once, and had no script. Two calls were given one version, though each retraction is promised one of its own, and the retraction had done nothing.
 
 **The cause.** The ledger took a dropped catalog for an earlier attempt at the same retraction.

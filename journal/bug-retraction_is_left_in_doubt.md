@@ -1,5 +1,7 @@
 # A retraction ended as `OutcomeUnknown`, with nearly all of its timeout left
 
+**Found by** the independent audit.
+
 **How it showed.** In a night with drops, the retraction of an unfinished load had one attempt in doubt. The next was told that "there was no catalog 'tmp0' at version N",
 and the call ended as `OutcomeUnknown` after 0.8 of its 30 seconds. A retraction that a drop has overtaken is promised `NotFound`.
 

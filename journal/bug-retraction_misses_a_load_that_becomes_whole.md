@@ -1,5 +1,7 @@
 # A retraction said that there was no such batch, and left its rows, if the load had just become whole
 
+**Found by** an independent check of another fix.
+
 **How it showed.** An independent check of [the fix for retractions in doubt](bug-retraction_is_left_in_doubt.md) retracted a load of two parts while its last part was being sent. It has no script.
 In 38 of 200 tries the retraction ended as `NotFound`, though the key had been there all along, and the rows stayed visible. A script that took that to mean "already gone" would have kept bad rows.
 

@@ -1,5 +1,7 @@
 # A match with an uploaded field on the right killed the gateway, or always failed
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `right_upload_kills_gateways`: at a radius over the margin, an upload of 1.3 GB took a gateway past 4
 GiB, and one of 30 million positions was `Unavailable` however often it was tried.
 

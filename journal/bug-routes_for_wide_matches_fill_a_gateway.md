@@ -1,5 +1,7 @@
 # Planning the route of a visit that was matched with many wide catalogs took gigabytes
 
+**Found by** an independent check.
+
 **How it showed.** An independent check sent eight small visits at once, each to be matched with 80 empty catalogs that had 2 MB of descriptions. A gateway of five cores grew by 1,665 MiB,
 and spent 5 s of the cores that everybody's visits wait for. This has no script.
 

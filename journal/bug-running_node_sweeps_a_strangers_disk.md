@@ -1,5 +1,7 @@
 # A running node emptied another cluster's disk that was mounted in its folder
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `running_node_sweeps_a_strangers_disk`, three disks of a stopped cluster are put in the place of three disks
 of a running one. The next sweep deleted every pack on them, and greetings overwrote their `highest-position`.
 

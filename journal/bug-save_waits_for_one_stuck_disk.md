@@ -1,5 +1,7 @@
 # A save waited a whole minute for one node whose disk stood still
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `save_waits_for_one_stuck_disk.py`, one node of ten could not sync its disk, and nothing else was
 wrong. Batches and queries went on, but a save that usually took a second ended in `OutcomeUnknown` at its timeout of
 60 s, every time. That broke P60 of [the promises](../docs/promises.md).

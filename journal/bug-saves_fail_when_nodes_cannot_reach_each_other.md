@@ -1,5 +1,7 @@
 # Large saves timed out while some nodes could reach the gateways, but not the other nodes
 
+**Found by** the independent audit.
+
 **How it showed.** In a rough night of the audit, a rack and one more machine were cut off from the other nodes only. Ingests and queries went on, but nine large saves timed out at 60 s.
 That broke P60 of [the promises](../docs/promises.md). The night is `python -m tests.audit.rough links --seed 716 --only "each node" "losing their calls"`.
 

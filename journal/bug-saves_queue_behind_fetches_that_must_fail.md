@@ -1,5 +1,7 @@
 # While some nodes could not call the others, saves took longer the more of them there were
 
+**Found by** the independent audit.
+
 **How it showed.** It has no script. [The night that showed the first bug of this kind](bug-saves_fail_when_nodes_cannot_reach_each_other.md) was played again on a very crowded machine, and one large save still timed out at 60 s.
 It was then tried on a cluster in which the calls of a rack and one more node were never answered. Twelve saves at once took from 6 to 21 s, and one alone took 9 s. Enough saves at once would break P60 of [the promises](../docs/promises.md).
 

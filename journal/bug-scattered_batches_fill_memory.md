@@ -1,5 +1,7 @@
 # Batches that were scattered over the sky made a segment in every cell, until a gateway or a node ran out of memory
 
+**Found by** the independent search of commit 5aa71dc.
+
 ## How it showed
 
 `scattered_batches_fill_memory`, also with `dropped` and `parts`. Batches of 5,000 rows made 2,500 segments each, and a process passed 4 GiB within three minutes.

@@ -1,5 +1,7 @@
 # A pack that was written to during its scrub counted as checked
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `scrub_passes_a_file_that_changed_under_it`, the start of a pack is overwritten when the scrub is past it.
 `health --check` passed with the damage unread, and the loss of two more nodes then lost rows.
 

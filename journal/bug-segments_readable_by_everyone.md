@@ -1,5 +1,7 @@
 # Every user of a node's machine could read its segments
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** It was found by reading.
 
 **The cause.** Files and folders had the usual permissions.

@@ -1,5 +1,7 @@
 # A sender could make the copies of a segment differ, so that other batches lost and repeated pairs for good
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `sender_corrupts_other_batches`, a sender with only the right to ingest had two of a cell's nodes passed over for stand-ins, and then gave
 those two other rows for the same order. Repair took them for holders, each replica merged its own rows, and the merged copies differed.
 

@@ -1,5 +1,7 @@
 # A dishonest sender could make the pairs of its own batch false
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** It was a stated limit, and had no script. On the direct route the sender cuts its own visit, and nobody else sees it whole. So it could leave out a margin row, send one twice or alter it,
 or declare a false fingerprint, and matches with that batch then lost or repeated pairs.
 

@@ -1,5 +1,7 @@
 # A gateway and a node that shared a machine of 4 GiB could together outgrow it
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** Three users sent the largest things allowed to every entrance. A gateway, a node and a member of the ledger together reached 4,948 MiB.
 
 **Cause.** Each process had [a budget](bug-slow_readers_kill_gateway.md) of 4 GiB, and knew nothing of its neighbours.

@@ -1,5 +1,7 @@
 # 690 bytes of SQL took a gateway past 4 GiB while they were planned
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `short_statement_kills_gateway`: nested `coalesce`, `BETWEEN` or a pushed-down condition around a
 scalar subquery. Planning went on after the client had hung up.
 

@@ -1,5 +1,7 @@
 # A short timeout could decide the outcome of some tests
 
+**Found by** repeated runs of the tests.
+
 These were faults of tests, and there is no script for them.
 
 **How it showed.** The tests were run again and again on a machine that was far too busy. Three times, a test in `tests/test_streams.py` got `OutcomeUnknown` where it wanted `Unavailable`. Once, so did `tests/cluster/test_old_ledger.py`.

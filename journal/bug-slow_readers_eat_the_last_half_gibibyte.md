@@ -1,5 +1,7 @@
 # Slow readers could take a gateway of many cores past 4 GiB
 
+**Found by** a developer, who ran the script of another bug again.
+
 **How it showed.** [`slow_readers_kill_gateway`](bug-slow_readers_kill_gateway.md) allows a gateway 3,584 MiB. It usually reached about 3,000, once 3,650, and once, on a build of
 `717706a` with 32 cores open to it, **4,168 MiB**.
 

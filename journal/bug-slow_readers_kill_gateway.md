@@ -1,5 +1,7 @@
 # A few users' slowly read statements took a gateway past 4 GiB
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `slow_readers_kill_gateway`: three users with 32 unions each. Twelve users' plain searches reached 3
 GiB.
 

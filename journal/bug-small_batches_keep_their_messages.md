@@ -1,5 +1,7 @@
 # A table in small batches, each with a large dictionary, killed the gateway
 
+**Found by** an independent check of another fix.
+
 **How it showed.** An independent check of [the budget](bug-slow_readers_kill_gateway.md) ingested 900 rows with the
 ordinary client, one to a batch, with a categorical column whose dictionary had 6 MB. The gateway passed 4 GiB. It has
 no script.

@@ -1,5 +1,7 @@
 # Catalogs of four batches each got round both limits on small segments, and others were refused for their debt
 
+**Found by** an independent check of another fix.
+
 ## How it showed
 
 An independent check of the fix for `scattered_batches_fill_memory` sent four scattered batches to each of three names, with merging held up. The limits were 1,000 and 4,000,

@@ -1,5 +1,7 @@
 # Small Parquet files took gigabytes of memory
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `small_parquet_files_fill_memory.py`: 35 MB in 5,000 files passed 4 GiB.
 
 **Cause.** The decoder reserved room for 65,536 rows for each row group, however few it had.

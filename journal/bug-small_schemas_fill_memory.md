@@ -1,5 +1,7 @@
 # A hand-made schema of a few kilobytes decoded to gigabytes
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `small_schemas_fill_memory` and `schema_bomb_kills_gateways` send schemas whose columns are all the
 same bytes.
 

@@ -1,5 +1,7 @@
 # One user's sorts and windows, which cannot pause, held up everybody's statements on a gateway
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** It was confessed in the page on security, and has no script. The test below proves it.
 
 **Cause.** DataFusion sorts, and computes a window, over all the rows that it holds at one go. All users' statements ran

@@ -1,5 +1,7 @@
 # A node that was started on another node's disk could delete packs there
 
+**Found by** the independent audit.
+
 **How it showed.** In one of two nights of an independent audit, two nodes were started on each other's disks, and the packs on both changed. That broke P21 of [the promises](../docs/promises.md).
 
 **The cause** was found by reading. A gateway tells each node to discard a staging whose commit has become impossible. That was the only change to a disk for which the node did not first check whose the disk was.

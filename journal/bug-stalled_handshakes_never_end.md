@@ -1,5 +1,7 @@
 # Connections that sent one byte took all of a server's files, for ever
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `stalled_handshakes_never_end` and `idle_connections_take_all_files` open connections to the gRPC
 ports and fall silent. Nodes could then store nothing. At the HTTP port, a dozen addresses could take every connection.
 

@@ -1,5 +1,7 @@
 # The place of a shared column in a * depended on the tables' names
 
+**Found by** a run of random SQL statements.
+
 **How it showed.** `SELECT * FROM b JOIN a USING (id)` had `id` among the columns of `a`, but with the names exchanged it came first. sql.md allowed that. But a `UNION`
 of two such queries then put one side's ids under the other side's values, without a word. It was found by random statements that use the same few names everywhere, and has no script.
 

@@ -1,5 +1,7 @@
 # `cluster start` could return before the cluster was healthy again
 
+**Found by** runs of the tests on a busy machine.
+
 **How it showed.** On a busy machine, two tests started some nodes again, and then found that `cluster status` said "not healthy".
 Neither recorded why, and the failure did not come again in eight restarts of each of this build and `5aa71dc`.
 

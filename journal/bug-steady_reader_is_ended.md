@@ -1,5 +1,7 @@
 # A slow but steady reader was ended as if it were idle
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `steady_reader_is_ended`, a reader took four or six batches in each `--end-idle-after`, and still got `Unavailable`
 for having kept the gateway waiting. With the default of 600 s, that is a reader who spends 100 to 150 s on each batch.
 

@@ -1,5 +1,7 @@
 # Over HTTP/1.0, a gateway that was stopped in mid-answer gave a short table that looked whole
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `stopped_gateway_cuts_csv_short_silently.py` showed it. A CSV had status 200 and an orderly end after
 a part of its rows. nginx speaks HTTP/1.0 to its upstream by default.
 

@@ -1,5 +1,7 @@
 # A store of 5aa71dc is later refused to its owner, if root was the first to open it with this build
 
+**Found by** an independent check of another fix.
+
 It came of [another fix](bug-copies_of_an_old_store_look_alike.md), which is kept, because that bug lost batches and this one loses nothing.
 
 **How it shows.** An ordinary user made a store with commit 5aa71dc, and root then counted its rows once with this build. The user added eight batches with very long descriptions, which folded the ledger twice,

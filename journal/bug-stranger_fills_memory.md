@@ -1,5 +1,7 @@
 # One connection with no credentials could take a node or a gateway past 4 GiB
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `stranger_fills_memory` opens millions of HTTP/2 streams on one connection, and reads none of the
 refusals.
 

@@ -1,5 +1,7 @@
 # One TLS handshake with no credentials killed a member of the ledger
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `stranger_kills_ledger` shows either port of a member a chain of certificates with a key of no known
 kind.
 

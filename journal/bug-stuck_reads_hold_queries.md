@@ -1,5 +1,7 @@
 # A query waited for a node whose reads hung, as long as that node stored batches
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `stuck_reads_hold_queries.py`, the reads of one node of five hung, while its writes still went to the disk. By
 itself, a search moved on to the other copies in a few seconds. Beside two small batches a second, the same search timed out at 45 s.
 That broke P60 of [the promises](../docs/promises.md).

@@ -1,5 +1,7 @@
 # A sum of decimals wrapped round silently
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `sum_of_decimals_wraps_round.py` showed it. The sum of the squares of twelve ids was negative.
 
 **Cause.** DataFusion adds decimals without a check, and only integers were widened first.

@@ -1,5 +1,7 @@
 # Queries of TAP_SCHEMA took gigabytes when columns had long descriptions
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** There were 1,200 columns with descriptions of 16,000 bytes. Four users asked 120 times at once for a count of `TAP_SCHEMA.columns`, and the gateway grew by 1,817 MiB.
 An earlier run had seen 2.8 GiB. Neither passed 4 GiB.
 

@@ -1,5 +1,7 @@
 # TAP read the wrong file when two parts had like names
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `tap_takes_the_wrong_upload.py` showed it. Parts called `t` and `T`, two called `t`, or a job's
 second table in a part named like its first, gave one file to both tables.
 

@@ -1,5 +1,7 @@
 # Text that was compared with a decimal was rounded to the decimal's places
 
+**Found by** an independent check of another fix.
+
 **How it showed.** For magnitudes of two places, `mag > '17.355'` missed 17.36, and `mag = '17.354'` found 17.35. DuckDB does the same,
 so a comparison with it could not show this. It has no script.
 

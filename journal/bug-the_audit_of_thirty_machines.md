@@ -1,5 +1,7 @@
 # The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one
 
+**Found by** the audit on 30 real machines, which this entry plays again.
+
 This follows up [`flood_stops_queries_and_healing`](bug-flood_stops_queries_and_healing.md). The audit has not been run on real machines since that fix.
 
 ## How it is played

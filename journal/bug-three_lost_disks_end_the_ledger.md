@@ -1,5 +1,7 @@
 # With three of the ledger's disks lost, it waited for ever though two current copies ran
 
+**Found by** the independent search of commit 5aa71dc.
+
 This is beyond what is [promised](../docs/guarantees.md#the-ledger), which is two disks.
 
 **How it showed.** In `three_lost_disks_end_the_ledger`, three members come back on empty folders while the other two keep running.

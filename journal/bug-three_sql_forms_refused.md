@@ -1,5 +1,7 @@
 # Three rare kinds of statement were refused
 
+**Found by** an independent check of another fix.
+
 **How it showed.** No answer was wrong. An independent check found them, and `three_sql_forms_refused.py` had one statement of each kind. 5aa71dc answered the first two.
 
 - A `GROUP BY ALL` whose only key is a subquery that uses the row.

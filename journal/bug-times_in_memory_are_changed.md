@@ -1,5 +1,7 @@
 # Some times in a list or a NumPy array were changed on their way in
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** In a list or a column of objects, a datetime after a date lost its time of day, a `-99` among datetimes became a time in 1969, and pandas'
 `Timestamp`s lost their nanoseconds. An array of `datetime64[10s]` was read as seconds, and a `NaT` in a masked array was stored as a time. All that was silent.
 NumPy's complex numbers and its `StringDType` were refused, though a file's complex numbers are read. It has no script.

@@ -1,5 +1,7 @@
 # Frames of one byte filled a server's memory, with no credentials
 
+**Found by** an independent check of another fix.
+
 **How it showed.** It was found while checking the fix of `stranger_fills_memory`. A hundred strangers each sent one call's headers and then
 frames of one byte, and a node grew by 360 MiB. A port has room for ten times as many. Sixty connections with a pass took 410 MiB.
 

@@ -1,5 +1,7 @@
 # `to_pandas` raised on some nested types
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** Lists of fixed-size bytes or of narrow decimals, and times of day with nanoseconds, raised an error of
 pyarrow's. It has no script.
 

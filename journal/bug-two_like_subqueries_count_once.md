@@ -1,5 +1,7 @@
 # Of two nested subqueries that read alike and had no names, one was left out
 
+**Found by** a developer, by reading.
+
 **How it showed.** It was found by reading DataFusion's rules. `SELECT k + 1 AS k FROM (SELECT k + 1 AS k FROM (...))`
 added 1 only once.
 

@@ -1,5 +1,7 @@
 # Two Rust tests could hang or fail by chance
 
+**Found by** repeated runs of the tests.
+
 Both were faults of the tests, found by running them again and again. There is no script for them.
 
 **A hang.** In one run of eighty, `a_commit_that_lands_after_its_store_was_closed_and_opened_again_keeps_its_rows` never ended, and eleven other tests of its process stood still for a minute.

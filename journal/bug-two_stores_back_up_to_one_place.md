@@ -1,5 +1,7 @@
 # Two stores could make their first back-ups in one place, and then neither could be restored
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `two_stores_back_up_to_one_place`, a second store is backed up while the first one's back-up is under way.
 Both succeeded, and every later restore or back-up there was refused.
 

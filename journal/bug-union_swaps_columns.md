@@ -1,5 +1,7 @@
 # The columns of a union's side were matched by name, and so exchanged
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `union_swaps_columns.py` showed it. It took a side with `DISTINCT`, `LIMIT` or a set operation, which
 had the first side's names in another order.
 

@@ -1,5 +1,7 @@
 # The systemd unit never restarted a member of the ledger that had crashed
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `unit_never_restarts_a_crashed_ledger.py` made etcd fault. It exited with 2, which the unit exempted from restarts.
 
 **The cause.** Skyweave exits with 2 for a mistake in its options. But a member becomes etcd, and any Go program that crashes exits with 2.

@@ -1,5 +1,7 @@
 # A table inside a subquery with no name was taken for the outer table of that name
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** `SELECT id, (SELECT count(*) FROM (SELECT band FROM a WHERE good) WHERE band = a.band) FROM a` gave every row the same count,
 without a word. Joins of such subqueries were refused if they read the same table, or computed columns of the same name, as in
 `FROM a JOIN (SELECT band, avg(mag) AS m FROM a GROUP BY band) USING (band)`. It has no script.

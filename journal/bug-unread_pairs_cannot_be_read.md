@@ -1,5 +1,7 @@
 # The pairs of a very large receipt could not always be read afterwards
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `unread_pairs_cannot_be_read`, a receipt had 13 million pairs, which are too many to come with it. Reading
 `receipt.matches` after the store's `with` block raised `OutcomeUnknown`. When the same key was sent again with a catalog that had been
 created later, reading that catalog's pairs raised too, though a small receipt gives no pairs for such a catalog.

@@ -1,5 +1,7 @@
 # The null of an unsigned FITS column from astropy was read as a number
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `unsigned_fits_null_becomes_a_value.py`: with `fill_value=0`, the masked value became 0 and a real
 one became null.
 

@@ -1,5 +1,7 @@
 # A loss of power just after etcd's snapshot could make all five members count as damaged
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `unsynced_snapshot_name_stops_the_ledger.py` removed the snapshot whose name etcd had not synced, from every member. The ledger never started again.
 
 **The cause.** The launcher demanded the newest snapshot that the log mentions, while etcd starts from the newest that exists.

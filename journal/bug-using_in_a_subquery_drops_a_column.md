@@ -1,5 +1,7 @@
 # A USING in a subquery took a column out of another query's *
 
+**Found by** a developer or a checker (the record does not say which).
+
 **How it showed.** `SELECT * FROM a JOIN b ON a.n = b.n WHERE a.id IN (SELECT a.id FROM a JOIN b USING (id))` had no `b.id`, without a word, and called
 `a.id` just `id`. A `WITH` table or a subquery in the `FROM` did the same. A bare `id` in the outer query was not refused as ambiguous, but taken for `a.id`. It has no script.
 

@@ -1,5 +1,7 @@
 # `verify` failed right answers on a region's edge, and passed files that it could not read
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `verify_misjudges.py` misjudged five answers of five.
 
 **Cause.** The reference decided rows on a boundary by its own rounding, and did not know that a pole lies in every

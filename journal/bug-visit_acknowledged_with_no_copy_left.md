@@ -1,5 +1,7 @@
 # A commit counted staged copies that their nodes had since lost, so a batch could be acknowledged with no copy left
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `visit_acknowledged_with_no_copy_left`, a visit's commit was delayed for a few seconds. Its three nodes came back on
 old disks, or died for good, one at a time, and `health --check` passed after each. The visit was then acknowledged, and every query of that
 sky failed from then on. In `commit_counts_copies_that_were_lost_while_staged`, one node came back on an old disk during a restore, which was

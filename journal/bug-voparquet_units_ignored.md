@@ -1,5 +1,7 @@
 # The units of a VOParquet file were ignored
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `voparquet_units_ignored.py` took radians for degrees.
 
 **Cause.** The VOTable in the file's metadata was not read.

@@ -1,5 +1,7 @@
 # A VOTable that reported an error or a truncation was stored as whole
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** `votable_error_or_truncation_ignored.py` exited with 0 for three such reports.
 
 **Cause.** Only TAP's `QUERY_STATUS` was known, and it was not looked for at the top of a table.

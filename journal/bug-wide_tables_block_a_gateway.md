@@ -1,5 +1,7 @@
 # Checking a question about a very wide table kept a gateway from everybody else
 
+**Found by** an independent check of another fix.
+
 **How it showed.** An independent check of [the compiling of conditions](bug-compiling_a_condition_cuts_a_node_off.md) asked for `id > 0` in a catalog of 9,900 columns, which took 12 s.
 One match with 120 such terms had not been checked after nine minutes. While one reader had eight searches of that kind under way, nobody else could even connect, and they went on after their timeouts.
 A batch whose 8,000 columns all spelled "ra", with underscores in different places, kept a thread for visits busy for over six minutes. This has no script.

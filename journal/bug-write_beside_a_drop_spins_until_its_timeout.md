@@ -1,5 +1,7 @@
 # A save or a part that overlapped a drop of its name was tried in vain until its timeout
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `write_beside_a_drop_spins_until_its_timeout`, a name was dropped while a save, or a part of a load, was under way. On a healthy cluster, the call failed only when its 40 seconds were nearly gone.
 
 **The cause.** All attempts at a save share the version at which it began, and so do those at a batch while any of them is in doubt. The ledger refuses every attempt from before a drop. The client took that refusal for one that might pass.

@@ -1,5 +1,7 @@
 # Writing FITS went on after its timeout and after Ctrl-C
 
+**Found by** the independent search of commit 5aa71dc.
+
 **How it showed.** In `writing_fits_ignores_timeout_and_ctrl_c`, `Result.write` to a `.fits.gz` ran to its end, many seconds after it should have stopped.
 
 **Cause.** A FITS header must give the number of rows, so all the rows are gathered before any is written. The call was checked only
