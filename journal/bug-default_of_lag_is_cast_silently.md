@@ -20,4 +20,4 @@ and a column of dates whose default has a time of day.
 
 **Independent check.** About 180 statements were compared with DuckDB, for this fix and for [that of the order](bug-order_takes_a_subquery_for_a_column.md). The fix had caused a wrong answer: a default of `0.0` made doubles of a column of long ids, and so rounded them.
 It also refused dates after 2262 beside a timestamp. Now a constant that fits its column leaves it as it is, and dates are widened only to microseconds. Two more cases in `tests/test_forms.sql` failed before that change, which nobody else has checked.
-[Some defaults are still changed](bug-rare_sql_forms_answered_wrongly.md).
+Some defaults were still changed, so [one rule has since replaced this fix](bug-rare_sql_forms_answered_wrongly.md).

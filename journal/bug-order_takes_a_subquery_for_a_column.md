@@ -14,6 +14,6 @@ So it is with `ORDER BY n + 0`, and with a `LIMIT` other rows are returned. `ORD
 
 **Test.** The cases under "A subquery that has no AS" in `tests/test_forms.sql`. The first two failed without the fix.
 
-**Cost.** By reading, [the refusal to use such a column from outside](bug-subquery_beside_groups_refused.md) now applies to those queries too. Give the subquery an `AS`.
+**Cost.** By reading, [the refusal to use such a column from outside](bug-subquery_beside_groups_refused.md) then applied to those queries too. It has since been mended.
 
-**Independent check.** The statements above now have DuckDB's order. [Two other spellings do not](bug-rare_sql_forms_answered_wrongly.md).
+**Independent check.** The statements above now have DuckDB's order. [Two other spellings did not](bug-rare_sql_forms_answered_wrongly.md), and were mended later.

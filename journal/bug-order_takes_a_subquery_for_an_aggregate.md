@@ -14,7 +14,7 @@ Inside the function that names it, DataFusion also accepts it as a key. The name
 **Test.** The statements under "An aggregate in an ORDER BY is not taken" and "A subquery may be a key in any spelling" in `tests/test_forms.sql`. The first two of the former were seen in the wrong order first,
 and all five of the latter were seen to be refused.
 
-**Cost.** [Two rare statements](bug-subquery_beside_groups_refused.md) that were answered are now refused. An error or an `EXPLAIN` may show the longer name.
+**Cost.** [Two rare statements](bug-subquery_beside_groups_refused.md) that had been answered were refused, until that was mended too. An error or an `EXPLAIN` may show the longer name.
 
 **Independent check.** Twelve subqueries were each put in 22 statements, most of them grouped, and compared with DuckDB. Every grouped one had its answer or was refused.
 One with no `GROUP BY` had [another order, as it has in 5aa71dc](bug-order_takes_a_subquery_for_a_column.md).

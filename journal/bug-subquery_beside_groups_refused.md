@@ -1,14 +1,18 @@
-# Two rare uses of a subquery beside a GROUP BY are refused
+# Two rare uses of a subquery beside a GROUP BY were refused
 
-**This is open.** Both came with [the fix of a wrong order](bug-order_takes_a_subquery_for_an_aggregate.md), which is kept because that was worse. There was no time left to build a fix for these.
+**Found by** a developer and an independent check, after [the fix of a wrong order](bug-order_takes_a_subquery_for_an_aggregate.md) that had caused them.
 
-**How it shows.** `subquery_beside_groups_refused` has one statement of each kind.
+**How it showed.** The script `subquery_beside_groups_refused` had one statement of each kind.
 
-- A grouped query selects a subquery without `AS`, and the query around it uses that column by the name that it has inside the subquery. Give it an `AS`.
-- A `GROUP BY ALL` has the very same subquery as a key twice, under two names. Select it once.
+- A grouped or sorted query selected a subquery without `AS`, and the query around it used that column by the name that it has inside the subquery.
+- A `GROUP BY` had the very same subquery as a key twice.
 
-**Cause.** In the first, the column has the name under which it is planned, and only the answer takes that off. In the second, both places are listed as keys, and DataFusion refuses two keys of one name.
+**Cause.** In the first, the column kept the name under which it is planned, and only the answer took that off. In the second, each of the two keys was given a join of its own.
+They were then no longer equal, but still had one name, which DataFusion refuses.
 
-**What could fix it.** `exact/alike.rs` could give such a column its usual name with an `AS`. `places_of_keys`, in `exact/rephrase.rs`, could list only the first of equal keys.
+**Fix.** When a query is read as a table, its subqueries get their usual names back, unless another column has that name (`show_usual_names`, in `sql/src/exact/alike.rs`).
+Equal keys share one join (`sql/src/subqueries/mod.rs`).
 
-**Its test** is [`subquery_beside_groups_refused.py`](../tests/known_issues/subquery_beside_groups_refused.py), which is expected to fail.
+**Test.** The statements under "Read as a table" and "The same subquery may be a key twice" in `tests/test_forms.sql`. All five were seen to fail first.
+
+**Cost.** One more step in the logical plan of such a table. From outside, that name hides a column of a query further out, as it does in PostgreSQL and did in 5aa71dc. In DuckDB it does not.

@@ -774,3 +774,25 @@ SELECT id, lag(CAST(t AS DATE), 1, TIMESTAMP '2021-01-01 06:00:00') OVER (ORDER 
 SELECT (SELECT n FROM b ORDER BY id LIMIT 1), id FROM a ORDER BY n, id
 SELECT ((SELECT n FROM b ORDER BY id LIMIT 1)), id FROM a ORDER BY a.n + 0, id LIMIT 7
 SELECT DISTINCT (SELECT max(n) FROM b), band FROM a WHERE n > (SELECT min(n) FROM b) ORDER BY 1, band
+(SELECT (SELECT n FROM b ORDER BY id LIMIT 1), id FROM a) ORDER BY n, id
+((SELECT (SELECT n FROM b ORDER BY id LIMIT 1), id FROM a LIMIT 99)) ORDER BY n, id
+SELECT +(SELECT n FROM b ORDER BY id LIMIT 1), id FROM a ORDER BY n, id
+SELECT DISTINCT ON (n) (SELECT n FROM b ORDER BY id LIMIT 1) FROM a
+SELECT n FROM (SELECT (SELECT n FROM b ORDER BY id LIMIT 1), n FROM a) x
+
+-- An ORDER BY after brackets means what it would inside them.
+(SELECT (SELECT count(*) FROM b), band FROM a GROUP BY band) ORDER BY count(*), band
+((SELECT -id AS n FROM a)) ORDER BY a.n, id LIMIT 9 OFFSET 2
+SELECT id FROM a WHERE id IN ((SELECT id FROM b) ORDER BY n DESC, id LIMIT 5)
+(SELECT id FROM a ORDER BY id LIMIT 9) ORDER BY id DESC
+
+-- Read as a table, a query has the names of its subqueries' columns.
+SELECT x.n FROM (SELECT (SELECT n FROM b ORDER BY id LIMIT 1), id FROM a GROUP BY id) x
+  -- SELECT (SELECT n FROM b ORDER BY id LIMIT 1) FROM a
+WITH w AS (SELECT (SELECT n FROM b ORDER BY id LIMIT 1), id FROM a ORDER BY n, id LIMIT 3) SELECT n, id FROM w
+  -- SELECT (SELECT n FROM b ORDER BY id LIMIT 1), id FROM a WHERE id IN (SELECT id FROM a ORDER BY n, id LIMIT 3)
+
+-- The same subquery may be a key twice.
+SELECT (SELECT max(n) FROM b WHERE b.id = a.id) k, (SELECT max(n) FROM b WHERE b.id = a.id) l, f, count(*) FROM a GROUP BY ALL
+SELECT (SELECT max(n) FROM b WHERE b.id = a.id) k, (SELECT max(n) FROM b WHERE b.id = a.id) l, count(*) FROM a GROUP BY k, 2
+SELECT n IN (SELECT n FROM c) k, n IN (SELECT n FROM c) l, f, count(*) FROM a GROUP BY ALL

@@ -16,7 +16,6 @@ use datafusion::common::tree_node::{
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::expr::{Exists, InList, InSubquery, SetComparison};
 use datafusion::logical_expr::expr_schema::cast_subquery;
-use datafusion::logical_expr::type_coercion::binary::comparison_coercion;
 use datafusion::logical_expr::{
     Between, BinaryExpr, Case, Expr, ExprSchemable, Operator, cast, lit,
 };
@@ -30,7 +29,7 @@ pub fn coerce(expression: Expr, schema: &DFSchema) -> Result<Expr> {
 }
 
 /// The operands of `operation` are settled already.
-fn settle(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
+pub(crate) fn settle(mut operation: Expr, schema: &DFSchema) -> Result<Expr> {
     if let Expr::Case(case) = &mut operation {
         compare_one_by_one(case, schema)?;
     }
@@ -206,7 +205,8 @@ fn types_to_meet_in(types: &[DataType]) -> Vec<DataType> {
     types.iter().map(wanted).collect()
 }
 
-pub(crate) fn unpacked(of: &DataType) -> &DataType {
+/// The type of the values, if `of` is a dictionary of them.
+pub fn unpacked(of: &DataType) -> &DataType {
     if let DataType::Dictionary(_, values) = of { values } else { of }
 }
 
@@ -252,11 +252,6 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
             keep_fraction_of_mean(call.func.name(), &mut call.params.args, schema)
         }
         Expr::WindowFunction(call) => {
-            if let ("lag" | "lead", [column, _, default]) =
-                (call.fun.name(), &mut call.params.args[..])
-            {
-                make_room_for_default(column, default, schema)?;
-            }
             keep_fraction_of_mean(call.fun.name(), &mut call.params.args, schema)
         }
         // Arithmetic with a double is right as it is, and asking a long sum for its type is slow.
@@ -304,35 +299,6 @@ fn meet_as_doubles(operation: &mut Expr, schema: &DFSchema) -> Result<()> {
         }
         _ => Ok(()),
     }
-}
-
-/// DataFusion casts the default of `lag` or `lead` to its column's type, whatever that makes of it.
-fn make_room_for_default(column: &mut Expr, default: &Expr, schema: &DFSchema) -> Result<()> {
-    let types = [column.get_type(schema)?, default.get_type(schema)?];
-    let [own, other] = types.each_ref().map(unpacked);
-    if own.is_temporal() && other.is_numeric() {
-        return plan_err!(
-            "a number cannot stand for a time; write a date in quotes, as in '2021-01-01', or an INTERVAL"
-        );
-    }
-    let mixed = types_to_mix_in(&types)?;
-    // A double would round a long id, so a default such as `0.0` leaves its column as it is.
-    let fits = default.as_literal().is_some_and(|value| {
-        value.cast_to(own).and_then(|cast| cast.cast_to(other)).is_ok_and(|back| back == *value)
-    });
-    let wider = match other {
-        DataType::Timestamp(..) if is_date(own) => Some(TIME_BESIDE_DATE),
-        _ if (own.is_integer() || own.is_decimal())
-            && (other.is_floating() || other.is_decimal()) =>
-        {
-            comparison_coercion(&mixed[0], &mixed[1])
-        }
-        _ => None,
-    };
-    if let Some(wider) = wider.filter(|_| !fits) {
-        *column = take(column).cast_to(&wider, schema)?;
-    }
-    Ok(())
 }
 
 /// A decimal with no places may be an id, of which a double could not hold every digit.

@@ -34,6 +34,7 @@ pub use answer::PIECE_BYTES;
 pub use backlog::{Assignment, Backlog};
 pub use coercion::{
     coerce, give_comparable_types, take_constants_for_dates, types_to_compare_in, types_to_mix_in,
+    unpacked,
 };
 pub use effort::Efforts;
 pub use failure::{broke, carry, explain, needs_more_memory};

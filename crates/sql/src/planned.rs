@@ -189,6 +189,7 @@ fn analyse(
     checkpoint: &Checkpoint,
 ) -> SqlResult<(LogicalPlan, SchemaRef)> {
     let may_group_by_constants = guard::may_group_all_by_constants(&statement);
+    exact::move_order_into_brackets(&mut statement);
     exact::name_subqueries(&mut statement);
     exact::spell_names(&mut statement, &tables.all()).map_err(carry)?;
     exact::qualify_shared_columns(&mut statement).map_err(carry)?;

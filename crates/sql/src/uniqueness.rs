@@ -18,7 +18,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::{Ident, TableAlias, TableFactor};
 
-use crate::exact::{fence_off, forget_using};
+use crate::exact::{fence_off, forget_using, show_usual_names};
 
 /// The rules that would act on it. Any rule may work it out anew, so it is forgotten before each.
 const BELIEVERS: [&str; 3] =
@@ -78,6 +78,7 @@ impl RelationPlanner for ForgetUniqueness {
             alias.replace(TableAlias { explicit: false, name, columns: Vec::new(), at: None });
         let forget_both = |operator| forget(forget_using(operator));
         let plan = context.plan(table)?.transform_up_with_subqueries(forget_both).data()?;
+        let plan = show_usual_names(plan)?;
         let plan = if written.is_none() { fence_off(plan)? } else { plan };
         Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, written))))
     }

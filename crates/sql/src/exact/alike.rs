@@ -4,23 +4,46 @@
 //! aggregates that differ only there, as `count(*) FILTER (WHERE id IN (SELECT ...))` may. So the
 //! second such subquery is put in one pair of brackets that count, the third in two, and so on.
 //!
-//! Beside a `GROUP BY`, a key that is `(SELECT count(*) ...)` would also be taken for the query's own
-//! `count(*)`, and be sorted by in its place. Likewise an `ORDER BY n` would take a selected
-//! `(SELECT n ...)` for the table's column. So there the name says that it is a subquery's.
+//! A selected `(SELECT count(*) ...)` would also be taken for the query's own `count(*)`, and a
+//! `(SELECT n ...)` for its table's `n`. So within its own query, every subquery that gives a value
+//! has a name that nothing else has. It gets its usual one back in the answer, or when the query is
+//! read as a table.
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::mem::replace;
 use std::ops::ControlFlow::{self, Continue};
+use std::sync::Arc;
 
+use datafusion::common::Result;
+use datafusion::logical_expr::{Expr as Term, LogicalPlan, Projection};
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, OrderBy, Query, SelectItem, SetExpr, Statement, Value, VisitMut, VisitorMut,
+    Expr, OrderBy, Query, SetExpr, Statement, Value, VisitMut, VisitorMut,
 };
 
-use super::names::{NAMED, call, named_as_subquery};
+use super::names::{NAMED, OF_SUBQUERY, call, named_as_subquery};
 use super::sorts::takes_many_rows;
 
 pub(crate) fn name_subqueries_apart(statement: &mut Statement) {
     let Continue(()) = statement.visit(&mut Queries);
+}
+
+/// The same `table`, in which each subquery has its usual name, unless another column has that.
+pub(crate) fn show_usual_names(table: LogicalPlan) -> Result<LogicalPlan> {
+    let schema = table.schema().clone();
+    let names = schema.fields().iter().map(|field| field.name());
+    if !names.clone().any(|name| name.contains(OF_SUBQUERY)) {
+        return Ok(table);
+    }
+    let mut taken: HashSet<_> = names.map(|name| name.to_lowercase()).collect();
+    let columns = schema.columns().into_iter().map(|column| {
+        let (relation, usual) = (column.relation.clone(), column.name.replace(OF_SUBQUERY, ""));
+        match taken.insert(usual.to_lowercase()) {
+            true => Term::Column(column).alias_qualified(relation, usual),
+            false => Term::Column(column),
+        }
+    });
+    Projection::try_new(columns.collect(), Arc::new(table)).map(LogicalPlan::Projection)
 }
 
 struct Queries;
@@ -40,13 +63,7 @@ fn name_apart_in(body: &mut SetExpr, order: &mut Option<OrderBy>) -> ControlFlow
             name_apart_in(right, &mut None)
         }
         SetExpr::Select(select) => {
-            let is_grouped =
-                !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
-            let has_bare_subquery = (select.projection.iter())
-                .any(|item| matches!(item, SelectItem::UnnamedExpr(value) if is_subquery(value)));
-            let may_be_mistaken = is_grouped || order.is_some() && has_bare_subquery;
-            let mut subqueries =
-                Subqueries { are_columns: true, may_be_mistaken, ..Subqueries::default() };
+            let mut subqueries = Subqueries { are_columns: true, ..Subqueries::default() };
             select.projection.visit(&mut subqueries)?;
             select.named_window.visit(&mut subqueries)?;
             select.group_by.visit(&mut subqueries)?;
@@ -64,8 +81,6 @@ fn name_apart_in(body: &mut SetExpr, order: &mut Option<OrderBy>) -> ControlFlow
 struct Subqueries {
     /// Whether this clause makes columns. In any other, only aggregates and windows have names.
     are_columns: bool,
-    /// Whether a subquery's usual name could be taken for something else's.
-    may_be_mistaken: bool,
     open_calls: usize,
     open_subqueries: usize,
     seen: Vec<Expr>,
@@ -95,19 +110,12 @@ impl VisitorMut for Subqueries {
             self.seen.push(value.clone());
         }
         let brackets = self.seen.iter().position(|seen| seen == value).unwrap_or(0);
-        if self.may_be_mistaken && matches!(value, Expr::Subquery(_)) {
+        if matches!(value, Expr::Subquery(_)) {
             *value = named_as_subquery(replace(value, Expr::value(Value::Null)));
         }
         for _ in 0..brackets {
             *value = call(NAMED, [replace(value, Expr::value(Value::Null))]);
         }
         Continue(())
-    }
-}
-
-fn is_subquery(value: &Expr) -> bool {
-    match value {
-        Expr::Nested(inner) => is_subquery(inner),
-        other => matches!(other, Expr::Subquery(_)),
     }
 }

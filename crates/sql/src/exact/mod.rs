@@ -1,6 +1,7 @@
 //! Rules that keep values and their order right where DataFusion's own would not.
 
 mod alike;
+mod defaults;
 mod distinct;
 mod fence;
 mod filters;
@@ -27,7 +28,7 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::{Optimizer, OptimizerRule};
 
-pub(crate) use alike::name_subqueries_apart;
+pub(crate) use alike::{name_subqueries_apart, show_usual_names};
 use distinct::GroupDistinct;
 pub(crate) use fence::fence_off;
 use filters::PushFilters;
@@ -36,7 +37,7 @@ use keys::ExactKeys;
 pub(crate) use names::{NAMED, Named, call, name_apart};
 pub(crate) use peers::WaitForPeers;
 pub(crate) use repeats::unmarked;
-pub(crate) use rephrase::{RANGE_KEY, plain_query, rephrase, sign_ranks};
+pub(crate) use rephrase::{RANGE_KEY, move_order_into_brackets, plain_query, rephrase, sign_ranks};
 pub(crate) use screen::PutScreens;
 use simplify::Simplify;
 pub(crate) use simplify::rewrite_keeping_names;

@@ -22,6 +22,10 @@ use datafusion::sql::sqlparser::ast::{
 
 pub(crate) const NAMED: &str = "named";
 
+/// It stands before the name of a subquery that gives a value. No table is given this number, and
+/// [`without_given_names`](super::without_given_names) takes it off again.
+pub(super) const OF_SUBQUERY: &str = "(subquery 00).";
+
 pub(crate) fn name_apart(statement: &mut Statement) {
     let Continue(()) = visit_expressions_mut(statement, |value| {
         let operands = match value {
@@ -154,8 +158,7 @@ impl ScalarUDFImpl for Named {
             [Expr::TryCast(TryCast { expr, field })] => {
                 format!("TRY_CAST({} AS {})", expr.schema_name(), field.data_type())
             }
-            // No table is given this number, and `without_given_names` takes it off again.
-            [subquery, _] => format!("(subquery 00).{}", subquery.schema_name()),
+            [subquery, _] => format!("{OF_SUBQUERY}{}", subquery.schema_name()),
             _ => arguments.iter().map(|value| format!("({})", value.schema_name())).collect(),
         })
     }

@@ -44,6 +44,32 @@ pub(crate) fn sign_ranks(statement: &mut Statement) {
     });
 }
 
+/// Makes `(SELECT ...) ORDER BY n` into `(SELECT ... ORDER BY n)`, unless it has an order or a limit
+/// inside already. The later steps then see the keys beside the tables and columns that they name.
+pub(crate) fn move_order_into_brackets(statement: &mut Statement) {
+    let Continue(()) = statement.visit(&mut Brackets);
+}
+
+struct Brackets;
+
+impl VisitorMut for Brackets {
+    type Break = Infallible;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
+        if let SetExpr::Query(inner) = &mut *query.body
+            && query.order_by.is_some()
+            && inner.order_by.is_none()
+            && inner.limit_clause.is_none()
+            // One of its tables could hide a table that a subquery among the keys reads.
+            && inner.with.is_none()
+        {
+            inner.order_by = query.order_by.take();
+            inner.limit_clause = query.limit_clause.take();
+        }
+        Continue(())
+    }
+}
+
 struct Rephrasing;
 
 impl VisitorMut for Rephrasing {

@@ -61,6 +61,13 @@ pub(crate) fn rewrite_keeping_names(
     })
 }
 
+/// The constant that `value` will be folded into, if it will be.
+pub(super) fn constant_value(value: Expr, schema: &DFSchema) -> Option<ScalarValue> {
+    let context = SimplifyContext::builder().with_schema(schema.clone().into()).build();
+    let folded = value.transform_up(|part| simplify(part, &context).map(Transformed::yes));
+    folded.ok()?.data.as_literal().cloned()
+}
+
 /// The operands of `operation` are simple already.
 fn simplify(operation: Expr, context: &SimplifyContext) -> Result<Expr> {
     check_keeps_hours(&operation, context)?;

@@ -20,6 +20,7 @@ use skyweave_query::{
     types_to_mix_in,
 };
 
+use super::defaults::make_room_for_default;
 use super::fence::fenced;
 
 /// Takes the place of DataFusion's own rule, so that expressions go through [`coerce`].
@@ -76,7 +77,9 @@ fn settle(mut operator: LogicalPlan, schema: &DFSchema, around: &DFSchema) -> Re
     let operator = operator.map_expressions(|mut whole| {
         let name = names.save(&whole);
         frame_structs_by_groups(&mut whole, schema);
-        Ok(Transformed::yes(name.restore(coerce(whole, schema)?)))
+        let mut whole = coerce(whole, schema)?;
+        make_room_for_default(&mut whole, schema)?;
+        Ok(Transformed::yes(name.restore(whole)))
     })?;
     match operator.data {
         LogicalPlan::Union(union) => settle_union(union),

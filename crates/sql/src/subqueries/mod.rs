@@ -8,6 +8,7 @@ mod grouped;
 mod outer;
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 
 use datafusion::common::Result;
 use datafusion::common::alias::AliasGenerator;
@@ -63,7 +64,15 @@ fn join_below(operator: &LogicalPlan, names: &AliasGenerator) -> Result<LogicalP
         LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_) => {
             let mut outer = Outer { rows: operator.inputs()[0].clone(), names };
             let preserver = NamePreserver::new(operator);
-            let named = |of: Expr| Ok(preserver.save(&of).restore(outer.evaluate(of)?));
+            // Keys that are equal must stay so, or they would be two columns of one name.
+            let mut known = HashMap::new();
+            let named = |of: Expr| match known.entry(of) {
+                Entry::Occupied(same) => Ok(Expr::clone(same.get())),
+                Entry::Vacant(new) => {
+                    let of = new.key().clone();
+                    Ok(new.insert(preserver.save(&of).restore(outer.evaluate(of)?)).clone())
+                }
+            };
             let expressions = operator.expressions().into_iter().map(named);
             operator.with_new_exprs(expressions.collect::<Result<_>>()?, vec![outer.rows])
         }
