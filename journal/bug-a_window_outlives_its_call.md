@@ -12,7 +12,7 @@ A rank or a `lag` that is computed for a whole partition at once is stopped betw
 The known issue named sorts too, but that was from reading, and was not so. DataFusion sorts in short runs, each a task of its own. Without this fix, a sort of two million rows
 by nine keys took 3.2 s of processor time, and at most 0.2 s were spent after each of three timeouts.
 
-What remains of the old known issue is [the compiling of a condition, and a step of planning](bug-compiling_outlives_its_call.md).
+What remains of the old known issue is [a step of planning](bug-planning_outlives_its_call.md). [The compiling of a condition](bug-compiling_outlives_its_call.md) was mended later.
 
 **Test.** `test_a_window_stops_when_its_call_times_out` in `tests/sharing/test_stopping_windows.py`, for both of DataFusion's operators. It was seen to fail first.
 

@@ -9,7 +9,7 @@ The link to a node had timed out. With 5aa71dc the same test also ran for over f
 A search of the whole sky sends each node many requests at once, so all those threads stood still, and every request that was sent again added to the work.
 
 **Fix.** A long condition is compiled in its user's turn for a core, on a gateway (`bind`, in `cluster/gateway/query.rs`) and on a node (`cluster/node/compiling.rs`). On a node, requests that have the same one wait
-for it together, and count against the node's queue meanwhile. The latest is kept for its query's next requests. One whose caller has gone before its turn is never compiled. Such a condition is still slow, and once begun it [cannot be stopped](bug-compiling_outlives_its_call.md).
+for it together, and count against the node's queue meanwhile. The latest is kept for its query's next requests. One whose caller has gone before its turn is never compiled. Such a condition is still slow, and [it was only later that it could be stopped](bug-compiling_outlives_its_call.md).
 
 **Tests.** That test, `requests_that_come_together_share_a_task_only_if_their_conditions_are_the_same`, and `test_conditions_that_are_slow_to_compile_hold_up_only_their_own_user`.
 

@@ -1,15 +1,16 @@
-# The compiling of a very long condition goes on for some seconds after its call has ended
+# The compiling of a very long condition went on for some seconds after its call had ended
 
-**This is open.** No answer is wrong. It is what remains of [a wider issue](bug-a_window_outlives_its_call.md).
+**Found by** a developer, while mending [a wider issue](bug-a_window_outlives_its_call.md).
 
-**How it shows.** `compiling_outlives_its_call` lets a search time out while its condition, a sum of 250 terms, is being compiled. The gateway goes on for the rest of the 2 to 5 s.
-One step of planning a statement cannot be stopped either.
+**How it showed.** The script `compiling_outlives_its_call` let a search time out while its condition, a sum of 250 terms, was being compiled. The gateway went on for the rest of the 2 to 5 s. No answer was wrong.
 
-**Cause.** Each is a single call into DataFusion, which asks for the type of a long sum again at each of its terms.
+**Cause.** Most of that time went into a single call of DataFusion, which asks for the type of a long sum again at each of its terms.
 
-**What bounds it.** A condition's length and a plan's size are limited, and such work [holds up only its own user](bug-compiling_a_condition_cuts_a_node_off.md).
+**Fix.** That call does two things: it settles the types term by term, and then builds the test. `executable`, in `query/src/filter.rs`, now does the same two things itself, and looks before each term whether anybody is still waiting.
+A gateway and a node say that nobody is when they drop the request.
 
-**What could fix it.** A window could be stopped through the function that it calls for each row. In a plain sum DataFusion calls nothing of ours, so that way is closed.
-What is left is to compile in a process that can be killed, or to change DataFusion. Neither was tried.
+**Test.** `tests/sharing/test_stopping_compiling.py` kills a client while the gateway compiles, and another while the node does. Without the fix, the gateway went on for 2.9 s, and the test failed there.
 
-**Its test** is [`compiling_outlives_its_call.py`](../tests/known_issues/compiling_outlives_its_call.py), which is expected to fail.
+**Cost.** None is known. The same work is done, in the same order.
+
+The known issue also named [a step of planning a statement](bug-planning_outlives_its_call.md), which is still open.

@@ -59,3 +59,22 @@ def test_a_column_of_text_is_compared_with_a_date_in_any_of_its_spellings(sky, s
         assert sorted(found["id"].to_pylist()) == [1, 2, 4]
         with pytest.raises(skyweave.InvalidInput, match="'x'"):
             sky.search(stored(stars), where="night > day").count()
+
+
+@pytest.mark.parametrize(("side", "other"), [("right", "left"), ("left", "right")])
+def test_a_name_that_means_another_column_on_each_side_is_refused(sky, stored, side, other):
+    """The answer of an earlier match has columns such as `right_mag`."""
+    places = {"id": [1, 2], "ra": [1.0, 2.0], "dec": [0.0, 0.0]}
+    tables = {
+        side: stored(places | {"mag": [10, 30]}),
+        other: stored(places | {f"{side}_mag": [30, 10], f"{side}_flux": [1, 2]}),
+    }
+
+    def ids(where):
+        pairs = sky.match(tables["left"], tables["right"], 1, where=where)
+        return pairs.to_arrow()["left_id"].to_pylist()
+
+    with pytest.raises(skyweave.InvalidInput, match=f"'{side}.mag' or '{other}.{side}_mag'"):
+        ids(f"{side}_mag < 20")
+    assert ids(f"{side}.mag < 20") == ids({side: "mag < 20"}) == ids(f"{side}_id < 2") == [1]
+    assert ids(f"{other}.{side}_mag < 20") == ids(f"{side}_flux > 1") == [2]

@@ -174,7 +174,8 @@ class Sky:
             where: Filters rows before matching, by comparisons, arithmetic and common functions.
                 It is SQL with columns named in the same way, or
                 `{"left": "...", "right": "..."}`. If it lets a pair of a self-match through only
-                with the larger id on the left, the pair comes that way round.
+                with the larger id on the left, the pair comes that way round. If the left
+                table has its own `right_mag`, write `right.mag` or `left.right_mag`.
             id, ra, dec: The columns of a left table, and with `right_` those of a right one.
             batch: The key of one batch of the left catalog. Only its rows are matched, and at its
                 own version, so the pairs are those of its receipt.

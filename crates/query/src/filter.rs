@@ -4,19 +4,22 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, DataFusionError};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRewriter};
+use datafusion::common::{DFSchema, DataFusionError, exec_err};
 use datafusion::execution::{SessionState, SessionStateBuilder};
-use datafusion::physical_expr::PhysicalExpr;
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
+use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use datafusion::prelude::{Expr, SessionConfig};
 use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr as Sql, ExprWithAlias};
 use skyweave_batch::columns_by_name;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Layout;
 use skyweave_store::Lazy;
+use tokio_util::sync::CancellationToken;
 
+use crate::coercion::settle;
 use crate::pace::Cost;
-use crate::{Condition, Output, Segments, Side, Test, coerce, exactly, explain, grammar};
+use crate::{Condition, Output, Segments, Side, Test, exactly, explain, grammar};
 
 /// Column names such as `Gmag` keep their case.
 static SESSION: Lazy<SessionState> = Lazy::new(|| {
@@ -41,6 +44,7 @@ impl Filter {
     pub(crate) fn compile(
         condition: &Condition,
         sides: &[(Side, &Layout)],
+        stop: &CancellationToken,
     ) -> Result<Vec<(Side, Self)>> {
         let sides =
             sides.iter().filter(|(side, _)| condition.side.is_none_or(|only| only == *side));
@@ -68,8 +72,13 @@ impl Filter {
                     let before = filters.len();
                     for &(side, layout) in sides.clone() {
                         filters.extend(
-                            Self::on_side(&term, side, layout)?.map(|filter| (side, filter)),
+                            Self::on_side(&term, side, layout, stop)?.map(|filter| (side, filter)),
                         );
+                    }
+                    if let both @ [_, _] = &filters[before..] {
+                        for ((side, filter), (_, layout)) in both.iter().zip(sides.clone()) {
+                            filter.check_uses_own_names(*side, layout)?;
+                        }
                     }
                     if filters.len() == before {
                         let columns = sides
@@ -96,7 +105,12 @@ impl Filter {
     }
 
     /// The filter for `term`, or none if this side lacks one of its columns.
-    fn on_side(term: &Sql, side: Side, layout: &Layout) -> Result<Option<Self>> {
+    fn on_side(
+        term: &Sql,
+        side: Side,
+        layout: &Layout,
+        stop: &CancellationToken,
+    ) -> Result<Option<Self>> {
         let sql = term.to_string();
         let unusable = |cause: DataFusionError| unusable(&sql, &cause);
         let fields = layout.schema.fields().iter().enumerate();
@@ -135,7 +149,7 @@ impl Filter {
         let used = logical.column_refs();
         names.retain(|(_, field)| used.iter().any(|column| column.name() == field.name()));
         let schema = schema_of(&names)?;
-        let test = executable(logical, &schema).map_err(unusable)?;
+        let test = executable(logical, &schema, stop).map_err(unusable)?;
         if test.data_type(schema.inner()).map_err(unusable)? != DataType::Boolean {
             return Err(invalid!(
                 "the condition '{sql}' is not true or false; write a comparison, like 'mag < 20'"
@@ -143,6 +157,21 @@ impl Filter {
         }
         let columns = names.iter().map(|(column, _)| *column).collect();
         Ok(Some(Self { columns, schema: schema.inner().clone(), test, sql: Some(sql) }))
+    }
+
+    /// For a term that fits both sides. If `right_mag` is the right side's `mag` there, it must also
+    /// be a left column's own name, as it is in the answer of an earlier match.
+    fn check_uses_own_names(&self, side: Side, layout: &Layout) -> Result<()> {
+        let other = if side == Side::Left { Side::Right } else { Side::Left };
+        for (used, &column) in self.schema.fields().iter().zip(&self.columns) {
+            let (used, own) = (used.name(), layout.schema.field(column).name());
+            if used != own {
+                return Err(invalid!(
+                    "in a condition, '{used}' could be the {side} side's '{own}' or the {other} side's own column; write '{side}.{own}' or '{other}.{used}'"
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Sets aside the rows for which the condition is false or null. It is tried only on those that
@@ -197,10 +226,23 @@ impl Filter {
     }
 }
 
-fn executable(test: Expr, schema: &DFSchema) -> Result<Arc<dyn PhysicalExpr>, DataFusionError> {
-    let typed = coerce(test, schema)?;
-    let exact = typed.transform_up(|part| exactly(part, schema).map(Transformed::yes))?;
-    SESSION.create_physical_expr(exact.data, schema)
+/// DataFusion asks a long sum for its type again at each of its terms, which can take seconds in all.
+/// So each pass is made here, one term at a time, and fails at the next term after a `stop`.
+fn executable(
+    test: Expr,
+    schema: &DFSchema,
+    stop: &CancellationToken,
+) -> Result<Arc<dyn PhysicalExpr>, DataFusionError> {
+    let pass = |whole: Expr, rewrite: fn(Expr, &DFSchema) -> Result<Expr, DataFusionError>| {
+        let step = |term| match stop.is_cancelled() {
+            true => exec_err!("nobody is waiting for it"),
+            false => rewrite(term, schema).map(Transformed::yes),
+        };
+        whole.transform_up(step).data()
+    };
+    let exact = pass(pass(test, settle)?, exactly)?;
+    let typed = pass(exact, |term, schema| TypeCoercionRewriter::new(schema).f_up(term).data())?;
+    create_physical_expr(&typed, schema, SESSION.execution_props(), &Default::default())
 }
 
 fn unusable(sql: &str, cause: &DataFusionError) -> Error {

@@ -9,6 +9,7 @@ use skyweave_batch::{columns_by_name, heading_bytes};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Layout, Version};
 use skyweave_sky::Radius;
+use tokio_util::sync::CancellationToken;
 
 use crate::filter::Filter;
 use crate::grammar::check_size;
@@ -108,7 +109,12 @@ fn separation_field() -> Field {
 
 impl Task {
     /// Checks the query's columns and conditions against the layouts.
-    pub fn new(mut binding: Binding) -> Result<Self> {
+    pub fn new(binding: Binding) -> Result<Self> {
+        Self::unless_stopped(binding, &CancellationToken::new())
+    }
+
+    /// The same, but it gives up soon after `stop` is cancelled, with an error that is for nobody.
+    pub fn unless_stopped(mut binding: Binding, stop: &CancellationToken) -> Result<Self> {
         if binding.query.columns.len() > MOST_COLUMN_NAMES {
             return Err(invalid!("over {MOST_COLUMN_NAMES} columns are named; name each once"));
         }
@@ -146,7 +152,7 @@ impl Task {
         check_size(&query.conditions)?;
         let mut filters = Vec::new();
         for condition in &query.conditions {
-            filters.extend(Filter::compile(condition, &sides)?);
+            filters.extend(Filter::compile(condition, &sides, stop)?);
         }
         let (outputs, fields): (Vec<_>, Vec<_>) =
             choose_columns(query, &sides)?.into_iter().unzip();

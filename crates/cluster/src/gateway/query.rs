@@ -232,9 +232,11 @@ impl Gateway {
             pushdown: None,
         };
         let is_slow = binding.is_slow_to_compile() || binding.query.has_costly_region();
+        let stop = CancellationToken::new();
+        let _stop_if_dropped = stop.clone().drop_guard();
         let compile = move || {
             binding.query.region.iter().try_for_each(Region::check)?;
-            Ok((Task::new(binding)?, intakes))
+            Ok((Task::unless_stopped(binding, &stop)?, intakes))
         };
         if !is_slow {
             return compile();

@@ -2,7 +2,7 @@
 //!
 //! A short condition can take seconds to compile, and a query sends a node many requests at once. If
 //! each were compiled on the runtime's own threads, the node's links would time out meanwhile. So it
-//! takes a turn at a core like any other work, and a request that is given up before then costs nothing.
+//! takes a turn at a core like any other work, and ends early if its request is given up.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -12,6 +12,7 @@ use skyweave_error::{Error, Result};
 use skyweave_protocol::User;
 use skyweave_query::{Binding, Task};
 use tokio::sync::OnceCell;
+use tokio_util::sync::CancellationToken;
 
 use crate::lane::Lane;
 use crate::turns::Asker;
@@ -37,7 +38,9 @@ impl Compiler {
         let compiled =
             self.shared(postcard::to_stdvec(&(user, &binding)).map_err(Error::internal)?);
         let lane = lane.on_behalf_of(&Asker { user: user.clone(), ..Asker::default() });
-        let compile = || lane.compute(|| Task::new(binding).map(Arc::new));
+        let stop = CancellationToken::new();
+        let _stop_if_dropped = stop.clone().drop_guard();
+        let compile = || lane.compute(move || Task::unless_stopped(binding, &stop).map(Arc::new));
         let task = compiled.get_or_try_init(compile).await?.clone();
         *self.latest.lock() = compiled;
         Ok(task)

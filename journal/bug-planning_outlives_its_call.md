@@ -1,0 +1,16 @@
+# One step of planning a very wide statement goes on for some seconds after its call has ended
+
+**This is open.** No answer is wrong. It is what remains of [a wider issue](bug-a_window_outlives_its_call.md).
+
+**Found by** a developer, while mending that issue.
+
+**How it shows.** `planning_outlives_its_call` lets a `UNION` of two tables of 3,900 columns time out while it is being planned. In a release build the work went on for up to 3 s.
+
+**Cause.** Planning is stopped between its steps, and between the operators of an optimiser's pass. The work on one operator with thousands of columns is a single call into DataFusion.
+
+**What bounds it.** A statement's length, its columns and its plan's size are limited, and such work [holds up only its own user](bug-compiling_a_condition_cuts_a_node_off.md).
+
+**What was tried.** Sums as long as a statement may have were timed out at several moments, and went on for 0.5 s at most. So [the fix for conditions](bug-compiling_outlives_its_call.md), which stops between terms, would gain little here.
+What is left is to plan in a process that can be killed, or to change DataFusion. Neither was tried, for neither is a small change.
+
+**Its test** is [`planning_outlives_its_call.py`](../tests/known_issues/planning_outlives_its_call.py), which is expected to fail.
