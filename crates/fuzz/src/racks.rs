@@ -1,8 +1,9 @@
 //! Four nodes in three racks and a gateway, behind their ports, and a sender that does each step of
 //! the direct route by hand.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -11,7 +12,7 @@ use skyweave_cluster::{DirectRoute, Gateway, Limits, Settings, StorageNode, Upke
 use skyweave_error::Result;
 use skyweave_ledger::{EmbeddedLog, Ledger};
 use skyweave_protocol::{
-    Chart, Delivered, Delivery, Handover, Node, Outline, Seal, Service, Stop, Visit,
+    Chart, Connect, Delivered, Delivery, Handover, Node, Outline, Seal, Service, Stop, Visit,
 };
 use skyweave_security::{GatewaySecrets, NodeSecrets, Right, create_secrets};
 use skyweave_sky::{Radius, Tiling, TilingPolicy};
@@ -40,6 +41,8 @@ pub struct Racks {
     /// The gateway's ledger.
     pub ledger: Ledger,
     address: String,
+    /// How each node reaches the others.
+    links: Vec<Connect>,
     _servers: JoinSet<Result<()>>,
     _folder: TempDir,
 }
@@ -75,12 +78,13 @@ impl Racks {
         create_secrets(&path, &[]).unwrap();
         let secrets = GatewaySecrets::load(&path).unwrap();
         let (seal, scratch) = (Seal::new(secrets.seal_key()), Scratch::in_memory);
-        let (mut servers, mut disks) = (JoinSet::new(), Vec::new());
+        let (mut servers, mut disks, mut links) = (JoinSet::new(), Vec::new(), Vec::new());
         for (name, rack) in ('a'..).map(String::from).zip(racks) {
             let (own, disk) = (NodeSecrets::load(&path).unwrap(), Memory::default());
             disk.state().total_bytes = 1 << 30;
             let store = Arc::new(Store::on(Arc::new(disk.clone())).unwrap());
-            let (peers, seal) = (connect_to_nodes(own.to_nodes()), Some(seal.clone()));
+            let (peers, seal) = (remembering(connect_to_nodes(own.to_nodes())), Some(seal.clone()));
+            links.push(peers.clone());
             let node =
                 StorageNode::new(&name, rack, store, scratch(), Workers::default(), peers, seal);
             let port = listen(any_port).await.unwrap();
@@ -109,7 +113,27 @@ impl Racks {
         let gateway = reach(&address, &secrets, &[Right::Read, Right::Ingest]);
         let chart = gateway.clone().chart("night".into()).await.unwrap().unwrap();
         let ledger = Ledger::new(log);
-        Self { gateway, chart, disks, secrets, ledger, address, _servers: servers, _folder: folder }
+        Self {
+            gateway,
+            chart,
+            disks,
+            secrets,
+            ledger,
+            address,
+            links,
+            _servers: servers,
+            _folder: folder,
+        }
+    }
+
+    /// Opens the links between the nodes. Otherwise the first visit does, and if that takes long,
+    /// they take one another for silent and the visit is relayed.
+    pub async fn open_links(&self) {
+        for connect in &self.links {
+            for (address, _) in &self.disks {
+                connect(address).unwrap().warm().await.unwrap();
+            }
+        }
     }
 
     /// The gateway, through its port and with only these rights.
@@ -182,6 +206,15 @@ impl Racks {
         let as_of = self.gateway.clone().version().await?;
         Ok(Handover { brief: deliveries[0].brief.clone(), vouchers, as_of, waited: Duration::MAX })
     }
+}
+
+/// The same, but it gives one link for each address, whoever asks.
+fn remembering(connect: Connect) -> Connect {
+    let known = Mutex::new(HashMap::new());
+    Arc::new(move |address| {
+        let mut known = known.lock().unwrap();
+        known.entry(address.to_owned()).or_insert_with(|| connect(address)).clone()
+    })
 }
 
 fn reach(address: &str, secrets: &GatewaySecrets, rights: &[Right]) -> Arc<RemoteGateway> {

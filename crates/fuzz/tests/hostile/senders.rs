@@ -514,6 +514,7 @@ fn a_sender_that_cannot_reach_the_nodes_has_its_visits_relayed() {
 fn a_visit_gets_round_a_stuck_disk_though_its_order_has_no_spare() {
     with_racks(async |racks| {
         let session = session(racks, Arc::new(connect_as_sender));
+        racks.open_links().await;
         session.expect_visits("night").await.unwrap();
         assert!(is_direct(&send(&session, "a").await));
         let (first, last) = (&racks.disks[0].0, &racks.disks[3].0);
@@ -528,6 +529,7 @@ fn a_visit_gets_round_a_stuck_disk_though_its_order_has_no_spare() {
 fn a_visit_gets_round_stuck_disks_though_its_order_has_no_other_stand_in() {
     with_nodes_in(&["1", "2", "3", "1", "1"], async |racks| {
         let session = session(racks, Arc::new(connect_as_sender));
+        racks.open_links().await;
         session.expect_visits("night").await.unwrap();
         assert!(is_direct(&send(&session, "a").await));
         let order = deliveries(racks, "b").await[0].order.read().unwrap();
