@@ -16,7 +16,7 @@ This is what somebody would meet who went back to an older copy of a store, and 
 **Cost.** None.
 
 **What remains.** If all that a copy has done since is in catalogs whose names the other has dropped and expired, nothing is left by which to tell them apart.
-Its back-up is then accepted. It replaces nothing, and `restore --at` gives it. That is [a known issue](bug-a_copy_backs_up_where_its_catalog_expired.md).
+Its back-up was then accepted, though a restore did not give it. That [has since been mended](bug-a_copy_backs_up_where_its_catalog_expired.md).
 
 Forty random histories of batches, loads, saves, retractions, drops and expiries were backed up 644 times along the way, and none was refused. Of the forty copies that then took ten random steps of their own, 39 were refused, and 36 before the fix.
 

@@ -1,13 +1,22 @@
-# A copy of a store can back up to the store's place, if the store has forgotten the catalog in which they differ
+# A copy of a store could back up to the store's place, if the store had forgotten the catalog in which they differed
 
-**This bug is open.** Its script is `tests/known_issues/a_copy_backs_up_where_its_catalog_expired.py`.
+**Found by** a developer, while mending [a like case](bug-a_copy_backs_up_beside_a_store_that_forgot.md). Its script was the known issue `a_copy_backs_up_where_its_catalog_expired`.
 
-**How it shows.** A store is copied, and each then adds other rows to a catalog of the same name. The store drops that catalog, expires it, and is backed up. The copy's back-up to the same place
-should be refused, but succeeds. A restore takes the highest version, which is the store's. Nothing is replaced or lost, and `restore --at` with the copy's version gives the copy's rows.
+**How it showed.** A store was copied, and each then added other rows to a catalog of the same name. The store dropped that catalog, expired it, and was backed up at version 3.
+The copy's back-up of version 2 to the same place succeeded. A restore takes the highest version, so it did not give the rows that had last been backed up.
 
 **Cause.** The store remembers only when it last dropped that name. So the copy looks just like the store as it was before the drop, and a back-up that began then may rightly end later.
 
-**What was tried.** [Comparing all that both still know](bug-a_copy_backs_up_beside_a_store_that_forgot.md) mended the cases in which the copy has changed any other catalog.
-For this one, neither the ledger nor the back-up has anything left to compare. A whole fix would keep a hash of the history for every version, for ever, in both formats. That was not tried.
+**Fix.** The histories cannot tell those two apart, but the source can. If a later back-up has overtaken this one, the store has reached that later version, and a copy that is behind has not.
+So a back-up that finds a higher version in its place asks its source for its contents again. It is refused unless those have reached that version, and agree with that back-up
+(`check_source`, in `crates/backup/src/ownership.rs`). No format or protocol has changed.
 
-**What to do meanwhile.** After going back to an older copy of a store, back it up to a new place.
+**Tests.** `test_a_copy_that_is_behind_the_newest_back_up_is_refused` and both cases of `test_a_copy_is_refused_if_the_store_overtakes_its_back_up`, in `tests/backup/test_files.py`,
+were seen to fail without the fix. The script passes. `test_a_back_up_that_a_later_one_of_its_own_store_overtakes_is_kept` there, and `test_a_back_up_of_a_cluster_may_end_after_a_later_one`
+in `tests/backup/test_clusters.py`, guard against a false refusal.
+
+**Cost.** An older copy of a store is now refused even if it has changed nothing, for a restore would not give its back-up either. Each back-up lists its place twice more.
+One that has been overtaken fetches the list of batches and segments again, and reads the newest manifest again.
+
+**What remains.** A place knows only what was backed up there. In the other order, with the copy's back-up first, the store's is accepted: its manifest is just what the copy would write after dropping and expiring that catalog.
+A restore then gives what was last backed up, `--at` gives the earlier one, and the copy's next back-up is refused. To refuse the store too, both formats would have to keep a hash of the history for every version. That was not tried.

@@ -102,6 +102,19 @@ def test_a_slow_back_up_keeps_its_version_through_ingest_compaction_and_collecti
         assert rows_of(sky, "seen") == expected
 
 
+def test_a_back_up_of_a_cluster_may_end_after_a_later_one(tmp_path):
+    vault = tmp_path / "vault"
+    with Cluster(tmp_path / "cluster") as cluster, cluster.connect() as sky:
+        sky.ingest("seen", crowds(1))
+        run(cluster, "backup", vault)
+        [manifest] = vault.glob("version-*")
+        earlier = sky.ingest("night", crowds(2)).version
+        with halted_at(manifest, cluster, "backup", vault, then=manifest.read_bytes()) as slow:
+            later = sky.drop("night")
+            assert run(cluster, "backup", vault)["version"] == later
+        assert finish(slow)["version"] == earlier
+
+
 @pytest.fixture(scope="module")
 def large(tmp_path_factory):
     """A back-up of which a part is staged before its last file is read."""

@@ -178,6 +178,50 @@ def test_a_copy_is_told_apart_though_the_other_has_forgotten_all_it_did_since(
     assert "another store" in refusal(CONFLICT, second, "backup", vault)
 
 
+def part_ways_in_a_catalog_that_expires(store, copy):
+    """The store comes to version 3 and forgets its batch. The copy comes to version 2."""
+    shutil.copytree(store, copy)
+    with skyweave.open(store) as ours, skyweave.open(copy) as theirs:
+        ours.ingest("night", crowds(2))
+        ours.expire(ours.drop("night"))
+        theirs.ingest("night", crowds(3))
+    return copy
+
+
+def test_a_copy_that_is_behind_the_newest_back_up_is_refused(store, tmp_path):
+    """It looks like the store before the drop, but a restore would not give its rows."""
+    copy, vault = part_ways_in_a_catalog_that_expires(store, tmp_path / "copy"), tmp_path / "vault"
+    run(store, "backup", vault)
+    files = set(vault.rglob("*"))
+    assert "only at version 2" in refusal(CONFLICT, copy, "backup", vault)
+    assert set(vault.rglob("*")) == files
+
+
+@pytest.mark.parametrize("catches_up", [False, True])
+def test_a_copy_is_refused_if_the_store_overtakes_its_back_up(store, vault, tmp_path, catches_up):
+    copy = part_ways_in_a_catalog_that_expires(store, tmp_path / "copy")
+    with halted_at(files_of(vault)[0], copy, "backup", vault) as slow:
+        run(store, "backup", vault)
+        if catches_up:
+            add_a_batch(copy)
+    assert "another place" in slow.communicate()[1]
+    assert slow.returncode == CONFLICT
+    assert not list(vault.glob("version-2-*"))
+
+
+def test_a_back_up_that_a_later_one_of_its_own_store_overtakes_is_kept(store, vault, tmp_path):
+    with skyweave.open(store) as sky:
+        sky.ingest("night", crowds(2))
+        with halted_at(files_of(vault)[0], store, "backup", vault) as slow:
+            sky.expire(sky.drop("night"))
+            assert run(store, "backup", vault)["version"] == 3
+    assert finish(slow)["version"] == 2
+    assert run(tmp_path / "newest", "restore", vault) == {"version": 3}
+    run(tmp_path / "older", "restore", vault, "--at=2")
+    with skyweave.open(tmp_path / "older") as sky:
+        assert rows_of(sky, "night") == crowds(2).sort_by("id")
+
+
 def test_a_store_that_has_forgotten_what_its_back_up_has_is_still_its_owner(store, vault):
     with skyweave.open(store) as sky:
         for _ in range(2):

@@ -1,9 +1,12 @@
 //! Whose a place is. A copy of a store's folder has the store's name, and only another history.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
+use futures::stream::{self, StreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Catalog, Contents, Fingerprint, Version};
+use skyweave_protocol::Service;
 
 use crate::{Place, manifest};
 
@@ -25,6 +28,28 @@ impl Change<'_> {
             | Self::Drop { catalog } => catalog,
         }
     }
+}
+
+/// As [`check`], where `ours` came from `gateway` and may be older than the place's newest back-up.
+///
+/// That happens if a later back-up has overtaken ours, or if ours is of an older copy of the store.
+/// Their histories may not tell which. But only in the first case has the store itself come so far.
+pub(crate) async fn check_source(
+    place: &Place,
+    ours: &Contents,
+    gateway: &Arc<dyn Service>,
+) -> Result<()> {
+    check(place, ours).await?;
+    let newest = manifest::list(place).await?.last().map(|listed| listed.origin.version);
+    let Some(newest) = newest.filter(|newest| *newest > ours.origin.version) else { return Ok(()) };
+    let now = gateway.clone().back_up(stream::empty().boxed()).await?.contents;
+    if now.origin.version < newest {
+        return Err(Error::Conflict(format!(
+            "{place} has a back-up of version {newest}, and this store or cluster is only at version {}, so a restore would not give this one; back up an older copy to another place",
+            now.origin.version
+        )));
+    }
+    check(place, &now).await
 }
 
 /// Succeeds if `place` is ours, after making it so if nobody has begun a back-up there.

@@ -43,9 +43,9 @@ pub async fn back_up(
     progress: impl Fn(u64, u64),
 ) -> Result<Summary> {
     let (want, wanted) = mpsc::unbounded();
-    let Shipment { contents, segments } = gateway.back_up(wanted.map(Ok).boxed()).await?;
+    let Shipment { contents, segments } = gateway.clone().back_up(wanted.map(Ok).boxed()).await?;
     let origin = contents.origin;
-    ownership::check(place, &contents).await?;
+    ownership::check_source(place, &contents, &gateway).await?;
     place.sync(FOLDER).await?;
     let present = &BTreeSet::from_iter(place.list(FOLDER).await?);
 
@@ -80,7 +80,7 @@ pub async fn back_up(
         files.collect::<Option<_>>().ok_or_else(|| Error::internal("a segment never came"))?;
     place.sync(FOLDER).await?;
     // A copy of this store that has gone its own way may have been backed up meanwhile.
-    ownership::check(place, &contents).await?;
+    ownership::check_source(place, &contents, &gateway).await?;
     Manifest { contents, files }.write(place).await.map(|()| summary)
 }
 
