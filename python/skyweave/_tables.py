@@ -137,10 +137,8 @@ def _check_units_are_own(argument: str, schema: pa.Schema, positions: list[str])
 
 def _check_files_agree(dataset: Any) -> None:
     """A dataset has the schema of its first file, and so loses the others' units and masks."""
-    if not is_instance(dataset, "pyarrow.dataset", "FileSystemDataset"):
-        return
     first = None
-    for fragment in dataset.get_fragments():
+    for fragment in _files_of(dataset):
         stored = fragment.physical_schema
         meaning = _native.Table.of_memory(stored, [], Names()).meaning()
         meaning = meaning, {name for name in stored.names if name.endswith(".mask")}
@@ -150,6 +148,15 @@ def _check_files_agree(dataset: Any) -> None:
                 f"{first[0]} and {fragment.path} have different units, frames or masks, which "
                 "their dataset would lose; pass the path of their folder instead"
             )
+
+
+def _files_of(dataset: Any) -> Iterator[Any]:
+    if is_instance(dataset, "pyarrow.dataset", "UnionDataset"):
+        for part in dataset.children:
+            yield from _files_of(part)
+    elif is_instance(dataset, "pyarrow.dataset", "FileSystemDataset"):
+        # The public `get_fragments` refuses a dataset that has a filter.
+        yield from dataset._get_fragments(None)
 
 
 def _from_polars(frame: Any) -> pa.Table:

@@ -97,12 +97,16 @@ def test_each_library_gives_the_same_rows(load, tmp_path):
         "Arrow's reading of astropy's file": pq.read_table(parquet),
         "a stream of that": pq.read_table(parquet).to_reader(max_chunksize=3),
         "a dataset": ds.dataset(parquet),
+        "a dataset with a filter": ds.dataset(parquet).filter(ds.field("id").is_valid()),
     }
     for way, table in ways.items():
         assert_same(load(table), way)
     # Only the first of its files has a column of masks.
-    with pytest.raises(InvalidInput, match="pass the path of their folder"):
-        load(ds.dataset(folder))
+    whole = ds.dataset(folder)
+    union = ds.dataset([ds.dataset(path, whole.schema) for path in whole.files])
+    for dataset in [whole, whole.filter(ds.field("id").is_valid()), union]:
+        with pytest.raises(InvalidInput, match="pass the path of their folder"):
+            load(dataset)
 
 
 def test_a_nan_is_a_value_where_the_table_has_nulls_of_its_own(select, tmp_path):
