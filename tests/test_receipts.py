@@ -182,3 +182,17 @@ def test_a_key_that_has_committed_is_never_called_unavailable(sky, name):
     sky.ingest(name, crowds(1), key="visit")
     with pytest.raises(skyweave.OutcomeUnknown):
         sky.ingest(name, crowds(1), key="visit", timeout=1e-6)
+
+
+def test_a_batch_matched_with_a_later_catalog_reads_the_same_whatever_becomes_of_that(sky, name):
+    later = f"{name}_later"
+    place = {"id": [1], "ra": [10.0], "dec": [5.0]}
+    sky.ingest(name, place | {"mag": [18.5], "flux": [777.0]}, key="first")
+    sky.ingest(later, place | {"mag": [1.0]})
+    result = sky.match(name, later, 1, batch="first", keep="left", columns=["mag", "flux"])
+    rows = result.to_arrow().to_pylist()
+    assert [(row["left_flux"], row["right_mag"]) for row in rows] == [(777.0, None)]
+    sky.drop(later)
+    assert result.to_arrow().to_pylist() == rows
+    sky.ingest(later, place | {"flux": [2.0]})
+    assert result.to_arrow().to_pylist() == rows

@@ -129,12 +129,15 @@ fn receipt_of(ingest: &Ingest, stored: &Stored) -> Result<(Receipt, Vec<Plan>)> 
 
 /// The catalog that `name` means to the batch of `version`. A key that is sent again may name one
 /// that came later. That had no rows at the time, so the batch has no pairs with it.
+/// It is the first such catalog, whatever has become of it, so every reading has the same columns.
 pub(super) fn catalog_for_batch<'a>(
     state: &'a State,
     name: &str,
     version: Version,
 ) -> Result<&'a Catalog> {
-    state.catalogs.at(name, version).or_else(|_| state.catalogs.at(name, state.version()))
+    let is_later = |catalog: &&Catalog| catalog.name == name && catalog.created > version;
+    let first_later = || state.catalogs.kept().find(is_later);
+    state.catalogs.at(name, version).or_else(|absence| first_later().ok_or(absence))
 }
 
 fn receipt_for(
