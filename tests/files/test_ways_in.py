@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
+from astropy.coordinates import SkyCoord
 from astropy.io import fits
 from astropy.table import MaskedColumn, Table
 
@@ -304,3 +305,25 @@ def test_a_parquet_file_may_have_a_gap_before_its_footer(select, tmp_path):
     footer = len(whole) - 8 - int.from_bytes(whole[-8:-4], "little")
     path.write_bytes(whole[:footer] + bytes(1000) + whole[footer:])
     assert select(path).to_arrow().to_pydict() == table.to_pydict()
+
+
+def test_text_that_astropy_holds_as_objects_is_the_same_in_its_ecsv_file(select, tmp_path):
+    texts = ["Gaia DR3 1", 'é"', "", None, "null", "1"]
+    table = Table({"x": np.array(texts, object), "y": np.arange(len(texts))})
+    table.write(path := tmp_path / "a.ecsv")
+    for given in [path, table]:
+        assert select(given, "x").to_arrow()["x"].to_pylist() == [text or None for text in texts]
+
+
+@pytest.mark.parametrize("name", ["a.ecsv", "a.fits", "a.parquet"])
+def test_two_coordinates_may_share_their_equinox(select, tmp_path, name):
+    def read(frame):
+        both = {key: SkyCoord([ra], [2.0], unit="deg", frame=frame) for key, ra in places.items()}
+        Table(both).write(path := tmp_path / name, overwrite=True)
+        assert b"equinox: *" in path.read_bytes(), "astropy wrote no alias"
+        return select(path, "b_ra").to_arrow()["b_ra"].to_pylist()
+
+    places = {"a": 1.0, "b": 3.0}
+    assert read("fk5") == [3.0]
+    with pytest.raises(InvalidInput, match="only astropy can convert"):
+        read("fk4")

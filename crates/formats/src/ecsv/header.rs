@@ -1,8 +1,10 @@
 //! The YAML that declares a table's columns.
 
+use std::collections::HashSet;
+
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use skyweave_batch::OTHER_FRAME;
-use yaml_rust2::scanner::{Scanner, TokenType};
+use yaml_rust2::scanner::{Scanner, Token, TokenType};
 use yaml_rust2::{Yaml, YamlLoader};
 
 use crate::frames::OtherFrame;
@@ -30,8 +32,14 @@ const IN_META: [&str; 4] = ["ucd", "utype", "xtype", OTHER_FRAME];
 /// The loader calls itself for each level, so a header of any depth could overflow the stack.
 const DEEPEST: usize = 64;
 
+/// How many aliases are followed, and how many characters each may stand for.
+const MOST_ALIASES: usize = 64;
+const LONGEST_ALIASED: usize = 256;
+
 pub(crate) struct Header {
     pub(crate) fields: Vec<Field>,
+    /// Whether each field's values are JSON, as those of a column of Python objects are.
+    pub(crate) are_json: Vec<bool>,
     pub(crate) delimiter: u8,
     /// How astropy has spread some of its columns over several of the fields.
     pub(crate) serialized: Yaml,
@@ -44,9 +52,11 @@ impl Header {
     /// `None` if `yaml` declares no columns. One of a type that Arrow lacks is text.
     pub(crate) fn parse(yaml: &str) -> Option<Self> {
         let documents =
-            YamlLoader::load_from_str(&without_aliases(&with_marks_moved_up(yaml))?).ok()?;
+            YamlLoader::load_from_str(&without_costly_aliases(&with_marks_moved_up(yaml))?).ok()?;
         let header = documents.first()?;
-        let fields = header["datatype"].as_vec()?.iter().map(field).collect::<Option<_>>()?;
+        let columns = header["datatype"].as_vec()?;
+        let fields = columns.iter().map(field).collect::<Option<_>>()?;
+        let is_json = |column: &Yaml| column["subtype"].as_str() == Some("json");
         let delimiter = if header["delimiter"].as_str() == Some(",") { b',' } else { b' ' };
         let mut found = maps(&header["meta"]).iter().map(|map| &map["__serialized_columns__"]);
         let serialized = found.find(|entry| !entry.is_badvalue()).cloned();
@@ -64,6 +74,7 @@ impl Header {
         };
         Some(Self {
             fields,
+            are_json: columns.iter().map(is_json).collect(),
             delimiter,
             serialized: serialized.unwrap_or(Yaml::Null),
             frame: OtherFrame::of_keywords(keyword),
@@ -124,22 +135,44 @@ fn with_marks_moved_up(yaml: &str) -> String {
     mended
 }
 
-/// `yaml` with each alias made a plain word, unless it is nested too deep. The loader copies what an
-/// alias stands for, so a few lines of them could fill any memory, and astropy uses them only for
-/// what is not read here.
-fn without_aliases(yaml: &str) -> Option<String> {
+/// `yaml` with most aliases made plain words, unless it is nested too deep. The loader copies what
+/// an alias stands for, so a few lines of them could fill any memory. Those of short maps in braces
+/// are kept, because that is how astropy gives two coordinates one equinox.
+fn without_costly_aliases(yaml: &str) -> Option<String> {
     use TokenType as T;
     let (mut characters, mut depth) = (yaml.chars().collect::<Vec<_>>(), 0_usize);
-    for token in Scanner::new(yaml.chars()) {
-        match token.1 {
-            T::Alias(_) => *characters.get_mut(token.0.index()).filter(|star| **star == '*')? = '_',
+    let (mut short, mut kept, mut anchor) = (HashSet::new(), 0, None);
+    for Token(mark, token) in Scanner::new(yaml.chars()) {
+        match token {
+            T::Anchor(name) => {
+                short.remove(&name);
+                anchor = Some((name, mark.index(), depth));
+            }
+            T::Alias(name) => {
+                anchor = None;
+                if short.contains(&name) && kept < MOST_ALIASES {
+                    kept += 1;
+                } else {
+                    *characters.get_mut(mark.index()).filter(|star| **star == '*')? = '_';
+                }
+            }
+            T::BlockEntry => anchor = None,
             T::BlockSequenceStart
             | T::BlockMappingStart
             | T::FlowSequenceStart
             | T::FlowMappingStart => {
                 depth = Some(depth + 1).filter(|&depth| depth <= DEEPEST)?;
             }
-            T::BlockEnd | T::FlowSequenceEnd | T::FlowMappingEnd => depth = depth.saturating_sub(1),
+            T::BlockEnd | T::FlowSequenceEnd | T::FlowMappingEnd => {
+                depth = depth.saturating_sub(1);
+                if let Some((name, start, outside)) = anchor.take()
+                    && token == T::FlowMappingEnd
+                    && depth == outside
+                    && mark.index() <= start + LONGEST_ALIASED
+                {
+                    short.insert(name);
+                }
+            }
             _ => {}
         }
     }

@@ -22,6 +22,7 @@ pub(crate) struct Part {
     sheet: Sheet,
     schema: SchemaRef,
     columns: Vec<Column>,
+    are_json: Vec<bool>,
 }
 
 impl SequentialFile for Part {
@@ -39,7 +40,8 @@ impl SequentialFile for Part {
                     ));
                 }
                 let schema = Arc::new(Schema::new(header.fields.clone()));
-                Ok(vec![Self { sheet, columns: astropy::columns(&schema, &header), schema }])
+                let columns = astropy::columns(&schema, &header);
+                Ok(vec![Self { sheet, columns, schema, are_json: header.are_json }])
             }
             _ => Err(invalid!("{} has no ECSV header for its columns; write it again", sheet.file)),
         }
@@ -86,8 +88,10 @@ impl Part {
         if !block.text.ends_with(b"\n") {
             return Err(invalid!("{file} ends inside a line; copy it again, or end the line"));
         }
-        let mut columns: Vec<_> =
-            fields.iter().map(|field| Declared::new(field.data_type())).collect();
+        let declared = |(field, &position): (&FieldRef, &usize)| {
+            Declared::new(field.data_type(), self.are_json[position])
+        };
+        let mut columns: Vec<_> = zip(fields, &selection.columns).map(declared).collect();
         let mut rows = 0;
         self.sheet.parse(block, |values, line| {
             rows += 1;

@@ -13,6 +13,7 @@ use crate::packed::Shape;
 /// A column that is being filled.
 pub(super) struct Declared {
     data_type: DataType,
+    is_json: bool,
     /// The elements of each row, if that is fixed.
     length: Option<usize>,
     words: StringBuilder,
@@ -21,10 +22,11 @@ pub(super) struct Declared {
 }
 
 impl Declared {
-    pub(super) fn new(data_type: &DataType) -> Self {
+    pub(super) fn new(data_type: &DataType, is_json: bool) -> Self {
         let shape = Shape::of(data_type);
         Self {
             data_type: data_type.clone(),
+            is_json,
             length: (!shape.varies).then(|| shape.lengths.iter().product()),
             words: StringBuilder::new(),
             lengths: Vec::new(),
@@ -34,6 +36,10 @@ impl Declared {
 
     /// Appends a field, or returns `None` if it is an array of the wrong length.
     pub(super) fn push(&mut self, field: &str) -> Option<()> {
+        // A JSON string or null is taken for its value. Any other JSON stays the text that it is.
+        let text = self.is_json.then(|| serde_json::from_str::<Option<String>>(field).ok());
+        let text = text.flatten().map(Option::unwrap_or_default);
+        let field = text.as_deref().unwrap_or(field);
         let is_null = field.is_empty() || (self.data_type != DataType::Utf8 && means_null(field));
         if !self.data_type.is_nested() {
             self.words.append_option((!is_null).then_some(field));
