@@ -16,7 +16,7 @@ These were faults of tests, and there is no script for them.
 
 **What remains.**
 
-- `test_wide_rows_are_written_as_xml_a_few_at_a_time` lets a gateway grow by 1,024 MiB. After the other tests of its file, as CI runs it, the growth was 635 to 750 MiB. Run alone, with no freed memory to use again, it was 1,001 to 1,075 MiB, and that test then often fails. So it does on `5aa71dc`.
+- `test_wide_rows_are_written_as_xml_a_few_at_a_time` lets a gateway grow by 1,024 MiB. After the other tests of its file, as CI runs it, the growth was 635 to 750 MiB. Run alone, with no freed memory to use again, it was 1,001 to 1,075 MiB, and that test then often fails. So it does on `5aa71dc`. That has [since been mended](bug-wide_rows_are_encoded_all_at_once.md).
 - A node that starts again syncs its whole file system, and cannot be killed meanwhile. While other programs saturated the disk, that twice took over a minute, and the test failed.
 
 **Independent check.** The changes were read, and not run. They were found as strict, but for the half second above, which the test without a key makes up for.

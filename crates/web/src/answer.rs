@@ -1,6 +1,6 @@
 //! A table on its way out: computed as fast as it is read, and never short without saying so.
 
-use std::iter::zip;
+use std::iter::{once, zip};
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
@@ -11,9 +11,14 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
+use skyweave_formats::votable::Pieces;
+use skyweave_store::batch_bytes;
 
 /// Encoding more than this at once would keep other requests from the thread.
 const SLICE_ROWS: usize = 4096;
+
+/// Wide rows are encoded about this much at a time, for as text they may take six times the room.
+const SLICE_BYTES: usize = 4 << 20;
 
 /// A response begins once it is this long, or whole.
 const HELD_BYTES: usize = 64 << 10;
@@ -43,7 +48,7 @@ pub(crate) trait Encoder: Send + 'static {
     fn content_type(&self) -> &'static str;
 
     /// The bytes of more rows, after whatever must come before the first.
-    fn rows(&mut self, batch: &RecordBatch) -> Result<Vec<u8>>;
+    fn rows(&mut self, batch: &RecordBatch) -> Result<Pieces>;
 
     /// The last bytes. If they cannot tell of this `ending`, an error breaks the response off.
     fn end(&mut self, ending: Ending) -> Result<Vec<u8>>;
@@ -108,8 +113,13 @@ impl Answer {
             let (bytes, rows_left) = step(&mut *encoder, slices.next().await, rows_left);
             Some((bytes, rows_left.map(|rows_left| (slices, encoder, rows_left))))
         };
-        stream::unfold(Some((slices.boxed(), encoder, most_rows)), next).boxed()
+        let steps = stream::unfold(Some((slices.boxed(), encoder, most_rows)), next);
+        steps.map_ok(|pieces| stream::iter(pieces).map(Ok)).try_flatten().boxed()
     }
+}
+
+pub(crate) fn one_piece(bytes: Vec<u8>) -> Pieces {
+    Box::new(once(bytes))
 }
 
 /// The next bytes and, unless they are the last, how many more rows are wanted.
@@ -117,8 +127,8 @@ fn step(
     encoder: &mut dyn Encoder,
     next: Option<Result<RecordBatch>>,
     rows_left: u64,
-) -> (Result<Vec<u8>>, Option<u64>) {
-    let Some(next) = next else { return (encoder.end(Ending::Whole), None) };
+) -> (Result<Pieces>, Option<u64>) {
+    let Some(next) = next else { return (encoder.end(Ending::Whole).map(one_piece), None) };
     let encoded = next.and_then(|slice| {
         let rows = slice.num_rows() as u64;
         let bytes = encoder.rows(&slice.slice(0, rows.min(rows_left) as usize))?;
@@ -126,12 +136,37 @@ fn step(
     });
     match encoded {
         Ok((bytes, Some(rows_left))) => (Ok(bytes), Some(rows_left)),
-        Ok((bytes, None)) => (encoder.end(Ending::Overflow).map(|end| [bytes, end].concat()), None),
-        Err(error) => (encoder.end(Ending::Failed(error)), None),
+        Ok((bytes, None)) => {
+            let end = encoder.end(Ending::Overflow);
+            (end.map(|end| Box::new(bytes.chain([end])) as Pieces), None)
+        }
+        Err(error) => (encoder.end(Ending::Failed(error)).map(one_piece), None),
     }
 }
 
 fn slices(batch: RecordBatch) -> impl Iterator<Item = RecordBatch> {
     let rows = batch.num_rows();
-    (0..rows).step_by(SLICE_ROWS).map(move |first| batch.slice(first, SLICE_ROWS.min(rows - first)))
+    let step = (rows * SLICE_BYTES / batch_bytes(&batch).max(1)).clamp(1, SLICE_ROWS);
+    (0..rows).step_by(step).map(move |first| batch.slice(first, step.min(rows - first)))
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, StringArray};
+
+    use super::*;
+
+    fn rows_of_slices(rows: usize, row_bytes: usize) -> Vec<usize> {
+        let texts: ArrayRef = Arc::new(StringArray::from(vec!["x".repeat(row_bytes); rows]));
+        let batch = RecordBatch::try_from_iter([("x", texts)]).unwrap();
+        slices(batch).map(|slice| slice.num_rows()).collect()
+    }
+
+    #[test]
+    fn the_wider_the_rows_the_fewer_are_encoded_at_once() {
+        assert_eq!(rows_of_slices(SLICE_ROWS + 1, 100), [SLICE_ROWS, 1]);
+        assert_eq!(rows_of_slices(5, SLICE_BYTES * 2 / 5), [2, 2, 1]);
+        assert_eq!(rows_of_slices(2, 2 * SLICE_BYTES), [1, 1]);
+        assert!(rows_of_slices(0, 100).is_empty());
+    }
 }

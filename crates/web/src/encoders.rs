@@ -3,6 +3,7 @@
 //! Only TAP has a way to tell of an error after the table. So after a failure no other format ends
 //! its document, and the response is broken off.
 
+use std::iter::once;
 use std::mem::take;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -13,9 +14,10 @@ use arrow::json::writer::LineDelimited;
 use arrow::json::{StructMode, WriterBuilder};
 use serde_json::{Value, json};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_formats::votable::{self, Declaration, Info, Serialization};
+use skyweave_formats::votable::{self, Declaration, Info, Pieces, Serialization};
 use skyweave_formats::{csv_header, csv_rows};
 
+use crate::answer::one_piece;
 use crate::floats::Floats;
 use crate::{Answer, Encoder, Ending};
 
@@ -93,9 +95,9 @@ impl Encoder for VoTable {
         if self.is_for_tap { VOTABLE } else { XML }
     }
 
-    fn rows(&mut self, batch: &RecordBatch) -> Result<Vec<u8>> {
-        let rows = self.writer.as_mut().ok_or_else(ended)?.rows(batch)?;
-        Ok([take(&mut self.head), rows].concat())
+    fn rows(&mut self, batch: &RecordBatch) -> Result<Pieces> {
+        let rows = self.writer.as_mut().ok_or_else(ended)?.rows_in_pieces(batch)?;
+        Ok(Box::new(once(take(&mut self.head)).chain(rows)))
     }
 
     fn end(&mut self, ending: Ending) -> Result<Vec<u8>> {
@@ -125,9 +127,9 @@ impl Encoder for Separated {
         }
     }
 
-    fn rows(&mut self, batch: &RecordBatch) -> Result<Vec<u8>> {
+    fn rows(&mut self, batch: &RecordBatch) -> Result<Pieces> {
         let rows = csv_rows(batch, self.delimiter)?;
-        Ok([take(&mut self.head), rows].concat())
+        Ok(one_piece([take(&mut self.head), rows].concat()))
     }
 
     fn end(&mut self, ending: Ending) -> Result<Vec<u8>> {
@@ -166,7 +168,7 @@ impl Encoder for Json {
         "application/json"
     }
 
-    fn rows(&mut self, batch: &RecordBatch) -> Result<Vec<u8>> {
+    fn rows(&mut self, batch: &RecordBatch) -> Result<Pieces> {
         let lists = WriterBuilder::new().with_struct_mode(StructMode::ListOnly);
         let lists = lists.with_encoder_factory(Arc::new(Floats));
         let mut lines = lists.build::<_, LineDelimited>(Vec::new());
@@ -176,7 +178,7 @@ impl Encoder for Json {
             bytes.extend(std::mem::replace(&mut self.separator, ",").as_bytes());
             bytes.extend(line);
         }
-        Ok(bytes)
+        Ok(one_piece(bytes))
     }
 
     fn end(&mut self, ending: Ending) -> Result<Vec<u8>> {
@@ -193,7 +195,7 @@ impl Encoder for BreakingOff {
         self.0.content_type()
     }
 
-    fn rows(&mut self, batch: &RecordBatch) -> Result<Vec<u8>> {
+    fn rows(&mut self, batch: &RecordBatch) -> Result<Pieces> {
         self.0.rows(batch)
     }
 

@@ -107,7 +107,7 @@ impl Stream {
     }
 }
 
-pub(super) fn write_row(columns: &[(&Shape, Packed)], row: usize, out: &mut Vec<u8>) {
+pub(super) fn write_row(columns: &[(Shape, Packed)], row: usize, out: &mut Vec<u8>) {
     out.extend(columns.chunks(8).map(|eight| {
         let nulls = eight.iter().enumerate().filter(|(_, (_, values))| !values.is_valid(row));
         nulls.fold(0, |flags, (index, _)| flags | 128 >> index)

@@ -16,7 +16,7 @@ mod xml;
 pub use field::Declaration;
 pub(crate) use file::{Part, write};
 pub use read::Reader;
-pub use write::{Info, Serialization, Writer};
+pub use write::{Info, Pieces, Serialization, Writer};
 pub use xml::escape;
 
 use std::fmt::Display;

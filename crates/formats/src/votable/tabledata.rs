@@ -1,6 +1,7 @@
 //! Rows as TR and TD elements.
 
 use std::io::Read;
+use std::ops::Range;
 
 use skyweave_error::Result;
 
@@ -9,6 +10,10 @@ use super::flawed;
 use super::xml::{Tag, Xml, escape};
 use crate::packed::{Element, Packed, Shape};
 use crate::text::decode;
+
+/// So much of a cell is printed at once, and a piece ends when it has this much. It is a multiple of
+/// every element's size.
+const PART_BYTES: usize = 256 << 10;
 
 /// Adds a row to `values`, or returns false after the last.
 pub(super) fn read_row(
@@ -96,17 +101,67 @@ pub(super) fn parse_integer(word: &str) -> Option<i128> {
     }
 }
 
-pub(super) fn write_row(columns: &[(&Shape, Packed)], row: usize, out: &mut Vec<u8>) {
-    out.extend(b"<TR>");
-    for (shape, values) in columns {
-        out.extend(b"<TD>");
-        // Readers stumble over an empty array of fixed length, so each of its elements is null.
-        if values.is_valid(row) || !shape.lengths.is_empty() {
-            print(values.row(row), shape.element, out);
-        }
-        out.extend(b"</TD>");
+/// The text of some rows, made a piece at a time, for one cell may print to six times its size.
+pub(super) struct Printing {
+    columns: Vec<(Shape, Packed)>,
+    /// Where the next piece begins: at the first of `rows`, in `column`, after `printed_bytes` of it.
+    rows: Range<usize>,
+    column: usize,
+    printed_bytes: usize,
+}
+
+impl Printing {
+    pub(super) fn new(columns: Vec<(Shape, Packed)>, rows: Range<usize>) -> Self {
+        Self { columns, rows, column: 0, printed_bytes: 0 }
     }
-    out.extend(b"</TR>\n");
+
+    /// Prints the next cell, or the next part of a long one.
+    fn print_part(&mut self, out: &mut Vec<u8>) {
+        let (row, start) = (self.rows.start, self.printed_bytes);
+        if self.column == 0 && start == 0 {
+            out.extend(b"<TR>");
+        }
+        if let Some((shape, values)) = self.columns.get(self.column) {
+            // Readers stumble over an empty array of fixed length, so each of its elements is null.
+            let is_shown = values.is_valid(row) || !shape.lengths.is_empty();
+            let cell = if is_shown { values.row(row) } else { &[] };
+            let end = end_of_part(cell, start, shape.element);
+            if start == 0 {
+                out.extend(b"<TD>");
+            } else if !shape.element.is_text() {
+                out.push(b' ');
+            }
+            print(&cell[start..end], shape.element, out);
+            if end < cell.len() {
+                self.printed_bytes = end;
+                return;
+            }
+            out.extend(b"</TD>");
+            (self.column, self.printed_bytes) = (self.column + 1, 0);
+        }
+        if self.column == self.columns.len() {
+            out.extend(b"</TR>\n");
+            (self.rows.start, self.column) = (row + 1, 0);
+        }
+    }
+}
+
+impl Iterator for Printing {
+    type Item = Vec<u8>;
+
+    fn next(&mut self) -> Option<Vec<u8>> {
+        let mut piece = Vec::new();
+        while !self.rows.is_empty() && piece.len() < PART_BYTES {
+            self.print_part(&mut piece);
+        }
+        (!piece.is_empty()).then_some(piece)
+    }
+}
+
+/// It is never inside a number, or inside a character of UTF-8.
+fn end_of_part(cell: &[u8], start: usize, element: Element) -> usize {
+    let is_inside_character = |place: &usize| element.is_text() && cell[*place] & 0xc0 == 0x80;
+    (start + PART_BYTES..cell.len()).find(|place| !is_inside_character(place)).unwrap_or(cell.len())
 }
 
 fn print(bytes: &[u8], element: Element, out: &mut Vec<u8>) {

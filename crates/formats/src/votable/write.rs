@@ -1,6 +1,6 @@
 //! Makes a document piece by piece: its head, some rows at a time, and its tail.
 
-use std::iter::zip;
+use std::iter::{once, zip};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -22,6 +22,9 @@ pub enum Serialization {
     /// Base64, which is smaller and faster.
     Binary2,
 }
+
+/// A part of a document, piece by piece.
+pub type Pieces = Box<dyn Iterator<Item = Vec<u8>> + Send>;
 
 /// An INFO element.
 #[derive(Clone, Copy, Debug)]
@@ -93,6 +96,14 @@ impl Writer {
     /// The next piece, which may be empty. After an error none of `batch` has been written, and
     /// the tail can still follow.
     pub fn rows(&mut self, batch: &RecordBatch) -> Result<Vec<u8>> {
+        let mut pieces = self.rows_in_pieces(batch)?;
+        let mut all = pieces.next().unwrap_or_default();
+        pieces.for_each(|piece| all.extend(piece));
+        Ok(all)
+    }
+
+    /// The same bytes. As TABLEDATA, each piece is short, and is made only when it is asked for.
+    pub fn rows_in_pieces(&mut self, batch: &RecordBatch) -> Result<Pieces> {
         let batch = conform(batch, &self.schema)?;
         let (mut columns, mut room_bytes) = (Vec::new(), PRINTED_BYTES);
         for (index, Declaration { shape, .. }) in self.declarations.iter().enumerate() {
@@ -101,16 +112,14 @@ impl Writer {
                 invalid!("a VOTable cannot hold the column `{name}` ({cause}); cast it to text")
             })?;
             room_bytes = room_bytes.saturating_sub(values.bytes.len());
-            columns.push((shape, values));
+            columns.push((shape.clone(), values));
         }
         let rows = 0..batch.num_rows();
         if self.serialization == Serialization::Binary2 {
             rows.for_each(|row| binary::write_row(&columns, row, &mut self.unencoded));
-            return Ok(binary::encode(&mut self.unencoded, false));
+            return Ok(Box::new(once(binary::encode(&mut self.unencoded, false))));
         }
-        let mut text = Vec::new();
-        rows.for_each(|row| tabledata::write_row(&columns, row, &mut text));
-        Ok(text)
+        Ok(Box::new(tabledata::Printing::new(columns, rows)))
     }
 
     /// All that comes after the rows, with `infos` after the table.

@@ -179,3 +179,17 @@ fn no_claim_and_no_endless_text_takes_unbounded_memory() {
         assert!(refusal(start.as_bytes().chain(io::repeat(b' '))).contains("too large"));
     }
 }
+
+#[test]
+fn long_cells_are_written_in_short_pieces_that_cut_no_character_or_number() {
+    let texts = StringArray::from(vec![Some("\"\"é€𝛼".repeat(200_000)), None, Some("x".into())]);
+    let lists = [300_000, 65_536, 1].map(|length| Some((0..length).map(Some)));
+    let lists = ListArray::from_iter_primitive::<Int32Type, _, _>(lists);
+    let columns = [("text", Arc::new(texts) as ArrayRef), ("list", Arc::new(lists))];
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
+    let mut writer = Writer::new(batch.schema(), Serialization::TableData);
+    let pieces = Vec::from_iter(writer.rows_in_pieces(&batch).unwrap());
+    assert!(pieces.iter().all(|piece| piece.len() < 1 << 20));
+    let document = [writer.head(&[]), pieces.concat(), writer.tail(&[])].concat();
+    assert!(read(&document[..]).unwrap().columns() == batch.columns());
+}
