@@ -23,4 +23,8 @@ refused as `overloaded`.
 past the count, for DataFusion drops the sign, and planning was stopped by hand at 1.5 GiB. That is now counted too,
 which `the_number_of_an_item_counts_for_a_copy_however_it_is_written` pins. The rest were refused within 250 MiB. A list
 of 20,000 ids of ten digits is answered when it is in a `WITH` that is used four times, or at the head of a chain of 10.
-At the head of a chain of 28 it is refused. The first test has still not been run without the fix.
+At the head of a chain of 28 it is refused.
+
+**Without the fix.** With the limit on terms taken out, the first test was seen to fail at its first statement. The copies
+were made, the process reached 240 MiB, and only then did the guard on the plan refuse it. The test tells the two
+refusals apart by their remedies, and does not measure memory.

@@ -9,7 +9,7 @@ An earlier run had seen 2.8 GiB. Neither passed 4 GiB.
 
 **Fix.** A batch ends at 128 KiB (`web/tap/tap_schema.rs`). What has been received is charged to its user's working memory, as it was, and goes to disk beyond that.
 
-**Test.** `long_descriptions_come_a_few_at_a_time`, in that file.
+**Test.** `long_descriptions_come_a_few_at_a_time`, in that file. With the limit on a batch's bytes taken out, it was seen to fail on the size of a batch.
 The same 120 queries now make the gateway grow by 1,156 MiB, and four users may have about 800 MiB of working memory.
 
 **Cost.** None is known.
