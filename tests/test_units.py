@@ -1,5 +1,6 @@
 """Values in one unit never come back under the label of another, by whatever way they were sent."""
 
+import pandas as pd
 import pyarrow as pa
 import pytest
 from astropy.table import Table
@@ -41,3 +42,19 @@ def test_the_files_of_a_folder_may_not_differ_in_unit(sky, name, tmp_path, endin
         table.write(tmp_path / f"{stem}.{ending}")
     with pytest.raises(InvalidInput, match=rf"Jy in .*b\.{ending} but mJy in .*c\.{ending}"):
         sky.ingest(name, tmp_path)
+
+
+def test_the_periods_of_pandas_may_not_differ_in_frequency(sky, name, tmp_path):
+    def seen(frequency):
+        period = pd.Period("2020-01-01", frequency)
+        return pd.DataFrame({"id": [1], "ra": [1.0], "dec": [1.0], "seen": [period]})
+
+    for frequency in "DM":
+        seen(frequency).to_parquet(tmp_path / f"{frequency}.parquet")
+    with pytest.raises(InvalidInput, match="freq"):
+        sky.ingest(name, tmp_path)
+    sky.ingest(name, seen("D"))
+    with pytest.raises(InvalidInput, match="freq"):
+        sky.ingest(name, seen("M"))
+    sky.ingest(name, tmp_path / "D.parquet")
+    assert list(map(str, sky.search(name).to_pandas()["seen"])) == ["2020-01-01"] * 2

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 from collections.abc import Mapping, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal
 
@@ -15,7 +15,7 @@ from skyweave._question import Pairing, Question, Statement, version
 from skyweave._sides import Upload, check_distinct, sources
 from skyweave._tables import Names, sending
 from skyweave._unread import UnreadMatches
-from skyweave.errors import Error, InvalidInput, NotFound
+from skyweave.errors import Denied, Error, InvalidInput, NotFound
 from skyweave.records import Catalog, Catalogs, Export, Receipt, RunningQuery
 from skyweave.regions import Region
 from skyweave.result import Result
@@ -435,9 +435,11 @@ class Sky:
         return self._progress if progress is None else flag("progress", progress)
 
     def _names_in(self, name: str, call: Call) -> Names:
-        for catalog in self.catalogs(timeout=call.seconds_left()):
-            if catalog.name == name:
-                return Names(catalog.id, catalog.ra, catalog.dec)
+        # A token may have the right to ingest and not to read.
+        with suppress(Denied):
+            for catalog in self.catalogs(timeout=call.seconds_left()):
+                if catalog.name == name:
+                    return Names(catalog.id, catalog.ra, catalog.dec)
         return Names()
 
     def _ask(

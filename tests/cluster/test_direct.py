@@ -7,6 +7,7 @@ from functools import partial
 import numpy as np
 import pyarrow as pa
 import pytest
+from astropy.table import Table
 
 import skyweave
 from tests import brute_force
@@ -209,6 +210,14 @@ def test_rights_hold_for_a_sender_that_knows_the_nodes(cluster, name):
         (cluster.folder / "secrets/gateway/revoked").write_text("mallory")
         with pytest.raises(skyweave.Denied, match="revoked"):
             sky.ingest(name, VISIT)
+
+
+def test_a_sender_who_may_not_read_can_send_a_table_with_units(cluster, name):
+    url, token = cluster.description["url"], cluster.token("camera", "ingest")
+    table = Table({"id": [1], "ra": [np.pi], "dec": [0.0]}, units={"ra": "rad", "dec": "rad"})
+    with skyweave.connect(url, token=token) as camera, cluster.connect() as sky:
+        assert [camera.ingest(name, table).rows for _ in range(2)] == [1, 1]
+        assert sky.search(name).to_arrow()["ra"].to_pylist() == [180, 180]
 
 
 def test_gateways_that_relay_visits_let_none_go_directly(tmp_path):

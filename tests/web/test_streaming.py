@@ -67,6 +67,13 @@ CLIENTS = {
         lambda site: astroquery_tap(site, "SELECT TOP 999999999 * FROM streamed"),
         IncompleteRead,
     ),
+    "astropy tap": (
+        lambda site: Table.read(
+            f"{site.root}/tap/sync?LANG=ADQL&QUERY={quote('SELECT * FROM streamed')}",
+            format="votable",
+        ),
+        IncompleteRead,
+    ),
     "tap csv": (
         lambda site: site.session().get(site.http + AS_TAP_CSV),
         requests.exceptions.ChunkedEncodingError,

@@ -8,6 +8,7 @@ import astropy.units as u
 import pytest
 import pyvo
 from astropy.table import Table
+from astroquery.utils.tap.core import TapPlus
 
 from tests.web.clients import as_astropy, pyvo_tap, stilts_tap
 from tests.web.sites import CATALOGS
@@ -56,6 +57,15 @@ def test_stilts_gets_the_pairs_of_a_match(guarded, mode, tmp_path):
     upload = ["nupload=1", f"upload1={tmp_path}/mine.vot", "upname1=mine"]
     found = stilts_tap(guarded, PAIRS.format("TAP_UPLOAD.mine"), mode, *upload)
     assert_same_pairs(found, guarded, "named")
+
+
+@pytest.mark.parametrize("mode", ["launch_job", "launch_job_async"])
+def test_astroquery_gets_the_pairs_of_an_upload(anonymous, mode):
+    launch = getattr(TapPlus(url=f"{anonymous.root}/tap"), mode)
+    # Without TOP, astroquery would itself ask for only 2,000 rows.
+    adql = PAIRS.format("tap_upload.mine").replace("SELECT", "SELECT TOP 999999")
+    job = launch(adql, upload_resource=MINE, upload_table_name="mine")
+    assert_same_pairs(job.get_results(), anonymous, "named")
 
 
 def test_taplint_reports_no_errors(guarded):

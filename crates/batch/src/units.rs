@@ -15,11 +15,17 @@ const BESIDE_DEGREES: &str = "angle angular arc dec decimal east fk5 icrs in j20
 
 /// The units of two columns, if both have one and their values cannot stand together.
 pub fn clashing_units<'a>(ours: &'a Field, theirs: &'a Field) -> Option<[&'a str; 2]> {
-    let (ours, theirs) = (unit_of(ours)?, unit_of(theirs)?);
+    let unit = |field| frequency_of(field).or(unit_of(field));
+    let (ours, theirs) = (unit(ours)?, unit(theirs)?);
     let is_same = ours == theirs
         || (is_degrees(ours) && is_degrees(theirs))
         || factors(ours).is_some_and(|ours| Some(ours) == factors(theirs));
     (!is_same).then_some([ours, theirs])
+}
+
+/// A period of pandas is a count of days, months or the like, so its frequency is its unit.
+fn frequency_of(field: &Field) -> Option<&str> {
+    field.extension_type_metadata().filter(|_| field.extension_type_name() == Some("pandas.period"))
 }
 
 /// How many degrees a column's unit is, if that is a known unit of angle other than the degree.

@@ -93,7 +93,7 @@ impl Parameters {
         let mut parameters = Self::default();
         parameters.add_form(request.uri().query().unwrap_or_default().as_bytes())?;
         let kind = header(request.headers(), "content-type").unwrap_or_default();
-        if let Ok(boundary) = multer::parse_boundary(kind) {
+        if let Some(boundary) = boundary_in(kind)? {
             let body = receive(request.into_body(), LARGEST_MULTIPART_BYTES, &mut holding).await?;
             parameters.add_parts(body, boundary, Arc::new(holding)).await?;
         } else {
@@ -172,6 +172,18 @@ impl Parameters {
         }
         Ok(())
     }
+}
+
+/// What divides the parts of a body of this kind, if it has parts. astroquery leaves out the quotes
+/// that a boundary with `=` in it should have.
+fn boundary_in(kind: &str) -> Result<Option<String>> {
+    let mut words = kind.split(';').map(str::trim);
+    if !words.next().is_some_and(|word| word.eq_ignore_ascii_case("multipart/form-data")) {
+        return Ok(None);
+    }
+    let unquoted = || words.find_map(|word| word.strip_prefix("boundary=")).map(str::to_owned);
+    let boundary = multer::parse_boundary(kind).ok().or_else(unquoted);
+    boundary.map(Some).ok_or_else(|| invalid!("the multipart body has no boundary; give it one"))
 }
 
 fn several_files(name: &str) -> Error {

@@ -29,7 +29,7 @@ use crate::{Caller, Parameters, Refusal};
 const DECLARATION: &str = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
 
 /// These take a table for whole though an error follows it, so theirs is broken off instead.
-const HEEDLESS_CLIENTS: [&str; 3] = ["STILTS", "TOPCAT", "astroquery"];
+const HEEDLESS_CLIENTS: [&str; 4] = ["STILTS", "TOPCAT", "astropy", "astroquery"];
 
 pub(crate) fn routes() -> Router {
     Router::new()
