@@ -4,10 +4,10 @@
 
 **How it showed.** In the script `filtered_dataset_refused`, an ingest of `pyarrow.dataset.dataset(path).filter(...)` failed with "Retrieving fragments of a filtered or projected dataset is not allowed". Commit 5aa71dc took it.
 
-**Cause.** [The check that a dataset's files agree](bug-arrow_table_ignores_its_metadata.md) asked for the files in a way that pyarrow refuses once there is a filter. It also passed over the files of a union of datasets.
+**Cause.** [The check that a dataset's files agree](bug-arrow_table_ignores_its_metadata.md) asked for the files in a way that pyarrow refuses once there is a filter. It also passed over the files of a scanner, and of a union of datasets, so a second file's radians were silently taken for degrees.
 
-**Fix.** `_files_of`, in `python/skyweave/_tables.py`, lists the files of all three kinds. It has to use a private method of pyarrow's: the public way, by the dataset's file system, crashes pyarrow for a dataset of buffers.
+**Fix.** Each file is checked when its first batch is read, whatever kind of dataset or scanner reads it (`_batches_of_files_that_agree`, in `python/skyweave/_tables.py`).
 
-**Test.** `test_each_library_gives_the_same_rows`, in `tests/files/test_ways_in.py`, was seen to fail without the fix.
+**Tests.** `test_each_library_gives_the_same_rows` and `test_a_scanner_of_files_in_different_units_is_refused`, in `tests/files/test_ways_in.py`, were seen to fail without the fix.
 
-**Cost.** None.
+**Cost.** Files that disagree are refused only when the reading comes to them. Nothing is stored meanwhile.

@@ -8,6 +8,7 @@ import time
 import traceback
 from contextlib import contextmanager
 
+import polars as pl
 import pyarrow as pa
 import pytest
 
@@ -70,6 +71,27 @@ def test_what_a_failed_call_left_of_a_stream_does_not_pass_for_the_whole(sky, na
     with pytest.raises(skyweave.InvalidInput, match="make a new one"):
         send(stars)
     assert not exists(sky, name)
+
+
+@pytest.mark.parametrize("kind", ["Polars", "iterators"])
+def test_nor_does_what_it_left_of_any_other_table_that_is_read_once(sky, name, send, kind):
+    stars = {
+        "Polars": lambda: pl.from_arrow(STARS).lazy().collect_batches(chunk_size=10),
+        "iterators": lambda: {key: iter(values) for key, values in STARS.to_pydict().items()},
+    }[kind]()
+    with pytest.raises(skyweave.InvalidInput, match="no column"):
+        send(stars, ra="misspelt")
+    with pytest.raises(skyweave.InvalidInput, match=r"make a new one|an earlier call"):
+        send(stars)
+    assert not exists(sky, name)
+
+
+def test_an_empty_slice_of_text_is_no_rows(sky, name):
+    rows = pa.record_batch({"id": list("abcd"), "ra": [1.0] * 4, "dec": [0.0] * 4})
+    slices = [rows.slice(0, 2), rows.slice(2, 0), rows.slice(2)]
+    assert sky.ingest(name, pa.RecordBatchReader.from_batches(rows.schema, slices)).rows == 4
+    assert sky.ingest(name, pa.Table.from_batches(slices)).rows == 4
+    assert sky.ingest(name, slices[1]).rows == 0
 
 
 @contextmanager

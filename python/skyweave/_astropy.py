@@ -11,6 +11,9 @@ from skyweave.errors import InvalidInput
 _MOST_SECONDS = 2**63 // 10**9
 """How far from 1970 a timestamp in nanoseconds can reach."""
 
+_TURNED_FRAMES = {"fk4", "fk4noeterms", "fk5", "galactic", "supergalactic"}
+"""These have the origin of ICRS, so a direction in them does not depend on its distance."""
+
 
 def split_coordinates(columns: dict[str, Any]) -> dict[str, Any]:
     """The same columns, with one for each part of a `SkyCoord`.
@@ -55,9 +58,37 @@ def _parts(coordinate: Any) -> dict[str, Any]:
         names += ["radial_velocity"]
     icrs = _arguments.icrs_frame(coordinate)
     parts = {name: getattr(icrs, name) for name in names}
+    # astropy converts all parts as one vector, which a distance of 0 or any NaN spoils.
+    spoiled = np.any([np.isnan(part) for part in parts.values()], axis=0)
+    spoiled |= "distance" in parts and np.asarray(parts["distance"]) == 0
+    is_spherical = hasattr(position, "lon") and not hasattr(motion, "d_x")
+    if coordinate.name in _TURNED_FRAMES and is_spherical and spoiled.any():
+        apart = _turned_apart(coordinate)
+        parts = {name: np.where(spoiled, apart[name], part) for name, part in parts.items()}
     if (epoch := getattr(coordinate, "obstime", None)) is not None and not epoch.isscalar:
         parts["obstime"] = np.broadcast_to(epoch, coordinate.shape)
     return parts
+
+
+def _turned_apart(coordinate: Any) -> dict[str, Any]:
+    """A coordinate's direction and proper motion in ICRS, beside its own distance and speed."""
+    from astropy import coordinates
+
+    position, motion = coordinate.data, coordinate.data.differentials.get("s")
+    direction = coordinates.UnitSphericalRepresentation(position.lon, position.lat)
+    if hasattr(motion, "d_lon_coslat"):
+        across = coordinates.UnitSphericalCosLatDifferential(motion.d_lon_coslat, motion.d_lat)
+        direction = direction.with_differentials(across)
+    elif hasattr(motion, "d_lon"):
+        across = coordinates.UnitSphericalDifferential(motion.d_lon, motion.d_lat)
+        direction = direction.with_differentials(across)
+    icrs = _arguments.icrs_frame(coordinate.realize_frame(direction))
+    names = ["ra", "dec", *(["pm_ra_cosdec", "pm_dec"] if direction.differentials else [])]
+    own = {
+        "distance": getattr(position, "distance", None),
+        "radial_velocity": getattr(motion, "d_distance", None),
+    }
+    return own | {name: getattr(icrs, name) for name in names}
 
 
 def table_of_records(records: Any) -> Any:

@@ -99,8 +99,10 @@ def array_and_unit(name: str, column: Any) -> tuple[pa.Array | pa.ChunkedArray, 
     try:
         if is_instance(column, "polars", "Series") and str(column.dtype) == "Object":
             column = column.to_list()
-        if isinstance(column, Iterator):
-            column = list(column)
+        if isinstance(column, Iterator) and not (column := list(column)):
+            raise ValueError(
+                "it is an iterator with no values, which an earlier call may have read"
+            )
         return _nested.restore(name, column, _array(name, column))
     except (pa.ArrowException, TypeError, ValueError, OverflowError) as cause:
         raise InvalidInput(

@@ -36,4 +36,7 @@ class Feeder(threading.Thread):
     def _hand_over(self, batch: pa.RecordBatch) -> bool:
         _exiting.rest_if_due()
         self._addresses.check(batch)
+        if batch.num_rows == 0:
+            # Arrow for Rust refuses an empty slice from the middle of a column of text.
+            return self.is_wanted
         return self.is_wanted and self._feed.send(batch)

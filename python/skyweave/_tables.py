@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 from weakref import WeakSet
 
@@ -14,7 +14,7 @@ from skyweave._call import Call
 from skyweave._feeder import Feeder
 from skyweave.errors import Error, InvalidInput
 
-_begun: WeakSet[pa.RecordBatchReader] = WeakSet()
+_begun: WeakSet[object] = WeakSet()
 """Streams that a call has read from, even one that failed. The rest would pass for the whole."""
 
 
@@ -52,14 +52,13 @@ def sending(
     try:
         rows = _to_arrow(argument, table, names, known_names)
         if isinstance(rows, pa.Table):
-            batches, addresses = rows.to_batches(), _addresses.Watch(rows.schema)
+            batches = [batch for batch in rows.to_batches() if batch.num_rows]
+            addresses = _addresses.Watch(rows.schema)
             for batch in batches:
                 addresses.check(batch)
             native, feeder = _native.Table.of_memory(rows.schema, batches, names), None
-        elif rows in _begun:
-            raise InvalidInput(f"the stream given as {argument} has been read from; make a new one")
         else:
-            _begun.add(rows)
+            _begin_reading(argument, table)
             native, feed = _native.Table.of_feed(rows.schema, names)
             feeder = Feeder(rows, feed)
             feeder.start()
@@ -99,10 +98,10 @@ def _to_arrow(
     if is_instance(table, "polars", "DataFrame", "LazyFrame"):
         return _from_polars(table.lazy().collect())
     if is_instance(table, "pyarrow.dataset", "Dataset"):
-        _check_files_agree(table)
-        return table.scanner().to_reader()
+        table = table.scanner()
     if is_instance(table, "pyarrow.dataset", "Scanner"):
-        return table.to_reader()
+        batches = _batches_of_files_that_agree(table)
+        return pa.RecordBatchReader.from_batches(table.projected_schema, batches)
     if _arguments.is_coordinate(table):
         table = {"id": pa.array(range(table.size), pa.int64()), "position": table.ravel()}
     if is_instance(table, "astropy.io.fits", "FITS_rec"):
@@ -135,28 +134,33 @@ def _check_units_are_own(argument: str, schema: pa.Schema, positions: list[str])
             )
 
 
-def _check_files_agree(dataset: Any) -> None:
+def _batches_of_files_that_agree(scanner: Any) -> Iterator[pa.RecordBatch]:
     """A dataset has the schema of its first file, and so loses the others' units and masks."""
-    first = None
-    for fragment in _files_of(dataset):
-        stored = fragment.physical_schema
-        meaning = _native.Table.of_memory(stored, [], Names()).meaning()
-        meaning = meaning, {name for name in stored.names if name.endswith(".mask")}
-        first = first or (fragment.path, meaning)
-        if meaning != first[1]:
-            raise InvalidInput(
-                f"{first[0]} and {fragment.path} have different units, frames or masks, which "
-                "their dataset would lose; pass the path of their folder instead"
-            )
+    first, checked = None, set()
+    for batch, file in scanner.scan_batches():
+        if is_instance(file, "pyarrow.dataset", "FileFragment") and file.path not in checked:
+            checked.add(file.path)
+            stored = file.physical_schema
+            meaning = _native.Table.of_memory(stored, [], Names()).meaning()
+            meaning = meaning, {name for name in stored.names if name.endswith(".mask")}
+            first = first or (file.path, meaning)
+            if meaning != first[1]:
+                raise InvalidInput(
+                    f"{first[0]} and {file.path} have different units, frames or masks, which "
+                    "their dataset would lose; pass the path of their folder instead"
+                )
+        yield batch
 
 
-def _files_of(dataset: Any) -> Iterator[Any]:
-    if is_instance(dataset, "pyarrow.dataset", "UnionDataset"):
-        for part in dataset.children:
-            yield from _files_of(part)
-    elif is_instance(dataset, "pyarrow.dataset", "FileSystemDataset"):
-        # The public `get_fragments` refuses a dataset that has a filter.
-        yield from dataset._get_fragments(None)
+def _begin_reading(argument: str, table: object) -> None:
+    """Refuses a stream that can be read only once, and has been."""
+    if not isinstance(table, pa.RecordBatchReader | Iterator):
+        return
+    # What cannot be remembered has to refuse a second reading itself.
+    with suppress(TypeError):
+        if table in _begun:
+            raise InvalidInput(f"the stream given as {argument} has been read from; make a new one")
+        _begun.add(table)
 
 
 def _from_polars(frame: Any) -> pa.Table:

@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
-from astropy.coordinates import SkyCoord
+from astropy.coordinates import SkyCoord, SphericalCosLatDifferential, SphericalRepresentation
 from astropy.io import fits
 from astropy.table import MaskedColumn, Table
 
@@ -327,3 +327,27 @@ def test_two_coordinates_may_share_their_equinox(select, tmp_path, name):
     assert read("fk5") == [3.0]
     with pytest.raises(InvalidInput, match="only astropy can convert"):
         read("fk4")
+
+
+@pytest.mark.parametrize("frame", ["fk5", "galactic"])
+def test_an_unknown_distance_or_speed_does_not_spoil_the_rest_of_a_coordinate(select, frame):
+    def stored(distances, speeds):
+        across = SphericalCosLatDifferential(*[[2.0] * 3 * u.mas / u.yr] * 2, speeds * u.km / u.s)
+        place = SphericalRepresentation(*[[20.0, 30.0, 40.0] * u.deg] * 2, distances * u.pc)
+        table = Table({"c": SkyCoord(place.with_differentials(across), frame=frame)})
+        return select(table).to_arrow().to_pydict()
+
+    known, unknown = stored([5.0] * 3, [1.0] * 3), stored([0, np.nan, 5], [1, 1, np.nan])
+    for name in ["ra", "dec", "pm_ra_cosdec", "pm_dec"]:
+        assert unknown[name] == pytest.approx(known[name])
+    assert unknown["distance"] == pytest.approx([0, None, 5])
+    assert unknown["radial_velocity"] == pytest.approx([1, 1, None])
+
+
+def test_a_scanner_of_files_in_different_units_is_refused(load, tmp_path):
+    (folder := tmp_path / "mixed").mkdir()
+    for unit in ["deg", "rad"]:
+        table = Table({"id": [1], "ra": [1.0], "dec": [1.0]}, units={"ra": unit, "dec": unit})
+        table.write(folder / f"{unit}.parquet")
+    with pytest.raises(InvalidInput, match="pass the path of their folder"):
+        load(ds.dataset(folder).scanner())
