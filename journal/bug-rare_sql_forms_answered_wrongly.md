@@ -17,6 +17,7 @@
 - A default is computed, and is cast to its column's type and back. If it is then no longer the same, the column is given a wider type in which it is. If there is none, the statement is refused (`exact/defaults.rs`).
 
 **Test.** The statements under "A subquery that has no AS" and "An ORDER BY after brackets" in `tests/test_forms.sql`, and `tests/test_defaults.py`. Seven of the former and 21 of the latter were seen to fail first.
+Then 7,000 [random statements](richer-random-statements.md) were run, in the new worlds 4101 to 4104 and 4201 to 4203. Of them, 6,907 had DuckDB's answer, and none had another.
 
 **Cost.** The `ORDER BY` of a `UNION` can no longer name a subquery that has no `AS`, and a `UNION BY NAME` no longer takes one for a column. Both are as in DuckDB.
 A column of 32-bit floats becomes doubles beside a default such as `99.9`. A default for which there is no room, such as `2` for a column of booleans, is refused.

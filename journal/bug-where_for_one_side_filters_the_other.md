@@ -5,10 +5,14 @@
 **How it showed.** The script was `where_for_one_side_filters_the_other`. The answer of an earlier match, which has a column `right_mag`, was matched with a third catalog and `where="right_mag < 20"`.
 That filtered the catalog's `mag`, and also the left table's own `right_mag`. So pairs were missing, without a word.
 
+The same tester then found two more such names. With both `mag` and `left_mag` on the left, `left_mag` tested another column than the answer's `left_mag`.
+So did `left_id`, for a table that had a column `id` which was not its id.
+
 **Cause.** Each term of a condition filters every side that has its columns. The name fitted one side as it stood, and the other with its prefix.
 
-**Fix.** Such a name is ambiguous, and is refused (`query/src/filter.rs`). The message gives the two spellings that are not: `right.mag` and `left.right_mag`.
+**Fix.** A name that means one column in the answer, and could mean another, is refused (`check_has_one_meaning`, in `query/src/filter.rs`).
+The message gives two spellings that leave no doubt, such as `right.mag` and `left.right_mag`.
 
-**Test.** `test_a_name_that_means_another_column_on_each_side_is_refused`, in `tests/test_conditions.py`, which was seen to fail first.
+**Test.** `test_a_name_that_means_another_column_on_each_side_is_refused` and the test after it, in `tests/test_conditions.py`. Both were seen to fail first.
 
 **Cost.** None but that refusal.

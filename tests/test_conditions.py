@@ -78,3 +78,21 @@ def test_a_name_that_means_another_column_on_each_side_is_refused(sky, stored, s
         ids(f"{side}_mag < 20")
     assert ids(f"{side}.mag < 20") == ids({side: "mag < 20"}) == ids(f"{side}_id < 2") == [1]
     assert ids(f"{other}.{side}_mag < 20") == ids(f"{side}_flux > 1") == [2]
+
+
+def test_a_name_that_means_another_column_in_the_answer_is_refused(sky, stored):
+    places = {"ra": [1.0, 2.0], "dec": [0.0, 0.0]}
+    right = stored(places | {"id": [1, 2]})
+    left = places | {"source_id": [1, 2], "id": [2, 1], "mag": [10, 30], "left_mag": [30, 10]}
+
+    def ids(where, left=left, own_id="source_id"):
+        pairs = sky.match(left, right, 1, where=where, id=own_id)
+        return pairs.to_arrow()["left_id"].to_pylist()
+
+    with pytest.raises(skyweave.InvalidInput, match=r"'left.source_id' or 'left.id'"):
+        ids("left_id = 1")
+    with pytest.raises(skyweave.InvalidInput, match=r"'left.mag' or 'left.left_mag'"):
+        ids("left_mag < 20")
+    assert ids("left.source_id = 1") == ids("left.mag < 20") == ids("right_id = 1") == [1]
+    assert ids("left.id = 1") == ids("left.left_mag < 20") == ids({"left": "left_mag < 20"}) == [2]
+    assert ids("left_id = 1", places | {"left_id": [1, 2]}, "left_id") == [1]

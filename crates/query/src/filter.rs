@@ -1,5 +1,6 @@
 //! Conditions in SQL, compiled by DataFusion into a test for each side's rows.
 
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions};
@@ -10,7 +11,9 @@ use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use datafusion::prelude::{Expr, SessionConfig};
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr as Sql, ExprWithAlias};
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr as Sql, ExprWithAlias, visit_expressions,
+};
 use skyweave_batch::columns_by_name;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Layout;
@@ -46,8 +49,6 @@ impl Filter {
         sides: &[(Side, &Layout)],
         stop: &CancellationToken,
     ) -> Result<Vec<(Side, Self)>> {
-        let sides =
-            sides.iter().filter(|(side, _)| condition.side.is_none_or(|only| only == *side));
         let parsed = SESSION.sql_to_expr_with_alias(
             &grammar::restrict(&condition.sql)?,
             &SESSION.config_options().sql_parser.dialect,
@@ -61,6 +62,16 @@ impl Filter {
                 ));
             }
         };
+        let check = |part: &Sql| match part {
+            Sql::Identifier(name) if sides.len() > 1 => {
+                check_has_one_meaning(&name.value, sides, condition.side)
+                    .map_or_else(Break, Continue)
+            }
+            _ => Continue(()),
+        };
+        visit_expressions(&terms, check).break_value().map_or(Ok(()), Err)?;
+        let sides =
+            sides.iter().filter(|(side, _)| condition.side.is_none_or(|only| only == *side));
         let mut filters = Vec::new();
         while let Some(term) = terms.pop() {
             match term {
@@ -74,11 +85,6 @@ impl Filter {
                         filters.extend(
                             Self::on_side(&term, side, layout, stop)?.map(|filter| (side, filter)),
                         );
-                    }
-                    if let both @ [_, _] = &filters[before..] {
-                        for ((side, filter), (_, layout)) in both.iter().zip(sides.clone()) {
-                            filter.check_uses_own_names(*side, layout)?;
-                        }
                     }
                     if filters.len() == before {
                         let columns = sides
@@ -159,21 +165,6 @@ impl Filter {
         Ok(Some(Self { columns, schema: schema.inner().clone(), test, sql: Some(sql) }))
     }
 
-    /// For a term that fits both sides. If `right_mag` is the right side's `mag` there, it must also
-    /// be a left column's own name, as it is in the answer of an earlier match.
-    fn check_uses_own_names(&self, side: Side, layout: &Layout) -> Result<()> {
-        let other = if side == Side::Left { Side::Right } else { Side::Left };
-        for (used, &column) in self.schema.fields().iter().zip(&self.columns) {
-            let (used, own) = (used.name(), layout.schema.field(column).name());
-            if used != own {
-                return Err(invalid!(
-                    "in a condition, '{used}' could be the {side} side's '{own}' or the {other} side's own column; write '{side}.{own}' or '{other}.{used}'"
-                ));
-            }
-        }
-        Ok(())
-    }
-
     /// Sets aside the rows for which the condition is false or null. It is tried only on those that
     /// are `shown`, so that a row of another version cannot make it fail.
     pub(crate) fn narrow(
@@ -223,6 +214,32 @@ impl Filter {
             *selected &= passed == Some(true);
         }
         Ok(())
+    }
+}
+
+/// In a match's answer, `right_mag` is the right side's `mag`, and `right_id` is its id by any name.
+/// But a table may have a column of its own that is called so, as an earlier match's answer has.
+///
+/// In a condition that is for `only` one side, that side's own names come first.
+fn check_has_one_meaning(name: &str, sides: &[(Side, &Layout)], only: Option<Side>) -> Result<()> {
+    let has = |layout: &Layout, column: &str| layout.schema.fields().find(column).is_some();
+    let (mut as_in_answer, mut as_own) = (Vec::new(), Vec::new());
+    for &(side, layout) in sides.iter().filter(|(side, _)| only.is_none_or(|only| only == *side)) {
+        if let Some(rest) = name.strip_prefix(&format!("{side}_")) {
+            let id = layout.schema.field(layout.id).name();
+            as_in_answer.extend((rest == "id").then(|| format!("{side}.{id}")));
+            as_in_answer.extend(has(layout, rest).then(|| format!("{side}.{rest}")));
+        }
+        as_own.extend(has(layout, name).then(|| format!("{side}.{name}")));
+    }
+    let Some(one) = as_in_answer.first().filter(|_| only.is_none() || as_own.is_empty()) else {
+        return Ok(());
+    };
+    match as_in_answer.iter().chain(&as_own).find(|other| *other != one) {
+        Some(other) => Err(invalid!(
+            "in a condition, '{name:.80}' could mean two columns; write '{one:.90}' or '{other:.90}'"
+        )),
+        None => Ok(()),
     }
 }
 
