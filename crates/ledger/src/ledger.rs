@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use skyweave_error::{Error, Result};
+use tokio::time::Instant;
 
 use crate::codec::{decode, encode, is_of_format_9};
 use crate::{Change, Checkpoint, Entry, Log, Position, State, Version, WriteError};
@@ -15,6 +17,10 @@ const MOST_VERDICTS: usize = 1 << 14;
 /// About what the log spends on an entry besides its bytes.
 const BYTES_PER_ENTRY: usize = 200;
 
+/// A follower that has not heard from its log for this long makes sure that it is still the same log.
+/// Founding another in its place takes longer.
+const SAME_LOG_FOR: Duration = Duration::from_secs(2);
+
 /// A log, and as much of its state as this process has read.
 pub struct Ledger {
     log: Arc<dyn Log>,
@@ -23,6 +29,10 @@ pub struct Ledger {
     /// What became of the latest entries.
     verdicts: Mutex<BTreeMap<Position, Result<Version>>>,
     growth: Mutex<Growth>,
+    /// The last entry that was applied, by which the log can be recognised.
+    last_entry: Mutex<Option<(Position, Vec<u8>)>>,
+    /// When the log was last known to be the one that the state came from.
+    last_recognised: Mutex<Instant>,
 }
 
 /// The size of the last checkpoint that this process read or wrote, and of the entries since.
@@ -35,12 +45,16 @@ struct Growth {
 impl Ledger {
     /// Starts to follow `log` from its newest checkpoint.
     pub fn new(log: Arc<dyn Log>) -> Self {
-        let (state, reading, verdicts, growth) = Default::default();
-        Self { log, state, reading, verdicts, growth }
+        let (state, reading, verdicts, growth, last_entry) = Default::default();
+        let last_recognised = Mutex::new(Instant::now());
+        Self { log, state, reading, verdicts, growth, last_entry, last_recognised }
     }
 
     /// Appends `entry`. Gives the first version that shows its effect, and a state that has it.
     pub async fn propose(&self, entry: &Entry) -> Result<(Version, State), WriteError> {
+        if self.may_be_another_log() {
+            self.latest().await.map_err(WriteError::Refused)?;
+        }
         let known = self.state.read().position;
         let position = self.log.append(encode(entry).map_err(WriteError::Refused)?).await?;
         if position <= known {
@@ -67,7 +81,46 @@ impl Ledger {
                 "the ledger has gone back from position {known} to {pinned}; restore its newest copy"
             )));
         }
+        if self.may_be_another_log() {
+            self.recognise_log().await?;
+        }
+        *self.last_recognised.lock() = Instant::now();
         self.through(pinned).await
+    }
+
+    fn may_be_another_log(&self) -> bool {
+        self.log.can_be_replaced()
+            && self.last_recognised.lock().elapsed() > SAME_LOG_FOR
+            && self.state.read().position > Position(0)
+    }
+
+    /// Succeeds if the log still has the last entry that was applied. If that has been folded away,
+    /// the checkpoint must be of the same cluster. Positions alone prove nothing, for any log grows.
+    async fn recognise_log(&self) -> Result<()> {
+        let _alone = self.reading.lock().await;
+        if !self.may_be_another_log() {
+            return Ok(());
+        }
+        let State { position, cluster, .. } = self.known();
+        let last_entry = self.last_entry.lock().clone().filter(|(at, _)| *at == position);
+        // A state that has had no entry since its checkpoint asks for the checkpoint again.
+        let after = Position(if last_entry.is_some() { position.0 - 1 } else { 0 });
+        let mut stretch = self.log.read(after, position).await?;
+        let is_same = match stretch.checkpoint {
+            Some(checkpoint) => {
+                let folded: State = decode(&checkpoint.state, "the ledger's checkpoint")?;
+                cluster.is_none() || folded.cluster == cluster
+            }
+            None => last_entry.is_some() && stretch.entries.pop() == last_entry,
+        };
+        if !is_same {
+            return Err(Error::Unavailable(format!(
+                "this is not the ledger that the gateway followed to position {position}; \
+                 if it has been founded anew, restart the gateway, or else restore its newest copy"
+            )));
+        }
+        *self.last_recognised.lock() = Instant::now();
+        Ok(())
     }
 
     /// The log's members that are not serving it just now.
@@ -116,8 +169,8 @@ impl Ledger {
             }
             *self.growth.lock() = Growth { checkpoint_bytes: bytes.len(), entry_bytes: 0 };
         }
-        for (position, bytes) in stretch.entries {
-            let entry = Entry::decode(position, &bytes)?;
+        for &(position, ref bytes) in &stretch.entries {
+            let entry = Entry::decode(position, bytes)?;
             let verdict = state.apply(position, entry);
             self.growth.lock().entry_bytes += bytes.len() + BYTES_PER_ENTRY;
             let mut verdicts = self.verdicts.lock();
@@ -131,6 +184,7 @@ impl Ledger {
                 "the ledger has lost entry {through}; restore its newest copy"
             )));
         }
+        *self.last_entry.lock() = stretch.entries.into_iter().last();
         Ok(state)
     }
 }

@@ -48,6 +48,11 @@ pub trait Log: Send + Sync {
 
     /// Those of the machines that should have a copy of the log which are not serving it just now.
     async fn absent_members(&self) -> Vec<String>;
+
+    /// Whether another log could come to answer in this one's place, without this handle's knowing.
+    fn can_be_replaced(&self) -> bool {
+        false
+    }
 }
 
 /// Refuses a checkpoint that would hide entries yet to be appended.

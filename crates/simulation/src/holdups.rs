@@ -83,4 +83,8 @@ impl Log for Waylaid {
     async fn absent_members(&self) -> Vec<String> {
         self.log.absent_members().await
     }
+
+    fn can_be_replaced(&self) -> bool {
+        self.log.can_be_replaced()
+    }
 }

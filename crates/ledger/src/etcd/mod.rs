@@ -139,6 +139,11 @@ impl Log for EtcdLog {
         self.members.failing(&[protocol::Range::key(&self.keys.head())]).await
     }
 
+    /// An etcd that is founded anew may have the same addresses, certificates and ids.
+    fn can_be_replaced(&self) -> bool {
+        true
+    }
+
     async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
         self.append_once(entry).await
     }

@@ -10,6 +10,7 @@ mod etcd_faults;
 mod etcd_folding;
 mod etcd_members;
 mod etcd_overload;
+mod etcd_replaced;
 mod etcd_roll_call;
 mod etcd_sharing;
 mod gate;
