@@ -24,6 +24,14 @@ const MOST_EXCESS_BYTES: usize = 256 << 20;
 const LOOKS_FOR_MEMORY: usize = 50;
 const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(10);
 
+/// Refuses `what` a query needs, if the process is far into a shortage.
+pub(crate) fn expect_memory_for(what: &str) -> Result<()> {
+    if budget::excess_bytes() > MOST_EXCESS_BYTES {
+        return Err(Error::overloaded(format!("there is no memory for {what}; try again")));
+    }
+    Ok(())
+}
+
 /// Segments from other nodes, each with the numbers of the columns that were fetched, in order.
 pub(crate) type Fetched = HashMap<SegmentId, (Vec<usize>, Arc<Kept>)>;
 
@@ -98,10 +106,7 @@ impl Shelf {
             self.check_wanted()?;
             std::thread::sleep(TIME_BETWEEN_LOOKS);
         }
-        if budget::excess_bytes() > MOST_EXCESS_BYTES {
-            return Err(Error::overloaded("there is no memory for another piece; try again"));
-        }
-        Ok(())
+        expect_memory_for("another piece")
     }
 
     /// The piece for `units`, if all that it was made from is still sound when it is done.

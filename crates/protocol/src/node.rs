@@ -52,7 +52,8 @@ pub trait Node: Ping {
     /// Columns of a segment on this node's disk.
     async fn read(&self, wanted: Wanted) -> Result<Vec<ArrayRef>>;
 
-    /// The same for each of several segments that is on this node's disk and sound.
+    /// The same for each of several segments that is on this node's disk and sound. If columns are
+    /// named, segments that would make the answer large are left out too.
     async fn read_all(&self, segments: Vec<Wanted>) -> Result<Vec<Option<Vec<ArrayRef>>>>;
 
     /// For each segment, whether those columns are on this node's disk and sound right now.

@@ -120,6 +120,12 @@ impl Store {
         self.find(segment, columns, |source| source.each(Column::copy))
     }
 
+    /// About how much memory [`Store::copy`] would take. Reads no column of a sound file.
+    pub fn bytes_of(&self, segment: SegmentId, columns: Option<&[usize]>) -> Result<u64> {
+        let bytes = |column: &Column| column.bytes.end.saturating_sub(column.bytes.start);
+        self.find(segment, columns, |source| Ok(source.columns().map(bytes).sum()))
+    }
+
     /// Those of `segments` that are absent, or known to be damaged in every copy, in order. Reads no column.
     pub fn lacks(&self, segments: &[SegmentId]) -> Vec<SegmentId> {
         self.look_for(segments).0

@@ -13,20 +13,23 @@ use skyweave_ledger::{NodeId, Segment};
 use skyweave_protocol::{Addresses, Connect, Node, Patience, Wanted, Work};
 use skyweave_query::{Slice, slices_of};
 use skyweave_store::{Scratch, SegmentId, batch_bytes, budget, nameless};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 use super::StorageNode;
 use crate::Workers;
 use crate::peers::{NodePeer, PATIENCE, Peers, read_from};
-use crate::shelf::{Fetched, Kept};
+use crate::shelf::{Fetched, Kept, expect_memory_for};
 
 /// Other nodes' segments are kept on disk up to this size, since neighbouring units want the same.
 const FETCHED_BYTES: u64 = 1 << 30;
 
+/// For one request, and for all queries together. What is fetched is in memory until it is kept.
 const FETCHES_AT_ONCE: usize = 4;
+const FETCHES_OF_ALL_QUERIES: usize = 8;
 
 /// A night leaves many tiny segments in a cell, and a call for each would be nearly all of the cost
-/// of a wide match. Together they are kept to less than one large segment.
+/// of a wide match. So many rows are asked for together, and each holder limits the bytes that it sends.
 const MOST_ROWS_TOGETHER: u64 = 100_000;
 
 /// Segments this small stay in memory when fetched: a file for each would cost more than it saves,
@@ -40,6 +43,7 @@ pub(super) struct Fetcher {
     pub(super) peers: Peers,
     spill: Scratch,
     workers: Workers,
+    turns: Semaphore,
     fetched: Cache<Columns, Arc<Kept>, ByCost>,
 }
 
@@ -57,7 +61,18 @@ impl Weighter<Columns, Arc<Kept>> for ByCost {
 impl Fetcher {
     pub(super) fn new(connect: Connect, spill: Scratch, workers: Workers) -> Self {
         let fetched = Cache::with_weighter(4096, FETCHED_BYTES, ByCost);
-        Self { peers: Peers::new(connect), spill, workers, fetched }
+        let turns = Semaphore::new(FETCHES_OF_ALL_QUERIES);
+        Self { peers: Peers::new(connect), spill, workers, turns, fetched }
+    }
+
+    /// A query's turn to fetch. A receipt needs none, for gateways limit how many they ask for.
+    async fn turn(&self, work: &Work) -> Result<Option<SemaphorePermit<'_>>> {
+        if work.task.is_receipt() {
+            return Ok(None);
+        }
+        let turn = self.turns.acquire().await.map_err(Error::internal)?;
+        expect_memory_for("another node's rows")?;
+        Ok(Some(turn))
     }
 
     /// None if the request gave no address for `node`.
@@ -136,11 +151,15 @@ impl Fetcher {
         &self,
         work: &Work,
         lacking: &[(&Slice, Vec<usize>)],
-    ) -> BTreeMap<SegmentId, Vec<ArrayRef>> {
+    ) -> Result<BTreeMap<SegmentId, Vec<ArrayRef>>> {
         let mut small: Vec<_> = lacking.iter().collect();
         small.retain(|(slice, columns)| {
             !self.fetched.contains_key(&(slice.segment, columns.clone()))
         });
+        if small.is_empty() {
+            return Ok(BTreeMap::new());
+        }
+        let _turn = self.turn(work).await?;
         small.sort_by_key(|(slice, _)| slice.rows.end);
         let mut rows = 0;
         small.retain(|(slice, _)| {
@@ -152,7 +171,7 @@ impl Fetcher {
             let holder = holders_of(slice, work).into_iter().find(is_answering)?;
             Some((holder, (slice.segment, Some(columns.clone()))))
         });
-        self.read_together(wanted, &work.addresses, PATIENCE).await
+        Ok(self.read_together(wanted, &work.addresses, PATIENCE).await)
     }
 
     /// Keeps columns of a slice's segment, which it fetches unless they have been `read`.
@@ -163,6 +182,7 @@ impl Fetcher {
         read: Option<Vec<ArrayRef>>,
     ) -> Result<Arc<Kept>> {
         let (wanted, holders) = ((slice.segment, Some(columns)), holders_of(slice, work));
+        let _turn = if read.is_none() { self.turn(work).await? } else { None };
         let rows = nameless(match read {
             Some(arrays) => arrays,
             None => {
@@ -216,7 +236,7 @@ impl StorageNode {
         let held = self.holds(wanted.collect()).await?;
         let lacking = stored.into_iter().zip(held).filter(|(_, is_held)| !is_held);
         let lacking: Vec<_> = lacking.map(|(lacking, _)| lacking).collect();
-        let (mut small, mut fetches) = (self.fetcher.read_small(work, &lacking).await, Vec::new());
+        let (mut small, mut fetches) = (self.fetcher.read_small(work, &lacking).await?, Vec::new());
         for (slice, columns) in lacking {
             let read = small.remove(&slice.segment);
             fetches.push(async move {
@@ -227,5 +247,36 @@ impl StorageNode {
             });
         }
         stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE).try_collect().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::StringArray;
+    use skyweave_store::memory::Memory;
+    use skyweave_store::{Epoch, StagingId, Store};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn one_call_gives_a_query_only_so_many_bytes_however_few_the_rows() {
+        let (disk, staging) = (Memory::default(), StagingId::fresh());
+        disk.state().total_bytes = 1 << 40;
+        let store = Arc::new(Store::on(Arc::new(disk)).unwrap());
+        let row = |text: &str, bytes| Arc::new(StringArray::from(vec![text.repeat(bytes)]));
+        for (number, bytes) in (0..).zip([5 << 20, 5 << 20, 10]) {
+            let rows = nameless(vec![row("a", 1), row("b", bytes)]).unwrap();
+            store.stage(Epoch(1), &[(staging.segment(number), rows)]).unwrap();
+        }
+        let (spill, nobody): (_, Connect) = (Scratch::in_memory(), Arc::new(|_| unreachable!()));
+        let node = StorageNode::new("a", "a", store, spill, Workers::inline(), nobody, None);
+        let given = async |columns: Option<Vec<usize>>| {
+            let wanted = (0..3).map(|number| (staging.segment(number), columns.clone()));
+            let read = node.read_all(wanted.collect()).await.unwrap();
+            Vec::from_iter(read.iter().map(Option::is_some))
+        };
+        assert_eq!(given(Some(vec![1])).await, [true, false, true]);
+        assert_eq!(given(Some(vec![0])).await, [true; 3]);
+        assert_eq!(given(None).await, [true; 3]);
     }
 }

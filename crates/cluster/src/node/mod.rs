@@ -45,7 +45,7 @@ use self::strangers::Guards;
 use self::traffic::Traffic;
 use self::yielding::{Sweeping, Visits, Yielding};
 use crate::lane::Lane;
-use crate::shelf::{Fetched, Shelf};
+use crate::shelf::{Fetched, Shelf, expect_memory_for};
 use crate::turns::Asker;
 use crate::workers::take_turn;
 use crate::{Workers, telemetry};
@@ -56,6 +56,10 @@ const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
 
 /// Each request that waits holds a thread, so none counts for less than this.
 const LEAST_WAITING_KIB: usize = 8 << 10;
+
+/// A query knows only how many rows the segments have that it asks another node for. So one call
+/// gives it no more than this, and it asks for the others one by one.
+const MOST_BYTES_TOGETHER: u64 = 8 << 20;
 
 /// Some are fetched while others wait for their sync, which they then share.
 const COPIES_OF_PIECES_AT_ONCE: usize = 4;
@@ -252,6 +256,15 @@ impl StorageNode {
     }
 }
 
+/// Copies what another process wants. Copies can be made faster than they are sent, so one of low
+/// priority is refused when they have filled this process.
+fn copy_out(store: &Store, priority: Priority, (id, columns): &Wanted) -> Result<Vec<ArrayRef>> {
+    if priority == Priority::Low {
+        expect_memory_for("a copy of a segment")?;
+    }
+    store.copy(*id, columns.as_deref())
+}
+
 #[async_trait]
 impl Ping for StorageNode {
     async fn ping(&self) -> Result<DiskCondition> {
@@ -321,13 +334,22 @@ impl Node for StorageNode {
         Ok(Piece { clock: began.zip(self.workers.clock()).map(|(from, to)| from..to), ..piece })
     }
 
-    async fn read(&self, (segment, columns): Wanted) -> Result<Vec<ArrayRef>> {
-        self.on_disk(0, move |store| store.copy(segment, columns.as_deref())).await
+    async fn read(&self, wanted: Wanted) -> Result<Vec<ArrayRef>> {
+        let priority = Priority::current();
+        self.on_disk(0, move |store| copy_out(store, priority, &wanted)).await
     }
 
     async fn read_all(&self, segments: Vec<Wanted>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
+        let (priority, mut free_bytes) = (Priority::current(), MOST_BYTES_TOGETHER);
         let read = move |store: &Store| {
-            let copy = |(id, columns): &Wanted| store.copy(*id, columns.as_deref()).ok();
+            let copy = |wanted: &Wanted| {
+                // Whole segments are for repairs and merges, which have been planned by their size.
+                if let (id, Some(columns)) = wanted {
+                    free_bytes =
+                        free_bytes.checked_sub(store.bytes_of(*id, Some(columns)).ok()?)?;
+                }
+                copy_out(store, priority, wanted).ok()
+            };
             Ok(segments.iter().map(copy).collect())
         };
         self.on_disk(0, read).await

@@ -2,7 +2,7 @@
 
 use std::future::pending;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array};
@@ -23,7 +23,7 @@ use skyweave_store::memory::Memory;
 use skyweave_store::{
     DiskCondition, DiskId, Epoch, Scratch, SegmentId, StagingId, Store, nameless,
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::site::{ROWS, Site, stars};
 
@@ -69,8 +69,8 @@ async fn time_to_give_up_pieces(count: u32) -> Duration {
     began.elapsed()
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_node_whose_calls_are_lost_soon_gives_up_the_units_that_need_anothers_rows() {
+/// Work that needs a segment of another node.
+async fn work_on_anothers_rows() -> Work {
     let state = Site::with_stars().await.state().await;
     let stars = state.catalogs.get("stars").unwrap();
     let segment = stars.segments.iter().next().unwrap();
@@ -86,7 +86,7 @@ async fn a_node_whose_calls_are_lost_soon_gives_up_the_units_that_need_anothers_
         (Query::search(Source::Catalog("stars".into())), vec![stars.layout.clone()]);
     let (left_since, is_count, pushdown) = Default::default();
     let task = Task::new(Binding { query, layouts, left_since, is_count, pushdown }).unwrap();
-    let work = Work {
+    Work {
         task: Arc::new(task),
         units: vec![Unit { left, right: [].into(), rivals: [].into(), is_for_unmatched: false }],
         carried: Default::default(),
@@ -95,8 +95,25 @@ async fn a_node_whose_calls_are_lost_soon_gives_up_the_units_that_need_anothers_
         job: 0,
         expected_time: Duration::ZERO,
         destination: None,
-    };
+    }
+}
 
+#[tokio::test(start_paused = true)]
+async fn a_node_fetches_for_only_a_few_queries_at_once() {
+    let (work, holder) = (work_on_anothers_rows().await, Arc::new(Unheard::default()));
+    let (node, _) = node_that_calls(holder.clone());
+    let answer = |_| {
+        let mut work = work.clone();
+        work.units[0].left.segment = StagingId::fresh().segment(0);
+        node.answer(work)
+    };
+    timeout(Duration::from_millis(10), join_all((0..20).map(answer))).await.map(drop).unwrap_err();
+    assert_eq!(holder.reads.load(Relaxed), 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_calls_are_lost_soon_gives_up_the_units_that_need_anothers_rows() {
+    let work = work_on_anothers_rows().await;
     let ((node, _), began) = (node_that_is_cut_off(), Instant::now());
     for answer in join_all((0..20).map(|_| node.answer(work.clone()))).await {
         assert!(answer.is_err_and(|error| error.may_pass() && !error.is_overload()));
@@ -106,14 +123,21 @@ async fn a_node_whose_calls_are_lost_soon_gives_up_the_units_that_need_anothers_
 
 /// It has an empty disk, and no call that it makes is answered.
 fn node_that_is_cut_off() -> (Arc<StorageNode>, DiskId) {
+    node_that_calls(Arc::default())
+}
+
+fn node_that_calls(other: Arc<Unheard>) -> (Arc<StorageNode>, DiskId) {
     let store = Arc::new(Store::on(Arc::new(Memory::default())).unwrap());
-    let (disk, connect): (_, Connect) = (store.disk(), Arc::new(|_| Ok(Arc::new(Unheard))));
+    let (disk, connect): (_, Connect) = (store.disk(), Arc::new(move |_| Ok(other.clone())));
     let (spill, workers) = (Scratch::in_memory(), Workers::inline());
     (StorageNode::new("a", "a", store, spill, workers, connect, None), disk)
 }
 
 /// A node that no call reaches.
-struct Unheard;
+#[derive(Default)]
+struct Unheard {
+    reads: AtomicUsize,
+}
 
 #[async_trait]
 impl Ping for Unheard {
@@ -143,10 +167,12 @@ impl Node for Unheard {
     }
 
     async fn read(&self, _: Wanted) -> Result<Vec<ArrayRef>> {
+        self.reads.fetch_add(1, Relaxed);
         pending().await
     }
 
     async fn read_all(&self, _: Vec<Wanted>) -> Result<Vec<Option<Vec<ArrayRef>>>> {
+        self.reads.fetch_add(1, Relaxed);
         pending().await
     }
 
