@@ -202,7 +202,7 @@ pub(crate) fn list_by_node(
     lists
 }
 
-/// The member's last greeting, if that came with the disk that the ledger knows.
+/// The member's last greeting, if that came with the name and the disk that the ledger knows.
 pub(crate) fn sighted<'a>(
     member: &Member,
     status: Status,
@@ -214,6 +214,9 @@ pub(crate) fn sighted<'a>(
     }
     let sighting = all.get(&member.address).ok_or_else(|| unseen("it has not been greeted"))?;
     match &sighting.answer {
+        Ok(greeting) if greeting.name != member.name => {
+            Err(unseen(&format!("node {} answers at its address", greeting.name)))
+        }
         Ok(greeting) if greeting.disk == member.disk => Ok(greeting),
         Ok(_) => Err(unseen("it has a disk that the ledger does not know yet")),
         Err(error) => Err((error.clone(), sighting.since)),

@@ -111,6 +111,19 @@ impl Label {
     }
 }
 
+/// Takes the id from a disk that has no owner and no rows. No ledger knows that id, and every
+/// machine that was made from the same image has it too.
+pub(crate) fn forget_unclaimed_id(disk: &dyn Disk) -> io::Result<()> {
+    let _alone = disk.lock(LOCK)?;
+    let names = disk.list()?;
+    if names.iter().any(|name| name.starts_with(OWNER) || name.ends_with(".pack")) {
+        return Ok(());
+    }
+    let is_id = |name: &&String| name.starts_with(FORMAT) || name.starts_with(FORMER_FORMAT);
+    names.iter().filter(is_id).try_for_each(|name| disk.remove(name))?;
+    disk.sync_folder()
+}
+
 /// The cluster that the disk is labelled for, if any.
 pub(crate) fn owner_of(disk: &dyn Disk) -> io::Result<Option<ClusterId>> {
     let cluster = |name: &String| name.strip_prefix(OWNER)?.split('-').next()?.parse().ok();

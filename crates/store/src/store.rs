@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 
 use crate::folder::Folder;
-use crate::label::{Label, owner_of};
+use crate::label::{Label, forget_unclaimed_id, owner_of};
 use crate::packs::Packs;
 use crate::scrub::Scrub;
 use crate::watchdog::unwritable;
@@ -52,6 +52,15 @@ impl Store {
     pub fn open(folder: &Path, is_shared: bool) -> Result<Self> {
         create_folder(folder)?;
         Self::on(Arc::new(Folder { path: folder.to_owned(), is_shared }))
+    }
+
+    /// Opens the store of a node, which has `folder` to itself. Until a cluster has claimed the disk,
+    /// it gets a new id each time, so that machines which were made from one image share none.
+    pub fn open_for_node(folder: &Path) -> Result<Self> {
+        create_folder(folder)?;
+        let disk = Folder { path: folder.to_owned(), is_shared: false };
+        forget_unclaimed_id(&disk).map_err(|cause| unwritable(folder, &cause))?;
+        Self::on(Arc::new(disk))
     }
 
     /// Opens the store on `disk`.

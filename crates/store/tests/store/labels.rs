@@ -19,6 +19,21 @@ fn a_disk_serves_only_the_node_that_first_claimed_it() {
 }
 
 #[test]
+fn a_node_keeps_the_id_of_its_disk_only_once_that_is_claimed_or_has_rows() {
+    let folder = tempfile::tempdir().unwrap();
+    let start = || Store::open_for_node(folder.path()).unwrap();
+    let (in_the_image, on_a_machine) = (start().disk(), start());
+    assert_ne!(in_the_image, on_a_machine.disk());
+    on_a_machine.claim(ClusterId::fresh(), "a").unwrap();
+    assert_eq!(start().disk(), on_a_machine.disk());
+
+    let unclaimed = Real::new();
+    unclaimed.pack(1, [0]);
+    let folder = unclaimed.files().first().unwrap().parent().unwrap().to_owned();
+    assert_eq!(Store::open_for_node(&folder).unwrap().disk(), unclaimed.store.disk());
+}
+
+#[test]
 fn nonsense_in_every_other_file_costs_neither_the_identity_nor_the_packs() {
     let (real, cluster) = (Real::new(), ClusterId::fresh());
     real.store.claim(cluster, "a").unwrap();

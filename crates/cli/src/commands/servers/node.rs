@@ -40,7 +40,8 @@ impl Node {
         server.serve(async {
             let (folder, peers) =
                 (server.dir.join("segments"), connect_to_nodes(secrets.to_nodes()));
-            let (store, spill) = (Arc::new(Store::open(&folder, false)?), Scratch::new(&folder, 0));
+            let (store, spill) =
+                (Arc::new(Store::open_for_node(&folder)?), Scratch::new(&folder, 0));
             watch_own_disk(&folder)?;
             let seal = Some(Seal::new(secrets.seal_key()));
             budget::set(budget::USUAL_BYTES);
