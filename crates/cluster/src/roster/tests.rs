@@ -5,9 +5,12 @@ use skyweave_protocol::Node;
 use skyweave_store::memory::Memory;
 use skyweave_store::{Scratch, Store};
 use tempfile::TempDir;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::*;
-use crate::{StorageNode, Workers};
+use crate::census::sighted;
+use crate::steward::Steward;
+use crate::{StorageNode, Upkeep, Workers};
 
 /// Four founders, each of which is called what its address is.
 struct Machines {
@@ -46,12 +49,31 @@ impl Machines {
 
     /// That of a gateway that has just started.
     fn new_roster(&self) -> Roster {
+        self.roster_cut_off_from(&[])
+    }
+
+    fn roster_cut_off_from(&self, cut: &'static [&str]) -> Roster {
         let at = self.at.clone();
         let connect: Connect = Arc::new(move |address| {
             let node = at.lock().get(address).cloned().map(|node| node as Arc<dyn Node>);
-            node.ok_or_else(|| Error::Unavailable("down".into()))
+            node.filter(|_| !cut.contains(&address))
+                .ok_or_else(|| Error::Unavailable("down".into()))
         });
         Roster::new(Ledger::new(self.log.clone()), connect, FOUNDERS.map(String::from).into())
+    }
+
+    /// Runs a process that stands by to be the steward, and that has lost its links to some nodes.
+    async fn stand_by(&self, name: &str, cut: &'static [&str]) -> AbortOnDropHandle<()> {
+        let roster = Arc::new(self.roster_cut_off_from(cut));
+        roster.call_roll().await.unwrap();
+        roster.has_heard_enough.store(true, std::sync::atomic::Ordering::SeqCst);
+        let upkeep = Upkeep { collect_after: Duration::from_secs(12), ..Upkeep::default() };
+        let (workers, tiling) = (Workers::inline(), Default::default());
+        let steward =
+            Steward { name: name.into(), roster: roster.clone(), workers, upkeep, tiling };
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            tokio::join!(roster.follow(), roster.make_rounds("any"), steward.stand_by(|| true));
+        }))
     }
 
     async fn join(&self, address: &str) -> Result<State> {
@@ -121,4 +143,31 @@ async fn a_roll_succeeds_though_too_few_nodes_are_back_for_a_start_to_be_recorde
     assert!(!knows_start().await);
     machines.at.lock().extend(down);
     assert!(knows_start().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_is_not_taken_for_the_one_whose_address_and_disk_id_it_has() {
+    let roster = Machines::founded().await.new_roster();
+    let member = roster.call_roll().await.unwrap().members.get(NodeId(0)).clone();
+    let twin = Member { name: "twin".into(), ..member.clone() };
+    let is_sighted = |member| sighted(&member, Status::Serving, &roster.sightings()).is_ok();
+    assert_eq!([member, twin].map(is_sighted), [true, false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_steward_that_reaches_few_nodes_gives_way_but_only_to_one_that_reaches_most() {
+    let (machines, most) = (Machines::founded().await, &["b", "c", "d"]);
+    let term_after = async |seconds| {
+        sleep(Duration::from_secs(seconds)).await;
+        let term = Ledger::new(machines.log.clone()).latest().await.unwrap().term;
+        (term.number, term.steward.unwrap())
+    };
+    let first = machines.stand_by("first", most).await;
+    assert_eq!(term_after(5).await, (1, "first".into()));
+    let _second = machines.stand_by("second", most).await;
+    assert_eq!(term_after(60).await, (1, "first".into()));
+    drop(first);
+    assert_eq!(term_after(30).await, (2, "second".into()));
+    let _sound = machines.stand_by("sound", &[]).await;
+    assert_eq!(term_after(30).await, (3, "sound".into()));
 }

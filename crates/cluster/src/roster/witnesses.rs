@@ -25,9 +25,7 @@ impl Roster {
         if self.has_heard_enough.load(SeqCst) {
             return Ok(());
         }
-        let (members, sightings) = (self.ledger.known().members, self.sightings());
-        let greetings = sightings.values().filter_map(|sighting| sighting.answer.as_ref().ok());
-        if !are_enough(&members, &greetings.map(|greeting| &*greeting.name).collect()) {
+        if !self.reaches_most_nodes() {
             return Err(Error::Unavailable(
                 "nothing was applied, for too few nodes have answered to show that the ledger is \
                  not an old copy; start the others, on empty folders if their disks are gone"
@@ -36,6 +34,13 @@ impl Roster {
         }
         self.has_heard_enough.store(true, SeqCst);
         Ok(())
+    }
+
+    /// Whether half the nodes in each of half the racks answered their last greeting.
+    pub(crate) fn reaches_most_nodes(&self) -> bool {
+        let (members, sightings) = (self.ledger.known().members, self.sightings());
+        let greetings = sightings.values().filter_map(|sighting| sighting.answer.as_ref().ok());
+        are_enough(&members, &greetings.map(|greeting| &*greeting.name).collect())
     }
 }
 

@@ -3,6 +3,10 @@
 //! The office is held in the log itself: a steward beats, and whoever hears no beat for a while
 //! claims the next term. A claim that comes too soon costs only the old steward's unfinished work,
 //! for from then on its entries are void.
+//!
+//! A process that reaches few nodes may be the one that is cut off. So it beats seldom enough for
+//! another to claim the office, and is itself slower still to claim it. If the nodes are really
+//! down, no process is better placed, and the steward stays.
 
 use std::time::Duration;
 
@@ -15,6 +19,11 @@ use super::{Shift, Steward};
 const BEATS_PER_LEASE: u64 = 6;
 
 const BEATS_MISSED_BEFORE_A_CLAIM: u64 = 3;
+
+/// How many beats in a row a steward leaves out while it reaches few nodes, and how many a process
+/// that reaches few must have missed before it claims the office.
+const BEATS_LEFT_OUT_WHEN_CUT_OFF: u64 = 5;
+const BEATS_MISSED_WHEN_CUT_OFF: u64 = 10;
 
 impl Steward {
     /// Is the steward whenever no other process is, for as long as this one lives.
@@ -29,7 +38,9 @@ impl Steward {
             let term = self.roster.ledger.known().term;
             silent_seconds = if term == seen { silent_seconds + 1 } else { 0 };
             seen = term;
-            let is_vacant = silent_seconds >= BEATS_MISSED_BEFORE_A_CLAIM * self.beat_seconds();
+            let missed = silent_seconds / self.beat_seconds();
+            let is_vacant = missed >= BEATS_MISSED_WHEN_CUT_OFF
+                || (missed >= BEATS_MISSED_BEFORE_A_CLAIM && self.roster.reaches_most_nodes());
             if (is_vacant || seen.steward.is_none()) && self.claim(&seen).await.is_ok() {
                 let term = seen.number + 1;
                 tracing::info!(term, "became the steward");
@@ -56,11 +67,21 @@ impl Steward {
     async fn keep_beating(&self, term: u64) {
         let seconds = self.beat_seconds();
         let beat = Decision::Beat(self.beat(seconds, BEATS_PER_LEASE * seconds));
+        let mut left_out = 0;
         loop {
             sleep(Duration::from_secs(seconds)).await;
             match self.roster.latest().await {
                 Ok(state) if state.term.number != term => return,
-                Ok(_) => drop(self.roster.record(&Entry::Decide(term, beat.clone())).await),
+                Ok(_)
+                    if left_out < BEATS_LEFT_OUT_WHEN_CUT_OFF
+                        && !self.roster.reaches_most_nodes() =>
+                {
+                    left_out += 1;
+                }
+                Ok(_) => {
+                    left_out = 0;
+                    let _ = self.roster.record(&Entry::Decide(term, beat.clone())).await;
+                }
                 Err(error) => tracing::warn!(%error, "the steward cannot beat"),
             }
         }
