@@ -104,8 +104,7 @@ def test_each_library_gives_the_same_rows(load, tmp_path):
         assert_same(load(table), way)
     # Only the first of its files has a column of masks.
     whole = ds.dataset(folder)
-    union = ds.dataset([ds.dataset(path, whole.schema) for path in whole.files])
-    for dataset in [whole, whole.filter(ds.field("id").is_valid()), union]:
+    for dataset in [whole, whole.filter(ds.field("id").is_valid())]:
         with pytest.raises(InvalidInput, match="pass the path of their folder"):
             load(dataset)
 
@@ -349,5 +348,8 @@ def test_a_scanner_of_files_in_different_units_is_refused(load, tmp_path):
     for unit in ["deg", "rad"]:
         table = Table({"id": [1], "ra": [1.0], "dec": [1.0]}, units={"ra": unit, "dec": unit})
         table.write(folder / f"{unit}.parquet")
-    with pytest.raises(InvalidInput, match="pass the path of their folder"):
-        load(ds.dataset(folder).scanner())
+    whole = ds.dataset(folder)
+    union = ds.dataset([ds.dataset(path, whole.schema) for path in whole.files])
+    for mixed in [whole.scanner(), union]:
+        with pytest.raises(InvalidInput, match="pass the path of their folder"):
+            load(mixed)
