@@ -304,6 +304,25 @@ def test_a_mirror_is_accepted_though_its_reader_died_before_it_noted_a_merge(tmp
     assert count(mirror) == 6000
 
 
+@pytest.mark.parametrize("is_replaced", [True, False])
+def test_a_store_that_is_deleted_while_it_is_open_vouches_for_nothing(tmp_path, is_replaced):
+    ours, copy = tmp_path / "ours", tmp_path / "copy"
+    fill(ours, 1)
+    shutil.copytree(ours, copy)
+    with skyweave.open(ours) as sky:
+        sky.ingest("stars", all_sky(1, 100), key="later")
+        shutil.rmtree(ours)
+        if is_replaced:
+            shutil.copytree(copy, ours)
+        with pytest.raises(skyweave.OutcomeUnknown, match="open the store again"):
+            sky.ingest("stars", all_sky(1, 100), key="later")
+        with pytest.raises(skyweave.Unavailable):
+            sky.ingest("stars", all_sky(1, 100))
+        with pytest.raises(skyweave.Unavailable, match="open the store again"):
+            sky.catalogs()
+    assert not is_replaced or count(ours) == 100
+
+
 def as_of_an_earlier_build(store):
     shutil.rmtree(store / "segments/last-entry")
     with closing(sqlite3.connect(store / "ledger.sqlite")) as ledger:

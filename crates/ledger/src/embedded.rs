@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -63,6 +64,8 @@ const LONGEST_REST: Duration = Duration::from_millis(100);
 /// A [`Log`] on this machine's disk. Its positions count up from 1 with no gaps.
 pub struct EmbeddedLog {
     path: PathBuf,
+    /// The file that was at `path` when it was opened. No other can take its number while it is open.
+    inode: Option<u64>,
     database: Arc<Database>,
     lock: Option<Weak<dyn Send + Sync>>,
     witness: Option<Witness>,
@@ -116,10 +119,10 @@ impl EmbeddedLog {
                 "the ledger {path} is in format {format}, not {FORMAT}; {remedy}"
             ));
         }
-        let (path, database) = (path.to_owned(), Arc::new(database));
+        let (inode, path, database) = (inode_at(path), path.to_owned(), Arc::new(database));
         let writer = fresh_id().as_u64_pair().1 & !1;
         let (synced, is_tidying) = Default::default();
-        Ok(Self { path, database, lock: None, witness: None, writer, synced, is_tidying })
+        Ok(Self { path, inode, database, lock: None, witness: None, writer, synced, is_tidying })
     }
 
     /// The same log, whose entries land only while `lock` is held. An append outlives a caller who
@@ -237,8 +240,26 @@ impl EmbeddedLog {
         &self,
         work: impl FnOnce(&mut Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let database = self.database.clone();
-        let done = tokio::task::spawn_blocking(move || database.with(work)).await;
+        self.with_own_file(work).await?
+    }
+
+    /// The inner error says that the file has been deleted or replaced, so `work` was not begun.
+    /// SQLite would go on reading the old file, and vouch for batches that the store no longer has.
+    async fn with_own_file<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Connection) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<Result<T>> {
+        let (database, path, inode) = (self.database.clone(), self.path.clone(), self.inode);
+        let checked = move |connection: &mut Connection| {
+            if inode_at(&path) != inode {
+                return Ok(Err(Error::Unavailable(format!(
+                    "the ledger {} has been moved, deleted or replaced since it was opened; open the store again",
+                    path.display()
+                ))));
+            }
+            work(connection).map(Ok)
+        };
+        let done = tokio::task::spawn_blocking(move || database.with(checked)).await;
         done.map_err(Error::internal)?.map_err(|cause| unavailable(&self.path, &cause))
     }
 }
@@ -253,12 +274,12 @@ impl Log for EmbeddedLog {
         let (lock, path) = (self.held_lock().map_err(WriteError::Refused)?, self.path.clone());
         let (witness, synced) = (self.witness.clone(), self.synced.clone());
         let writer = self.writer + u64::from(self.is_tidying.load(Ordering::Relaxed));
-        let appended = self.with(move |connection| {
+        let appended = self.with_own_file(move |connection| {
             let _held = lock;
             let inserted = insert_entry(connection, &entry, writer, &path, witness.as_ref());
             Ok(inserted.inspect(|position| _ = synced.fetch_max(position.0, Ordering::Relaxed)))
         });
-        appended.await?
+        appended.await?.map_err(WriteError::Refused)?
     }
 
     async fn pin(&self) -> Result<Position> {
@@ -455,6 +476,10 @@ fn sync_journal(path: &Path) -> Result<()> {
         ))),
         _ => Ok(()),
     }
+}
+
+fn inode_at(path: &Path) -> Option<u64> {
+    path.metadata().ok().map(|file| file.ino())
 }
 
 /// The file's format, or `None` if it is still empty.
