@@ -14,8 +14,7 @@ class Relay:
     """Passes `frame_count` HTTP/2 frames of calls and holds the rest. A cancelling is lost."""
 
     def __init__(self, address, frame_count):
-        host, port = address.rsplit(":", 1)
-        self._gateway, self._door = (host, int(port)), socket.create_server(("127.0.0.1", 0))
+        self._gateway, self._door = _parse(address), socket.create_server(("127.0.0.1", 0))
         self.url = f"grpc://127.0.0.1:{self._door.getsockname()[1]}"
         self.frame_count, self.held = frame_count, []
         self._sockets = [self._door]
@@ -25,10 +24,13 @@ class Relay:
         for gateway, frame in self.held:
             gateway.sendall(frame)
 
+    def redirect(self, address):
+        """Breaks its connections, and leads new ones to another gateway."""
+        self._gateway = _parse(address)
+        _shut(self._sockets[1:])
+
     def close(self):
-        for each in self._sockets:
-            with each, suppress(OSError):
-                each.shutdown(socket.SHUT_RDWR)
+        _shut(self._sockets)
 
     def _accept(self):
         while True:
@@ -54,6 +56,17 @@ class Relay:
         while data := gateway.recv(1 << 16):
             with suppress(OSError):
                 client.sendall(data)
+
+
+def _parse(address):
+    host, port = address.rsplit(":", 1)
+    return host, int(port)
+
+
+def _shut(sockets):
+    for each in sockets:
+        with each, suppress(OSError):
+            each.shutdown(socket.SHUT_RDWR)
 
 
 def _in_background(work, *arguments):

@@ -48,6 +48,11 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
         self.is_unread.load(Relaxed)
     }
 
+    /// The version that the next attempt would be made as of, unless it would ask for one.
+    pub(crate) fn as_of(&self) -> Option<Version> {
+        *self.as_of.lock()
+    }
+
     /// Makes one attempt. An inner error is one that no further attempt could overcome.
     pub(crate) async fn attempt(&self, gateway: GatewayPeer) -> Result<Result<Receipt>> {
         let Self { doubt, as_of, .. } = self;

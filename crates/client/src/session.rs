@@ -134,6 +134,10 @@ impl Session {
             .call(patience, persistence, |gateway| sending.attempt(gateway))
             .await
             .flatten();
+        // Versions go back only if an older back-up was restored. What was heard before is then void.
+        if sending.as_of().is_some_and(|latest| Some(latest) < as_of) {
+            *self.version.lock() = sending.as_of();
+        }
         // Unless a file is what is missing, a matched catalog is, and no attempt can use a later one.
         if matches!(sent, Err(Error::NotFound(_))) && !sending.has_failed_to_read() {
             doubt.dispel();
@@ -287,6 +291,40 @@ mod tests {
                 } => assert_eq!(asked, gateways_asked),
             }
         }
+    }
+
+    /// Sends a star, and counts the attempts that this takes.
+    async fn attempts_to_send(session: &Session, key: &str) -> usize {
+        let (ingest, doubt, attempts) =
+            (Ingest::new("stars", key), Doubt::default(), Mutex::new(0));
+        let rows = || {
+            *attempts.lock() += 1;
+            let heading = Heading { schema: star().schema(), names: Default::default() };
+            Rows { heading, batches: stream::iter([Ok(star())]).boxed() }
+        };
+        // Without a count of rows, a slow attempt is not hedged soon.
+        let sent = session.send(&ingest, &doubt, rows, None, None).await;
+        session.conclude(ingest, false, doubt, sent).await.unwrap();
+        attempts.into_inner()
+    }
+
+    #[tokio::test]
+    async fn a_version_is_unlearned_if_the_cluster_lacks_it_but_not_if_a_gateway_merely_lags() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = async || {
+            let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default());
+            let (gateway, lock) = opened.await.unwrap();
+            (Session::with(vec![Peer::<dyn Service>::new("only", gateway)]), lock)
+        };
+        let ((session, _lock), (other, _other_lock)) = (open().await, open().await);
+        attempts_to_send(&session, "a").await;
+        attempts_to_send(&other, "b").await;
+        session.hear_of(Version(2));
+        assert_eq!(attempts_to_send(&session, "c").await, 1);
+
+        session.hear_of(Version(20));
+        assert_eq!(attempts_to_send(&session, "d").await, 2);
+        assert_eq!(*session.version.lock(), Some(Version(4)));
     }
 
     fn ingest_of(part: Option<Part>) -> Ingest {

@@ -26,7 +26,7 @@ use tempfile::{TempDir, tempdir};
 use tokio::runtime::Builder;
 use tokio::task::JoinSet;
 
-use crate::site::{ingest, rows, stars, within_time_on};
+use crate::site::{first_ingest, rows, stars, within_time_on};
 
 /// A cluster whose catalogs are `stars` and `night`.
 pub struct Racks {
@@ -105,7 +105,7 @@ impl Racks {
         let (ledger, nodes) = (Ledger::new(log.clone()), connect_as_gateway(&secrets, true));
         let gateway = Gateway::new(ledger, nodes, scratch(), Workers::default(), settings);
         for catalog in ["stars", "night"] {
-            gateway.clone().ingest(ingest(catalog, "first"), rows(stars(40))).await.unwrap();
+            gateway.clone().ingest(first_ingest(catalog), rows(stars(40))).await.unwrap();
         }
         let port = listen(any_port).await.unwrap();
         let address = port.local_addr().unwrap().to_string();

@@ -74,7 +74,7 @@ impl Site {
         let token = tokens.issue("mallory", &[Right::Read, Right::Ingest]).unwrap();
         let tiling = TilingPolicy { rows_per_cell: 16, ..TilingPolicy::default() };
         let (gateway, lock) = open_embedded(&store, tiling).await.unwrap();
-        let receipt = gateway.clone().ingest(ingest("stars", "first"), rows(stars(40))).await;
+        let receipt = gateway.clone().ingest(first_ingest("stars"), rows(stars(40))).await;
 
         let any_port = SocketAddr::from(([127, 0, 0, 1], 0));
         let (port, web_port) = (listen(any_port).await.unwrap(), listen(any_port).await.unwrap());
@@ -140,6 +140,11 @@ pub fn stars(count: u16) -> RecordBatch {
 pub fn rows(batch: RecordBatch) -> Rows {
     let heading = Heading { schema: batch.schema(), names: ColumnNames::default() };
     Rows { heading, batches: stream::iter([Ok(batch)]).boxed() }
+}
+
+/// The ingest that makes `catalog`, from a sender who knows of no version yet.
+pub(crate) fn first_ingest(catalog: &str) -> Ingest {
+    Ingest { as_of: Version(0), ..ingest(catalog, "first") }
 }
 
 /// An ingest that is whole and has no matches, from a sender who knows of `stars`.

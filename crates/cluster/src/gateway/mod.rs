@@ -175,6 +175,19 @@ impl Gateway {
         self.roster.latest().await
     }
 
+    /// Refuses an attempt as of a version that this cluster has not reached, for no drop would fence
+    /// it. Its sender must have heard of that version before an older back-up was restored here.
+    async fn check_reached(&self, as_of: Version) -> Result<()> {
+        // This gateway may merely lag behind the one that told the sender.
+        if as_of <= self.roster.ledger.known().version() || as_of <= self.latest().await?.version()
+        {
+            return Ok(());
+        }
+        Err(Error::overtaken(format!(
+            "this was sent as of version {as_of}, which the cluster has not reached, as after a restore; send it again"
+        )))
+    }
+
     pub(crate) fn steward(&self) -> Steward {
         let Settings { name, tiling, upkeep, .. } = self.settings.clone();
         Steward { name, roster: self.roster.clone(), workers: self.workers.clone(), upkeep, tiling }
@@ -247,6 +260,7 @@ impl Service for Gateway {
     }
 
     async fn change(self: Arc<Self>, change: Change, as_of: Version) -> Result<Version> {
+        self.check_reached(as_of).await?;
         self.check_change(self.latest().await?, &change, as_of)?;
         let (version, _) = self.roster.propose(&Entry::Change(change.clone(), as_of)).await?;
         tracing::info!(?change, version = version.0, "changed");

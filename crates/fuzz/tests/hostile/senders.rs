@@ -14,7 +14,7 @@ use skyweave_fuzz::racks::{Cargo, Racks, with_nodes_in, with_racks};
 use skyweave_fuzz::site::{ingest, rows, stars};
 use skyweave_ledger::{Beat, Change, Decision, Entry, Ids, Member, Part, Version};
 use skyweave_protocol::{
-    Brief, Delivery, Handover, Health, Hello, Ingest, Peer, Receipt, Rows, Run, Seal, Sealed,
+    Brief, Delivery, Handover, Health, Hello, Ingest, Peer, Receipt, Rows, Run, Save, Seal, Sealed,
     Service, Stop, Sweep, Voucher, Want,
 };
 use skyweave_query::{Query, Source};
@@ -151,6 +151,26 @@ fn a_handover_is_refused_as_of_a_version_before_its_catalog_was_dropped_or_its_m
         assert_refused(hand_over(as_of).await, "is newer");
         let (version, _) = commit(racks, Handover { as_of: latest, ..genuine.clone() }).await;
         assert_eq!(version, Version(latest.0 + 1));
+    });
+}
+
+#[test]
+fn nothing_is_done_as_of_a_version_that_the_cluster_has_not_reached() {
+    with_racks(async |racks| {
+        let admin = racks.gateway_for(&[Right::Admin]);
+        let latest = admin.clone().version().await.unwrap();
+        let as_of = Version(latest.0 + 1);
+        let genuine = racks.deliver_all(&deliveries(racks, "a").await).await.unwrap();
+        assert_refused(admin.clone().hand_over(Handover { as_of, ..genuine }).await, "not reached");
+        let relayed = Ingest { as_of, ..ingest("night", "b") };
+        assert_refused(admin.clone().ingest(relayed, rows(stars(40))).await, "not reached");
+        let drop = Change::Drop("night".into());
+        assert_refused(admin.clone().change(drop, as_of).await, "not reached");
+        let save = Some(Save { name: "copy".into(), key: "once".into(), as_of });
+        let search = Run::new(Query::search(Source::Catalog("stars".into())), Want::Rows);
+        let replies = stream::once(admin.clone().run(Run { save, ..search }, Vec::new()));
+        assert_refused(replies.try_flatten().try_collect::<Vec<_>>().await, "not reached");
+        assert_eq!(admin.version().await, Ok(latest));
     });
 }
 

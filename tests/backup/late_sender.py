@@ -1,0 +1,53 @@
+"""A sender that stays connected while an older back-up is restored, and whose batch is held up."""
+
+import math
+import subprocess
+import time
+from contextlib import ExitStack, closing
+
+import pytest
+
+import skyweave
+from tests.audit.relay import Relay
+from tests.backup.commands import run
+from tests.local_cluster import BINARY
+from tests.web.sites import serve
+
+STAR = {"id": [1], "ra": [10.0], "dec": [20.0]}
+LOST_BATCHES = 5
+GIVING_UP_SECONDS = LANDING_SECONDS = 2
+
+
+def undoes_a_drop(folder, *, has_sent_since, batches_after_the_drop):
+    """Whether the late batch brings back its catalog, which is dropped while it is on its way."""
+    old, new, vault, secrets = (folder / name for name in ["old", "new", "vault", "secrets"])
+    subprocess.run([BINARY, "secrets", secrets], check=True, capture_output=True)
+    line = [BINARY, "token", "--secrets", secrets, "--user=sender", "--rights=admin"]
+    token = subprocess.check_output(line, text=True).strip()
+    with skyweave.open(old) as sky:
+        sky.ingest("stars", STAR)
+    run(old, "backup", vault)
+    run(new, "restore", vault)
+
+    with ExitStack() as stack:
+        servers = [stack.enter_context(serve(store, "--secrets", secrets)) for store in (old, new)]
+        before, after = (server["url"].removeprefix("grpc://") for server in servers)
+        relay = stack.enter_context(closing(Relay(before, math.inf)))
+        sender = stack.enter_context(skyweave.connect(relay.url, token=token))
+        sky = stack.enter_context(skyweave.open(new))
+        for _ in range(LOST_BATCHES):
+            sender.ingest("stars", STAR)
+        relay.redirect(after)
+        assert [catalog.rows for catalog in sender.catalogs()] == [1]
+        if has_sent_since:
+            sender.ingest("stars", STAR)
+
+        relay.frame_count = 0
+        with pytest.raises((skyweave.OutcomeUnknown, skyweave.Unavailable)):
+            sender.ingest("stars", STAR, timeout=GIVING_UP_SECONDS)
+        sky.drop("stars")
+        for _ in range(batches_after_the_drop):
+            sky.ingest("other", STAR)
+        relay.deliver()
+        time.sleep(LANDING_SECONDS)
+        return "stars" in [catalog.name for catalog in sky.catalogs()]
