@@ -18,5 +18,4 @@ in `tests/backup/test_clusters.py`, guard against a false refusal.
 **Cost.** An older copy of a store is now refused even if it has changed nothing, for a restore would not give its back-up either. Each back-up lists its place twice more.
 One that has been overtaken fetches the list of batches and segments again, and reads the newest manifest again.
 
-**What remains.** A place knows only what was backed up there. In the other order, with the copy's back-up first, the store's is accepted: its manifest is just what the copy would write after dropping and expiring that catalog.
-A restore then gives what was last backed up, `--at` gives the earlier one, and the copy's next back-up is refused. To refuse the store too, both formats would have to keep a hash of the history for every version. That was not tried.
+**What remains.** In the other order, with the copy's back-up first, the store's is accepted. That is [a known issue](bug-a_store_backs_up_after_its_copy.md).

@@ -15,3 +15,7 @@ always at that assertion, and always because the sender was told that "too few o
 Starved in the same way, they then passed 64 times in 64.
 
 **What remains.** These two tests are about what a sender does within the product's own time limits. So a machine that stands still for seconds in the middle of one can still fail it.
+
+**Independent check.** Someone who did not write this change compared the two tests with their earlier form, by reading, and found them as strict about stuck disks.
+Every assertion, visit and jammed disk is the same. Opening a link touches no disk and leaves no mark on a node's opinion of its peers. A node already kept one link for each address, so sharing those with the test changes nothing that it does.
+One thing is no longer checked: that the very first visit goes directly while the links between nodes are still being opened. That depends on the machine's speed, and is not promised.
