@@ -8,6 +8,10 @@
 //! also etcd's proxy for those calls: it answers etcd with the members' own certificate, and checks the
 //! far end's itself. For members on loopback that takes a detour, which `alias.rs` explains.
 //!
+//! A machine may come back after another has taken over its host name. Nobody calls it any more, but
+//! if it could call the others, two machines would vote as one member. So the front puts a call
+//! through only while the member's own address leads to this very process.
+//!
 //! The front is the member's child, so that the member's own process can be etcd itself. The two hold
 //! the ends of a **lifeline** as their standard input, and when either ends, so does the other. A member
 //! therefore runs only while its ports are held, which is how a second start finds out about the first.
@@ -21,6 +25,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream as Lifeline;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -30,13 +35,14 @@ use skyweave_security::{Gate, LEDGER_NAME, Place, tune};
 use tokio::io::{
     AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_bidirectional_with_sizes,
 };
-use tokio::net::{TcpListener, TcpStream, UnixStream};
+use tokio::net::{TcpListener, TcpStream, UnixStream, lookup_host};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::server::Acceptor;
 use tokio_rustls::{LazyConfigAcceptor, client, server};
+use uuid::Uuid;
 
 use super::alias::adopt_aliases;
 use super::tls::Credentials;
@@ -112,12 +118,12 @@ pub fn front(orders: &str) -> Result<()> {
 
 async fn serve(member: &LedgerMember, sockets: &Path) -> Result<()> {
     let credentials = Credentials::read(&member.tls)?;
-    let mut found = Vec::new();
+    let (own, mut found) = (Arc::new(OwnAddress::of(member)?), Vec::new());
     for (address, name) in [(member.listen, CLIENT_SOCKET), (member.peer_listen, PEER_SOCKET)] {
         let listener = TcpListener::bind(address).await.map_err(|cause| {
             Error::Unavailable(format!("cannot listen at {address} ({cause}); try again"))
         })?;
-        let port = Arc::new(Port::new(member, credentials.clone()));
+        let port = Arc::new(Port::new(member, credentials.clone(), own.clone()));
         tokio::spawn(port.clone().serve(listener));
         found.push((port, sockets.join(name)));
     }
@@ -151,10 +157,52 @@ async fn serve(member: &LedgerMember, sockets: &Path) -> Result<()> {
 
 /// Whether a front answers at a member's peer `address`. Only a front puts a call through.
 pub(super) async fn has_front(address: &str) -> io::Result<bool> {
-    let (mut link, mut reply) = (TcpStream::connect(address).await?, [0; CONNECTED.len()]);
-    link.write_all(format!("{CONNECT}{address} HTTP/1.1\r\n\r\n").as_bytes()).await?;
+    is_put_through(TcpStream::connect(address).await?, address).await
+}
+
+async fn is_put_through(mut link: TcpStream, to: &str) -> io::Result<bool> {
+    let mut reply = [0; CONNECTED.len()];
+    link.write_all(format!("{CONNECT}{to} HTTP/1.1\r\n\r\n").as_bytes()).await?;
     link.read_exact(&mut reply).await?;
     Ok(reply == CONNECTED)
+}
+
+/// Where the other members call this one.
+struct OwnAddress {
+    address: String,
+    /// A name to be put through to, which only this process knows.
+    password: String,
+    has_warned: AtomicBool,
+}
+
+impl OwnAddress {
+    fn of(member: &LedgerMember) -> Result<Self> {
+        let (address, password) = (member.me()?.peer_address.clone(), Uuid::new_v4().to_string());
+        Ok(Self { address, password, has_warned: AtomicBool::default() })
+    }
+
+    /// Succeeds if the address leads to this process.
+    async fn check(&self) -> io::Result<()> {
+        let Self { address, password, has_warned } = self;
+        let leads_here = async {
+            match TcpStream::connect(address).await {
+                Ok(link) => is_put_through(link, password).await,
+                // Many systems give a machine's own name a loopback address, where it may not listen.
+                Err(_) => Ok(lookup_host(address).await?.any(|found| found.ip().is_loopback())),
+            }
+        };
+        if matches!(timeout(CONNECT_TIMEOUT, leads_here).await, Ok(Ok(true))) {
+            has_warned.store(false, Relaxed);
+            return Ok(());
+        }
+        if !has_warned.swap(true, Relaxed) {
+            tracing::warn!(
+                "this member's address, {address}, does not lead to it, so it calls no other; \
+                 if another machine has taken its place, stop this one"
+            );
+        }
+        Err(io::ErrorKind::AddrNotAvailable.into())
+    }
 }
 
 /// One of etcd's sockets. On Linux it is held open, so that its name can be deleted: then nobody
@@ -193,6 +241,7 @@ struct Port {
     credentials: Credentials,
     /// The only addresses that the front calls, by the names that etcd may have for them.
     peers: HashMap<String, String>,
+    own: Arc<OwnAddress>,
     /// Empty until etcd listens.
     etcd: OnceLock<Socket>,
     queues: [Semaphore; QUEUES],
@@ -200,14 +249,14 @@ struct Port {
 }
 
 impl Port {
-    fn new(member: &LedgerMember, credentials: Credentials) -> Self {
+    fn new(member: &LedgerMember, credentials: Credentials, own: Arc<OwnAddress>) -> Self {
         let names = |other: &Member| {
             let real = other.peer_address.clone();
             other.peer_addresses(&member.members).into_iter().map(move |name| (name, real.clone()))
         };
         let peers = member.members.iter().flat_map(names).collect();
         let queues = [(); QUEUES].map(|()| Semaphore::new(GREETED_AT_ONCE));
-        Self { credentials, peers, etcd: OnceLock::new(), queues, dealer: RandomState::new() }
+        Self { credentials, peers, own, etcd: OnceLock::new(), queues, dealer: RandomState::new() }
     }
 
     /// Waits for the caller's first words, and then for its turn to be answered.
@@ -256,10 +305,16 @@ impl Port {
         }
         let request = String::from_utf8_lossy(&request);
         let address = request.strip_prefix(CONNECT).and_then(|rest| rest.split(' ').next());
+        if address == Some(&self.own.password) {
+            // That is all that the check of this member's address wants to hear.
+            etcd.write_all(CONNECTED).await?;
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
         let address = address.and_then(|name| self.peers.get(name));
         let address = address.ok_or(io::ErrorKind::InvalidData)?;
         // This comes first, for etcd calls a dead member many times a second, and a handshake is costly.
         let link = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        self.own.check().await?;
         tune(&link)?;
         etcd.write_all(CONNECTED).await?;
         let (greeting, _) = self.hear(etcd).await?;

@@ -200,6 +200,34 @@ async fn a_crowd_from_one_address_is_put_through_to_etcd_a_few_at_a_time() {
     front.wait().unwrap();
 }
 
+/// Both fronts are the first member's. The address that the members have for it leads to one of them.
+#[tokio::test]
+async fn a_member_whose_address_leads_to_another_machine_calls_nobody() {
+    let (mut members, folder) = (Members::unstarted().await, || TempDir::new().unwrap());
+    let [ours, called, elsewhere] = [0, 1, 2].map(|member| members.settings[member].clone());
+    let _called = TcpListener::bind(called.peer_listen).await.unwrap();
+    let mut fronts = Vec::new();
+    for machine in [&ours, &elsewhere] {
+        members.settings[0].listen = machine.listen;
+        members.settings[0].peer_listen = machine.peer_listen;
+        let (sockets, (lifeline, theirs)) = (folder(), UnixStream::pair().unwrap());
+        fronts.push((front(&members, &sockets, theirs).spawn().unwrap(), lifeline, sockets));
+        until("it listens", async || TcpStream::connect(machine.peer_listen).is_ok()).await;
+    }
+    let is_put_through = |by| {
+        let mut link = TcpStream::connect(by).unwrap();
+        let request = format!("CONNECT {} HTTP/1.1\r\n\r\n", called.peer_listen);
+        link.write_all(request.as_bytes()).unwrap();
+        link.read_exact(&mut [0]).is_ok()
+    };
+    until("the member can call", async || is_put_through(ours.peer_listen)).await;
+    assert!(!is_put_through(elsewhere.peer_listen));
+    for (mut front, ..) in fronts {
+        front.kill().unwrap();
+        front.wait().unwrap();
+    }
+}
+
 /// The first member's front, with no member behind it.
 fn front(members: &Members, sockets: &TempDir, lifeline: UnixStream) -> Command {
     let orders = serde_json::json!({"member": members.settings[0], "sockets": sockets.path()});
