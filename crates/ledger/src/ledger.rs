@@ -1,12 +1,14 @@
 //! Following a log: proposing entries, reading the state, and folding it into checkpoints.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use skyweave_error::{Error, Result};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::codec::{decode, encode, is_of_format_9};
 use crate::{Change, Checkpoint, Entry, Log, Position, State, Version, WriteError};
@@ -52,11 +54,9 @@ impl Ledger {
 
     /// Appends `entry`. Gives the first version that shows its effect, and a state that has it.
     pub async fn propose(&self, entry: &Entry) -> Result<(Version, State), WriteError> {
-        if self.may_be_another_log() {
-            self.latest().await.map_err(WriteError::Refused)?;
-        }
+        self.check_before_writing().await.map_err(WriteError::Refused)?;
         let known = self.state.read().position;
-        let position = self.log.append(encode(entry).map_err(WriteError::Refused)?).await?;
+        let position = self.append(encode(entry).map_err(WriteError::Refused)?).await?;
         if position <= known {
             let cause = format!("the ledger has gone back from position {known}");
             return Err(WriteError::InDoubt(Error::Unavailable(cause)));
@@ -65,6 +65,36 @@ impl Ledger {
         let verdict = self.verdicts.lock().remove(&position);
         let verdict = verdict.ok_or_else(|| Error::Unavailable("the log has moved on".into()))?;
         Ok((verdict.map_err(WriteError::Refused)?, state))
+    }
+
+    /// An append may wait for its turn, or be sent again. So it is given up if this process has been
+    /// paused meanwhile, for long enough that it could go to another log.
+    async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
+        let mut append = self.log.append(entry);
+        if !self.log.can_be_replaced() {
+            return append.await;
+        }
+        loop {
+            let mut tick = std::pin::pin!(sleep(SAME_LOG_FOR / 2));
+            let step = poll_fn(|context| {
+                if tick.deadline().elapsed() > SAME_LOG_FOR {
+                    let cause = "the gateway was paused while it wrote to the ledger";
+                    let doubt = WriteError::InDoubt(Error::Unavailable(cause.into()));
+                    return Poll::Ready(Some(Err(doubt)));
+                }
+                match append.as_mut().poll(context) {
+                    Poll::Pending => tick.as_mut().poll(context).map(|()| None),
+                    ended => ended.map(Some),
+                }
+            });
+            if let Some(outcome) = step.await {
+                return outcome;
+            }
+        }
+    }
+
+    async fn check_before_writing(&self) -> Result<()> {
+        if self.may_be_another_log() { self.latest().await.map(drop) } else { Ok(()) }
     }
 
     /// The state as far as it has been read, which may be behind the log.
@@ -82,6 +112,7 @@ impl Ledger {
             )));
         }
         if self.may_be_another_log() {
+            let _alone = self.reading.lock().await;
             self.recognise_log().await?;
         }
         *self.last_recognised.lock() = Instant::now();
@@ -96,8 +127,9 @@ impl Ledger {
 
     /// Succeeds if the log still has the last entry that was applied. If that has been folded away,
     /// the checkpoint must be of the same cluster. Positions alone prove nothing, for any log grows.
+    ///
+    /// The caller holds the lock for reading.
     async fn recognise_log(&self) -> Result<()> {
-        let _alone = self.reading.lock().await;
         if !self.may_be_another_log() {
             return Ok(());
         }
@@ -114,10 +146,7 @@ impl Ledger {
             None => last_entry.is_some() && stretch.entries.pop() == last_entry,
         };
         if !is_same {
-            return Err(Error::Unavailable(format!(
-                "this is not the ledger that the gateway followed to position {position}; \
-                 if it has been founded anew, restart the gateway, or else restore its newest copy"
-            )));
+            return Err(another_log(position));
         }
         *self.last_recognised.lock() = Instant::now();
         Ok(())
@@ -138,6 +167,7 @@ impl Ledger {
     /// Stores a checkpoint, which lets the entries before it go.
     pub async fn fold(&self, checkpoint: Checkpoint) -> Result<()> {
         let checkpoint_bytes = checkpoint.state.len();
+        self.check_before_writing().await?;
         self.log.fold(checkpoint).await?;
         *self.growth.lock() = Growth { checkpoint_bytes, entry_bytes: 0 };
         Ok(())
@@ -159,7 +189,11 @@ impl Ledger {
     async fn read(&self, mut state: State, through: Position) -> Result<State> {
         let stretch = self.log.read(state.position, through).await?;
         if let Some(Checkpoint { position, state: bytes }) = stretch.checkpoint {
+            let (followed, cluster) = (state.position, state.cluster);
             state = decode(&bytes, "the ledger's checkpoint")?;
+            if self.log.can_be_replaced() && cluster.is_some() && state.cluster != cluster {
+                return Err(another_log(followed));
+            }
             // The log chose the entries by the position that it had filed, which has no checksum.
             if state.position != position {
                 return Err(Error::Unavailable(format!(
@@ -168,6 +202,9 @@ impl Ledger {
                 )));
             }
             *self.growth.lock() = Growth { checkpoint_bytes: bytes.len(), entry_bytes: 0 };
+        } else {
+            // This process may have been paused since it last made sure.
+            self.recognise_log().await?;
         }
         for &(position, ref bytes) in &stretch.entries {
             let entry = Entry::decode(position, bytes)?;
@@ -187,6 +224,13 @@ impl Ledger {
         *self.last_entry.lock() = stretch.entries.into_iter().last();
         Ok(state)
     }
+}
+
+fn another_log(followed: Position) -> Error {
+    Error::Unavailable(format!(
+        "this is not the ledger that the gateway followed to position {followed}; \
+         if it has been founded anew, restart the gateway, or else restore its newest copy"
+    ))
 }
 
 impl Entry {
