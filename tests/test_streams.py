@@ -8,6 +8,7 @@ import time
 import traceback
 from contextlib import contextmanager
 
+import duckdb
 import polars as pl
 import pyarrow as pa
 import pytest
@@ -55,6 +56,30 @@ def test_a_stream_that_raises_applies_nothing(sky, name, send):
         send(stream(lambda: 1 / 0))
     assert isinstance(raised.value.__cause__, ZeroDivisionError)
     assert not exists(sky, name)
+
+
+def test_an_outage_in_the_middle_of_a_result_is_reported_as_one(sky, name, monkeypatch):
+    def break_off(self):
+        yield FIRST
+        raise skyweave.Unavailable("a rack is down")
+
+    result = sky.sql("SELECT * FROM t", tables={"t": STARS})
+    monkeypatch.setattr(skyweave.Result, "batches", break_off)
+    with pytest.raises(skyweave.Unavailable, match="a rack is down"):
+        sky.ingest(name, result)
+    # An earlier call may have stored a batch under this key.
+    with pytest.raises(skyweave.OutcomeUnknown, match="a rack is down"):
+        sky.ingest(name, result, key="k")
+    assert not exists(sky, name)
+    monkeypatch.undo()
+    assert sky.ingest(name, result, key="k").rows == STARS.num_rows
+
+
+def test_one_call_takes_two_relations_of_one_duckdb_connection(sky):
+    with duckdb.connect() as connection:
+        tables = {name: connection.sql("FROM range(300000)") for name in "ab"}
+        both = sky.sql("SELECT * FROM a UNION ALL SELECT * FROM b", tables=tables)
+        assert both.count() == 600_000
 
 
 def test_a_stream_that_changes_its_columns_applies_nothing(sky, name, send):

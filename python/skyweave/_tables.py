@@ -1,18 +1,19 @@
 """Whatever a caller gives as a table, in the form that the extension module takes."""
 
 import os
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 from weakref import WeakSet
 
 import pyarrow as pa
 
-from skyweave import _addresses, _arguments, _astropy, _columns, _native, _nested
+from skyweave import _addresses, _arguments, _astropy, _batch, _columns, _native, _nested
 from skyweave._arguments import is_instance
 from skyweave._call import Call
 from skyweave._feeder import Feeder
 from skyweave.errors import Error, InvalidInput
+from skyweave.result import Result
 
 _begun: WeakSet[object] = WeakSet()
 """Streams that a call has read from, even one that failed. The rest would pass for the whole."""
@@ -40,9 +41,20 @@ class Names(NamedTuple):
 
 @contextmanager
 def sending(
-    argument: str, table: object, names: Names, call: Call, known_names: Callable[[], Names] = Names
+    argument: str,
+    table: object,
+    names: Names,
+    call: Call,
+    known_names: Callable[[], Names] = Names,
+    *,
+    key: str | None = None,
+    later: Iterable[object] = (),
 ) -> Iterator[_native.Table]:
-    """`table`, for one call. `known_names` gives those of the catalog that it will join."""
+    """`table`, for one call.
+
+    `known_names` gives those of the catalog that it will join, and `key` is the one that the caller
+    gave its batch. `later` are the tables that the same call sends after this one.
+    """
     if isinstance(table, str | os.PathLike):
         is_address = isinstance(table, str) and table.startswith("s3://")
         yield _native.Table.of_path(
@@ -51,6 +63,8 @@ def sending(
         return
     try:
         rows = _to_arrow(argument, table, names, known_names)
+        if _is_from_duckdb(table) and any(map(_is_from_duckdb, later)):
+            rows = _read_all(argument, rows)
         if isinstance(rows, pa.Table):
             batches = [batch for batch in rows.to_batches() if batch.num_rows]
             addresses = _addresses.Watch(rows.schema)
@@ -76,14 +90,31 @@ def sending(
         if feeder is None or (failure := feeder.failure) is None:
             raise
         if isinstance(failure, Error) or not isinstance(failure, Exception):
-            raise failure from None
-        raise InvalidInput(
-            f"the stream given as {argument} failed ({failure!r}), and nothing was applied; "
-            "mend it and send a new one"
-        ) from failure
+            with _batch.before_sending(key):
+                raise failure from None
+        raise _stream_failed(argument, failure) from failure
     finally:
         if feeder is not None:
             feeder.is_wanted = False
+
+
+def _stream_failed(argument: str, failure: BaseException) -> InvalidInput:
+    return InvalidInput(
+        f"the stream given as {argument} failed ({failure!r}), and nothing was applied; "
+        "mend it and send a new one"
+    )
+
+
+def _is_from_duckdb(table: object) -> bool:
+    """A connection serves one relation at a time, so each must be read before the next begins."""
+    return is_instance(table, "duckdb", "DuckDBPyRelation")
+
+
+def _read_all(argument: str, stream: pa.RecordBatchReader) -> pa.Table:
+    try:
+        return stream.read_all()
+    except OSError as failure:
+        raise _stream_failed(argument, failure) from failure
 
 
 def _to_arrow(
@@ -93,6 +124,9 @@ def _to_arrow(
         return table
     if isinstance(table, pa.RecordBatch):
         return pa.Table.from_batches([table])
+    if isinstance(table, Result):
+        # Through Arrow's C interface, its errors would keep their words but lose their kinds.
+        return pa.RecordBatchReader.from_batches(table.schema, table.batches())
     if is_instance(table, "pandas", "DataFrame"):
         return _from_pandas(table)
     if is_instance(table, "polars", "DataFrame", "LazyFrame"):

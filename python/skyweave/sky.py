@@ -103,7 +103,9 @@ class Sky:
         ):
             with _batch.before_sending(key):
                 known_names = partial(self._names_in, catalog, call)
-                rows = stack.enter_context(sending("table", table, names, call, known_names))
+                rows = stack.enter_context(
+                    sending("table", table, names, call, known_names, key=key)
+                )
             fields = native.ingest(rows, catalog, (key, spare_key), matches, part, call)
             return self._receipt(native, catalog, fields, timeout)
 
@@ -455,7 +457,11 @@ class Sky:
         limits = (label, self._seconds(timeout), self._shows(progress))
         native = self._open()
         with Call(*limits) as call, ExitStack() as stack:
-            tables = [stack.enter_context(sending(*upload, call)) for upload in uploads]
+            given = [table for _, table, _ in uploads]
+            tables = [
+                stack.enter_context(sending(*upload, call, later=given[number + 1 :]))
+                for number, upload in enumerate(uploads)
+            ]
             if isinstance(question, Question):
                 check_distinct(uploads, tables)
             answer = native.query(question, tables, allow_partial, call)

@@ -8,6 +8,7 @@ from astropy.table import Table
 
 import skyweave
 from skyweave import InvalidInput
+from tests.files.samples import stilts
 
 STAR = {"id": [1], "ra": [10.0], "dec": [30.0]}
 REFUSAL = "declared to be in the frame .*SkyCoord"
@@ -62,6 +63,16 @@ def test_only_the_positions_in_another_coosys_are_refused(sky, tmp_path, definit
 )
 def test_the_usual_coosys_of_the_archives_is_read_as_it_is(sky, tmp_path, system):
     path = votable(tmp_path, f'{B1950}<COOSYS ID="new" {system}/>', 'ref="new"')
+    assert sky.match(path, STAR, 1).count() == 1
+
+
+def test_the_fits_that_stilts_makes_of_a_votable_keeps_its_frame(sky, tmp_path):
+    path = tmp_path / "a.fits"
+    stilts("tcopy", votable(tmp_path, B1950), path, "ofmt=fits-plus")
+    with pytest.raises(InvalidInput, match=REFUSAL):
+        sky.match(path, STAR, 1).count()
+    assert sky.match(path, STAR, 1, ra="RAJ2000").count() == 1
+    stilts("tcopy", votable(tmp_path, '<COOSYS ID="old" system="ICRS"/>'), path, "ofmt=fits-plus")
     assert sky.match(path, STAR, 1).count() == 1
 
 

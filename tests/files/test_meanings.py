@@ -2,6 +2,7 @@
 
 import datetime as dt
 import json
+import subprocess
 
 import numpy as np
 import pandas as pd
@@ -12,6 +13,7 @@ from astropy.io import fits
 from astropy.table import Table
 
 from skyweave import InvalidInput
+from tests.local_cluster import BINARY
 
 ECSV = "# %ECSV 1.0\n# ---\n# datatype:\n# - {name: a, datatype: string}\n"
 
@@ -216,3 +218,56 @@ def test_a_csv_whose_column_happens_to_be_whole_or_empty_joins_its_catalog(sky, 
         "note": ["nova", None, None],
         "ok": [True, None, None],
     }
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "# name,ra,dec\nvega,1,2\ndeneb,3,4\n",
+        "# name, ra (h), dec\n# from a paper\nvega,18:36:56,+38 47 01\ndeneb,20:41:26,+45 16 49\n",
+        "#name,kind\nvega,star\nM31,galaxy\n",
+    ],
+)
+def test_a_row_under_a_header_that_is_a_comment_is_not_taken_for_the_header(read, text):
+    with pytest.raises(InvalidInput, match="may be a row"):
+        read("a.csv", text)
+    mended = text.lstrip("#").replace("# from a paper", "")
+    assert len(read("a.csv", mended)["name"]) == 2
+
+
+@pytest.mark.parametrize(
+    "comment", ["Smith, Jones, Wu", "text,deg,deg", "name,ra,dec", "2MASS", ",deg,mag"]
+)
+def test_a_comment_may_have_as_many_commas_as_the_header(read, comment):
+    assert read("a.csv", f"# {comment}\n2MASS,ra,dec\nx,1,2\n") == {
+        "2MASS": ["x"],
+        "ra": [1],
+        "dec": [2],
+    }
+
+
+def test_a_csv_of_no_rows_joins_a_catalog_whose_ids_are_text(sky, name, tmp_path):
+    star = {"id": ["vega"], "ra": [1.0], "dec": [2.0]}
+    sky.ingest(name, star)
+    (tmp_path / "a.csv").write_text("id,ra,dec\n")
+    assert sky.ingest(name, tmp_path / "a.csv", key="cloudy").rows == 0
+    assert sky.ingest(name, tmp_path / "a.csv", key="cloudy").rows == 0
+    for kind in (pa.int64(), pa.int32(), pa.uint64()):
+        with pytest.raises(InvalidInput, match="but the catalog's is Utf8"):
+            sky.ingest(name, star | {"id": pa.array([7], kind)})
+    assert sky.search(name).count() == 1
+
+
+@pytest.mark.parametrize("ids", [["NA", "1"], ["1.50", "2.5"], ["True", "False"], ["+1", "+2"]])
+def test_verify_reads_the_text_ids_of_a_csv_as_they_are_spelt(tmp_path, ids):
+    def run(line):
+        words = [BINARY, *line.split(), "--radius", "1"]
+        return subprocess.run(words, cwd=tmp_path, capture_output=True, text=True)
+
+    for file in ("a.parquet", "b.parquet"):
+        pq.write_table(pa.table({"id": ids, "ra": [1.0, 2.0], "dec": [0.0, 0.0]}), tmp_path / file)
+    assert run("match a.parquet b.parquet -o pairs.csv").returncode == 0
+    verified = run("verify a.parquet b.parquet pairs.csv")
+    assert verified.stdout.startswith("correct: 2 rows"), verified
+    (tmp_path / "pairs.csv").write_text("left_id,right_id\n{0},{1}\n{1},{0}\n".format(*ids))
+    assert run("verify a.parquet b.parquet pairs.csv").returncode == 1

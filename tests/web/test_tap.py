@@ -159,6 +159,18 @@ def test_a_pending_job_can_be_changed_and_its_result_is_an_upload_of_the_next(gu
     assert late.status_code == 409
 
 
+def test_a_jobs_result_keeps_its_columns_as_an_upload_or_is_refused(anonymous):
+    def upload_result(format):
+        adql = """SELECT 1 AS n, 'a,b' AS "x, y", 2.5 AS z"""
+        job = pyvo_tap(anonymous).submit_job(adql, responseformat=format).run().wait()
+        address = f"t,{job.url}/results/result"
+        return sync(anonymous, "SELECT * FROM TAP_UPLOAD.t", UPLOAD=address, RESPONSEFORMAT="csv")
+
+    for format in ("csv", "tsv"):
+        assert upload_result(format).text == 'n,"x, y",z\n1,"a,b",2.5\n'
+    assert "in JSON cannot be uploaded" in upload_result("json").text
+
+
 def test_json_tells_infinities_and_nans_from_nulls(anonymous):
     values = [f"CAST('{text}' AS {kind})" for kind in ("DOUBLE", "REAL") for text in ODD_FLOATS]
     reply = sync(anonymous, f"SELECT {', '.join(values)}, NULL + 0.5, 1.5", RESPONSEFORMAT="json")

@@ -224,7 +224,7 @@ impl Intake {
             None => Err(ArrowError::SchemaError("a batch lacks it".into())),
         };
         let given = chunk.batches.iter().map(given).collect::<Result<Vec<_>>>()?;
-        if !has_role {
+        if column != self.layout.ra && column != self.layout.dec {
             given.iter().flatten().try_for_each(|values| check_values_fit(values, field))?;
         }
         let parts = given.into_iter().map(convert).collect::<Result<Vec<_>, _>>();

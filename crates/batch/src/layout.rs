@@ -83,8 +83,7 @@ pub(crate) fn check_fits(given: &Schema, names: &ColumnNames, layout: &Layout) -
         let new =
             column_type(field, column == layout.id, column == layout.ra || column == layout.dec)?;
         let is_other_id = column == layout.id && new.is_integer() && known.is_integer();
-        let may_fit = column != layout.id && may_stand_for(&new, known);
-        if new != *known && !is_other_id && !may_fit {
+        if new != *known && !is_other_id && !may_stand_for(field.data_type(), known) {
             return Err(other_type(name, &new, known));
         }
         if let Some([new, known]) = clashing_units(field, stored) {
@@ -99,14 +98,14 @@ pub(crate) fn check_fits(given: &Schema, names: &ColumnNames, layout: &Layout) -
 /// CSV declares no types, so a column that happens to be whole or empty in one file is read as
 /// integers. It may join a catalog's column if [`check_values_fit`] finds that no value changes.
 fn may_stand_for(given: &DataType, known: &DataType) -> bool {
-    *given == DataType::Int64
+    stored_type(given) == Some(DataType::Int64)
         && matches!(known, DataType::Float64 | DataType::Utf8 | DataType::Boolean)
 }
 
-/// Checks the `values` of a column that is neither id nor position against the `stored` one.
+/// Checks the `values` of a column that is not a position against the `stored` one.
 pub(crate) fn check_values_fit(values: &ArrayRef, stored: &Field) -> Result<()> {
     let known = stored.data_type();
-    if !stored_type(values.data_type()).is_some_and(|given| may_stand_for(&given, known)) {
+    if !may_stand_for(values.data_type(), known) {
         return Ok(());
     }
     let integers = cast(values, &DataType::Int64).map_err(Error::internal)?;

@@ -34,6 +34,11 @@ pub(crate) trait Source: Send + Sync {
         true
     }
 
+    /// The same rows with these columns as they are spelt, if their types were only guessed.
+    fn with_text_in(&self, _names: &[&str]) -> Option<Result<Arc<dyn Source>>> {
+        None
+    }
+
     /// The same rows with their NaNs and empty strings as values, if this makes nulls of those.
     fn with_blanks(&self) -> Option<Arc<dyn Source>> {
         None

@@ -182,6 +182,15 @@ impl Table {
         Ok(Self { source, selection, ..self.clone() })
     }
 
+    /// The same table, but if it is CSV, these columns are read as text whatever they look like.
+    pub fn with_text_in(&self, names: &[&str]) -> Result<Self> {
+        let Some(source) = self.source.with_text_in(names).transpose()? else {
+            return Ok(self.clone());
+        };
+        let selection = Selection::of(&source.schema(), self.selection.columns.clone())?;
+        Ok(Self { source, selection, ..self.clone() })
+    }
+
     /// Refuses an `output` that would replace one of this table's files, under any name or link, or
     /// any other file in its folder.
     pub fn check_not_overwritten_by(&self, output: &Path) -> Result<()> {

@@ -1,4 +1,4 @@
-//! A table that came with a request, as VOTable or CSV, decoded as fast as the gateway takes it.
+//! A table that came with a request, as VOTable, CSV or TSV, decoded as fast as the gateway takes it.
 
 use std::io::Cursor;
 use std::sync::Arc;

@@ -1,6 +1,7 @@
 //! Finds a file's header, and cuts the rest into blocks of whole records to parse side by side.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 use std::fmt::Display;
 use std::io::Read;
 use std::iter;
@@ -67,6 +68,10 @@ impl Sheet {
             return Err(invalid!(
                 "{file} has no header; name the columns on the first line that has no `#`"
             ));
+        } else if declared.is_none() && may_be_a_row(&names, &head[..comments_bytes], delimiter) {
+            let flaw = "may be a row, under a header that starts with `#`; \
+                remove the `#` if that line names the columns, and otherwise the whole comment";
+            return Err(flawed(&file, line, flaw));
         }
         // An index that pandas wrote has no name.
         let name = |(position, name): (usize, &Cow<str>)| match name.as_ref() {
@@ -182,6 +187,32 @@ fn fill(
     buffer.reserve_exact(bytes);
     let added = contents.take(bytes as u64).read_to_end(buffer);
     Ok(added.map_err(|cause| file.unreadable(&cause))? < bytes)
+}
+
+/// Whether the `first` line after the `comments` may be a row, whose header is among them, as in
+/// `# name,ra,dec`. That needs a comment of as many fields, which are either plain names or stand
+/// over a line that has a number or a sexagesimal angle.
+fn may_be_a_row(first: &[Cow<str>], comments: &[u8], delimiter: u8) -> bool {
+    let is_number = |field: &Cow<str>| {
+        field.contains(|character: char| character.is_ascii_digit())
+            && field.split([':', ' ']).all(|part| part.parse::<f64>().is_ok())
+    };
+    let is_name = |word: &&str| {
+        word.starts_with(char::is_alphabetic)
+            && word.chars().all(|character| character.is_alphanumeric() || character == '_')
+    };
+    let has_number = first.iter().any(is_number);
+    let may_be_header = |comment: &str| {
+        let comment = comment.trim_start_matches(['\u{feff}', '#', ' ']).trim_end_matches(' ');
+        let words: Vec<_> = comment.split(char::from(delimiter)).collect();
+        let are_other_names = || {
+            words.iter().all(is_name)
+                && HashSet::<&&str>::from_iter(&words).len() == words.len()
+                && !iter::zip(&words, first).any(|(word, name)| word.eq_ignore_ascii_case(name))
+        };
+        words.len() == first.len() && (has_number || are_other_names())
+    };
+    first.len() > 1 && String::from_utf8_lossy(comments).lines().any(may_be_header)
 }
 
 fn ecsv_header(comments: &[u8], file: &InputFile) -> Result<Option<ecsv::Header>> {

@@ -1,4 +1,4 @@
-//! CSV that is already in memory, such as an upload, read on the caller's thread alone.
+//! CSV or TSV that is already in memory, such as an upload, read on the caller's thread alone.
 
 use std::borrow::Cow;
 use std::iter::zip;
@@ -21,10 +21,11 @@ const MOST_COLUMNS: usize = 10_000;
 pub fn read_csv(text: impl AsRef<[u8]> + Send + 'static) -> Result<(SchemaRef, Batches)> {
     let (mut columns, mut blocks) = (Vec::<(String, Fit)>::new(), Vec::new());
     let mut start = if text.as_ref().starts_with("\u{feff}".as_bytes()) { 3 } else { 0 };
+    let delimiter = find_delimiter(&text.as_ref()[start..]);
     while start < text.as_ref().len() {
-        let block = block_at(text.as_ref(), start)?;
+        let block = block_at(text.as_ref(), start, delimiter)?;
         let (skipped, mut rows) = (usize::from(columns.is_empty()), 0);
-        parse(text.as_ref(), block.clone(), skipped > 0, |fields| {
+        parse(text.as_ref(), block.clone(), delimiter, skipped > 0, |fields| {
             if columns.is_empty() && fields.len() <= MOST_COLUMNS {
                 columns.extend(fields.iter().map(|name| (name.to_string(), Fit::ANY)));
             } else if fields.len() == columns.len() {
@@ -44,7 +45,7 @@ pub fn read_csv(text: impl AsRef<[u8]> + Send + 'static) -> Result<(SchemaRef, B
     let decode = move |(block, mut skipped, rows): (_, usize, _)| {
         let mut columns: Vec<_> =
             shared.fields().iter().map(|field| Column::new(field.data_type(), rows)).collect();
-        parse(text.as_ref(), block, skipped > 0, |fields| {
+        parse(text.as_ref(), block, delimiter, skipped > 0, |fields| {
             if std::mem::take(&mut skipped) > 0 {
                 return Ok(());
             }
@@ -56,9 +57,20 @@ pub fn read_csv(text: impl AsRef<[u8]> + Send + 'static) -> Result<(SchemaRef, B
     Ok((schema, Box::new(blocks.into_iter().map(decode))))
 }
 
-fn block_at(text: &[u8], start: usize) -> Result<Range<usize>> {
+/// A tab if tabs separate the names in the first line, which may then have commas of their own, as
+/// `atan2(y, x)` has. A tab that is beside a comma, or in quotes, does not separate names.
+fn find_delimiter(text: &[u8]) -> u8 {
+    let head = text[..text.len().min(BLOCK_BYTES)].trim_ascii_start();
+    let line = head.split(|&byte| byte == b'\n').next().unwrap_or_default();
+    let unquoted: Vec<_> =
+        line.trim_ascii_end().split(|&byte| byte == b'"').step_by(2).flatten().copied().collect();
+    let is_padding = |pair: &[u8]| matches!(pair, b",\t" | b"\t,");
+    if unquoted.contains(&b'\t') && !unquoted.windows(2).any(is_padding) { b'\t' } else { b',' }
+}
+
+fn block_at(text: &[u8], start: usize, delimiter: u8) -> Result<Range<usize>> {
     let Some(window) = text.get(start..start + BLOCK_BYTES) else { return Ok(start..text.len()) };
-    let bytes = whole_records_bytes(window, b',')
+    let bytes = whole_records_bytes(window, delimiter)
         .ok_or_else(|| invalid!("a line of the CSV is over 1 MiB; look for an unclosed quote"))?;
     Ok(start..start + bytes)
 }
@@ -66,6 +78,7 @@ fn block_at(text: &[u8], start: usize) -> Result<Range<usize>> {
 fn parse(
     text: &[u8],
     block: Range<usize>,
+    delimiter: u8,
     has_header: bool,
     mut visit: impl FnMut(&[Cow<str>]) -> Result<(), &'static str>,
 ) -> Result<()> {
@@ -75,7 +88,7 @@ fn parse(
     };
     let lines = str::from_utf8(&text[block.clone()])
         .map_err(|cause| flawed(cause.valid_up_to(), "is not UTF-8 text; send it as that"))?;
-    let (mut records, mut fields) = (Records::new(lines, b','), Vec::new());
+    let (mut records, mut fields) = (Records::new(lines, delimiter), Vec::new());
     records.reads_null_words = !has_header;
     while records.next_into(&mut fields).map_err(|flaw| flawed(records.record_start, flaw))? {
         visit(&fields).map_err(|flaw| flawed(records.record_start, flaw))?;

@@ -4,7 +4,7 @@ use std::iter::zip;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use skyweave_error::{Result, invalid};
 
 use super::blocks::{Block, Sheet};
@@ -18,6 +18,8 @@ use crate::source::{Selection, Source};
 
 pub(crate) struct Files {
     schema: SchemaRef,
+    /// The columns that are in the files themselves.
+    stored: SchemaRef,
     parts: Vec<Arc<Part>>,
     columns: Vec<FileColumns>,
     /// The rows of each block of each file.
@@ -62,12 +64,16 @@ impl Files {
             rows[index].push(block_rows);
         }
         let fields = zip(names, fits).map(|(name, fit)| Field::new(name, fit.data_type(), true));
-        let stored = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        Self::new(fields.collect(), parts, rows)
+    }
+
+    fn new(fields: Vec<Field>, parts: Vec<Arc<Part>>, rows: Vec<Vec<usize>>) -> Result<Self> {
+        let stored = Arc::new(Schema::new(fields));
         let of_file = |part: &Arc<Part>| {
             FileColumns::new(&part.sheet.file, stored.clone(), recipe::Column::all_stored(&stored))
         };
         let mut columns: Vec<_> = parts.iter().map(of_file).collect();
-        Ok(Self { schema: columns::share(&mut columns)?, parts, columns, rows })
+        Ok(Self { schema: columns::share(&mut columns)?, stored, parts, columns, rows })
     }
 }
 
@@ -158,6 +164,16 @@ impl Source for Files {
 
     fn files(&self) -> &[FileColumns] {
         &self.columns
+    }
+
+    fn with_text_in(&self, names: &[&str]) -> Option<Result<Arc<dyn Source>>> {
+        let fields = self.stored.fields().iter().map(|field| {
+            let is_text = names.contains(&field.name().as_str());
+            let data_type = if is_text { &DataType::Utf8 } else { field.data_type() };
+            Field::new(field.name(), data_type.clone(), true)
+        });
+        let files = Self::new(fields.collect(), self.parts.clone(), self.rows.clone());
+        Some(files.map(|files| Arc::new(files) as _))
     }
 
     fn locate(&self, mut row: u64) -> Option<String> {

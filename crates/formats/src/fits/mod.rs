@@ -3,6 +3,7 @@
 mod column;
 mod datasum;
 mod header;
+mod plus;
 mod read;
 mod tables;
 mod write;

@@ -12,7 +12,7 @@ use super::column::{Column, Heap};
 use super::datasum::DataSum;
 use super::header::Header;
 use super::tables::{self, Extension};
-use super::{BLOCK_BYTES, MOST_COLUMNS, unsound};
+use super::{BLOCK_BYTES, MOST_COLUMNS, plus, unsound};
 use crate::astropy::{self, TimeFormat, UNSOUND_HEADER, time_column};
 use crate::batch::{BATCH_BYTES, BATCH_ROWS, assemble};
 use crate::ecsv;
@@ -46,9 +46,10 @@ impl SequentialFile for Part {
     fn open(file: InputFile) -> Result<Vec<Self>> {
         let tables = tables::choose(&file)?;
         let is_alone = tables.len() == 1;
+        let frames = plus::frames(&file)?;
         let part = |table: Extension| {
             let file = if is_alone { file.clone() } else { file.at_extension(table.number) };
-            Self::new(file, &table.header, table.start)
+            Self::new(file, &table.header, table.start, &frames)
         };
         tables.into_iter().map(part).collect()
     }
@@ -104,7 +105,7 @@ impl SequentialFile for Part {
 
 impl Part {
     /// The table that has this `header`, and whose data lie from `start` on.
-    fn new(file: InputFile, header: &Header, start: u64) -> Result<Self> {
+    fn new(file: InputFile, header: &Header, start: u64, frames: &plus::Frames) -> Result<Self> {
         if header.text("ZTABLE") == Some("T") || header.text("ZIMAGE") == Some("T") {
             return Err(invalid!("{file} is compressed in tiles; run funpack on it first"));
         } else if header.text("XT_ICOL").is_some() {
@@ -118,6 +119,7 @@ impl Part {
             let mut column = Column::new(header, number, row_bytes)
                 .ok_or_else(|| unsound(&file, &format!("column {number}")))?;
             mark_frame(|key| header.text(key).map(str::to_owned), number, &mut column.field);
+            frames.get(column.field.name()).inspect(|frame| frame.mark(&mut column.field));
             row_bytes += column.bytes;
             columns.push(column);
         }

@@ -99,7 +99,11 @@ fn find_upload(pair: &str, parameters: &Parameters, caller: &Caller) -> Result<(
         let missing = || invalid!("the request has no file called '{part:.80}'; attach the table");
         parameters.file(part)?.ok_or_else(missing)?
     } else if let Some((_, id)) = job {
-        caller.site.jobs.find(&caller.user, id)?.result()?.bytes
+        let result = caller.site.jobs.find(&caller.user, id)?.result()?;
+        if result.content_type.contains("json") {
+            return Err(invalid!("a result in JSON cannot be uploaded; run its job for a votable"));
+        }
+        result.bytes
     } else {
         return Err(invalid!(
             "this service fetches no address; send the table '{name:.80}' in the request, as param:PART"

@@ -83,8 +83,12 @@ fn read_sources(
 }
 
 pub(super) fn claims_in_file(path: &Path, answer: SchemaRef, watch: &Watch) -> Result<Vec<Claim>> {
-    let table = open_table(path, watch.call())?;
     let mut columns = vec!["left_id", "right_id"];
+    // Among ids that look like numbers, CSV would take `NA` for a null and `1.50` for 1.5.
+    let is_text =
+        |name: &&str| answer.field_with_name(name).is_ok_and(|id| !id.data_type().is_integer());
+    let text_ids: Vec<_> = columns.iter().copied().filter(is_text).collect();
+    let table = open_table(path, watch.call())?.with_text_in(&text_ids)?;
     columns.extend(table.schema().index_of("sep_arcsec").map(|_| "sep_arcsec"));
     let read = move || claims(table.select(&columns)?.read()?, &answer);
     on_own_thread("reference", watch.call(), read).map_err(|error| error.within(path.display()))

@@ -1,0 +1,13 @@
+# A TAP job's TSV result, uploaded again, became one column
+
+**Found by** an independent tester of the clients, who wrote no script.
+
+**How it showed.** A query on the result of an earlier job, whose format was `tsv`, saw a single column with tabs in it.
+
+**Cause.** Every upload that was not a VOTable was split at commas.
+
+**Fix.** An upload whose names are separated by tabs is read as TSV (`find_delimiter` in `crates/formats/src/csv/memory.rs`). A job's result in JSON, which was taken for CSV as well, is refused.
+
+**Test.** `test_a_jobs_result_keeps_its_columns_as_an_upload_or_is_refused`, in `tests/web/test_tap.py`, was seen to fail without the fix.
+
+**Cost.** An uploaded CSV that has a tab inside a column's name must put that name in quotes.
