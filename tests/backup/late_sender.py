@@ -1,9 +1,10 @@
 """A sender that stays connected while an older back-up is restored, and whose batch is held up."""
 
 import math
+import shutil
 import subprocess
 import time
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, contextmanager
 
 import pytest
 
@@ -18,23 +19,35 @@ LOST_BATCHES = 5
 GIVING_UP_SECONDS = LANDING_SECONDS = 2
 
 
-def undoes_a_drop(folder, *, has_sent_since, batches_after_the_drop):
-    """Whether the late batch brings back its catalog, which is dropped while it is on its way."""
+@contextmanager
+def restored_behind_a_relay(folder, *, by_copying=False):
+    """Serves a store of one star, and one that was restored from it.
+
+    Gives a relay to the first, a connection through that, and the second with its address.
+    """
     old, new, vault, secrets = (folder / name for name in ["old", "new", "vault", "secrets"])
     subprocess.run([BINARY, "secrets", secrets], check=True, capture_output=True)
     line = [BINARY, "token", "--secrets", secrets, "--user=sender", "--rights=admin"]
     token = subprocess.check_output(line, text=True).strip()
     with skyweave.open(old) as sky:
         sky.ingest("stars", STAR)
-    run(old, "backup", vault)
-    run(new, "restore", vault)
+    if by_copying:
+        shutil.copytree(old, new)
+    else:
+        run(old, "backup", vault)
+        run(new, "restore", vault)
 
     with ExitStack() as stack:
         servers = [stack.enter_context(serve(store, "--secrets", secrets)) for store in (old, new)]
         before, after = (server["url"].removeprefix("grpc://") for server in servers)
         relay = stack.enter_context(closing(Relay(before, math.inf)))
-        sender = stack.enter_context(skyweave.connect(relay.url, token=token))
-        sky = stack.enter_context(skyweave.open(new))
+        connection = stack.enter_context(skyweave.connect(relay.url, token=token))
+        yield relay, connection, stack.enter_context(skyweave.open(new)), after
+
+
+def undoes_a_drop(folder, *, has_sent_since, batches_after_the_drop):
+    """Whether the late batch brings back its catalog, which is dropped while it is on its way."""
+    with restored_behind_a_relay(folder) as (relay, sender, sky, after):
         for _ in range(LOST_BATCHES):
             sender.ingest("stars", STAR)
         relay.redirect(after)

@@ -15,7 +15,7 @@ use futures::stream::{
 };
 use skyweave_error::{Error, Result};
 use skyweave_formats::write_file_while;
-use skyweave_ledger::Version;
+use skyweave_ledger::{Origin, Version};
 use skyweave_protocol::{Reply, Run, Want};
 use skyweave_query::Question;
 use skyweave_sky::Key;
@@ -43,6 +43,8 @@ pub struct Answer {
     question: Question,
     uploads: Vec<Input>,
     version: Version,
+    /// Another cluster at the same address may come to have a version of the same number.
+    origin: Option<Origin>,
     schema: SchemaRef,
     missing: Vec<Range<Key>>,
     cuts: Vec<Key>,
@@ -83,6 +85,7 @@ impl Answer {
             question,
             uploads,
             version,
+            origin: prepared.origin,
             schema: prepared.schema,
             missing: Vec::new(),
             cuts: prepared.cuts,
@@ -271,6 +274,7 @@ impl Answer {
         Run {
             missing: self.missing.clone(),
             id: self.id,
+            origin: self.origin,
             time_left,
             ..Run::new(self.question.clone(), want)
         }

@@ -62,6 +62,22 @@ impl State {
         Ok(self.catalogs.contents(cluster, self.calendar.horizon))
     }
 
+    /// This store's or cluster's `version`, unless it has no name yet.
+    pub fn origin_at(&self, version: Version) -> Option<Origin> {
+        self.cluster.map(|cluster| Origin { cluster, version })
+    }
+
+    /// Succeeds if `origin` is one of this cluster's own versions, or was restored here.
+    pub fn check_shares(&self, Origin { cluster, version }: Origin) -> Result<()> {
+        let has_it = |backup: Origin| backup.cluster == cluster && backup.version >= version;
+        if self.cluster == Some(cluster) || self.restored_from.is_some_and(has_it) {
+            return Ok(());
+        }
+        Err(Error::NotFound(format!(
+            "this result is of version {version} of another store or cluster, which this one has replaced; make the query again"
+        )))
+    }
+
     /// Whether the back-up from `origin` is yet to be restored here. It fails if it never can be.
     pub fn awaits_restore(&self, origin: Origin) -> Result<bool> {
         match self.version() {

@@ -17,6 +17,7 @@ mod seal;
 mod service;
 pub mod stock;
 mod timings;
+mod trailer;
 mod user;
 
 pub use backup::{SegmentRows, Shipment};
@@ -38,4 +39,5 @@ pub use service::{
     Run, Save, Service, Want,
 };
 pub use timings::{Stopwatch, Timings};
+pub use trailer::trailer;
 pub use user::User;

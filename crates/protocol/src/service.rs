@@ -11,7 +11,7 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use skyweave_batch::ColumnNames;
 use skyweave_error::{Result, invalid};
-use skyweave_ledger::{Change, Layout, Part, Version, schema_bytes};
+use skyweave_ledger::{Change, Layout, Origin, Part, Version, schema_bytes};
 use skyweave_query::Question;
 use skyweave_sky::{EVERY_KEY, Key, Radius};
 use skyweave_store::SegmentId;
@@ -179,6 +179,9 @@ pub struct Prepared {
     pub upload_columns: Vec<Vec<String>>,
     /// If the answer may be large, keys in order at which it can be cut into runs of like size.
     pub cuts: Vec<Key>,
+    /// The snapshot again, with the store or cluster that has it. An earlier build does not say.
+    #[serde(deserialize_with = "crate::trailer")]
+    pub origin: Option<Origin>,
 }
 
 /// One run of a query.
@@ -196,6 +199,10 @@ pub struct Run {
     pub time_left: Option<Duration>,
     /// If set, the rows are stored as a table instead of being sent.
     pub save: Option<Save>,
+    /// The snapshot that it was prepared at. A gateway refuses it if its own version of that number
+    /// is another. This travels at the end of the request.
+    #[serde(skip)]
+    pub origin: Option<Origin>,
     /// Whose share of the cluster it uses. A gateway's port takes this from the token.
     #[serde(skip)]
     pub user: User,
@@ -215,8 +222,8 @@ pub struct Save {
 impl Run {
     /// A run over the whole sky.
     pub fn new(question: impl Into<Question>, want: Want) -> Self {
-        let (missing, id, time_left, save, user) = Default::default();
-        Self { question: question.into(), want, missing, id, time_left, save, user }
+        let (missing, id, time_left, save, origin, user) = Default::default();
+        Self { question: question.into(), want, missing, id, time_left, save, origin, user }
     }
 
     /// Refuses `missing` ranges that no survey would have found, and saving less than everything.

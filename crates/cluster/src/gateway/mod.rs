@@ -313,6 +313,11 @@ impl Service for Gateway {
     ) -> Result<BoxStream<'static, Result<Reply>>> {
         run.check()?;
         let ticket = self.desk.issue(&run);
+        if let Some(origin) = run.origin
+            && self.roster.ledger.known().cluster != Some(origin.cluster)
+        {
+            ticket.guard(self.latest()).await?.check_shares(origin)?;
+        }
         if let Some(save) = &run.save
             && let Some(done) = ticket.guard(self.saved_earlier(save)).await?
         {

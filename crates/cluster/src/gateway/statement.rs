@@ -97,7 +97,8 @@ impl Gateway {
             .filter(|_| uploads.is_empty())
             .map(|task| self.cuts_for(&task.binding().query, &state, version));
         let upload_columns = uploads.iter().map(names).collect();
-        Ok(Prepared { version, schema, upload_columns, cuts: cuts.unwrap_or_default() })
+        let origin = state.origin_at(version);
+        Ok(Prepared { version, schema, upload_columns, cuts: cuts.unwrap_or_default(), origin })
     }
 
     pub(super) async fn run_statement(

@@ -9,8 +9,8 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::Version;
-use skyweave_protocol::{Prepared, Service};
+use skyweave_ledger::{Origin, Version};
+use skyweave_protocol::{Prepared, Run, Service, trailer};
 use skyweave_query::{Question, Statement};
 use tonic::Status;
 
@@ -32,6 +32,8 @@ struct Handle {
 struct Pinned {
     text: String,
     version: Version,
+    #[serde(deserialize_with = "trailer")]
+    origin: Option<Origin>,
 }
 
 pub(super) async fn prepare(
@@ -86,8 +88,8 @@ pub(super) async fn pin(
     text: String,
     caller: &Caller,
 ) -> Result<(SchemaRef, Bytes)> {
-    let Prepared { schema, version, .. } = check(gateway, text.clone(), caller).await?;
-    Ok((schema, encode(&Pinned { text, version })?))
+    let Prepared { schema, version, origin, .. } = check(gateway, text.clone(), caller).await?;
+    Ok((schema, encode(&Pinned { text, version, origin })?))
 }
 
 pub(super) async fn run(
@@ -95,10 +97,10 @@ pub(super) async fn run(
     ticket: &[u8],
     caller: &Caller,
 ) -> Result<Table> {
-    let Pinned { text, version } = decode(ticket)?;
+    let Pinned { text, version, origin } = decode(ticket)?;
     let question = Question::from(Statement::new(text)).pinned(version);
     let schema = gateway.clone().prepare(caller.run(question.clone()), Vec::new()).await?.schema;
-    let replies = gateway.clone().run(caller.run(question), Vec::new()).await?;
+    let replies = gateway.clone().run(Run { origin, ..caller.run(question) }, Vec::new()).await?;
     let batches = replies.map_ok(|reply| stream::iter(reply.batches).map(Ok)).try_flatten();
     Ok((schema, batches.boxed()))
 }

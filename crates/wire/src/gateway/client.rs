@@ -46,7 +46,7 @@ impl RemoteGateway {
             Request::Ingest(..) | Request::HandOver(_) | Request::Change(..) | Request::Restore => {
                 Error::OutcomeUnknown
             }
-            Request::Run(Run { save: Some(_), .. }, _) => Error::OutcomeUnknown,
+            Request::Run(Run { save: Some(_), .. }, ..) => Error::OutcomeUnknown,
             _ => Error::Unavailable,
         };
         call(
@@ -155,7 +155,8 @@ impl Service for RemoteGateway {
         uploads: Vec<Rows>,
     ) -> Result<BoxStream<'static, Result<Reply>>> {
         let headings = uploads.iter().map(|rows| rows.heading.clone()).collect();
-        let inbox = self.ask(Request::Run(run, headings), uploads).await?;
+        let origin = run.origin;
+        let inbox = self.ask(Request::Run(run, headings, origin), uploads).await?;
         Ok(receive_series(Arc::new(Mutex::new(inbox)))
             .map_ok(|(reply, batches)| Reply { batches, ..reply })
             .boxed())

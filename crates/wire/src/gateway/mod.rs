@@ -13,8 +13,8 @@ use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
-use skyweave_ledger::{Change, Version};
-use skyweave_protocol::{Handover, Heading, Ingest, Outline, Priority, Run, Shipment};
+use skyweave_ledger::{Change, Origin, Version};
+use skyweave_protocol::{Handover, Heading, Ingest, Outline, Priority, Run, Shipment, trailer};
 use tokio::sync::Mutex;
 
 pub use client::RemoteGateway;
@@ -33,7 +33,7 @@ enum Request {
     Health,
     Metrics { with_nodes: bool },
     Prepare(Run, Vec<Heading>),
-    Run(Run, Vec<Heading>),
+    Run(Run, Vec<Heading>, #[serde(deserialize_with = "trailer")] Option<Origin>),
     Version,
     Change(Change, Version),
     Join(String),
@@ -100,4 +100,36 @@ async fn receive_shipment(inbox: Arc<Mutex<Inbox>>) -> Result<Shipment> {
     let contents = inbox.lock().await.note().await?;
     let each = |(id, batches): (_, Vec<_>)| stream::iter(batches).map(move |rows| Ok((id, rows)));
     Ok(Shipment { contents, segments: receive_series(inbox).map_ok(each).try_flatten().boxed() })
+}
+
+#[cfg(test)]
+mod tests {
+    use skyweave_protocol::{Prepared, Want};
+    use skyweave_query::Statement;
+
+    use super::*;
+
+    fn converted<Read: DeserializeOwned>(written: &impl Serialize) -> Read {
+        postcard::from_bytes(&postcard::to_stdvec(written).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn builds_with_and_without_the_origin_of_a_query_understand_each_other() {
+        // Request::Run, as an earlier build has it: the variant's number, the run and the headings.
+        type EarlierRun = (u8, Run, Vec<Heading>);
+        let cluster = skyweave_store::ClusterId(skyweave_store::fresh_id());
+        let origin = Some(Origin { cluster, version: Version(3) });
+        let request =
+            Request::Run(Run::new(Statement::new("SELECT 1"), Want::Rows), vec![], origin);
+        assert!(matches!(converted(&request), Request::Run(_, _, read) if read == origin));
+        assert!(matches!(converted(&converted::<EarlierRun>(&request)), Request::Run(_, _, None)));
+
+        type EarlierPrepared = (Version, Vec<u8>, Vec<Vec<String>>, Vec<u64>);
+        let (schema, upload_columns) = (Arc::new(arrow::datatypes::Schema::empty()), vec![]);
+        let prepared =
+            Prepared { version: Version(3), schema, upload_columns, cuts: vec![7], origin };
+        assert_eq!(converted::<Prepared>(&prepared).origin, origin);
+        let earlier: Prepared = converted(&converted::<EarlierPrepared>(&prepared));
+        assert_eq!((earlier.cuts, earlier.origin), (vec![7], None));
+    }
 }

@@ -110,7 +110,7 @@ fn rights_for(request: &Request) -> &'static [Right] {
         Request::HandOver(of) if of.brief.read().is_ok_and(|of| !of.visit.matches.is_empty()) => {
             &[Right::Ingest, Right::Read]
         }
-        Request::Run(run, _) if run.save.is_some() => &[Right::Ingest, Right::Read],
+        Request::Run(run, ..) if run.save.is_some() => &[Right::Ingest, Right::Read],
         Request::Ingest(..)
         | Request::Chart(_)
         | Request::Route(_)
@@ -211,8 +211,8 @@ impl Port {
             Request::Running => single(&gateway.running(whose()).await?, &[]),
             Request::Cancel(id) => single(&gateway.cancel(id, whose()).await?, &[]),
             Request::Reading(id) => single(&gateway.note_reading(id, whose()).await?, &[]),
-            Request::Run(run, headings) => {
-                let run = Run { user, ..run };
+            Request::Run(run, headings, origin) => {
+                let run = Run { user, origin, ..run };
                 let replies = gateway.run(run, headings.into_iter().map(rows).collect()).await?;
                 send_series(replies.map_ok(|mut reply| {
                     let batches = std::mem::take(&mut reply.batches);
