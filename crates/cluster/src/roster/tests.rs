@@ -39,11 +39,12 @@ impl Machines {
         self.start(name, address);
     }
 
-    /// Starts a node on the disk that it last had.
+    /// Starts a node on the disk that it last had. Its first letter is its rack.
     fn start(&self, name: &str, address: &str) {
         let store = Arc::new(Store::on(Arc::new(self.disks.lock()[name].clone())).unwrap());
         let (spill, nobody): (_, Connect) = (Scratch::in_memory(), Arc::new(|_| unreachable!()));
-        let node = StorageNode::new(name, name, store, spill, Workers::inline(), nobody, None);
+        let node =
+            StorageNode::new(name, &name[..1], store, spill, Workers::inline(), nobody, None);
         self.at.lock().insert(address.to_owned(), node);
     }
 
@@ -170,4 +171,20 @@ async fn a_steward_that_reaches_few_nodes_gives_way_but_only_to_one_that_reaches
     assert_eq!(term_after(30).await, (2, "second".into()));
     let _sound = machines.stand_by("sound", &[]).await;
     assert_eq!(term_after(30).await, (3, "sound".into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_node_in_each_of_half_the_racks_is_not_most_nodes() {
+    let machines = Machines::founded().await;
+    for name in ["a2", "b2", "c2", "d2"] {
+        machines.install(name, name);
+        machines.join(name).await.unwrap();
+    }
+    let reaches_most = async |cut| {
+        let roster = machines.roster_cut_off_from(cut);
+        roster.call_roll().await.unwrap();
+        roster.reaches_most_nodes()
+    };
+    assert!(reaches_most(&["a", "a2", "b"]).await);
+    assert!(!reaches_most(&["a", "a2", "b", "b2", "c", "d"]).await);
 }

@@ -25,7 +25,7 @@ impl Roster {
         if self.has_heard_enough.load(SeqCst) {
             return Ok(());
         }
-        if !self.reaches_most_nodes() {
+        if !self.are_answering(are_enough) {
             return Err(Error::Unavailable(
                 "nothing was applied, for too few nodes have answered to show that the ledger is \
                  not an old copy; start the others, on empty folders if their disks are gone"
@@ -36,11 +36,15 @@ impl Roster {
         Ok(())
     }
 
-    /// Whether half the nodes in each of half the racks answered their last greeting.
+    /// Whether enough nodes to be witnesses answered their last greeting, and half of all the nodes too.
     pub(crate) fn reaches_most_nodes(&self) -> bool {
+        self.are_answering(|members, names| are_enough(members, names) && are_half(members, names))
+    }
+
+    fn are_answering(&self, rule: fn(&Members, &BTreeSet<&str>) -> bool) -> bool {
         let (members, sightings) = (self.ledger.known().members, self.sightings());
         let greetings = sightings.values().filter_map(|sighting| sighting.answer.as_ref().ok());
-        are_enough(&members, &greetings.map(|greeting| &*greeting.name).collect())
+        rule(&members, &greetings.map(|greeting| &*greeting.name).collect())
     }
 }
 
@@ -53,4 +57,10 @@ fn are_enough(members: &Members, answering: &BTreeSet<&str>) -> bool {
         *majorities.entry(&member.rack).or_default() += vote;
     }
     2 * majorities.values().filter(|majority| **majority >= 0).count() >= majorities.len()
+}
+
+fn are_half(members: &Members, answering: &BTreeSet<&str>) -> bool {
+    let present = members.iter().filter(|(node, _)| members.status(*node) != Status::Left);
+    present.map(|(_, member)| if answering.contains(&*member.name) { 1 } else { -1 }).sum::<i64>()
+        >= 0
 }
