@@ -148,7 +148,8 @@ async fn a_roll_succeeds_though_too_few_nodes_are_back_for_a_start_to_be_recorde
 
 #[tokio::test(start_paused = true)]
 async fn a_node_is_not_taken_for_the_one_whose_address_and_disk_id_it_has() {
-    let roster = Machines::founded().await.new_roster();
+    let machines = Machines::founded().await;
+    let roster = machines.new_roster();
     let member = roster.call_roll().await.unwrap().members.get(NodeId(0)).clone();
     let twin = Member { name: "twin".into(), ..member.clone() };
     let is_sighted = |member| sighted(&member, Status::Serving, &roster.sightings()).is_ok();
