@@ -18,18 +18,23 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the README's [known issues](../README.md#known-issues).
 
-- [A copy of a store can back up to the store's place, if the store has forgotten the catalog in which they differ](bug-a_copy_backs_up_where_its_catalog_expired.md)
+- [A place that has the back-up of a store's copy accepts the store's too, if the store has forgotten the catalog in which they differ](bug-a_store_backs_up_after_its_copy.md)
 - [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
-- [The compiling of a very long condition goes on for some seconds after its call has ended](bug-compiling_outlives_its_call.md)
+- [Some CSV files whose header starts with `#` lose their first row](bug-commented_header_looks_like_a_comment.md)
 - [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
+- [A sender's first batch after a restore can undo a drop, if it is held up for long enough](bug-late_batch_outwaits_a_restore.md)
 - [With one member of the ledger gone, a loss of power leaves the cluster down until a person acts](bug-lost_machine_stops_a_cold_start.md)
-- [A few rare statements still get another order, or another default of lag](bug-rare_sql_forms_answered_wrongly.md)
-- [Two rare uses of a subquery beside a GROUP BY are refused](bug-subquery_beside_groups_refused.md)
+- [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
+- [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
+- [A relation of DuckDB that hides a stream is acknowledged with no rows if it is sent again](bug-relation_over_a_stream_is_sent_empty.md)
+- [A result gives other rows if the store that is served to it is replaced by an older copy of its folder](bug-result_outlives_an_older_copy.md)
 
 ### Fixed, and checked independently
 
 - [A copy of a store was let into the store's place for back-ups, and a restore then gave the other's rows](bug-a_copy_backs_up_beside_a_store_that_forgot.md)
+- [A copy of a store could back up to the store's place, if the store had forgotten the catalog in which they differed](bug-a_copy_backs_up_where_its_catalog_expired.md)
 - [A crowd of appends could bury a ledger that was only slow](bug-a_crowd_of_appends_buries_the_ledger.md)
+- [A test's first visit was relayed on a busy machine, where the test expects it to go directly](bug-a_first_visit_was_relayed_by_chance.md)
 - [A long list that a statement named many times took a gateway past 4 GiB](bug-a_list_is_copied_into_every_clause.md)
 - [A file with another pack's bytes passed every checksum](bug-a_pack_with_anothers_bytes_passes.md)
 - [A bulk load that was refused after a long upload was not tried again](bug-a_refused_load_gives_up_at_once.md)
@@ -41,8 +46,10 @@ These are the README's [known issues](../README.md#known-issues).
 - [An ORDER BY took an alias for the aggregate that it was spelled like](bug-alias_is_taken_for_an_aggregate.md)
 - [pyarrow's table of an astropy file was a `Conflict` when it was sent again after the upgrade](bug-arrow_repeat_conflicts_after_the_upgrade.md)
 - [A pyarrow table lost the ids, units and masks that its Parquet file kept](bug-arrow_table_ignores_its_metadata.md)
+- [astropy took a TAP answer that had failed for the whole table](bug-astropy_reads_a_failed_tap_answer_as_whole.md)
 - [An astropy table with a NaN was a `Conflict` when it was sent again after the upgrade](bug-astropy_repeat_conflicts_after_the_upgrade.md)
 - [An astropy table that declared FK4 was taken for ICRS](bug-astropy_table_in_fk4_taken_for_icrs.md)
+- [A TAP query with an upload from astroquery never returned](bug-astroquery_tap_upload_hangs.md)
 - [A back-up after `expire` destroyed the one before it](bug-back_up_overwrites_the_last.md)
 - [A command outlasts its timeout if its terminal is paused, or its standard error is a full pipe](bug-blocked_output_outlasts_the_timeout.md)
 - [`parallax ^ 2` dropped the fraction and flipped a bit](bug-caret_of_a_float_is_no_power.md)
@@ -56,6 +63,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A command that waited for a pipe ignored its timeout](bug-command_waits_for_a_pipe_past_its_timeout.md)
 - [A column of text such as 20210101 could not be compared with a date](bug-compact_dates_in_text_refused.md)
 - [A long sum in a condition made nodes seem unreachable](bug-compiling_a_condition_cuts_a_node_off.md)
+- [The compiling of a very long condition went on for some seconds after its call had ended](bug-compiling_outlives_its_call.md)
 - [Three more ways in which an entry could count a copy that was not there](bug-copies_counted_that_nobody_confirmed.md)
 - [Two copies of a store that had parted under commit 5aa71dc were not told apart](bug-copies_of_an_old_store_look_alike.md)
 - [Several gateways together could bury a slow ledger in copies of their requests](bug-copies_of_requests_bury_a_slow_ledger.md)
@@ -75,17 +83,21 @@ These are the README's [known issues](../README.md#known-issues).
 - [The pattern `survey/**` left out the files that lay directly in `survey`](bug-double_star_pattern_drops_files.md)
 - [A drop was acknowledged, though the catalog was still there](bug-drop_beside_a_new_catalog_drops_nothing.md)
 - [An ECSV with a null inner array could not be read back](bug-ecsv_null_inner_array.md)
+- [Text from an ECSV file was stored with the quotes of its JSON](bug-ecsv_of_object_strings_keeps_json_quotes.md)
 - [One flipped bit in a checkpoint's position hid batches from an embedded store, which then deleted them](bug-embedded_checkpoint_position_is_unchecked.md)
 - [An embedded store acknowledged a commit that a loss of power could still undo](bug-embedded_receipt_for_an_unsynced_commit.md)
 - [Opening an embedded store with the wrong ledger deleted all its rows](bug-embedded_store_deletes_a_strangers_segments.md)
 - [A query that listed millions of empty names took three times the memory that it was charged](bug-empty_names_fill_a_gateway.md)
+- [A stream with an empty slice of text in it was refused](bug-empty_slice_of_text_refused.md)
 - [A gateway died of a segmentation fault when it ended an idle user's threads](bug-ending_a_users_threads_kills_the_gateway.md)
 - [EXTRACT(DAY ...) of a difference of times was 0 once it had become an interval](bug-extract_from_a_shifted_difference.md)
 - [A field of a null struct was read as 0](bug-field_of_a_null_struct.md)
 - [A file that was overwritten while it was read gave a mix of old and new rows](bug-file_overwritten_while_read_is_mixed.md)
+- [A pyarrow dataset with a filter was refused](bug-filtered_dataset_refused.md)
 - [Only the first table of a FITS file was read](bug-fits_further_tables_dropped.md)
 - [astropy misread or refused some FITS files that we wrote](bug-fits_output_misread_by_astropy.md)
 - [The records of `fits.getdata` lost their nulls and units](bug-fits_record_array_loses_nulls_and_units.md)
+- [A coordinate in FK5 with a distance of 0 was stored at (0, 0)](bug-fk5_coordinate_of_zero_distance_moves.md)
 - [One reader's unfinished messages of Flight SQL could fill a gateway](bug-flight_sql_messages_uncharged.md)
 - [A Flight SQL parameter with a time zone lost its time of day beside a date](bug-flight_time_with_a_zone_becomes_text.md)
 - [A damaged member of the ledger acknowledged batches that the other four had refused](bug-flipped_bit_at_cold_start_loses_later_batches.md)
@@ -115,12 +127,14 @@ These are the README's [known issues](../README.md#known-issues).
 - [The console drew bars of a negative size when its token was lost](bug-hidden_histogram_has_negative_bars.md)
 - [On loopback, whoever took a dead member's port could crash the rest of the ledger](bug-impostor_on_loopback_kills_ledger.md)
 - [An ingest that began after a drop could end at once as `OutcomeUnknown`, if one gateway was slow](bug-ingest_after_a_drop_is_left_in_doubt.md)
+- [A sender who may not read could not send an astropy table with units](bug-ingest_token_denied_astropy_table.md)
 - [A join on distance was refused as too much for a single row when one row had many partners](bug-join_with_many_partners_refused.md)
 - [Parquet files that were joined end to end gave the rows of one](bug-joined_parquet_files_lose_rows.md)
 - [Of VOTables that were joined end to end, only the first was read](bug-joined_votables_give_only_the_first.md)
 - [TAP and xMatch wrote infinities and NaNs as null in JSON](bug-json_writes_infinity_as_null.md)
 - [Wide matches and large saves timed out while a rack and a machine were cut off from the other nodes](bug-large_saves_are_slow_beside_a_cut.md)
 - [A merge that was recorded late named a segment that no disk had, and the sound originals were then deleted](bug-late_merge_destroys_acknowledged_batches.md)
+- [A batch's match with a later catalog changed when that catalog was dropped and loaded again](bug-later_catalog_changes_a_result.md)
 - [A member with an old disk could die of a message from a leader that had already stepped down](bug-leaders_last_words_kill_an_old_disk.md)
 - [The ledger of a copy of an embedded store had the original's later batches deleted](bug-ledger_of_a_copy_deletes_later_batches.md)
 - [A mutual match with an uploaded field on the left killed the gateway too](bug-left_upload_for_a_mutual_match.md)
@@ -181,6 +195,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A pattern left out the files behind a link that it was not allowed to follow](bug-pattern_passes_over_a_forbidden_link.md)
 - [A pattern over a HATS collection read the margin's copies too](bug-pattern_reads_hats_margins.md)
 - [A pattern went into hidden folders, such as Spark's `_temporary`](bug-pattern_reads_hidden_folders.md)
+- [A later batch's periods came back as other dates](bug-periods_of_another_frequency_change.md)
 - [Writing grpc:// for grpc+tls:// sent the token in the clear](bug-plain_url_leaks_the_token.md)
 - [A wide VALUES was planned for minutes, and nobody else's SQL, uploads or loads ran meanwhile](bug-planning_blocks_everyone.md)
 - [A Polars column of objects was stored as memory addresses](bug-polars_objects_stored_as_addresses.md)
@@ -204,6 +219,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A retraction that lost a race with a drop was acknowledged with the drop's version](bug-retraction_given_a_drops_version.md)
 - [A retraction ended as `OutcomeUnknown`, with nearly all of its timeout left](bug-retraction_is_left_in_doubt.md)
 - [A retraction said that there was no such batch, and left its rows, if the load had just become whole](bug-retraction_misses_a_load_that_becomes_whole.md)
+- [A stream of Polars that was sent again was acknowledged with only the rows that were left](bug-retry_of_a_polars_stream_stores_the_rest.md)
 - [A match with an uploaded field on the right killed the gateway, or always failed](bug-right_upload_kills_gateways.md)
 - [Planning the route of a visit that was matched with many wide catalogs took gigabytes](bug-routes_for_wide_matches_fill_a_gateway.md)
 - [A running node emptied another cluster's disk that was mounted in its folder](bug-running_node_sweeps_a_strangers_disk.md)
@@ -216,6 +232,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A sender could make the copies of a segment differ, so that other batches lost and repeated pairs for good](bug-sender_corrupts_other_batches.md)
 - [A dishonest sender could make the pairs of its own batch false](bug-sender_makes_its_own_pairs_false.md)
 - [A gateway and a node that shared a machine of 4 GiB could together outgrow it](bug-servers_on_one_machine_outgrow_it.md)
+- [A file with two coordinates in FK5 J2000 was refused](bug-shared_equinox_refused.md)
 - [690 bytes of SQL took a gateway past 4 GiB while they were planned](bug-short_statement_kills_gateway.md)
 - [A short timeout could decide the outcome of some tests](bug-short_timeouts_decide_some_tests.md)
 - [Slow readers could take a gateway of many cores past 4 GiB](bug-slow_readers_eat_the_last_half_gibibyte.md)
@@ -257,19 +274,42 @@ These are the README's [known issues](../README.md#known-issues).
 - [A commit counted staged copies that their nodes had since lost, so a batch could be acknowledged with no copy left](bug-visit_acknowledged_with_no_copy_left.md)
 - [The units of a VOParquet file were ignored](bug-voparquet_units_ignored.md)
 - [A VOTable that reported an error or a truncation was stored as whole](bug-votable_error_or_truncation_ignored.md)
+- [Wide rows were turned into XML all at once, so a test of memory failed when it was run alone](bug-wide_rows_are_encoded_all_at_once.md)
 - [Checking a question about a very wide table kept a gateway from everybody else](bug-wide_tables_block_a_gateway.md)
 - [A save or a part that overlapped a drop of its name was tried in vain until its timeout](bug-write_beside_a_drop_spins_until_its_timeout.md)
 - [Writing FITS went on after its timeout and after Ctrl-C](bug-writing_fits_ignores_timeout_and_ctrl_c.md)
 
 ### Fixed or looked into, and not yet checked independently
 
-- [A test's first visit was once relayed, where the test expects it to go directly](bug-a_first_visit_was_relayed_by_chance.md)
+- [A gateway that was paused in the middle of a commit could still adopt another ledger](bug-busy_gateway_outlives_its_ledger.md)
+- [A CSV whose header started with `#` lost its first row](bug-commented_header_loses_a_row.md)
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
+- [A CSV of no rows was refused by a catalog whose ids are text](bug-empty_csv_refused_by_text_ids.md)
+- [A program could crash as it ended, just after its ingest of a dataset had been refused](bug-exit_after_a_refused_dataset_crashes.md)
 - [On a fast machine, the audit's flood might have met no refusal](bug-fast_machine_serves_the_whole_flood.md)
+- [A FITS file of STILTS or TOPCAT in FK4 was taken for ICRS](bug-fits_plus_loses_its_frame.md)
+- [A gateway that outlived its ledger acknowledged rows that no cluster had](bug-gateway_outlives_its_ledger.md)
+- [A steward that was cut off from most nodes stayed in office](bug-half_cut_steward_stops_healing.md)
+- [Machines that were made from one image had one disk id](bug-image_gives_nodes_one_disk_id.md)
 - [A gateway said that there was no such catalog, a moment after that catalog had been acknowledged](bug-later_catalog_is_not_found.md)
 - [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
+- [A header of 1 MB with nested anchors took 2.1 GB to read](bug-nested_yaml_anchors_fill_memory.md)
+- [A process that had a store open did not notice that it had been replaced, and acknowledged a batch that the store lacked](bug-open_store_misses_its_replacement.md)
+- [An outage in the middle of a result that was being ingested was called `InvalidInput`](bug-outage_in_a_result_is_invalid_input.md)
+- [A part of a load that a drop had overtaken waited for a slow gateway until its timeout](bug-part_beside_a_drop_waits_for_a_slow_gateway.md)
+- [A few rare statements got another order, or another default of lag](bug-rare_sql_forms_answered_wrongly.md)
+- [A replaced machine of the ledger booted again, and voted](bug-replaced_member_boots_again.md)
+- [A result that was held while an older back-up was restored gave other rows](bug-result_outlives_a_restore.md)
+- [Drops did not fence a sender that had stayed connected while an older back-up was restored](bug-sender_outlives_a_restore.md)
+- [A steward that reached three nodes of ten stayed in office](bug-steward_cut_from_most_nodes_stays.md)
+- [Two rare uses of a subquery beside a GROUP BY were refused](bug-subquery_beside_groups_refused.md)
 - [Queries of TAP_SCHEMA took gigabytes when columns had long descriptions](bug-tap_schema_fills_memory.md)
 - [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](bug-the_audit_of_thirty_machines.md)
+- [A TAP job's TSV result, uploaded again, became one column](bug-tsv_result_uploaded_as_one_column.md)
+- [Two relations of one DuckDB connection raised DuckDB's own error](bug-two_duckdb_relations_refused.md)
+- [`skyweave verify` rejected our own CSV when an id was `NA`](bug-verify_rejects_an_id_of_na.md)
+- [A condition on one side's column also filtered the other side](bug-where_for_one_side_filters_the_other.md)
+- [Wide rows that were fetched together killed nodes](bug-wide_rows_fetched_together_kill_nodes.md)
 
 ## The decisions
 

@@ -11,3 +11,5 @@
 **Test.** The case `astropy tap` of `test_a_failure_in_mid_stream_is_not_taken_for_a_whole_table`, in `tests/web/test_streaming.py`, was seen to fail without the fix.
 
 **Cost.** None.
+
+**Independent check.** It held for five failing rows and a cancel, where the build before gave short tables.

@@ -11,3 +11,5 @@
 **Test.** `test_astroquery_gets_the_pairs_of_an_upload`, in `tests/web/test_tap.py`. Without the fix its first case was seen to fail. The second would never end.
 
 **Cost.** None.
+
+**Independent check.** Synchronous and asynchronous uploads of tables and files held. A table with `output_format="csv"` was refused, because astroquery also sends `format=votable` for its upload (`served_leftovers`). That one spelling is now passed over beside a `FORMAT`, and the test has the case.

@@ -11,3 +11,5 @@
 **Test.** `test_a_row_under_a_header_that_is_a_comment_is_not_taken_for_the_header`, in `tests/files/test_meanings.py`, was seen to fail without the fix.
 
 **Cost.** A real header is refused too if such a comment precedes it, until the comment is removed. Two files still cannot be told from one with an ordinary comment, and are read as such: one with a single column of text, and one with no number in its first row and spaces or signs in its commented header.
+
+Those two [stay open](bug-commented_header_looks_like_a_comment.md).

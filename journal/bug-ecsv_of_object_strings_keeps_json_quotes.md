@@ -12,3 +12,5 @@ the ids were stored as `"Gaia DR3 1"`, quotes and all, and `variable = 'VARIABLE
 **Test.** `test_text_that_astropy_holds_as_objects_is_the_same_in_its_ecsv_file`, in `tests/files/test_ways_in.py`, was seen to fail without the fix.
 
 **Cost.** A catalog that an earlier build loaded from such a file keeps its quotes, and sending that file again with its key is a `Conflict`, for it is other data. Load it again under a new name.
+
+**Independent check.** Escapes, masks, a mixed folder, 120,000 rows and a key that was sent again held. A NaN among such strings becomes the text `NaN`.

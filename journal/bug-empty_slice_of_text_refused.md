@@ -11,3 +11,5 @@
 **Test.** `test_an_empty_slice_of_text_is_no_rows`, in `tests/test_streams.py`, was seen to fail without the fix.
 
 **Cost.** None.
+
+**Independent check.** Tables, streams, keys and endless empty batches held. A column of lists that was made by hand, with an empty slice for its values, is still refused.

@@ -6,8 +6,10 @@
 
 **Cause.** [The check that a dataset's files agree](bug-arrow_table_ignores_its_metadata.md) asked for the files in a way that pyarrow refuses once there is a filter. It also passed over the files of a scanner, and of a union of datasets, so a second file's radians were silently taken for degrees.
 
-**Fix.** Each file is checked when its first batch is read, whatever kind of dataset or scanner reads it (`_batches_of_files_that_agree`, in `python/skyweave/_tables.py`).
+**Fix.** All the files of a dataset are checked before it is read, with or without a filter, and those of a scanner as it reads them (`_Agreement`, in `python/skyweave/_tables.py`). That needs one private method of pyarrow's: the public way, by the dataset's file system, crashes pyarrow for a dataset of buffers.
 
 **Tests.** `test_each_library_gives_the_same_rows` and `test_a_scanner_of_files_in_different_units_is_refused`, in `tests/files/test_ways_in.py`, were seen to fail without the fix.
 
-**Cost.** Files that disagree are refused only when the reading comes to them. Nothing is stored meanwhile.
+**Cost.** A scanner's files that disagree are refused only when the reading comes to them. Nothing is stored meanwhile.
+
+**Independent check.** A tester broke the first fix, which compared only the files that were read. A filter that left out the first file had radians stored as degrees (`dataset_check_misses_files`), and a scanner was refused for a column that it left out (`scanner_refused_for_a_column_left_out`). Both scripts now pass, and the second test has those cases. Unions, CSV, IPC, ORC, forks, timeouts and Ctrl-C held. The final fix has not been attacked again.

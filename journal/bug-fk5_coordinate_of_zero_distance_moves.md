@@ -11,3 +11,5 @@
 **Test.** `test_an_unknown_distance_or_speed_does_not_spoil_the_rest_of_a_coordinate`, in `tests/files/test_ways_in.py`, was seen to fail without the fix.
 
 **Cost.** A table with such rows is converted twice.
+
+**Independent check.** Positions held with distances of 0, NaN and infinity. But the script `coordinates_of_unknown_distance` showed that a NaN changed the unit of a speed, which the fix had caused, and that the barycentric ecliptic frames and the centre of a `Cone` had been missed. All three are mended, and that script passes. The test has the first two, and `test_a_cone_is_centred_on_a_coordinate_of_no_distance` the third. Each was seen to fail first.

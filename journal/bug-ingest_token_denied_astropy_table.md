@@ -6,8 +6,10 @@
 
 **Cause.** To convert positions to degrees, the Python package asks which columns the catalog has them in. That needs the `read` right.
 
-**Fix.** If that is denied, it goes by the names that were given or the usual ones, as the command does (`_names_in`, in `python/skyweave/sky.py`).
+**Fix.** If that is denied, it goes by the names that were given (`_names_in`, in `python/skyweave/sky.py`). It converts no column that it has only guessed.
 
 **Test.** `test_a_sender_who_may_not_read_can_send_a_table_with_units`, in `tests/cluster/test_direct.py`, was seen to fail without the fix.
 
-**Cost.** Such a sender must name position columns that have unusual names and are not in degrees.
+**Cost.** Such a sender must name position columns that are not in degrees.
+
+**Independent check.** The first fix went by the usual names, and so converted a column called `ra` in a catalog whose positions were elsewhere (`served_leftovers`). That is now refused, with the remedy. Nine other cases were right or refused.

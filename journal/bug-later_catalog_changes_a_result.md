@@ -12,3 +12,5 @@ raised `NotFound`. After it was loaded again with another column, the result gav
 **Test.** `test_a_batch_matched_with_a_later_catalog_reads_the_same_whatever_becomes_of_that`, in `tests/test_receipts.py`, was seen to fail without the fix on an embedded store.
 
 **Cost.** Such a match has the columns of that first catalog, even if the name has another by now. It has no pairs with either.
+
+**Independent check.** Five kinds of match stayed the same through a retraction, drops and new loads. But the fix had caused a refusal if the name had first been that of a saved result (`later_catalog_was_first_a_saved_result`). Saved results are now passed over, and `test_a_later_catalog_is_not_hidden_by_a_saved_result_that_had_its_name` was seen to fail without that.

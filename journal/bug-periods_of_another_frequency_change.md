@@ -11,3 +11,5 @@
 **Test.** `test_the_periods_of_pandas_may_not_differ_in_frequency`, in `tests/test_units.py`, was seen to fail without the fix.
 
 **Cost.** None.
+
+**Independent check.** It held for dicts, indexes, files, Polars, parts and keys. Periods that are the categories of a categorical column still mix, and `to_pandas` fails on a `UNION` of two frequencies. Neither was given a script.

@@ -11,3 +11,5 @@
 **Test.** `test_two_coordinates_may_share_their_equinox`, in `tests/files/test_ways_in.py`, was seen to fail without the fix in all three formats.
 
 **Cost.** None.
+
+**Independent check.** Three formats and six headers full of aliases held. A file with about 40 coordinates is still refused. The check also found [that anchors alone can fill memory](bug-nested_yaml_anchors_fill_memory.md).

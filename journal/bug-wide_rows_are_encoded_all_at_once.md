@@ -13,3 +13,5 @@ So a VOTable's TABLEDATA is now made in short pieces as the reader asks for them
 **Test.** That test, unchanged. `long_cells_are_written_in_short_pieces_that_cut_no_character_or_number` and `the_wider_the_rows_the_fewer_are_encoded_at_once` pin the two halves, and depend on no timing.
 
 **Cost.** None is known, and the bytes that are sent are the same. As CSV or JSON, a row is still encoded whole.
+
+**Independent check.** The bytes equalled those of the build before, in TABLEDATA, BINARY2, CSV and JSON, at the ends of pieces and with `MAXREC`. Memory was not measured again.

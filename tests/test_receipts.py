@@ -196,3 +196,12 @@ def test_a_batch_matched_with_a_later_catalog_reads_the_same_whatever_becomes_of
     assert result.to_arrow().to_pylist() == rows
     sky.ingest(later, place | {"flux": [2.0]})
     assert result.to_arrow().to_pylist() == rows
+
+
+def test_a_later_catalog_is_not_hidden_by_a_saved_result_that_had_its_name(sky, stars, name):
+    later, first = f"{name}_later", sky.ingest(name, VISIT, key="first")
+    sky.search(stars).save(later)
+    sky.drop(later)
+    sky.ingest(later, STARS)
+    again = sky.ingest(name, VISIT, key="first", match=later, radius=2)
+    assert (again.version, len(again.matches[later])) == (first.version, 0)

@@ -1,6 +1,7 @@
 """A caller's stream may fail, stall or call back, and a call still ends as it should."""
 
 import os
+import queue
 import signal
 import sys
 import threading
@@ -14,6 +15,7 @@ import pyarrow as pa
 import pytest
 
 import skyweave
+from skyweave import _exiting
 from tests.local_cluster import eventually
 from tests.skies import crowds, exists, rows_of
 
@@ -98,10 +100,11 @@ def test_what_a_failed_call_left_of_a_stream_does_not_pass_for_the_whole(sky, na
     assert not exists(sky, name)
 
 
-@pytest.mark.parametrize("kind", ["Polars", "iterators"])
+@pytest.mark.parametrize("kind", ["Polars", "lazy Polars", "iterators"])
 def test_nor_does_what_it_left_of_any_other_table_that_is_read_once(sky, name, send, kind):
     stars = {
         "Polars": lambda: pl.from_arrow(STARS).lazy().collect_batches(chunk_size=10),
+        "lazy Polars": lambda: pl.scan_arrow_c_stream(STARS.to_reader()),
         "iterators": lambda: {key: iter(values) for key, values in STARS.to_pydict().items()},
     }[kind]()
     with pytest.raises(skyweave.InvalidInput, match="no column"):
@@ -109,6 +112,17 @@ def test_nor_does_what_it_left_of_any_other_table_that_is_read_once(sky, name, s
     with pytest.raises(skyweave.InvalidInput, match=r"make a new one|an earlier call"):
         send(stars)
     assert not exists(sky, name)
+
+
+def test_a_feeder_lets_go_of_its_stream_while_an_exit_still_waits_for_it(sky, name, monkeypatch):
+    def leave():
+        holds.put(hasattr(threading.current_thread(), "_reader"))
+        really_leave()
+
+    holds, really_leave = queue.Queue(), _exiting.leave
+    monkeypatch.setattr(_exiting, "leave", leave)
+    sky.ingest(name, stream(lambda: None))
+    assert holds.get(timeout=60) is False
 
 
 def test_an_empty_slice_of_text_is_no_rows(sky, name):

@@ -32,8 +32,21 @@ def is_coordinate(value: Any) -> bool:
 
 def in_icrs(coordinate: Any) -> tuple[Any, Any]:
     """The RA and declination of a coordinate in any frame, as quantities."""
+    from astropy.coordinates import UnitSphericalRepresentation
+
+    if is_only_turned(coordinate):
+        # A distance of 0 would lose the direction.
+        direction = UnitSphericalRepresentation(coordinate.data.lon, coordinate.data.lat)
+        coordinate = coordinate.realize_frame(direction)
     position = icrs_frame(coordinate).spherical
     return position.lon, position.lat
+
+
+def is_only_turned(coordinate: Any) -> bool:
+    """Whether it has angles in another frame with the origin of ICRS, where no distance matters."""
+    name = getattr(coordinate, "frame", coordinate).name
+    is_turned = name.startswith(("fk4", "fk5", "barycentric")) or name.endswith("galactic")
+    return is_turned and hasattr(coordinate.data, "lon")
 
 
 def icrs_frame(coordinate: Any) -> Any:

@@ -11,9 +11,6 @@ from skyweave.errors import InvalidInput
 _MOST_SECONDS = 2**63 // 10**9
 """How far from 1970 a timestamp in nanoseconds can reach."""
 
-_TURNED_FRAMES = {"fk4", "fk4noeterms", "fk5", "galactic", "supergalactic"}
-"""These have the origin of ICRS, so a direction in them does not depend on its distance."""
-
 
 def split_coordinates(columns: dict[str, Any]) -> dict[str, Any]:
     """The same columns, with one for each part of a `SkyCoord`.
@@ -61,10 +58,9 @@ def _parts(coordinate: Any) -> dict[str, Any]:
     # astropy converts all parts as one vector, which a distance of 0 or any NaN spoils.
     spoiled = np.any([np.isnan(part) for part in parts.values()], axis=0)
     spoiled |= "distance" in parts and np.asarray(parts["distance"]) == 0
-    is_spherical = hasattr(position, "lon") and not hasattr(motion, "d_x")
-    if coordinate.name in _TURNED_FRAMES and is_spherical and spoiled.any():
+    if _arguments.is_only_turned(coordinate) and not hasattr(motion, "d_x") and spoiled.any():
         apart = _turned_apart(coordinate)
-        parts = {name: np.where(spoiled, apart[name], part) for name, part in parts.items()}
+        parts = {name: np.where(~spoiled, part, apart[name]) for name, part in parts.items()}
     if (epoch := getattr(coordinate, "obstime", None)) is not None and not epoch.isscalar:
         parts["obstime"] = np.broadcast_to(epoch, coordinate.shape)
     return parts

@@ -21,7 +21,7 @@ _FROM_ASTROPY = {"table_meta_yaml": "datatype: []"}
 """The header of astropy's Parquet files, with nothing to declare. The table is then read as one."""
 
 
-def table_of_astropy(table: Any, names: Names, known_names: Callable[[], Names]) -> pa.Table:
+def table_of_astropy(table: Any, names: Names, known_names: Callable[[], Names | None]) -> pa.Table:
     """An astropy table, in the frame that its keywords declare. A `SkyCoord` has its own."""
     keywords = {str(key).upper(): value for key, value in table.meta.items()}
     # A keyword may come with its comment.
@@ -40,7 +40,9 @@ def table_of_astropy(table: Any, names: Names, known_names: Callable[[], Names])
     return pa.Table.from_arrays(rows.columns, schema=pa.schema(fields, _FROM_ASTROPY))
 
 
-def table_of(given: Mapping[Any, Any], names: Names, known_names: Callable[[], Names]) -> pa.Table:
+def table_of(
+    given: Mapping[Any, Any], names: Names, known_names: Callable[[], Names | None]
+) -> pa.Table:
     """A table of these columns, with positions in degrees. Units are kept as field metadata."""
     columns = {_arguments.text("a column's name", name): given[name] for name in given}
     columns = _astropy.split_coordinates(columns)
@@ -50,9 +52,10 @@ def table_of(given: Mapping[Any, Any], names: Names, known_names: Callable[[], N
     units = {name: unit for name, unit in units.items() if hasattr(unit, "is_equivalent")}
     if units:
         schema = pa.schema((name, array.type) for name, array in arrays.items())
-        names = names.completed_by(known_names())
+        names = names.completed_by(known := known_names())
         for name in units.keys() & _native.position_columns(schema, names):
             if (factor := _degrees_in(name, units[name])) != 1:
+                names.check_may_convert(known)
                 arrays[name] = _scaled(name, arrays[name], factor)
             units[name] = "deg"
     fields = [

@@ -31,12 +31,16 @@ class Feeder(threading.Thread):
             self.failure = failure
         finally:
             self._feed.close()
+            # Ending a reader runs native code, which must be over before Python exits.
+            del self._reader
             _exiting.leave()
 
     def _hand_over(self, batch: pa.RecordBatch) -> bool:
+        if not self.is_wanted:
+            return False
         _exiting.rest_if_due()
         self._addresses.check(batch)
         if batch.num_rows == 0:
             # Arrow for Rust refuses an empty slice from the middle of a column of text.
-            return self.is_wanted
+            return True
         return self.is_wanted and self._feed.send(batch)

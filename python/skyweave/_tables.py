@@ -1,10 +1,10 @@
 """Whatever a caller gives as a table, in the form that the extension module takes."""
 
 import os
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Set
 from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
-from weakref import WeakSet
+from weakref import WeakSet, WeakValueDictionary
 
 import pyarrow as pa
 
@@ -17,6 +17,9 @@ from skyweave.result import Result
 
 _begun: WeakSet[object] = WeakSet()
 """Streams that a call has read from, even one that failed. The rest would pass for the whole."""
+
+_have_had_rows: WeakValueDictionary[int, object] = WeakValueDictionary()
+"""The lazy frames of Polars that have given a call some rows, by their ids."""
 
 
 class Names(NamedTuple):
@@ -34,9 +37,18 @@ class Names(NamedTuple):
             for role, column in zip(cls._fields, given, strict=True)
         )
 
-    def completed_by(self, others: "Names") -> "Names":
+    def completed_by(self, others: "Names | None") -> "Names":
         """These names, and those of `others` for the roles that have none."""
-        return self._make(ours or theirs for ours, theirs in zip(self, others, strict=True))
+        pairs = zip(self, others or Names(), strict=True)
+        return self._make(ours or theirs for ours, theirs in pairs)
+
+    def check_may_convert(self, others: "Names | None") -> None:
+        """Without the catalog's names, a guess could convert a column that is no position."""
+        if others is None and not (self.ra and self.dec):
+            raise InvalidInput(
+                "the positions are not in degrees, and this token may not read which columns the "
+                "catalog has them in; name them with `ra` and `dec`"
+            )
 
 
 @contextmanager
@@ -45,15 +57,16 @@ def sending(
     table: object,
     names: Names,
     call: Call,
-    known_names: Callable[[], Names] = Names,
+    known_names: Callable[[], Names | None] = Names,
     *,
     key: str | None = None,
     later: Iterable[object] = (),
 ) -> Iterator[_native.Table]:
     """`table`, for one call.
 
-    `known_names` gives those of the catalog that it will join, and `key` is the one that the caller
-    gave its batch. `later` are the tables that the same call sends after this one.
+    `known_names` gives those of the catalog that it will join, or None if they may not be read.
+    `key` is the one that the caller gave its batch. `later` are the tables that the same call sends
+    after this one.
     """
     if isinstance(table, str | os.PathLike):
         is_address = isinstance(table, str) and table.startswith("s3://")
@@ -76,14 +89,18 @@ def sending(
             native, feed = _native.Table.of_feed(rows.schema, names)
             feeder = Feeder(rows, feed)
             feeder.start()
+        schema = rows.schema
+        # From here on only the feeder has a stream, and so it can end the stream's reading ahead.
+        del rows
     except (pa.ArrowException, TypeError, ValueError, OverflowError) as cause:
         raise InvalidInput(f"{argument} cannot be read as Arrow ({cause}); mend it") from cause
     try:
         if native.positions_to_convert(names):
-            completed = names.completed_by(known_names())
+            completed = names.completed_by(known := known_names())
+            names.check_may_convert(known)
             # A dataset reads its values from the very files that have the notes.
             if not is_instance(table, "pyarrow.dataset", "FileSystemDataset"):
-                _check_units_are_own(argument, rows.schema, native.positions_to_convert(completed))
+                _check_units_are_own(argument, schema, native.positions_to_convert(completed))
             native = native.in_degrees(completed)
         yield native
     except InvalidInput:
@@ -118,7 +135,7 @@ def _read_all(argument: str, stream: pa.RecordBatchReader) -> pa.Table:
 
 
 def _to_arrow(
-    argument: str, table: Any, names: Names, known_names: Callable[[], Names]
+    argument: str, table: Any, names: Names, known_names: Callable[[], Names | None]
 ) -> pa.Table | pa.RecordBatchReader:
     if isinstance(table, pa.Table | pa.RecordBatchReader):
         return table
@@ -130,12 +147,12 @@ def _to_arrow(
     if is_instance(table, "pandas", "DataFrame"):
         return _from_pandas(table)
     if is_instance(table, "polars", "DataFrame", "LazyFrame"):
-        return _from_polars(table.lazy().collect())
+        return _from_polars(_collected(argument, table))
     if is_instance(table, "pyarrow.dataset", "Dataset"):
-        table = table.scanner()
+        _Agreement().check_dataset(table)
+        return table.scanner().to_reader()
     if is_instance(table, "pyarrow.dataset", "Scanner"):
-        batches = _batches_of_files_that_agree(table)
-        return pa.RecordBatchReader.from_batches(table.projected_schema, batches)
+        return pa.RecordBatchReader.from_batches(table.projected_schema, _checked_batches(table))
     if _arguments.is_coordinate(table):
         table = {"id": pa.array(range(table.size), pa.int64()), "position": table.ravel()}
     if is_instance(table, "astropy.io.fits", "FITS_rec"):
@@ -168,21 +185,50 @@ def _check_units_are_own(argument: str, schema: pa.Schema, positions: list[str])
             )
 
 
-def _batches_of_files_that_agree(scanner: Any) -> Iterator[pa.RecordBatch]:
+class _Agreement:
     """A dataset has the schema of its first file, and so loses the others' units and masks."""
-    first, checked = None, set()
+
+    def __init__(self, left_out: Set[str] = frozenset()):
+        self._left_out = left_out
+        self._first: tuple[str, object] | None = None
+        self._last = pa.schema([])
+
+    def check(self, path: str, stored: pa.Schema) -> None:
+        if stored.equals(self._last, check_metadata=True):
+            return
+        self._last = stored
+        labels = _native.Table.of_memory(stored, [], Names()).meaning()
+        masked = {name.removesuffix(".mask") for name in stored.names if name.endswith(".mask")}
+        kept = {name: labels[name] for name in labels.keys() - self._left_out}
+        meaning = kept, masked - self._left_out
+        self._first = self._first or (path, meaning)
+        if meaning != self._first[1]:
+            raise InvalidInput(
+                f"{self._first[0]} and {path} have different units, frames or masks, which "
+                "their dataset would lose; pass the path of their folder instead"
+            )
+
+    def check_dataset(self, dataset: Any) -> None:
+        if is_instance(dataset, "pyarrow.dataset", "UnionDataset"):
+            for part in dataset.children:
+                self.check_dataset(part)
+        elif is_instance(dataset, "pyarrow.dataset", "FileSystemDataset"):
+            # The public `get_fragments` refuses a dataset that has a filter.
+            for file in dataset._get_fragments(None):
+                self.check(file.path, file.physical_schema)
+
+
+def _checked_batches(scanner: Any) -> Iterator[pa.RecordBatch]:
+    """A scanner does not tell its files until it reads them, and may never read the first."""
+    whole = scanner.dataset_schema
+    agreement = _Agreement(set(whole.names) - set(scanner.projected_schema.names))
+    is_labelled = bool(whole.metadata) or any(field.metadata for field in whole)
     for batch, file in scanner.scan_batches():
-        if is_instance(file, "pyarrow.dataset", "FileFragment") and file.path not in checked:
-            checked.add(file.path)
-            stored = file.physical_schema
-            meaning = _native.Table.of_memory(stored, [], Names()).meaning()
-            meaning = meaning, {name for name in stored.names if name.endswith(".mask")}
-            first = first or (file.path, meaning)
-            if meaning != first[1]:
-                raise InvalidInput(
-                    f"{first[0]} and {file.path} have different units, frames or masks, which "
-                    "their dataset would lose; pass the path of their folder instead"
-                )
+        if is_instance(file, "pyarrow.dataset", "FileFragment"):
+            if is_labelled:
+                agreement.check("the first file", whole)
+                is_labelled = False
+            agreement.check(file.path, file.physical_schema)
         yield batch
 
 
@@ -195,6 +241,16 @@ def _begin_reading(argument: str, table: object) -> None:
         if table in _begun:
             raise InvalidInput(f"the stream given as {argument} has been read from; make a new one")
         _begun.add(table)
+
+
+def _collected(argument: str, table: Any) -> Any:
+    """The rows of a frame of Polars. A lazy one that hides a stream has none the second time."""
+    frame = table.lazy().collect()
+    if is_instance(table, "polars", "LazyFrame") and frame.height:
+        _have_had_rows[id(table)] = table
+    elif _have_had_rows.get(id(table)) is table:
+        raise InvalidInput(f"{argument} had rows before and has none now; make a new one")
+    return frame
 
 
 def _from_polars(frame: Any) -> pa.Table:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 from collections.abc import Mapping, Sequence
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal
 
@@ -436,12 +436,15 @@ class Sky:
     def _shows(self, progress: object) -> bool | None:
         return self._progress if progress is None else flag("progress", progress)
 
-    def _names_in(self, name: str, call: Call) -> Names:
-        # A token may have the right to ingest and not to read.
-        with suppress(Denied):
-            for catalog in self.catalogs(timeout=call.seconds_left()):
-                if catalog.name == name:
-                    return Names(catalog.id, catalog.ra, catalog.dec)
+    def _names_in(self, name: str, call: Call) -> Names | None:
+        try:
+            catalogs = self.catalogs(timeout=call.seconds_left())
+        except Denied:
+            # A token may have the right to ingest and not to read.
+            return None
+        for catalog in catalogs:
+            if catalog.name == name:
+                return Names(catalog.id, catalog.ra, catalog.dec)
         return Names()
 
     def _ask(

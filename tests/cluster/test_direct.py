@@ -216,7 +216,10 @@ def test_a_sender_who_may_not_read_can_send_a_table_with_units(cluster, name):
     url, token = cluster.description["url"], cluster.token("camera", "ingest")
     table = Table({"id": [1], "ra": [np.pi], "dec": [0.0]}, units={"ra": "rad", "dec": "rad"})
     with skyweave.connect(url, token=token) as camera, cluster.connect() as sky:
-        assert [camera.ingest(name, table).rows for _ in range(2)] == [1, 1]
+        with pytest.raises(skyweave.InvalidInput, match="name them with `ra` and `dec`"):
+            camera.ingest(name, table)
+        camera.ingest(name, table, ra="ra", dec="dec")
+        camera.ingest(name, Table({"id": [2], "ra": [180.0], "dec": [0.0]}, units={"ra": "deg"}))
         assert sky.search(name).to_arrow()["ra"].to_pylist() == [180, 180]
 
 

@@ -15,7 +15,7 @@ from astropy.coordinates import SkyCoord, SphericalCosLatDifferential, Spherical
 from astropy.io import fits
 from astropy.table import MaskedColumn, Table
 
-from skyweave import InvalidInput
+from skyweave import Cone, InvalidInput
 
 ROWS = {
     "id": [2**53 + 1, 2**53 + 2, 2**53 + 3, 2**53 + 4],
@@ -328,28 +328,40 @@ def test_two_coordinates_may_share_their_equinox(select, tmp_path, name):
         read("fk4")
 
 
-@pytest.mark.parametrize("frame", ["fk5", "galactic"])
+@pytest.mark.parametrize("frame", ["fk5", "galactic", "barycentricmeanecliptic"])
 def test_an_unknown_distance_or_speed_does_not_spoil_the_rest_of_a_coordinate(select, frame):
     def stored(distances, speeds):
-        across = SphericalCosLatDifferential(*[[2.0] * 3 * u.mas / u.yr] * 2, speeds * u.km / u.s)
+        across = SphericalCosLatDifferential(
+            *[[2.0] * 3 * u.mas / u.yr] * 2, speeds * 1000 * u.m / u.s
+        )
         place = SphericalRepresentation(*[[20.0, 30.0, 40.0] * u.deg] * 2, distances * u.pc)
         table = Table({"c": SkyCoord(place.with_differentials(across), frame=frame)})
         return select(table).to_arrow().to_pydict()
 
-    known, unknown = stored([5.0] * 3, [1.0] * 3), stored([0, np.nan, 5], [1, 1, np.nan])
+    known = stored([5.0] * 3, np.ones(3))
+    unknown = stored([0, np.nan, 5], np.array([1, 1, np.nan]))
     for name in ["ra", "dec", "pm_ra_cosdec", "pm_dec"]:
         assert unknown[name] == pytest.approx(known[name])
     assert unknown["distance"] == pytest.approx([0, None, 5])
     assert unknown["radial_velocity"] == pytest.approx([1, 1, None])
 
 
-def test_a_scanner_of_files_in_different_units_is_refused(load, tmp_path):
+def test_a_scanner_of_files_in_different_units_is_refused(load, select, tmp_path):
     (folder := tmp_path / "mixed").mkdir()
     for unit in ["deg", "rad"]:
         table = Table({"id": [1], "ra": [1.0], "dec": [1.0]}, units={"ra": unit, "dec": unit})
-        table.write(folder / f"{unit}.parquet")
+        table.write(folder / f"{unit}_a.parquet")
     whole = ds.dataset(folder)
     union = ds.dataset([ds.dataset(path, whole.schema) for path in whole.files])
-    for mixed in [whole.scanner(), union]:
+    by_name = ds.dataset(folder, partitioning=ds.FilenamePartitioning(pa.schema({"unit": "utf8"})))
+    last = ds.field("unit") == "rad"
+    for mixed in [whole.scanner(), union, by_name.filter(last), by_name.scanner(filter=last)]:
         with pytest.raises(InvalidInput, match="pass the path of their folder"):
             load(mixed)
+    assert select(whole.scanner(columns=["id"])).count() == 2
+
+
+def test_a_cone_is_centred_on_a_coordinate_of_no_distance(sky, name):
+    sky.ingest(name, {"id": [1], "ra": [20.0], "dec": [30.0]})
+    centre = SkyCoord(20 * u.deg, 30 * u.deg, 0 * u.pc, frame="fk5")
+    assert sky.search(name, Cone(centre, 1 * u.deg)).count() == 1

@@ -59,12 +59,15 @@ def test_stilts_gets_the_pairs_of_a_match(guarded, mode, tmp_path):
     assert_same_pairs(found, guarded, "named")
 
 
-@pytest.mark.parametrize("mode", ["launch_job", "launch_job_async"])
-def test_astroquery_gets_the_pairs_of_an_upload(anonymous, mode):
+@pytest.mark.parametrize(
+    ("mode", "format"),
+    [("launch_job", "votable"), ("launch_job", "csv"), ("launch_job_async", "votable")],
+)
+def test_astroquery_gets_the_pairs_of_an_upload(anonymous, mode, format):
     launch = getattr(TapPlus(url=f"{anonymous.root}/tap"), mode)
     # Without TOP, astroquery would itself ask for only 2,000 rows.
     adql = PAIRS.format("tap_upload.mine").replace("SELECT", "SELECT TOP 999999")
-    job = launch(adql, upload_resource=MINE, upload_table_name="mine")
+    job = launch(adql, upload_resource=MINE, upload_table_name="mine", output_format=format)
     assert_same_pairs(job.get_results(), anonymous, "named")
 
 

@@ -1,18 +1,24 @@
 //! The attempts at one batch, and what each leaves for the next.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
 use skyweave_protocol::{Acknowledgement, Ingest, Receipt, Remainder, Rows, Service};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Doubt;
 use crate::courier::Staged;
 use crate::gateways::GatewayPeer;
+
+/// How long a call that a drop has overtaken waits for the answer to a slower attempt.
+const WAIT_AFTER_A_DROP: Duration = Duration::from_secs(5);
+const TIME_BETWEEN_LOOKS: Duration = Duration::from_millis(20);
 
 /// Several of its attempts may be under way at once.
 pub(crate) struct Sending<'a, Read> {
@@ -27,6 +33,8 @@ pub(crate) struct Sending<'a, Read> {
     is_unread: Arc<AtomicBool>,
     /// Each attempt has a clone of this until it ends.
     under_way: Arc<()>,
+    /// When an attempt as of each version was first found to have been overtaken by a drop.
+    overtaken: Mutex<BTreeMap<Version, Instant>>,
 }
 
 impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
@@ -39,8 +47,8 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
         began: Instant,
     ) -> Self {
         let (staged, as_of) = (Mutex::new(staged.map(Arc::new)), Mutex::new(as_of));
-        let (is_unread, under_way) = Default::default();
-        Self { ingest, doubt, rows, staged, as_of, began, is_unread, under_way }
+        let (is_unread, under_way, overtaken) = Default::default();
+        Self { ingest, doubt, rows, staged, as_of, began, is_unread, under_way, overtaken }
     }
 
     /// Whether the table itself has given any attempt an error.
@@ -79,11 +87,18 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
         as_of.lock().take_if(|_| doubt.is_clear());
         // The answer to a slower attempt may yet bring a receipt, or clear the way for a later version.
         let is_last = Arc::strong_count(&under_way) == 2;
-        if error.is_overtaken() && is_last && *as_of.lock() == Some(known) {
-            Ok(Err(error))
-        } else {
-            Err(error)
+        if !error.is_overtaken() || *as_of.lock() != Some(known) {
+            return Err(error);
         }
+        drop(under_way);
+        let since = *self.overtaken.lock().entry(known).or_insert_with(Instant::now);
+        let others_end = async {
+            while Arc::strong_count(&self.under_way) > 1 {
+                sleep(TIME_BETWEEN_LOOKS).await;
+            }
+        };
+        let is_final = is_last || timeout_at(since + WAIT_AFTER_A_DROP, others_end).await.is_err();
+        if is_final { Ok(Err(error)) } else { Err(error) }
     }
 
     async fn relay(&self, gateway: Arc<dyn Service>, ingest: Ingest) -> Result<Receipt> {
@@ -133,8 +148,9 @@ mod tests {
         Rows { heading, batches: stream::iter([Ok(row)]).boxed() }
     }
 
-    #[tokio::test]
-    async fn a_drop_does_not_end_a_call_while_a_slower_attempt_may_still_be_answered() {
+    /// How a part's stalled attempt ends, a second one after a drop, and a third. The stalled one
+    /// goes on once the second has been refused, or else only once the second has ended.
+    async fn attempts_beside_a_drop(is_soon: bool) -> [Result<Result<Receipt>>; 3] {
         let folder = tempfile::tempdir().unwrap();
         let opened = skyweave_cluster::open_embedded(folder.path(), TilingPolicy::default()).await;
         let (store, _lock) = opened.unwrap();
@@ -159,12 +175,35 @@ mod tests {
         let hedge = async {
             has_begun.await.unwrap();
             store.clone().change(Change::Drop("stars".into()), before).await.unwrap();
-            let refusal = sending.attempt(gateway.clone()).await.err();
-            release.send(()).unwrap();
-            refusal
+            let second = sending.attempt(gateway.clone());
+            if !is_soon {
+                return (second.await, release.send(()));
+            }
+            let once_refused = async {
+                while sending.overtaken.lock().is_empty() {
+                    sleep(TIME_BETWEEN_LOOKS).await;
+                }
+                release.send(())
+            };
+            tokio::join!(second, once_refused)
         };
-        let (slow, hedge) = tokio::join!(sending.attempt(gateway.clone()), hedge);
-        assert!([slow.err(), hedge].iter().all(|of| of.as_ref().is_some_and(Error::may_pass)));
-        assert!(sending.attempt(gateway).await.flatten().is_ok());
+        let (slow, (hedge, released)) = tokio::join!(sending.attempt(gateway.clone()), hedge);
+        released.unwrap();
+        [slow, hedge, sending.attempt(gateway).await]
+    }
+
+    #[tokio::test]
+    async fn a_drop_does_not_end_a_call_while_a_slower_attempt_may_still_be_answered() {
+        let [slow, hedge, next] = attempts_beside_a_drop(true).await;
+        assert!(
+            [slow.err(), hedge.err()].iter().all(|of| of.as_ref().is_some_and(Error::may_pass))
+        );
+        assert!(next.flatten().is_ok());
+    }
+
+    #[tokio::test]
+    async fn a_drop_ends_a_call_whose_slower_attempt_is_not_answered_soon() {
+        let [_, hedge, _] = attempts_beside_a_drop(false).await;
+        assert!(hedge.is_ok_and(|outcome| outcome.is_err_and(|error| error.is_overtaken())));
     }
 }

@@ -127,6 +127,11 @@ impl Parameters {
         both.check_count().map(|()| *self = both)
     }
 
+    /// Takes out a parameter, if its name and its value are spelled just so.
+    pub(crate) fn forget(&mut self, name: &str, value: &str) {
+        self.texts.retain(|text| text.0 != name || text.1 != value);
+    }
+
     pub(crate) fn forget_files(&mut self) {
         self.files.clear();
     }

@@ -135,7 +135,9 @@ pub(super) fn catalog_for_batch<'a>(
     name: &str,
     version: Version,
 ) -> Result<&'a Catalog> {
-    let is_later = |catalog: &&Catalog| catalog.name == name && catalog.created > version;
+    let is_later = |catalog: &&Catalog| {
+        catalog.name == name && catalog.created > version && !catalog.layout.is_saved()
+    };
     let first_later = || state.catalogs.kept().find(is_later);
     state.catalogs.at(name, version).or_else(|absence| first_later().ok_or(absence))
 }

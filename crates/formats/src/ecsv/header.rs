@@ -1,6 +1,6 @@
 //! The YAML that declares a table's columns.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use skyweave_batch::OTHER_FRAME;
@@ -135,17 +135,19 @@ fn with_marks_moved_up(yaml: &str) -> String {
     mended
 }
 
-/// `yaml` with most aliases made plain words, unless it is nested too deep. The loader copies what
-/// an alias stands for, so a few lines of them could fill any memory. Those of short maps in braces
+/// `yaml` without most aliases and anchors, unless it is nested too deep. The loader copies what
+/// each stands for, so a few lines of them could fill any memory. Those of short maps in braces
 /// are kept, because that is how astropy gives two coordinates one equinox.
 fn without_costly_aliases(yaml: &str) -> Option<String> {
     use TokenType as T;
     let (mut characters, mut depth) = (yaml.chars().collect::<Vec<_>>(), 0_usize);
     let (mut short, mut kept, mut anchor) = (HashSet::new(), 0, None);
+    let mut costly_anchors = HashMap::new();
     for Token(mark, token) in Scanner::new(yaml.chars()) {
         match token {
             T::Anchor(name) => {
                 short.remove(&name);
+                costly_anchors.insert(mark.index(), name.chars().count());
                 anchor = Some((name, mark.index(), depth));
             }
             T::Alias(name) => {
@@ -171,10 +173,14 @@ fn without_costly_aliases(yaml: &str) -> Option<String> {
                     && mark.index() <= start + LONGEST_ALIASED
                 {
                     short.insert(name);
+                    costly_anchors.remove(&start);
                 }
             }
             _ => {}
         }
+    }
+    for (start, length) in costly_anchors {
+        characters.get_mut(start..=start + length).filter(|word| word[0] == '&')?.fill(' ');
     }
     Some(characters.into_iter().collect())
 }
@@ -228,5 +234,16 @@ pub(crate) fn text(yaml: &Yaml) -> Option<String> {
         Yaml::String(text) | Yaml::Real(text) => Some(text.clone()).filter(|text| !text.is_empty()),
         Yaml::Integer(number) => Some(number.to_string()),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_anchors_and_aliases_of_short_maps_are_left_for_the_loader_to_copy() {
+        let left = without_costly_aliases("a: &x [&y [1], &z {k: 1}]\nb: [*x, *y, *z]\n");
+        assert_eq!(left.unwrap(), "a:    [   [1], &z {k: 1}]\nb: [_x, _y, *z]\n");
     }
 }

@@ -70,6 +70,11 @@ impl Query {
 }
 
 fn format(parameters: &Parameters) -> Result<Format> {
+    // Beside `FORMAT`, astroquery says `format=votable` of the table that it uploads.
+    let mut parameters = parameters.clone();
+    if parameters.texts().any(|(name, _)| name == "FORMAT") {
+        parameters.forget("format", "votable");
+    }
     let name = parameters.get::<String>("RESPONSEFORMAT")?.or(parameters.get("FORMAT")?);
     let name = name.unwrap_or_else(|| "votable".into()).to_lowercase().replace("; ", ";");
     let (name, serialization) = match name.split_once(";serialization=") {
