@@ -16,3 +16,5 @@ The message gives two spellings that leave no doubt, such as `right.mag` and `le
 **Test.** `test_a_name_that_means_another_column_on_each_side_is_refused` and the test after it, in `tests/test_conditions.py`. Both were seen to fail first.
 
 **Cost.** None but that refusal.
+
+**Afterwards.** An independent tester found that the check passed over a struct's field, as in `right_phot.g`. That is [mended](bug-where_on_a_struct_filters_both_sides.md).

@@ -80,6 +80,20 @@ def test_a_name_that_means_another_column_on_each_side_is_refused(sky, stored, s
     assert ids(f"{other}.{side}_mag < 20") == ids(f"{side}_flux > 1") == [2]
 
 
+def test_a_struct_that_means_another_column_on_each_side_is_refused(sky, stored):
+    places = {"id": [1, 2], "ra": [1.0, 2.0], "dec": [0.0, 0.0]}
+    left = stored(places | {"right_phot": [{"g": 25}, {"g": 15}], "left_own": [{"g": 1}, {"g": 2}]})
+    right = stored(places | {"phot": [{"g": 10}, {"g": 10}]})
+
+    def count(where):
+        return sky.match(left, right, 1, where=where).count()
+
+    with pytest.raises(skyweave.InvalidInput, match=r"'right.phot' or 'left.right_phot'"):
+        count("right_phot.g < 20")
+    assert count("right.phot.g < 20") == 2
+    assert count("left.right_phot.g < 20") == count("left_own.g < 2") == 1
+
+
 def test_a_name_that_means_another_column_in_the_answer_is_refused(sky, stored):
     places = {"ra": [1.0, 2.0], "dec": [0.0, 0.0]}
     right = stored(places | {"id": [1, 2]})

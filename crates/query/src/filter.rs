@@ -62,12 +62,15 @@ impl Filter {
                 ));
             }
         };
-        let check = |part: &Sql| match part {
-            Sql::Identifier(name) if sides.len() > 1 => {
-                check_has_one_meaning(&name.value, sides, condition.side)
-                    .map_or_else(Break, Continue)
-            }
-            _ => Continue(()),
+        let check = |part: &Sql| {
+            let name = match part {
+                Sql::Identifier(name) => Some(name),
+                // A struct's name stands before its field's.
+                Sql::CompoundIdentifier(path) => path.first(),
+                _ => None,
+            };
+            let Some(name) = name.filter(|_| sides.len() > 1) else { return Continue(()) };
+            check_has_one_meaning(&name.value, sides, condition.side).map_or_else(Break, Continue)
         };
         visit_expressions(&terms, check).break_value().map_or(Ok(()), Err)?;
         let sides =
