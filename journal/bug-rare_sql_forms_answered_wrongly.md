@@ -22,3 +22,6 @@ Then 7,000 [random statements](richer-random-statements.md) were run, in the new
 **Cost.** The `ORDER BY` of a `UNION` can no longer name a subquery that has no `AS`, and a `UNION BY NAME` no longer takes one for a column. Both are as in DuckDB.
 A column of 32-bit floats becomes doubles beside a default such as `99.9`. A default for which there is no room, such as `2` for a column of booleans, is refused.
 As before, a column of integers becomes doubles beside `1.5`.
+
+**Afterwards.** An independent tester found that moving an `ORDER BY` into brackets spread two wrong refusals to statements that had been answered, and that the new names of subqueries spread a caught panic to one more form.
+Those are [mended](bug-order_by_position_of_a_grouped_value.md). So is a default of `-1.0` that [still rounded unsigned ids](bug-lag_rounds_unsigned_ids.md).

@@ -23,6 +23,7 @@ COLUMNS = {
     "places": pa.scalar(Decimal("1.5"), pa.decimal128(3, 1)),
     "small": pa.scalar(7, pa.uint8()),
     "big": pa.scalar(LONG_ID),
+    "unsigned": pa.scalar(2 * LONG_ID, pa.uint64()),
     "flag": pa.scalar(True),
 }
 TABLE = pa.table({"id": [1, 2]} | {name: pa.repeat(value, 2) for name, value in COLUMNS.items()})
@@ -55,6 +56,8 @@ def lagged(tmp_path_factory):
         ("places", "'17.355'", Decimal("17.355")),
         ("places", "1000", 1000),
         ("small", "-1", -1),
+        ("unsigned", "-1.0", -1),
+        ("big", "1e19", 10**19),
         ("small + 16777210", "CAST(1.5 AS REAL)", 1.5),
     ],
 )

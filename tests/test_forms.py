@@ -159,6 +159,9 @@ REFUSALS = {f"SELECT {value} FROM a": words for value, words in REFUSED_VALUES.i
     "WITH w AS (SELECT 1) SELECT * FROM (WITH w AS (SELECT 2), w AS (SELECT 3) SELECT * FROM w)": (
         "more than once"
     ),
+    "SELECT id FROM a UNION ALL SELECT 1 ORDER BY n": "select the key on every side",
+    "SELECT (SELECT min(n) AS n FROM b) FROM a UNION ALL SELECT n FROM b ORDER BY n": "with AS",
+    "SELECT band, max(n) - 1 FROM a GROUP BY band ORDER BY 2, 3": "out of bounds",
     "SELECT id FROM a FOR UPDATE": "no FOR UPDATE",
     "SELECT id FROM a FOR JSON AUTO": "no FOR JSON",
     "SELECT id FROM a FETCH FIRST 3 ROWS ONLY": "write LIMIT",
@@ -184,6 +187,10 @@ REFUSALS = {f"SELECT {value} FROM a": words for value, words in REFUSED_VALUES.i
     "SELECT (SELECT max(n) OVER w FROM b LIMIT 1) FROM a WINDOW w AS ()": "write the window out",
     'SELECT sum(n) OVER w FROM a WINDOW w AS (), "w" AS (PARTITION BY n)': "rename it",
 }
+_OF_ROW = "n + (SELECT max(n) FROM b WHERE b.id = a.id)"
+REFUSALS[
+    f"SELECT (SELECT max(n) FROM b) AS n, id, {_OF_ROW} FROM a GROUP BY ALL ORDER BY {_OF_ROW} DESC"
+] = "subquery can only be used in"
 _NEAR = "(SELECT *, distance(ra, dec, 10, 0) AS dist, n / 3600 AS r FROM a)"
 REFUSALS |= dict.fromkeys(
     [

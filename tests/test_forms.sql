@@ -796,3 +796,30 @@ WITH w AS (SELECT (SELECT n FROM b ORDER BY id LIMIT 1), id FROM a ORDER BY n, i
 SELECT (SELECT max(n) FROM b WHERE b.id = a.id) k, (SELECT max(n) FROM b WHERE b.id = a.id) l, f, count(*) FROM a GROUP BY ALL
 SELECT (SELECT max(n) FROM b WHERE b.id = a.id) k, (SELECT max(n) FROM b WHERE b.id = a.id) l, count(*) FROM a GROUP BY k, 2
 SELECT n IN (SELECT n FROM c) k, n IN (SELECT n FROM c) l, f, count(*) FROM a GROUP BY ALL
+
+-- The place of a value that is computed from groups is a key, even if it has no AS.
+SELECT band, max(n) - min(n) FROM a GROUP BY band ORDER BY 2, 1
+SELECT band, round(avg(mag), 2) FROM a GROUP BY ALL ORDER BY 2 DESC, band LIMIT 4
+(SELECT n + 1, count(*) FROM a GROUP BY n) ORDER BY 1
+SELECT max(n) - min(n) FROM a ORDER BY 1
+SELECT -n AS n, n + 1 FROM a GROUP BY a.n ORDER BY 2
+SELECT band, 7, rank() OVER (ORDER BY max(mag)) FROM a GROUP BY band ORDER BY 2, 3 DESC, 3, 1
+SELECT DISTINCT count(*) / 2 FROM a GROUP BY n ORDER BY 1 DESC
+SELECT band, count(*) * 1.0 / (SELECT count(*) FROM a) FROM a GROUP BY 1 ORDER BY 2, 1
+SELECT * FROM (SELECT band, sum(id) + 1 FROM a GROUP BY band ORDER BY 2 DESC, 1 LIMIT 3) x
+SELECT id FROM a WHERE n IN (SELECT n + 1 FROM b GROUP BY n ORDER BY 1 LIMIT 3)
+SELECT 0 UNION ALL (SELECT sum(id) + 1 FROM a GROUP BY band ORDER BY 1 LIMIT 3)
+
+-- A name that two tables have means the selected column, even inside a key.
+(SELECT a.n FROM a JOIN b ON a.n < b.n) ORDER BY -n
+  -- SELECT a.n FROM a JOIN b ON a.n < b.n ORDER BY -a.n
+SELECT DISTINCT b.n FROM a JOIN b ON a.n < b.n ORDER BY -n
+  -- SELECT DISTINCT b.n FROM a JOIN b ON a.n < b.n ORDER BY -b.n
+SELECT id FROM a JOIN b USING (id) ORDER BY -id
+SELECT * FROM (SELECT id, n FROM a) x JOIN (SELECT id, mag FROM b) y USING (id) ORDER BY -id
+
+-- A subquery in a key that is also selected is not taken for an aggregate or a group.
+SELECT band, avg(mag), avg(mag) - (SELECT avg(mag) FROM a) FROM a GROUP BY band ORDER BY avg(mag) - (SELECT avg(mag) FROM a), band
+SELECT (SELECT max(n) FROM b) k, id, id + (SELECT max(n) FROM b WHERE b.id = a.id) FROM a GROUP BY 1, id ORDER BY id + (SELECT max(n) FROM b WHERE b.id = a.id), id
+SELECT (SELECT max(n) FROM b) k, id, id * (SELECT max(n) FROM b WHERE n < 0) FROM a GROUP BY 1, id ORDER BY id * (SELECT max(n) FROM b WHERE n < 0), id DESC
+SELECT *, avg(mag), avg(mag) - (SELECT avg(mag) FROM a) FROM (SELECT mag FROM a) a GROUP BY mag ORDER BY avg(mag) - (SELECT avg(mag) FROM a) DESC

@@ -202,6 +202,7 @@ fn analyse(
     checkpoint().map_err(carry)?;
     let plan = SqlToRel::new(tables).sql_statement_to_plan(statement)?;
     guard::check_weight(&plan)?;
+    exact::check_unions_line_up(&plan)?;
     guard::check_types(&plan)?;
     guard::check_frames(&plan)?;
     if may_group_by_constants {

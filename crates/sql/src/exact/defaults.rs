@@ -79,7 +79,9 @@ fn ways_to_read(own: &DataType) -> Vec<DataType> {
 
 /// The types to which a column of the type `own` may be widened, with the narrowest first.
 fn wider_types(own: &DataType, default: &DataType) -> Vec<DataType> {
-    use DataType::{Date32, Date64, Duration, Float64, Time32, Time64, Timestamp};
+    use DataType::{
+        Date32, Date64, Decimal128, Duration, Float64, Int64, Time32, Time64, Timestamp, UInt64,
+    };
     let finer_than = |own: TimeUnit| FINER_UNITS.into_iter().filter(move |unit| *unit > own);
     match own {
         Date32 | Date64 => FINER_UNITS.map(|unit| Timestamp(unit, None)).into(),
@@ -87,6 +89,10 @@ fn wider_types(own: &DataType, default: &DataType) -> Vec<DataType> {
         Time32(unit) | Time64(unit) => finer_than(*unit).map(Time64).collect(),
         Duration(unit) => finer_than(*unit).map(Duration).collect(),
         _ if !own.is_numeric() || !default.is_numeric() => Vec::new(),
+        // A double would round a long id, which a whole default such as `-1.0` gives no reason for.
+        Int64 | UInt64 if default.is_floating() => {
+            vec![Decimal128(20, 0), Decimal128(38, 0), Float64]
+        }
         _ if own.is_floating() || default.is_floating() => vec![Float64],
         _ => comparison_coercion(own, default).into_iter().chain([WIDE_KEY]).collect(),
     }

@@ -41,7 +41,7 @@ pub(crate) use rephrase::{RANGE_KEY, move_order_into_brackets, plain_query, reph
 pub(crate) use screen::PutScreens;
 use simplify::Simplify;
 pub(crate) use simplify::rewrite_keeping_names;
-pub(crate) use sorts::{name_subqueries_in_sorts, takes_many_rows};
+pub(crate) use sorts::{check_unions_line_up, name_subqueries_in_sorts, takes_many_rows};
 pub(crate) use spelling::spell_names;
 pub(crate) use types::SettleTypes;
 pub(crate) use unnamed::{name_subqueries, without_given_names};

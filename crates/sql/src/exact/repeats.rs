@@ -76,6 +76,15 @@ pub(super) fn mark_repeats(
     }
 }
 
+/// The columns of the tables of `from` that `items` select as they are, with no `AS`.
+pub(super) fn plain_columns(items: &mut [SelectItem], from: &Scope) -> HashSet<Column> {
+    let columns = items.iter_mut().flat_map(|item| match item {
+        SelectItem::UnnamedExpr(value) => Vec::from_iter(from.column(value)),
+        other => columns_of_star(other, from),
+    });
+    columns.collect()
+}
+
 /// A subquery is named after its column. This gives what would have that name in a query of `tables`.
 fn namesake(value: &Expr, tables: &[TableWithJoins]) -> Option<String> {
     let Expr::Subquery(query) = value else { return None };

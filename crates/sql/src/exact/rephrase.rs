@@ -5,15 +5,17 @@ use std::mem::replace;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    self, CastKind, CharacterLength, DataType, Distinct, Expr, Function, GroupByExpr, Ident,
+    self, CastKind, CharacterLength, DataType, Distinct, Expr, Function, GroupByExpr,
     NamedWindowExpr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Statement,
     TableFactor, TypedString, UnaryOperator, Value, VisitMut, Visitor, VisitorMut,
-    WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType, visit_expressions_mut,
+    WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType, visit_expressions,
+    visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use skyweave_error::{Error, Result};
 
+use super::alike::has_own_subquery;
 use super::call;
 use super::sorts::takes_many_rows;
 use super::using::for_bare_names;
@@ -130,7 +132,8 @@ impl VisitorMut for Rephrasing {
 /// Replaces each key of an `ORDER BY` that is a name given by `AS` with its place in the select list.
 ///
 /// If two of a subquery's tables had that name too, it would be looked for in the query around.
-/// Likewise for a computed key that a `DISTINCT` selects, which DataFusion would say is not selected.
+/// Likewise for a computed key that a `DISTINCT` selects, which DataFusion would say is not selected,
+/// and for a selected key with a subquery, which beside a `GROUP BY` it could take for an aggregate.
 fn sort_by_places(query: &mut Query) {
     let (SetExpr::Select(select), Some(OrderBy { kind: OrderByKind::Expressions(keys), .. })) =
         (&*query.body, &mut query.order_by)
@@ -146,26 +149,39 @@ fn sort_by_places(query: &mut Query) {
         SelectItem::UnnamedExpr(expr) => Some((expr, None)),
         _ => None,
     });
-    let is_alias = |name: &Ident| {
-        select.projection.iter().any(|item| {
-            matches!(item, SelectItem::ExprWithAlias { alias, .. } if alias.value == name.value)
-        })
-    };
     for key in keys {
-        let mut has_alias = false;
-        for_bare_names(&mut key.expr, &mut |name| {
-            has_alias |= is_alias(name);
-            None
-        });
+        let may_be_misread = select.distinct == Some(Distinct::Distinct)
+            || has_group_by(select) && visit_expressions(&key.expr, stop_at_subquery).is_break();
+        let needs_place = may_be_misread && !uses_alias(&mut key.expr, select);
         let place = items.clone().position(|(value, alias)| match &key.expr {
             Expr::Identifier(name) => alias == Some(&name.value),
             Expr::Value(_) => false,
-            key => select.distinct == Some(Distinct::Distinct) && !has_alias && key == value,
+            key => needs_place && key == value,
         });
         if let Some(place) = place {
             key.expr = Expr::value(Value::Number((place + 1).to_string(), false));
         }
     }
+}
+
+fn stop_at_subquery(part: &Expr) -> ControlFlow<()> {
+    if has_own_subquery(part) { Break(()) } else { Continue(()) }
+}
+
+pub(super) fn has_group_by(select: &Select) -> bool {
+    !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty())
+}
+
+/// Whether a sort `key` has a name given by `AS`. The same text means something else in `select`.
+pub(super) fn uses_alias(key: &mut Expr, select: &Select) -> bool {
+    let mut is_found = false;
+    for_bare_names(key, &mut |name| {
+        is_found |= select.projection.iter().any(|item| {
+            matches!(item, SelectItem::ExprWithAlias { alias, .. } if alias.value == name.value)
+        });
+        None
+    });
+    is_found
 }
 
 /// The keys of a `GROUP BY ALL` by their places, if one has an `AS`. DataFusion would group by that
@@ -186,6 +202,13 @@ fn places_of_keys(items: &[SelectItem]) -> Option<Vec<Expr>> {
         }
     }
     has_alias.then_some(places)
+}
+
+/// Whether `item` has an aggregate of its own query, before any window.
+pub(super) fn has_aggregate(item: &Expr) -> bool {
+    let mut calls = OwnCalls::default();
+    let _ = ast::Visit::visit(item, &mut calls);
+    calls.has_aggregate
 }
 
 /// Looks at one selected item, but not into its subqueries. It breaks off at a window.

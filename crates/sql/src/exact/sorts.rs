@@ -8,19 +8,38 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow::{self, Break, Continue};
 
+use datafusion::common::Result as SqlResult;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{
-    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident, OrderBy,
-    OrderByKind, Query, Select, SelectItem, SetExpr, Statement, Value, VisitMut, VisitorMut,
-    visit_expressions, visit_expressions_mut,
+    Distinct, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident,
+    OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Statement, Value, VisitMut,
+    VisitorMut, visit_expressions, visit_expressions_mut,
 };
 use skyweave_error::{Error, Result, invalid};
+use skyweave_query::carry;
 
 use super::names::{NAMED, call};
-use super::rephrase::select_all_from;
+use super::rephrase::{has_group_by, select_all_from, uses_alias};
 use crate::tables::{Kind, find_function};
 
 pub(crate) fn name_subqueries_in_sorts(statement: &mut Statement) -> Result<()> {
     statement.visit(&mut Sorts).break_value().map_or(Ok(()), Err)
+}
+
+/// DataFusion adds a sort key that a `UNION` does not select to those of its sides that have such a
+/// column. The sides then differ in width, and the later steps would panic.
+pub(crate) fn check_unions_line_up(plan: &LogicalPlan) -> SqlResult<()> {
+    let width = |rows: &LogicalPlan| rows.schema().fields().len();
+    let check = |operator: &LogicalPlan| match operator {
+        LogicalPlan::Union(union) if union.inputs.iter().any(|it| width(it) != width(operator)) => {
+            Err(carry(invalid!(
+                "the ORDER BY of a UNION can use only the columns of its answer; select the key on every side, and name it with AS"
+            )))
+        }
+        _ => Ok(TreeNodeRecursion::Continue),
+    };
+    plan.apply_with_subqueries(check).map(drop)
 }
 
 struct Sorts;
@@ -36,8 +55,14 @@ impl VisitorMut for Sorts {
             check_aliases_unlike_groups(&query.body)?;
         }
         let mut subqueries = Subqueries::default();
-        let mut keys = keys.iter_mut().filter(|key| !computes(&query.body, &key.expr));
-        keys.try_for_each(|key| {
+        let grouped = query.body.as_select().filter(|select| has_group_by(select));
+        keys.iter_mut().try_for_each(|key| {
+            if computes(&query.body, &key.expr) {
+                return match grouped.is_some_and(|select| goes_by_name(&mut key.expr, select)) {
+                    true => key.expr.visit(&mut subqueries),
+                    false => Continue(()),
+                };
+            }
             key.expr.visit(&mut subqueries)?;
             visit_expressions_mut(&mut key.expr, |part| name_apart_from_aliases(part, &query.body))
         })
@@ -137,6 +162,16 @@ fn computes(body: &SetExpr, key: &Expr) -> bool {
     let SetExpr::Select(select) = body else { return false };
     selects(select, key)
         || matches!(&select.group_by, GroupByExpr::Expressions(groups, _) if groups.contains(key))
+}
+
+/// Whether DataFusion would look for the parts of `key` by their names, though a grouped `select`
+/// has the same text. One with a subquery and no `AS` is left here only if it follows a `*`.
+fn goes_by_name(key: &mut Expr, select: &Select) -> bool {
+    let is_unnamed = |item: &SelectItem| matches!(item, SelectItem::UnnamedExpr(it) if it == key);
+    let is_group =
+        matches!(&select.group_by, GroupByExpr::Expressions(groups, _) if groups.contains(key));
+    let is_distinct = matches!(select.distinct, Some(Distinct::Distinct | Distinct::On(_)));
+    !is_group && !is_distinct && select.projection.iter().any(is_unnamed) || uses_alias(key, select)
 }
 
 #[derive(Default)]

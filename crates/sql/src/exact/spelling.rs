@@ -11,13 +11,13 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use arrow::datatypes::SchemaRef;
 use datafusion::sql::sqlparser::ast::{
     ExcludeSelectItem, Expr, Ident, JoinConstraint, JoinOperator, ObjectName, ObjectNamePart,
-    OrderBy, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, SetQuantifier,
-    Statement, TableAlias, TableAliasColumnDef, TableFactor, TableWithJoins, VisitMut, VisitorMut,
-    WildcardAdditionalOptions,
+    OrderBy, OrderByKind, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
+    SetQuantifier, Statement, TableAlias, TableAliasColumnDef, TableFactor, TableWithJoins,
+    VisitMut, VisitorMut, WildcardAdditionalOptions,
 };
 use skyweave_error::{Error, Result, invalid};
 
-use super::repeats::{has_names, mark_repeats};
+use super::repeats::{has_names, mark_repeats, plain_columns};
 use super::sorts::qualify_arguments;
 use super::using::for_bare_names;
 
@@ -333,6 +333,7 @@ impl Speller<'_> {
             let is_shared = !from.shared.meant_by(name).is_empty();
             from.in_full(name).filter(|_| is_shared && columns.meant_by(name).is_empty())
         });
+        qualify_selected_columns(order, &mut select.projection, &from, &aliases);
         let mut hiding = columns.clone();
         for (name, spellings) in &from.columns().0 {
             if spellings.len() > 1 && columns.0.contains_key(name) && !aliases.0.contains_key(name)
@@ -656,6 +657,30 @@ pub(super) fn excluded(options: &mut WildcardAdditionalOptions) -> &mut [ObjectN
         Some(ExcludeSelectItem::Single(name)) => std::slice::from_mut(name),
         Some(ExcludeSelectItem::Multiple(names)) => names,
         None => &mut [],
+    }
+}
+
+/// If several tables have an `n` and just one of those is selected, `ORDER BY n` means that one.
+/// So does `ORDER BY -n`, which DataFusion would call ambiguous.
+fn qualify_selected_columns(
+    order: &mut Option<OrderBy>,
+    items: &mut [SelectItem],
+    from: &Scope,
+    aliases: &Names,
+) {
+    let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = order else { return };
+    let selected = plain_columns(items, from);
+    for key in keys.iter_mut().filter(|key| !matches!(key.expr, Expr::Identifier(_))) {
+        for_bare_names(&mut key.expr, &mut |name| {
+            let tables = from.relations.iter().enumerate();
+            let mut tables = Vec::from_iter(tables.filter(|(_, it)| it.columns.has(&name.value)));
+            if tables.len() < 2 || !aliases.meant_by(name).is_empty() {
+                return None;
+            }
+            tables.retain(|(place, _)| selected.contains(&(*place, name.value.clone())));
+            let [(_, table)] = tables[..] else { return None };
+            Some(vec![Ident::new(table.name.as_deref()?), name.clone()])
+        });
     }
 }
 
