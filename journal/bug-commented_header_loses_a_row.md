@@ -13,3 +13,5 @@
 **Cost.** A real header is refused too if such a comment precedes it, until the comment is removed. Two files still cannot be told from one with an ordinary comment, and are read as such: one with a single column of text, and one with no number in its first row and spaces or signs in its commented header.
 
 Those two [stay open](bug-commented_header_looks_like_a_comment.md).
+
+**Independent check.** Some sound files are now refused, with the remedy: a comment of units such as `# none,hours,deg` over `id,ra,dec`, and any comment of as many fields over a header that has a number in it (`small_leftovers`). That is the cost above, and it stands.

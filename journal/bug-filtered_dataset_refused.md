@@ -12,4 +12,4 @@
 
 **Cost.** A scanner's files that disagree are refused only when the reading comes to them. Nothing is stored meanwhile.
 
-**Independent check.** A tester broke the first fix, which compared only the files that were read. A filter that left out the first file had radians stored as degrees (`dataset_check_misses_files`), and a scanner was refused for a column that it left out (`scanner_refused_for_a_column_left_out`). Both scripts now pass, and the second test has those cases. Unions, CSV, IPC, ORC, forks, timeouts and Ctrl-C held. The final fix has not been attacked again.
+**Independent check.** A tester broke the first fix, which compared only the files that were read. A filter that left out the first file had radians stored as degrees (`dataset_check_misses_files`), and a scanner was refused for a column that it left out (`scanner_refused_for_a_column_left_out`). Both scripts now pass, and the second test has those cases. Unions, CSV, IPC, ORC, forks, timeouts and Ctrl-C held. A second tester found a scanner refused for a column that only a later file has (`small_leftovers`), which has been mended and added to the test.

@@ -11,3 +11,5 @@
 **Test.** `test_the_fits_that_stilts_makes_of_a_votable_keeps_its_frame`, in `tests/files/test_frames.py`, was seen to fail without the fix.
 
 **Cost.** The primary header of each FITS file is read once more. A file whose VOTable has a `COOSYS` but cannot be read is now refused.
+
+**Independent check.** A file whose second table was in FK4 was still taken for ICRS (`small_leftovers`). Each table now has its own frames, and `test_each_table_of_such_a_file_has_its_own_frame` was seen to fail without that.

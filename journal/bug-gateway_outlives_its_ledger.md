@@ -16,3 +16,5 @@ etcd's own id for a cluster would not do, because etcd derives it from the membe
 
 **Cost.** A few small reads after each silence of the ledger. A gateway that has fallen behind a fold reads the checkpoint twice. No format has changed.
 The check goes by the gateway's clock, so it does not cover a machine that is restored with its memory, which is not promised.
+
+**Independent check.** The script passes, and there was no false refusal in 130 s of pauses, restarts of the ledger and 13 folds, with 1,551 batches. A gateway that was paused while busy could still adopt the new ledger, [which has been mended](bug-busy_gateway_outlives_its_ledger.md).

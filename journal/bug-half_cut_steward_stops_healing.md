@@ -14,3 +14,5 @@ One that does not waits for ten. So if the nodes are really down, the steward st
 
 **Cost.** While most nodes are down, the cluster's clock runs at a sixth of its speed, so garbage and old versions stay longer, and a dead steward is replaced about three times as slowly.
 A steward that is cut off from fewer than half the racks still stays. It treats those racks as lost, and repairs from the copies that it reaches.
+
+**Independent check.** The script passes. A cut from two whole racks healed in 8 s, and the office did not change hands with four of five nodes down. A steward that reached three of ten nodes, in three racks, still stayed, [which has been mended](bug-steward_cut_from_most_nodes_stays.md).

@@ -11,3 +11,5 @@
 **Test.** `only_the_anchors_and_aliases_of_short_maps_are_left_for_the_loader_to_copy`, beside it. The script was seen to fail without the fix, but this test was not run so.
 
 **Cost.** None.
+
+**Independent check.** The fix refused a sound header with an anchor after a block of text that is not ASCII, where the scanner miscounts (`small_leftovers`). Such an anchor is now left as it is. So a file that is made for the purpose can still take much of its reader's memory, as `docs/security.md` says.

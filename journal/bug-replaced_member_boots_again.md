@@ -16,3 +16,5 @@ If that fails, the call is not made, and the log says why. The check is made for
 A name that leads to loopback, where nothing listens, passes the check, for many systems list their own name so.
 
 **What it cannot see.** The old machine goes by its own idea of the name. If its `/etc/hosts` still gives that name to itself, it passes the check. So the documents say to keep a replaced machine off, or to wipe it.
+
+**Independent check.** That last case is the usual one on Debian and Ubuntu, and a tester lost a batch by it. [It is open](bug-replaced_member_knows_its_own_name.md).

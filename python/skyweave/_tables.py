@@ -1,7 +1,7 @@
 """Whatever a caller gives as a table, in the form that the extension module takes."""
 
 import os
-from collections.abc import Callable, Iterable, Iterator, Mapping, Set
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 from weakref import WeakSet, WeakValueDictionary
@@ -188,8 +188,8 @@ def _check_units_are_own(argument: str, schema: pa.Schema, positions: list[str])
 class _Agreement:
     """A dataset has the schema of its first file, and so loses the others' units and masks."""
 
-    def __init__(self, left_out: Set[str] = frozenset()):
-        self._left_out = left_out
+    def __init__(self, is_read: Callable[[str], bool] = lambda _: True):
+        self._is_read = is_read
         self._first: tuple[str, object] | None = None
         self._last = pa.schema([])
 
@@ -199,8 +199,8 @@ class _Agreement:
         self._last = stored
         labels = _native.Table.of_memory(stored, [], Names()).meaning()
         masked = {name.removesuffix(".mask") for name in stored.names if name.endswith(".mask")}
-        kept = {name: labels[name] for name in labels.keys() - self._left_out}
-        meaning = kept, masked - self._left_out
+        kept = {name: labels[name] for name in filter(self._is_read, labels)}
+        meaning = kept, set(filter(self._is_read, masked))
         self._first = self._first or (path, meaning)
         if meaning != self._first[1]:
             raise InvalidInput(
@@ -221,7 +221,10 @@ class _Agreement:
 def _checked_batches(scanner: Any) -> Iterator[pa.RecordBatch]:
     """A scanner does not tell its files until it reads them, and may never read the first."""
     whole = scanner.dataset_schema
-    agreement = _Agreement(set(whole.names) - set(scanner.projected_schema.names))
+    # The stored columns of a coordinate are called `c.ra` and so on, and the coordinate's own `ra`.
+    read = {*scanner.projected_schema.names}
+    read |= {spelling for name in read for spelling in (name.replace(".", "_"), *name.split("."))}
+    agreement = _Agreement(read.__contains__)
     is_labelled = bool(whole.metadata) or any(field.metadata for field in whole)
     for batch, file in scanner.scan_batches():
         if is_instance(file, "pyarrow.dataset", "FileFragment"):

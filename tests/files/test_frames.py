@@ -76,6 +76,16 @@ def test_the_fits_that_stilts_makes_of_a_votable_keeps_its_frame(sky, tmp_path):
     assert sky.match(path, STAR, 1).count() == 1
 
 
+def test_each_table_of_such_a_file_has_its_own_frame(sky, tmp_path):
+    old = votable(tmp_path, B1950).rename(tmp_path / "old.vot")
+    new = votable(tmp_path, '<COOSYS ID="old" system="ICRS"/>')
+    stilts("tmulti", f"in={new}", f"in={new}", f"out={tmp_path}/sound.fits", "ofmt=fits-plus")
+    assert sky.match(tmp_path / "sound.fits", STAR, 1).count() == 2
+    stilts("tmulti", f"in={new}", f"in={old}", f"out={tmp_path}/mixed.fits", "ofmt=fits-plus")
+    with pytest.raises(InvalidInput, match="FK4"):
+        sky.match(tmp_path / "mixed.fits", STAR, 1).count()
+
+
 def test_sql_reads_such_positions_but_does_not_place_them_on_the_sky(sky, tmp_path):
     tables = {"t": votable(tmp_path, B1950)}
     statement = 'SELECT ra FROM t WHERE in_cone("RAJ2000", "DEJ2000", 10, 30, 1)'

@@ -358,7 +358,8 @@ def test_a_scanner_of_files_in_different_units_is_refused(load, select, tmp_path
     for mixed in [whole.scanner(), union, by_name.filter(last), by_name.scanner(filter=last)]:
         with pytest.raises(InvalidInput, match="pass the path of their folder"):
             load(mixed)
-    assert select(whole.scanner(columns=["id"])).count() == 2
+    Table({"id": [3], "mag": [1.0]}, units={"mag": "mag"}).write(folder / "wider.parquet")
+    assert select(ds.dataset(folder).scanner(columns=["id"])).count() == 3
 
 
 def test_a_cone_is_centred_on_a_coordinate_of_no_distance(sky, name):

@@ -128,7 +128,9 @@ async fn examine(roster: &Roster, workers: &Workers, upkeep: Upkeep) -> Result<H
             // Nobody should wait for it a second time.
             if let Some(((error, _), sighting)) =
                 census.of(node).absence.as_ref().zip(sightings.get_mut(&member.address))
-                && sighting.answer.as_ref().is_ok_and(|greeting| greeting.disk == member.disk)
+                && (sighting.answer.as_ref()).is_ok_and(|greeting| {
+                    greeting.name == member.name && greeting.disk == member.disk
+                })
             {
                 sighting.answer = Err(error.clone());
             }

@@ -180,7 +180,10 @@ fn without_costly_aliases(yaml: &str) -> Option<String> {
         }
     }
     for (start, length) in costly_anchors {
-        characters.get_mut(start..=start + length).filter(|word| word[0] == '&')?.fill(' ');
+        // The scanner miscounts after a block of text that is not ASCII.
+        if let Some(anchor @ ['&', ..]) = characters.get_mut(start..=start + length) {
+            anchor.fill(' ');
+        }
     }
     Some(characters.into_iter().collect())
 }
