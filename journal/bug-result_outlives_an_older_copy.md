@@ -11,6 +11,8 @@ Once the copy has taken enough batches to reach the result's version, reading th
 
 **What was tried.** Naming the store mended this for `skyweave restore`, which always gives the target a name of its own. To tell copies apart, the ledger would have to keep a hash of the history for every version,
 as for [their back-ups](bug-a_store_backs_up_after_its_copy.md). That changes its format, and was not tried.
+A result could instead carry a digest of the keys and fingerprints of the batches that its catalogs had at its version, which the ledger already keeps. That was not built either, for there was no time to show
+that expiry, a retraction or a restore never changes the digest, and any such change would refuse a sound result.
 
 **What to do meanwhile.** Go back by restoring a back-up, or have everyone make their queries again.
 
