@@ -26,7 +26,9 @@ These are the README's [known issues](../README.md#known-issues).
 - [With one member of the ledger gone, a loss of power leaves the cluster down until a person acts](bug-lost_machine_stops_a_cold_start.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
+- [Two rare sort keys beside a GROUP BY are refused or misread](bug-rare_sort_keys_beside_groups.md)
 - [A relation of DuckDB that hides a stream is acknowledged with no rows if it is sent again](bug-relation_over_a_stream_is_sent_empty.md)
+- [A replaced machine of the ledger can still vote, if its own `/etc/hosts` gives it the member's name](bug-replaced_member_knows_its_own_name.md)
 - [A result gives other rows if the store that is served to it is replaced by an older copy of its folder](bug-result_outlives_an_older_copy.md)
 
 ### Fixed, and checked independently
@@ -61,6 +63,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A member that was cloned from its neighbour stopped the ledger's cold start for ever](bug-cold_start_believes_another_members_disk.md)
 - [`skyweave ingest --key` said that a batch was not stored, without having looked for its key](bug-command_calls_a_used_key_unavailable.md)
 - [A command that waited for a pipe ignored its timeout](bug-command_waits_for_a_pipe_past_its_timeout.md)
+- [A CSV whose header started with `#` lost its first row](bug-commented_header_loses_a_row.md)
 - [A column of text such as 20210101 could not be compared with a date](bug-compact_dates_in_text_refused.md)
 - [A long sum in a condition made nodes seem unreachable](bug-compiling_a_condition_cuts_a_node_off.md)
 - [The compiling of a very long condition went on for some seconds after its call had ended](bug-compiling_outlives_its_call.md)
@@ -96,6 +99,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A pyarrow dataset with a filter was refused](bug-filtered_dataset_refused.md)
 - [Only the first table of a FITS file was read](bug-fits_further_tables_dropped.md)
 - [astropy misread or refused some FITS files that we wrote](bug-fits_output_misread_by_astropy.md)
+- [A FITS file of STILTS or TOPCAT in FK4 was taken for ICRS](bug-fits_plus_loses_its_frame.md)
 - [The records of `fits.getdata` lost their nulls and units](bug-fits_record_array_loses_nulls_and_units.md)
 - [A coordinate in FK5 with a distance of 0 was stored at (0, 0)](bug-fk5_coordinate_of_zero_distance_moves.md)
 - [One reader's unfinished messages of Flight SQL could fill a gateway](bug-flight_sql_messages_uncharged.md)
@@ -112,11 +116,13 @@ These are the README's [known issues](../README.md#known-issues).
 - [A child that was forked while a thread used an embedded store hung, and could lock everyone else out](bug-forked_child_inherits_ledger_lock.md)
 - [Not all the differences from DuckDB in nested unions came from exchanged columns](bug-further_differences_in_unions.md)
 - [The Gaia archive's ECSV was refused if its query had two lines](bug-gaia_archive_ecsv_refused.md)
+- [A gateway that outlived its ledger acknowledged rows that no cluster had](bug-gateway_outlives_its_ledger.md)
 - [One gateway's stuck disk made calls time out, though other gateways were sound](bug-gateway_with_stuck_disk_hangs_calls.md)
 - [A stranger who began a thousand handshakes at once held up the ledger](bug-greetings_hold_up_the_ledger.md)
 - [GROUP BY ALL took a computed constant for a key, so a count of no rows had no row](bug-group_by_all_takes_a_constant_for_a_key.md)
 - [With GROUP BY, corr of Julian dates was far off](bug-grouped_corr_loses_its_digits.md)
 - [percentile_cont over many small groups panicked](bug-grouped_percentile_panics.md)
+- [A steward that was cut off from most nodes stayed in office](bug-half_cut_steward_stops_healing.md)
 - [On loopback, a ledger whose upgrade was half done did not survive a restart](bug-half_done_upgrade_stops_the_ledger.md)
 - [Members of the ledger that were starting spent half their processor time on handshakes](bug-handshakes_starve_the_ledger.md)
 - [A catalog's own `Npix`, `Dir`, `Norder` or `_healpix_29` was lost in a HATS export](bug-hats_loses_own_columns.md)
@@ -125,6 +131,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [`health` passed while a member of the ledger was stuck on its disk](bug-health_misses_a_stuck_member.md)
 - [A disk that went away and came back counted as checked](bug-health_passes_a_disk_that_came_back_unread.md)
 - [The console drew bars of a negative size when its token was lost](bug-hidden_histogram_has_negative_bars.md)
+- [Machines that were made from one image had one disk id](bug-image_gives_nodes_one_disk_id.md)
 - [On loopback, whoever took a dead member's port could crash the rest of the ledger](bug-impostor_on_loopback_kills_ledger.md)
 - [An ingest that began after a drop could end at once as `OutcomeUnknown`, if one gateway was slow](bug-ingest_after_a_drop_is_left_in_doubt.md)
 - [A sender who may not read could not send an astropy table with units](bug-ingest_token_denied_astropy_table.md)
@@ -159,6 +166,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A decimal of 32 or 64 bits was cast to an integer when it met one](bug-narrow_decimals_become_integers.md)
 - [Reading a very wide catalog that was in thousands of small segments took gigabytes](bug-nearest_opens_every_column_of_every_batch.md)
 - [A nearest match with a large k kept a node busy for minutes, or took it past 4 GiB](bug-nearest_with_a_large_k.md)
+- [A header of 1 MB with nested anchors took 2.1 GB to read](bug-nested_yaml_anchors_fill_memory.md)
 - [Inside a list or a struct, -0.0 and 0.0 made two groups, and so did two NaNs](bug-nested_zeros_and_nans_differ.md)
 - [A new gateway refused queries and `health` while fewer than half the racks were back](bug-no_health_while_few_nodes_are_back.md)
 - [A small file of null arrays took gigabytes to read](bug-null_arrays_fill_memory.md)
@@ -212,6 +220,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [One read-only disk failed calls that other machines could have answered](bug-read_only_disk_fails_calls.md)
 - [A member of the ledger on a read-only disk could stop a cold start, and kept the others busy](bug-read_only_member_stops_a_cold_start.md)
 - [Ten messages with a polygon in them stopped a gateway's visits for half a minute](bug-reading_a_polygon_stops_visits.md)
+- [A replaced machine of the ledger booted again, and voted](bug-replaced_member_boots_again.md)
 - [A late part of a retracted load was accepted after a restore](bug-restore_forgets_retracted_loads.md)
 - [`restore` said "restored" to a target whose rows were gone](bug-restore_says_restored_and_does_nothing.md)
 - [Restoring a few megabytes of a catalog with very many columns took gigabytes](bug-restoring_a_wide_catalog_takes_gigabytes.md)
@@ -275,6 +284,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [The units of a VOParquet file were ignored](bug-voparquet_units_ignored.md)
 - [A VOTable that reported an error or a truncation was stored as whole](bug-votable_error_or_truncation_ignored.md)
 - [Wide rows were turned into XML all at once, so a test of memory failed when it was run alone](bug-wide_rows_are_encoded_all_at_once.md)
+- [Wide rows that were fetched together killed nodes](bug-wide_rows_fetched_together_kill_nodes.md)
 - [Checking a question about a very wide table kept a gateway from everybody else](bug-wide_tables_block_a_gateway.md)
 - [A save or a part that overlapped a drop of its name was tried in vain until its timeout](bug-write_beside_a_drop_spins_until_its_timeout.md)
 - [Writing FITS went on after its timeout and after Ctrl-C](bug-writing_fits_ignores_timeout_and_ctrl_c.md)
@@ -282,24 +292,20 @@ These are the README's [known issues](../README.md#known-issues).
 ### Fixed or looked into, and not yet checked independently
 
 - [A gateway that was paused in the middle of a commit could still adopt another ledger](bug-busy_gateway_outlives_its_ledger.md)
-- [A CSV whose header started with `#` lost its first row](bug-commented_header_loses_a_row.md)
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
 - [A CSV of no rows was refused by a catalog whose ids are text](bug-empty_csv_refused_by_text_ids.md)
 - [A program could crash as it ended, just after its ingest of a dataset had been refused](bug-exit_after_a_refused_dataset_crashes.md)
 - [On a fast machine, the audit's flood might have met no refusal](bug-fast_machine_serves_the_whole_flood.md)
-- [A FITS file of STILTS or TOPCAT in FK4 was taken for ICRS](bug-fits_plus_loses_its_frame.md)
-- [A gateway that outlived its ledger acknowledged rows that no cluster had](bug-gateway_outlives_its_ledger.md)
-- [A steward that was cut off from most nodes stayed in office](bug-half_cut_steward_stops_healing.md)
-- [Machines that were made from one image had one disk id](bug-image_gives_nodes_one_disk_id.md)
+- [A default of -1.0 made lag round unsigned ids](bug-lag_rounds_unsigned_ids.md)
 - [A gateway said that there was no such catalog, a moment after that catalog had been acknowledged](bug-later_catalog_is_not_found.md)
 - [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
-- [A header of 1 MB with nested anchors took 2.1 GB to read](bug-nested_yaml_anchors_fill_memory.md)
 - [A process that had a store open did not notice that it had been replaced, and acknowledged a batch that the store lacked](bug-open_store_misses_its_replacement.md)
+- [An ORDER BY of a place was refused for a value computed from groups](bug-order_by_position_of_a_grouped_value.md)
 - [An outage in the middle of a result that was being ingested was called `InvalidInput`](bug-outage_in_a_result_is_invalid_input.md)
 - [A part of a load that a drop had overtaken waited for a slow gateway until its timeout](bug-part_beside_a_drop_waits_for_a_slow_gateway.md)
 - [A few rare statements got another order, or another default of lag](bug-rare_sql_forms_answered_wrongly.md)
-- [A replaced machine of the ledger booted again, and voted](bug-replaced_member_boots_again.md)
 - [A result that was held while an older back-up was restored gave other rows](bug-result_outlives_a_restore.md)
+- [A sort key that was also selected had its subquery taken for something else](bug-selected_sort_key_loses_its_subquery.md)
 - [Drops did not fence a sender that had stayed connected while an older back-up was restored](bug-sender_outlives_a_restore.md)
 - [A steward that reached three nodes of ten stayed in office](bug-steward_cut_from_most_nodes_stays.md)
 - [Two rare uses of a subquery beside a GROUP BY were refused](bug-subquery_beside_groups_refused.md)
@@ -309,7 +315,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [Two relations of one DuckDB connection raised DuckDB's own error](bug-two_duckdb_relations_refused.md)
 - [`skyweave verify` rejected our own CSV when an id was `NA`](bug-verify_rejects_an_id_of_na.md)
 - [A condition on one side's column also filtered the other side](bug-where_for_one_side_filters_the_other.md)
-- [Wide rows that were fetched together killed nodes](bug-wide_rows_fetched_together_kill_nodes.md)
+- [A condition on a struct's field also filtered the other side](bug-where_on_a_struct_filters_both_sides.md)
 
 ## The decisions
 

@@ -14,4 +14,4 @@
 
 Those two [stay open](bug-commented_header_looks_like_a_comment.md).
 
-**Independent check.** Some sound files are now refused, with the remedy: a comment of units such as `# none,hours,deg` over `id,ra,dec`, and any comment of as many fields over a header that has a number in it (`small_leftovers`). That is the cost above, and it stands.
+**Independent check.** The fix refused sound files that have a comment of units, such as `# none,hours,deg` over `id,ra,dec` (`small_leftovers`). A line that has the usual names of positions is now always the header, and `test_a_comment_may_have_as_many_commas_as_the_header` has that case.

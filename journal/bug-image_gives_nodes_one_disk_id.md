@@ -16,4 +16,4 @@ For clusters that already have such twins, the census and the sweeps also compar
 **Cost.** None. Nodes that were claimed with one id before this fix keep it. If one of those is moved to the address of another that is dead, it can still take writes that are meant for the dead one.
 But `health` then says that the dead node is absent, and the steward makes those copies again.
 
-**Independent check.** The script passes, also with an image that the previous release made. In a cluster that already had twins, the fix made `health` call the living twin silent until the dead one was drained (`health_calls_a_live_twin_silent`). `examine` now compares names too. That second fix has only its script, for which twins must be made by an earlier build, and no test.
+**Independent check.** The script passes, also with an image that the previous release made. In a cluster that already had twins, the fix made `health` call the living twin silent until the dead one was drained (`health_calls_a_live_twin_silent`). `examine` now compares names too. That script passes, and `health_does_not_call_a_node_silent_for_its_dead_twin` was seen to fail without the change.

@@ -236,7 +236,7 @@ def test_a_row_under_a_header_that_is_a_comment_is_not_taken_for_the_header(read
 
 
 @pytest.mark.parametrize(
-    "comment", ["Smith, Jones, Wu", "text,deg,deg", "name,ra,dec", "2MASS", ",deg,mag"]
+    "comment", ["Smith, Jones, Wu", "text,deg,deg", "name,ra,dec", "2MASS", ",deg,mag", "no,h,deg"]
 )
 def test_a_comment_may_have_as_many_commas_as_the_header(read, comment):
     assert read("a.csv", f"# {comment}\n2MASS,ra,dec\nx,1,2\n") == {

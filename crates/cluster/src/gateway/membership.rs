@@ -116,7 +116,7 @@ fn faulty_disks(State { members, .. }: &State, sightings: &Sightings) -> Vec<Str
 /// Takes a census, which cannot see rows that are staged and not yet committed. So before the
 /// cluster is called healthy, the ledger is told of each node that may have lost such rows, and
 /// whatever was committed before it knew is looked for too.
-async fn examine(roster: &Roster, workers: &Workers, upkeep: Upkeep) -> Result<Health> {
+pub(crate) async fn examine(roster: &Roster, workers: &Workers, upkeep: Upkeep) -> Result<Health> {
     let (mut sightings, mut state) = (roster.sightings(), roster.ledger.known());
     let mut doubted = BTreeSet::new();
     loop {

@@ -8,7 +8,7 @@ mod dispatch;
 mod handover;
 mod headings;
 mod ingest;
-mod membership;
+pub(crate) mod membership;
 mod orders;
 mod overview;
 mod pacing;

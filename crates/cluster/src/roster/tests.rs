@@ -9,6 +9,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::*;
 use crate::census::sighted;
+use crate::gateway::membership::examine;
 use crate::steward::Steward;
 use crate::{StorageNode, Upkeep, Workers};
 
@@ -154,6 +155,22 @@ async fn a_node_is_not_taken_for_the_one_whose_address_and_disk_id_it_has() {
     let twin = Member { name: "twin".into(), ..member.clone() };
     let is_sighted = |member| sighted(&member, Status::Serving, &roster.sightings()).is_ok();
     assert_eq!([member, twin].map(is_sighted), [true, false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn health_does_not_call_a_node_silent_for_its_dead_twin() {
+    let machines = Machines::founded().await;
+    let disk = machines.disks.lock()["a"].fork();
+    disk.state().names.retain(|name, _| !name.starts_with("cluster-"));
+    machines.disks.lock().insert("a2".into(), disk);
+    machines.start("a2", "a");
+    machines.join("a").await.unwrap();
+    let roster = machines.new_roster();
+    roster.call_roll().await.unwrap();
+    let health = examine(&roster, &Workers::inline(), Upkeep::default()).await.unwrap();
+    assert_eq!((health.nodes.len(), health.is_healthy()), (5, true));
+    let silent = health.nodes.iter().filter(|node| node.trouble.is_some());
+    assert_eq!(Vec::from_iter(silent.map(|node| &node.member.name[..])), ["a"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,7 +6,9 @@ use std::fmt::Display;
 use std::io::Read;
 use std::iter;
 
+use arrow::datatypes::{DataType, Field, Schema};
 use memchr::memchr_iter;
+use skyweave_batch::ColumnNames;
 use skyweave_error::{Error, Result, invalid};
 
 use super::delimiter_of;
@@ -191,7 +193,8 @@ fn fill(
 
 /// Whether the `first` line after the `comments` may be a row, whose header is among them, as in
 /// `# name,ra,dec`. That needs a comment of as many fields, which are either plain names or stand
-/// over a line that has a number or a sexagesimal angle.
+/// over a line that has a number or a sexagesimal angle. A line with the usual names of positions is
+/// no row.
 fn may_be_a_row(first: &[Cow<str>], comments: &[u8], delimiter: u8) -> bool {
     let is_number = |field: &Cow<str>| {
         field.contains(|character: char| character.is_ascii_digit())
@@ -212,7 +215,14 @@ fn may_be_a_row(first: &[Cow<str>], comments: &[u8], delimiter: u8) -> bool {
         };
         words.len() == first.len() && (has_number || are_other_names())
     };
-    first.len() > 1 && String::from_utf8_lossy(comments).lines().any(may_be_header)
+    let names_positions = || {
+        let field = |name: &Cow<str>| Field::new(name.trim(), DataType::Float64, true);
+        let schema = Schema::new(Vec::from_iter(first.iter().map(field)));
+        ColumnNames::default().positions(&schema).len() == 2
+    };
+    first.len() > 1
+        && String::from_utf8_lossy(comments).lines().any(may_be_header)
+        && !names_positions()
 }
 
 fn ecsv_header(comments: &[u8], file: &InputFile) -> Result<Option<ecsv::Header>> {
