@@ -7,7 +7,7 @@ It took a copy of the ledger, and voted as the same member. So there were two qu
 
 **Cause.** A member never checked that the address which the others have for it was still its own. Nobody called the old machine, but etcd works over the calls that it makes itself.
 
-**Fix.** All of etcd's calls to other members go through its front. Before it puts one through, the front now calls the member's own address, and asks for a password that only this process knows (`launcher/src/ledger_member/front.rs`).
+**Fix.** All of etcd's calls to other members go through its front. Before it puts one through, the front now calls the member's own address, and asks for a password that only this process knows (`check_own_address`, in `launcher/src/ledger_member/introduction.rs`).
 If that fails, the call is not made, and the log says why. The check is made for each new connection, so it also applies to a machine that was only cut off, and never restarted.
 
 **Test.** `a_member_whose_address_leads_to_another_machine_calls_nobody`, in `launcher/tests/ledger_members/front.rs`.
@@ -15,6 +15,6 @@ If that fails, the call is not made, and the log says why. The check is made for
 **Cost.** One local connection for each connection between members. A member must now be able to reach itself at its `--member` address, which some routers that translate addresses do not allow.
 A name that leads to loopback, where nothing listens, passes the check, for many systems list their own name so.
 
-**What it cannot see.** The old machine goes by its own idea of the name. If its `/etc/hosts` still gives that name to itself, it passes the check. So the documents say to keep a replaced machine off, or to wipe it.
+**What it cannot see.** The old machine goes by its own idea of the name. If its `/etc/hosts` still gives that name to itself, it passes the check.
 
-**Independent check.** That last case is the usual one on Debian and Ubuntu, and a tester lost a batch by it. [It is open](bug-replaced_member_knows_its_own_name.md).
+**Independent check.** That last case is the usual one on Debian and Ubuntu, and a tester lost a batch by it. [It has since been mended too](bug-replaced_member_knows_its_own_name.md).

@@ -1,15 +1,24 @@
-# A replaced machine of the ledger can still vote, if its own `/etc/hosts` gives it the member's name
+# A replaced machine of the ledger could still vote, if its own `/etc/hosts` gave it the member's name
 
-**Found by** an independent tester of the fixes.
+**Found by** an independent tester of the fixes. It is what remained of [a wider bug](bug-replaced_member_boots_again.md). Commit 5aa71dc has it too.
 
-**This is open, and it can lose acknowledged batches.** It is what remains of [a wider bug](bug-replaced_member_boots_again.md). Commit 5aa71dc has it too.
+**How it showed.** In the script `replaced_member_knows_its_own_name`, members were named by their host names, and each machine listed its own name at 127.0.1.1, as Debian and Ubuntu install it. One died, and a new machine took over its name. The old one booted again with its old settings. Two cuts of the network then made two quorums with no machine in common, and a batch that one had acknowledged was missing from the other.
 
-**How it shows.** In `replaced_member_knows_its_own_name`, members are named by their host names, and each machine lists its own name at 127.0.1.1, as Debian and Ubuntu install it. One dies, and a new machine takes over its name. The old one boots again with its old settings. Two cuts of the network then make two quorums with no machine in common, and a batch that one acknowledged is missing from the other. In every run, later calls were refused because the ledger had gone back.
+**Cause.** A member checked that its own address led to itself. But it looked that address up on its own machine, and the others believed whoever had a certificate.
 
-**Cause.** A member checks that its own address leads to itself. But it looks that address up on its own machine.
+**Fix.** The others now decide (`launcher/src/ledger_member/introduction.rs`).
 
-**What was tried.** That check mends every case in which the machine learns of the change. Making it fail for a name that leads to loopback would stop sound clusters that are set up in this usual way.
+- Every call between members begins with the caller's name, and a password that is new at each start. The member that is called calls back at the address that it has for that name, and refuses the caller unless the password is known there.
+- Once a member has found a new process at an address, it closes all its connections to the one before. So an old machine that never stopped is cut off too.
+- A member that returns takes no copy of the ledger until a quorum of the others have found it at its address. One with an empty folder also waits while any running member has not. Otherwise members that disagree about the address could each vote with a different machine.
+- A caller of an earlier build gives no name. It is let in only while one of the members, called at its address, runs such a build too. So an upgrade can go one member at a time, and an old machine that missed it is refused afterwards.
 
-**What is left to try.** The member that is called would have to call back, at the address that it has for the caller, and ask for a word that only the caller knows. That changes how members greet one another, and was not tried.
+The check of a member's own address stays. It covers a case that the others cannot see: the old machine has learnt of the change, and the member that it calls has not.
 
-**What to do meanwhile.** Wipe a replaced machine, or keep it off. Or name members by addresses, or by names that are in no machine's `/etc/hosts`.
+**Tests.** The three in `launcher/tests/ledger_members/replaced_machine.rs` take the place of the script, which needed root and most of a minute.
+
+**Cost.** Each new connection between members takes one more request and one call back. Messages on an open connection cost what they did. Two members can no longer work together if only one of them can open connections to the other.
+A member with an empty folder starts up to 2 s later if another is silent. Nothing that is stored changes.
+
+**What it cannot see.** The members go by the addresses that they are given. If one of them was out of reach while the new machine joined, and still has the old address, it can vote with an old machine that has never been restarted.
+So the documents say to give the new address to every member. A member of an earlier build checks nothing, and neither does one whose own address is on loopback, for callers that give no name.

@@ -41,7 +41,7 @@ impl Member {
         PeerUrls(self.peer_addresses(all).iter().map(url).collect())
     }
 
-    fn loopback_port(&self) -> Option<u16> {
+    pub(super) fn loopback_port(&self) -> Option<u16> {
         let (host, port) = self.peer_address.rsplit_once(':')?;
         let number = host.trim_matches(['[', ']']).parse::<IpAddr>();
         let is_loopback = number.map_or(host == "localhost", |it| it.to_canonical().is_loopback());

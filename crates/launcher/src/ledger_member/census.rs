@@ -25,9 +25,12 @@ use uuid::Uuid;
 use super::alias::PeerUrls;
 use super::disk::{Contents, Disk, Identity, is_disk_fault};
 use super::plan::Seen;
+use super::proxy::wanted_name;
 use super::tls::Credentials;
 use super::{LedgerMember, Member, POLL, TlsFiles};
 
+/// etcd takes no other request on a connection that begins with this one.
+pub(super) const QUESTION: &[u8] = b"GET /members HTTP/1.0\r\n\r\n";
 const PATIENCE: Duration = Duration::from_secs(1);
 /// How often a disk that has failed to read or to write is tried again.
 const RETRY_DISK_AFTER: Duration = Duration::from_secs(3);
@@ -77,19 +80,21 @@ impl<'a> Census<'a> {
         me: &Member,
         credentials: &'a Credentials,
         disk: &Disk,
+        password: &str,
     ) -> Result<Self> {
         drop(listen(member.listen, member, me, credentials).await?);
         let listener = listen(member.peer_listen, member, me, credentials).await?;
         let (own, published) = watch::channel(Answer::new(None, Seen::Absent));
         let census = Self { member, credentials, own, failed_at: Cell::default() };
         census.examine(me, disk)?;
-        let acceptor = credentials.acceptor.clone();
+        let (acceptor, password) = (credentials.acceptor.clone(), password.to_owned());
         tokio::spawn(async move {
             let gate = Gate::new(0);
             loop {
                 let (caller, place) = gate.accept(&listener).await;
                 let own = published.borrow().clone();
-                let answered = timeout(PATIENCE, answer(acceptor.clone(), caller, own));
+                let answered = answer(acceptor.clone(), caller, own, password.clone());
+                let answered = timeout(PATIENCE, answered);
                 tokio::spawn(async move { place.unless_evicted(answered).await });
             }
         });
@@ -180,6 +185,11 @@ impl<'a> Census<'a> {
         said.next().filter(|first| said.all(|other| other == *first))
     }
 
+    /// Whether this member's folder holds no ledger, as on a new machine.
+    pub(super) fn is_blank(&self) -> bool {
+        matches!(self.own.borrow().seen, Seen::Blank(_))
+    }
+
     /// The number of the last entry on this member's disk, or 0 if it cannot start from that.
     pub(super) fn end_of_log(&self) -> u64 {
         if let Seen::Waiting(end, _) = &self.own.borrow().seen { end.index } else { 0 }
@@ -231,7 +241,15 @@ async fn listen(
     }
 }
 
-async fn answer(acceptor: TlsAcceptor, caller: TcpStream, own: Answer) -> io::Result<()> {
+async fn answer(
+    acceptor: TlsAcceptor,
+    mut caller: TcpStream,
+    own: Answer,
+    password: String,
+) -> io::Result<()> {
+    if wanted_name(&mut caller, &password).await?.is_some() {
+        return Err(io::ErrorKind::NotConnected.into());
+    }
     let mut caller = acceptor.accept(caller).await?;
     let reply = format!("{NOT_STARTED}{}", serde_json::to_string(&own)?);
     caller.write_all(reply.as_bytes()).await?;
@@ -247,7 +265,7 @@ async fn ask(credentials: &Credentials, member: &Member, all: &[Member]) -> Opti
 async fn request(credentials: &Credentials, member: &Member, all: &[Member]) -> io::Result<Answer> {
     let address = member.peer_address.as_str();
     let mut peer = credentials.greet(address, TcpStream::connect(address).await?).await?;
-    peer.write_all(b"GET /members HTTP/1.0\r\n\r\n").await?;
+    peer.write_all(QUESTION).await?;
     peer.flush().await?;
     // etcd leaves the connection open for seconds, so the reply is over when it makes sense.
     let (mut peer, mut reply) = (peer.take(1 << 20), Vec::new());

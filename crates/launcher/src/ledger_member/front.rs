@@ -8,9 +8,7 @@
 //! also etcd's proxy for those calls: it answers etcd with the members' own certificate, and checks the
 //! far end's itself. For members on loopback that takes a detour, which `alias.rs` explains.
 //!
-//! A machine may come back after another has taken over its host name. Nobody calls it any more, but
-//! if it could call the others, two machines would vote as one member. So the front puts a call
-//! through only while the member's own address leads to this very process.
+//! Two fronts also make sure that each is the process at its member's address (`introduction.rs`).
 //!
 //! The front is the member's child, so that the member's own process can be etcd itself. The two hold
 //! the ends of a **lifeline** as their standard input, and when either ends, so does the other. A member
@@ -25,26 +23,27 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream as Lifeline;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_security::{Gate, LEDGER_NAME, Place, tune};
 use tokio::io::{
     AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_bidirectional_with_sizes,
 };
-use tokio::net::{TcpListener, TcpStream, UnixStream, lookup_host};
+use tokio::net::{TcpListener, TcpStream, UnixStream};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::server::Acceptor;
 use tokio_rustls::{LazyConfigAcceptor, client, server};
-use uuid::Uuid;
 
 use super::alias::adopt_aliases;
+use super::introduction::{CONNECT_TIMEOUT, Introductions, Tie, new_password};
+use super::proxy::{CONNECTED, is_put_through, wanted_name};
 use super::tls::Credentials;
 use super::{LedgerMember, Member, hang_up};
 
@@ -53,8 +52,6 @@ pub(super) const CLIENT_SOCKET: &str = "clients:0";
 pub(super) const PEER_SOCKET: &str = "peers:0";
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// As long as etcd would wait. The kernel's own tries grow too rare to notice a network that heals.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 const BUFFER_BYTES: usize = 64 << 10;
 const HTTP_2: &[u8] = b"h2";
@@ -63,28 +60,31 @@ const HTTP_2: &[u8] = b"h2";
 const QUEUES: usize = 16;
 const GREETED_AT_ONCE: usize = 8;
 
-/// How a call to a proxy begins, which no handshake does.
-const CONNECT: &str = "CONNECT ";
-const CONNECTED: &[u8] = b"HTTP/1.1 200 OK\r\n\r\n";
-const LONGEST_CONNECT_BYTES: usize = 1024;
-
 /// What the member tells its front.
 #[derive(Serialize, Deserialize)]
 struct Orders {
     /// Here `found` says whether the member is founding a ledger now, and not only whether it may.
     member: LedgerMember,
     sockets: PathBuf,
+    /// The others may know the member by this already.
+    #[serde(default = "new_password")]
+    password: String,
 }
 
 /// Starts the `front`, waits until it has the ports, and ties `etcd` to it.
-pub(super) fn start(member: &LedgerMember, mut front: Command, etcd: &mut Command) -> Result<()> {
+pub(super) fn start(
+    member: &LedgerMember,
+    password: String,
+    mut front: Command,
+    etcd: &mut Command,
+) -> Result<()> {
     let failure = |cause: io::Error| {
         Error::Unavailable(format!("cannot open the member's ports ({cause}); try again"))
     };
     let mut private = tempfile::Builder::new();
     private.prefix("skyweave-ledger-").permissions(Permissions::from_mode(0o700));
     let sockets = private.tempdir().map_err(failure)?;
-    let orders = Orders { member: member.clone(), sockets: sockets.path().into() };
+    let orders = Orders { member: member.clone(), sockets: sockets.path().into(), password };
     let (mut ours, theirs) = Lifeline::pair().map_err(failure)?;
     front.arg(serde_json::to_string(&orders).map_err(Error::internal)?);
     let spawned = front.stdin(OwnedFd::from(theirs)).stdout(Stdio::piped()).spawn();
@@ -108,22 +108,23 @@ pub(super) fn start(member: &LedgerMember, mut front: Command, etcd: &mut Comman
 /// Is the front of the member that started this process with these `orders`, until that ends.
 pub fn front(orders: &str) -> Result<()> {
     hang_up::ignore_requests_to_end();
-    let Orders { member, sockets } = serde_json::from_str(orders)
+    let Orders { member, sockets, password } = serde_json::from_str(orders)
         .map_err(|cause| invalid!("only a member of the ledger can start its front ({cause})"))?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    let served = runtime.map_err(Error::internal)?.block_on(serve(&member, &sockets));
+    let served = runtime.map_err(Error::internal)?.block_on(serve(&member, &sockets, &password));
     let _ = fs::remove_dir_all(&sockets);
     served
 }
 
-async fn serve(member: &LedgerMember, sockets: &Path) -> Result<()> {
+async fn serve(member: &LedgerMember, sockets: &Path, password: &str) -> Result<()> {
     let credentials = Credentials::read(&member.tls)?;
-    let (own, mut found) = (Arc::new(OwnAddress::of(member)?), Vec::new());
+    let introductions = Arc::new(Introductions::new(member, password, &credentials)?);
+    let mut found = Vec::new();
     for (address, name) in [(member.listen, CLIENT_SOCKET), (member.peer_listen, PEER_SOCKET)] {
         let listener = TcpListener::bind(address).await.map_err(|cause| {
             Error::Unavailable(format!("cannot listen at {address} ({cause}); try again"))
         })?;
-        let port = Arc::new(Port::new(member, credentials.clone(), own.clone()));
+        let port = Arc::new(Port::new(member, name, credentials.clone(), introductions.clone()));
         tokio::spawn(port.clone().serve(listener));
         found.push((port, sockets.join(name)));
     }
@@ -160,51 +161,6 @@ pub(super) async fn has_front(address: &str) -> io::Result<bool> {
     is_put_through(TcpStream::connect(address).await?, address).await
 }
 
-async fn is_put_through(mut link: TcpStream, to: &str) -> io::Result<bool> {
-    let mut reply = [0; CONNECTED.len()];
-    link.write_all(format!("{CONNECT}{to} HTTP/1.1\r\n\r\n").as_bytes()).await?;
-    link.read_exact(&mut reply).await?;
-    Ok(reply == CONNECTED)
-}
-
-/// Where the other members call this one.
-struct OwnAddress {
-    address: String,
-    /// A name to be put through to, which only this process knows.
-    password: String,
-    has_warned: AtomicBool,
-}
-
-impl OwnAddress {
-    fn of(member: &LedgerMember) -> Result<Self> {
-        let (address, password) = (member.me()?.peer_address.clone(), Uuid::new_v4().to_string());
-        Ok(Self { address, password, has_warned: AtomicBool::default() })
-    }
-
-    /// Succeeds if the address leads to this process.
-    async fn check(&self) -> io::Result<()> {
-        let Self { address, password, has_warned } = self;
-        let leads_here = async {
-            match TcpStream::connect(address).await {
-                Ok(link) => is_put_through(link, password).await,
-                // Many systems give a machine's own name a loopback address, where it may not listen.
-                Err(_) => Ok(lookup_host(address).await?.any(|found| found.ip().is_loopback())),
-            }
-        };
-        if matches!(timeout(CONNECT_TIMEOUT, leads_here).await, Ok(Ok(true))) {
-            has_warned.store(false, Relaxed);
-            return Ok(());
-        }
-        if !has_warned.swap(true, Relaxed) {
-            tracing::warn!(
-                "this member's address, {address}, does not lead to it, so it calls no other; \
-                 if another machine has taken its place, stop this one"
-            );
-        }
-        Err(io::ErrorKind::AddrNotAvailable.into())
-    }
-}
-
 /// One of etcd's sockets. On Linux it is held open, so that its name can be deleted: then nobody
 /// else can find it, and nothing is left behind when the member is killed.
 struct Socket {
@@ -239,9 +195,11 @@ impl Socket {
 
 struct Port {
     credentials: Credentials,
-    /// The only addresses that the front calls, by the names that etcd may have for them.
-    peers: HashMap<String, String>,
-    own: Arc<OwnAddress>,
+    /// The only members that the front calls, by the addresses that etcd may have for them.
+    peers: HashMap<String, Member>,
+    introductions: Arc<Introductions>,
+    /// Whether this is the port on which members vote.
+    is_for_peers: bool,
     /// Empty until etcd listens.
     etcd: OnceLock<Socket>,
     queues: [Semaphore; QUEUES],
@@ -249,14 +207,27 @@ struct Port {
 }
 
 impl Port {
-    fn new(member: &LedgerMember, credentials: Credentials, own: Arc<OwnAddress>) -> Self {
-        let names = |other: &Member| {
-            let real = other.peer_address.clone();
-            other.peer_addresses(&member.members).into_iter().map(move |name| (name, real.clone()))
-        };
-        let peers = member.members.iter().flat_map(names).collect();
-        let queues = [(); QUEUES].map(|()| Semaphore::new(GREETED_AT_ONCE));
-        Self { credentials, peers, own, etcd: OnceLock::new(), queues, dealer: RandomState::new() }
+    fn new(
+        member: &LedgerMember,
+        socket: &str,
+        credentials: Credentials,
+        introductions: Arc<Introductions>,
+    ) -> Self {
+        let mut peers = HashMap::new();
+        for other in &member.members {
+            for address in other.peer_addresses(&member.members) {
+                peers.insert(address, other.clone());
+            }
+        }
+        Self {
+            credentials,
+            peers,
+            introductions,
+            is_for_peers: socket == PEER_SOCKET,
+            etcd: OnceLock::new(),
+            queues: [(); QUEUES].map(|()| Semaphore::new(GREETED_AT_ONCE)),
+            dealer: RandomState::new(),
+        }
     }
 
     /// Waits for the caller's first words, and then for its turn to be answered.
@@ -282,44 +253,36 @@ impl Port {
         }
     }
 
-    async fn relay(self: Arc<Self>, caller: TcpStream, place: Place) -> Option<()> {
-        let mut first = [0];
-        as_stranger(&place, caller.peek(&mut first)).await?;
-        if CONNECT.as_bytes().starts_with(&first) {
-            join(&place, self.call_out(caller)).await
-        } else {
-            join(&place, self.shake_hands(caller)).await
+    async fn relay(self: Arc<Self>, mut caller: TcpStream, place: Place) -> Option<()> {
+        match as_stranger(&place, wanted_name(&mut caller, self.introductions.password())).await? {
+            Some(address) => join(&place, self.call_out(caller, &address)).await,
+            None => join(&place, self.take_call(caller)).await,
         }
     }
 
     /// Calls the member that `etcd` asks for. Nothing is sent for a caller who has no certificate.
-    async fn call_out(
-        &self,
-        mut etcd: TcpStream,
-    ) -> io::Result<(server::TlsStream<TcpStream>, client::TlsStream<TcpStream>)> {
-        let mut request = Vec::new();
-        while !request.ends_with(b"\r\n\r\n") {
-            if request.len() > LONGEST_CONNECT_BYTES || etcd.read_buf(&mut request).await? == 0 {
-                return Err(io::ErrorKind::InvalidData.into());
-            }
-        }
-        let request = String::from_utf8_lossy(&request);
-        let address = request.strip_prefix(CONNECT).and_then(|rest| rest.split(' ').next());
-        if address == Some(&self.own.password) {
-            // That is all that the check of this member's address wants to hear.
+    async fn call_out(&self, mut etcd: TcpStream, address: &str) -> io::Result<Call<TcpStream>> {
+        let Member { name, peer_address, .. } =
+            self.peers.get(address).ok_or(io::ErrorKind::InvalidData)?;
+        let connecting = async {
+            // This comes first, for etcd calls a dead member many times a second, and a handshake is costly.
+            let link = timeout(CONNECT_TIMEOUT, TcpStream::connect(peer_address)).await??;
+            self.introductions.check_own_address().await?;
+            tune(&link)?;
             etcd.write_all(CONNECTED).await?;
-            return Err(io::ErrorKind::ConnectionAborted.into());
-        }
-        let address = address.and_then(|name| self.peers.get(name));
-        let address = address.ok_or(io::ErrorKind::InvalidData)?;
-        // This comes first, for etcd calls a dead member many times a second, and a handshake is costly.
-        let link = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-        self.own.check().await?;
-        tune(&link)?;
-        etcd.write_all(CONNECTED).await?;
-        let (greeting, _) = self.hear(etcd).await?;
-        let etcd = greeting.into_stream(self.credentials.acceptor.config().clone()).await?;
-        Ok((etcd, self.credentials.greet(address, link).await?))
+            let (greeting, _) = self.hear(etcd).await?;
+            let etcd = greeting.into_stream(self.credentials.acceptor.config().clone()).await?;
+            Ok((self.credentials.greet(peer_address, link).await?, etcd))
+        };
+        let (called, caller, tie) = self.introductions.call(name, connecting).await?;
+        Ok(Call { caller, called, tie: Some(tie) })
+    }
+
+    async fn take_call(&self, caller: TcpStream) -> io::Result<Call<UnixStream>> {
+        let (mut caller, called) = self.shake_hands(caller).await?;
+        let tie =
+            if self.is_for_peers { self.introductions.admit(&mut caller).await? } else { None };
+        Ok(Call { caller, called, tie })
     }
 
     /// The front shakes hands with etcd first, in its own name. So a caller never gets a connection
@@ -347,17 +310,28 @@ async fn as_stranger<T>(place: &Place, step: impl Future<Output = io::Result<T>>
     place.unless_evicted(timeout(HANDSHAKE_TIMEOUT, step)).await?.ok()?.ok()
 }
 
-/// Passes bytes between two ends, once both have been `verified`.
-async fn join<One, Other>(
+/// The two ends of a call. One of them is this member's etcd.
+struct Call<Link> {
+    caller: server::TlsStream<TcpStream>,
+    called: client::TlsStream<Link>,
+    /// Which process is at the other, if it is a member's.
+    tie: Option<Tie>,
+}
+
+/// Passes bytes between two ends, once both have been `verified`, and until either is replaced.
+async fn join<Link: AsyncRead + AsyncWrite + Unpin>(
     place: &Place,
-    verified: impl Future<Output = io::Result<(One, Other)>>,
-) -> Option<()>
-where
-    One: AsyncRead + AsyncWrite + Unpin,
-    Other: AsyncRead + AsyncWrite + Unpin,
-{
-    let (mut one, mut other) = as_stranger(place, verified).await?;
+    verified: impl Future<Output = io::Result<Call<Link>>>,
+) -> Option<()> {
+    let Call { mut caller, mut called, tie } = as_stranger(place, verified).await?;
     place.admit_member();
-    let relayed = copy_bidirectional_with_sizes(&mut one, &mut other, BUFFER_BYTES, BUFFER_BYTES);
-    relayed.await.ok().map(drop)
+    let replaced = OptionFuture::from(tie.map(Tie::until_replaced));
+    let relayed =
+        copy_bidirectional_with_sizes(&mut caller, &mut called, BUFFER_BYTES, BUFFER_BYTES);
+    tokio::select! {
+        // Not one more byte may pass once the new process has been welcomed.
+        biased;
+        Some(()) = replaced => None,
+        relayed = relayed => relayed.ok().map(drop),
+    }
 }

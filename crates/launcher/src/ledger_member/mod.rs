@@ -15,8 +15,10 @@ mod etcd;
 mod front;
 mod guard;
 mod hang_up;
+mod introduction;
 mod leader;
 mod plan;
+mod proxy;
 mod tls;
 
 use std::convert::Infallible;
@@ -39,6 +41,7 @@ use self::disk::Disk;
 pub use self::etcd::find_etcd;
 pub use self::front::front;
 pub use self::guard::guard;
+use self::introduction::{Introductions, new_password};
 pub use self::leader::leader;
 use self::plan::{Plan, Seen, Situation};
 use self::tls::Credentials;
@@ -114,19 +117,27 @@ impl LedgerMember {
         let runtime = runtime.map_err(Error::internal)?;
         let (me, disk) = (self.me()?, Disk::at(&self.dir)?);
         let mut etcd = etcd::command(&self, me, &disk)?;
-        let found = runtime.block_on(self.prepare(me, &disk, &mut etcd))?;
+        let password = new_password();
+        let found = runtime.block_on(self.prepare(me, &password, &disk, &mut etcd))?;
         // This frees the peer port. A name look-up that hangs is not worth waiting for.
         runtime.shutdown_background();
-        front::start(&Self { found, ..self }, front, &mut etcd)?;
+        front::start(&Self { found, ..self }, password, front, &mut etcd)?;
         let cause = etcd.exec();
         Err(invalid!("cannot run {} ({cause}); check the path", etcd.get_program().display()))
     }
 
     /// Returns once it is safe to run `etcd` on the disk, and says whether that is to found a ledger.
-    async fn prepare(&self, me: &Member, disk: &Disk, etcd: &mut Command) -> Result<bool> {
+    async fn prepare(
+        &self,
+        me: &Member,
+        password: &str,
+        disk: &Disk,
+        etcd: &mut Command,
+    ) -> Result<bool> {
         let credentials = Credentials::read(&self.tls)?;
         let others = Others::connect(self, me, &credentials).await?;
-        let census = Census::open(self, me, &credentials, disk).await?;
+        let introductions = Introductions::new(self, password, &credentials)?;
+        let census = Census::open(self, me, &credentials, disk, password).await?;
         let mut last_reason = String::new();
         let mut absence = Absence::new(self.presume_lost_after);
         let mut consent = Consent::in_folder(&self.dir);
@@ -145,10 +156,12 @@ impl LedgerMember {
                     etcd::found(etcd, &token);
                     return disk.wipe().map(|()| true);
                 }
-                Plan::CatchUp => match self.catch_up(&census, &others, disk).await {
-                    Ok(()) => return disk.adopt().map(|()| false),
-                    Err(obstacle) => format!("a copy of the ledger ({obstacle})"),
-                },
+                Plan::CatchUp => {
+                    match self.catch_up(&census, &introductions, &others, disk).await {
+                        Ok(()) => return disk.adopt().map(|()| false),
+                        Err(obstacle) => format!("a copy of the ledger ({obstacle})"),
+                    }
+                }
                 Plan::Resume | Plan::LendVote
                     if others.may_send_as_leader(census.end_of_log()).await =>
                 {
@@ -187,9 +200,17 @@ impl LedgerMember {
         }
     }
 
-    async fn catch_up(&self, census: &Census<'_>, others: &Others, disk: &Disk) -> Result<()> {
+    async fn catch_up(
+        &self,
+        census: &Census<'_>,
+        introductions: &Introductions,
+        others: &Others,
+        disk: &Disk,
+    ) -> Result<()> {
         // Every try has the others write, and read their whole databases, so none is made in vain.
         disk.probe().map_err(|cause| Error::writing(&self.dir, &cause))?;
+        // The barrier must be made without the help of a machine that this one replaces.
+        introductions.be_recognised(census.is_blank()).await?;
         // A cold start must count this member as running from before its barrier, or it could
         // start one member more than a bare quorum.
         let before = census.publish(Seen::CatchingUp);

@@ -6,6 +6,7 @@ mod damage;
 mod front;
 mod growth;
 mod members;
+mod replaced_machine;
 mod replacing;
 mod soak;
 mod writers;

@@ -1,0 +1,314 @@
+//! Making sure that only one process at a time speaks for each member.
+//!
+//! A machine may come back after another has taken over its host name. Nobody calls it any more, but
+//! if it could call the others, two machines would vote as one member. It cannot tell that by itself,
+//! for its own `/etc/hosts` may still give it the name. So it is the others who decide.
+//!
+//! Each start of a member makes up a **password**. A call between members begins with an
+//! **introduction**, in which the caller gives its name and password. The member that is called then
+//! calls back, at the address that it has for that name, and asks whether the password is known
+//! there. Once it has found a new process at that address, it ends its connections to the one before.
+//!
+//! An introduction is an HTTP request, so that an earlier build's etcd answers "not found" and carries
+//! on. Such a build introduces itself to nobody, and is let in only while a member still runs one.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use skyweave_error::{Error, Result};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
+use tokio::net::{TcpStream, lookup_host};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::{client, server};
+use uuid::Uuid;
+
+use super::proxy::{is_put_through, read_head};
+use super::tls::Credentials;
+use super::{LedgerMember, Member, census};
+
+/// As long as etcd would wait. The kernel's own tries grow too rare to notice a network that heals.
+pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// For an introduction, which includes the call back.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// An earlier build that is turned away would call again at once, and each call has us ask everyone.
+const PAUSE_BEFORE_REFUSING: Duration = Duration::from_secs(1);
+
+const INTRODUCTION: &str = "HEAD /skyweave/";
+/// The password of the member that was called follows this.
+const WELCOME: &str = "HTTP/1.1 200 ";
+const REFUSAL: &str = "HTTP/1.1 403 Forbidden\r\n\r\n";
+const NOT_FOUND: &str = "HTTP/1.1 404 ";
+/// This stands for the password of an earlier build, which has none.
+const NO_PASSWORD: &str = "";
+
+/// One start of a member, and which process it has last found at the address of each of the others.
+pub(super) struct Introductions {
+    me: Member,
+    password: String,
+    /// Go uses no proxy for a loopback address, so etcd may call there without its front (`alias.rs`).
+    is_called_directly: bool,
+    credentials: Credentials,
+    peers: HashMap<String, Peer>,
+    own_address_warning: Warning,
+    earlier_build_warning: Warning,
+}
+
+struct Peer {
+    address: String,
+    /// That of the process which was last found at the address.
+    password: watch::Sender<String>,
+    warning: Warning,
+}
+
+/// Ties a connection to the process at its far end.
+pub(super) struct Tie {
+    password: String,
+    latest: watch::Receiver<String>,
+}
+
+/// What a member answers to an introduction.
+enum Reply {
+    Welcome { password: String },
+    Refusal,
+}
+
+pub(super) fn new_password() -> String {
+    Uuid::new_v4().to_string()
+}
+
+impl Introductions {
+    pub(super) fn new(
+        member: &LedgerMember,
+        password: &str,
+        credentials: &Credentials,
+    ) -> Result<Self> {
+        let me = member.me()?.clone();
+        let peer = |other: &Member| Peer {
+            address: other.peer_address.clone(),
+            password: watch::Sender::default(),
+            warning: Warning::default(),
+        };
+        Ok(Self {
+            is_called_directly: me.loopback_port().is_some(),
+            me,
+            password: password.into(),
+            credentials: credentials.clone(),
+            peers: member.members.iter().map(|other| (other.name.clone(), peer(other))).collect(),
+            own_address_warning: Warning::default(),
+            earlier_build_warning: Warning::default(),
+        })
+    }
+
+    pub(super) fn password(&self) -> &str {
+        &self.password
+    }
+
+    /// Succeeds if this member's address leads to it, as far as its own machine can tell.
+    ///
+    /// This stops a replaced machine that has learnt of the change from calling members that have not.
+    pub(super) async fn check_own_address(&self) -> io::Result<()> {
+        let address = &self.me.peer_address;
+        let leads_here = async {
+            match TcpStream::connect(address).await {
+                Ok(link) => is_put_through(link, &self.password).await,
+                // Many systems give a machine's own name a loopback address, where it may not listen.
+                Err(_) => Ok(lookup_host(address).await?.any(|found| found.ip().is_loopback())),
+            }
+        };
+        if matches!(timeout(CONNECT_TIMEOUT, leads_here).await, Ok(Ok(true))) {
+            self.own_address_warning.reset();
+            return Ok(());
+        }
+        self.own_address_warning.give(format_args!(
+            "this member's address, {address}, does not lead to it, so it calls no other; \
+             if another machine has taken its place, stop this one"
+        ));
+        Err(io::ErrorKind::AddrNotAvailable.into())
+    }
+
+    /// Introduces this member to the one of this `name`, over the link that `connecting` then opens.
+    pub(super) async fn call<Extra>(
+        &self,
+        name: &str,
+        connecting: impl Future<Output = io::Result<(client::TlsStream<TcpStream>, Extra)>>,
+    ) -> io::Result<(client::TlsStream<TcpStream>, Extra, Tie)> {
+        let peer = self.peers.get(name).ok_or(io::ErrorKind::InvalidData)?;
+        let before = peer.password.subscribe();
+        let (mut link, extra) = connecting.await?;
+        match self.introduce(&mut link).await? {
+            Reply::Welcome { password } => Ok((link, extra, peer.found(password, before)?)),
+            Reply::Refusal => Err(io::ErrorKind::PermissionDenied.into()),
+        }
+    }
+
+    /// Succeeds if a `caller` on the peer port may speak to etcd. One that cannot vote needs no tie.
+    pub(super) async fn admit(
+        &self,
+        caller: &mut server::TlsStream<TcpStream>,
+    ) -> io::Result<Option<Tie>> {
+        // Both of these are written in one go, and so arrive in one record.
+        let first_words = caller.fill_buf().await?;
+        if first_words.starts_with(INTRODUCTION.as_bytes()) {
+            self.answer(caller).await.map(Some)
+        } else if first_words == census::QUESTION || self.is_called_directly {
+            Ok(None)
+        } else {
+            self.admit_earlier_build().await.map(Some)
+        }
+    }
+
+    /// Succeeds once a quorum of the others have found this process at the member's address. They
+    /// have then ended their connections to any earlier one, and will take no more calls from it.
+    ///
+    /// Just one member that still has the old address could go on to lead with the old machine's
+    /// help. So a machine that `is_new` also waits for the rest, and fails if any of them refuses.
+    pub(super) async fn be_recognised(&self, is_new: bool) -> Result<()> {
+        let mut replies: FuturesUnordered<_> =
+            self.others().map(async |(name, peer)| (name, self.visit(peer).await)).collect();
+        let quorum = self.peers.len() / 2 + 1;
+        let (mut welcomes, mut refusers) = (0, Vec::new());
+        while (is_new || welcomes < quorum)
+            && let Some((name, reply)) = replies.next().await
+        {
+            match reply {
+                Some(Reply::Welcome { .. }) => welcomes += 1,
+                Some(Reply::Refusal) => refusers.push(name.as_str()),
+                None => {}
+            }
+        }
+        refusers.sort_unstable();
+        match (welcomes >= quorum, refusers.is_empty()) {
+            (true, is_unopposed) if is_unopposed || !is_new => Ok(()),
+            (_, true) => Err(Error::Unavailable("too few members answer".into())),
+            _ => Err(Error::Unavailable(format!(
+                "{} cannot reach this machine at {}; if another has taken its place, stop this \
+                 one, and otherwise make that address lead here from every member",
+                refusers.join(","),
+                self.me.peer_address
+            ))),
+        }
+    }
+
+    async fn introduce(&self, link: &mut client::TlsStream<TcpStream>) -> io::Result<Reply> {
+        let Self { me: Member { name, .. }, password, .. } = self;
+        let request = format!("{INTRODUCTION}{name}/{password} HTTP/1.1\r\nHost: ledger\r\n\r\n");
+        link.write_all(request.as_bytes()).await?;
+        link.flush().await?;
+        let reply = read_head(link).await?;
+        match reply.strip_prefix(WELCOME) {
+            Some(password) => Ok(Reply::Welcome { password: password.trim_end().into() }),
+            None if reply == REFUSAL => Ok(Reply::Refusal),
+            None if reply.starts_with(NOT_FOUND) => {
+                Ok(Reply::Welcome { password: NO_PASSWORD.into() })
+            }
+            None => Err(io::ErrorKind::InvalidData.into()),
+        }
+    }
+
+    /// Calls the `peer` only to be introduced. One that is not running gives no reply.
+    async fn visit(&self, peer: &Peer) -> Option<Reply> {
+        let visit = async {
+            let link = TcpStream::connect(&peer.address).await?;
+            self.introduce(&mut self.credentials.greet(&peer.address, link).await?).await
+        };
+        timeout(PATIENCE, visit).await.ok()?.ok()
+    }
+
+    async fn answer(&self, caller: &mut server::TlsStream<TcpStream>) -> io::Result<Tie> {
+        let request = read_head(caller).await?;
+        let claim = request.strip_prefix(INTRODUCTION).and_then(|rest| rest.split(' ').next());
+        let (name, password) =
+            claim.and_then(|claim| claim.split_once('/')).ok_or(io::ErrorKind::InvalidData)?;
+        let tie = self.call_back(name, password).await;
+        let welcome = format!("{WELCOME}{}\r\n\r\n", self.password);
+        caller.write_all(if tie.is_ok() { &welcome } else { REFUSAL }.as_bytes()).await?;
+        caller.flush().await?;
+        tie
+    }
+
+    async fn call_back(&self, name: &str, password: &str) -> io::Result<Tie> {
+        let peer = self.peers.get(name).ok_or(io::ErrorKind::InvalidData)?;
+        let (address, before) = (&peer.address, peer.password.subscribe());
+        let is_there = async { is_put_through(TcpStream::connect(address).await?, password).await };
+        if matches!(timeout(CONNECT_TIMEOUT, is_there).await, Ok(Ok(true))) {
+            return peer.found(password.into(), before);
+        }
+        peer.warning.give(format_args!(
+            "refusing a caller that claims to be {name}, for it does not answer at {address}; \
+             if it is a machine that has been replaced, stop it"
+        ));
+        Err(io::ErrorKind::PermissionDenied.into())
+    }
+
+    /// Takes a caller that gives no name for one of the members that run an earlier build, if any does.
+    async fn admit_earlier_build(&self) -> io::Result<Tie> {
+        let mut ties = FuturesUnordered::new();
+        for (_, peer) in self.others() {
+            ties.push(self.tie_to_earlier_build(peer));
+        }
+        while let Some(tie) = ties.next().await {
+            if let Some(tie) = tie {
+                return Ok(tie);
+            }
+        }
+        self.earlier_build_warning.give(format_args!(
+            "refusing a caller of an earlier build, for no member that answers runs one; \
+             if it is a machine that has been replaced, stop it"
+        ));
+        sleep(PAUSE_BEFORE_REFUSING).await;
+        Err(io::ErrorKind::PermissionDenied.into())
+    }
+
+    async fn tie_to_earlier_build(&self, peer: &Peer) -> Option<Tie> {
+        let before = peer.password.subscribe();
+        let Reply::Welcome { password } = self.visit(peer).await? else { return None };
+        peer.found(password, before).ok().filter(|tie| tie.password == NO_PASSWORD)
+    }
+
+    fn others(&self) -> impl Iterator<Item = (&String, &Peer)> {
+        self.peers.iter().filter(|(name, _)| **name != self.me.name)
+    }
+}
+
+impl Peer {
+    /// Notes that the process with this `password` was at the address, when it was called after
+    /// `before`. That may be old news, if another process has been found there in the meantime.
+    fn found(&self, password: String, before: watch::Receiver<String>) -> io::Result<Tie> {
+        if *before.borrow() != password {
+            if before.has_changed().unwrap_or(true) {
+                return Err(io::ErrorKind::ConnectionAborted.into());
+            }
+            self.password.send_replace(password.clone());
+            self.warning.reset();
+        }
+        Ok(Tie { password, latest: before })
+    }
+}
+
+impl Tie {
+    /// Returns once another process has been found at the member's address.
+    pub(super) async fn until_replaced(mut self) {
+        let _ = self.latest.wait_for(|latest| *latest != self.password).await;
+    }
+}
+
+/// A warning that is logged only once, for etcd calls many times a second.
+#[derive(Default)]
+struct Warning(AtomicBool);
+
+impl Warning {
+    fn give(&self, news: std::fmt::Arguments<'_>) {
+        if !self.0.swap(true, Relaxed) {
+            tracing::warn!("{news}");
+        }
+    }
+
+    fn reset(&self) {
+        self.0.store(false, Relaxed);
+    }
+}
