@@ -135,9 +135,11 @@ impl Error {
         }
     }
 
-    /// The same kind of error, with `context` in front of its message.
+    /// The same kind of error, with `context` in front of its message. An overload still begins
+    /// with its mark, by which callers know to wait.
     #[must_use]
     pub fn within(mut self, context: impl Display) -> Self {
+        let mark_bytes = if self.is_overload() { OVERLOADED.len() } else { 0 };
         let (Self::InvalidInput(message)
         | Self::NotFound(message)
         | Self::Denied(message)
@@ -145,7 +147,7 @@ impl Error {
         | Self::Unavailable(message)
         | Self::OutcomeUnknown(message)
         | Self::Cancelled(message)) = &mut self;
-        *message = format!("{context}: {message}");
+        message.insert_str(mark_bytes, &format!("{context}: "));
         self
     }
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array};
 use async_trait::async_trait;
-use futures::TryStreamExt;
 use futures::future::join_all;
+use futures::{FutureExt, TryStreamExt};
 use skyweave_batch::Recipe;
 use skyweave_cluster::{StorageNode, Workers};
 use skyweave_error::Result;
@@ -119,6 +119,30 @@ async fn a_node_whose_calls_are_lost_soon_gives_up_the_units_that_need_anothers_
         assert!(answer.is_err_and(|error| error.may_pass() && !error.is_overload()));
     }
     assert!(began.elapsed() < Duration::from_secs(20), "{:?}", began.elapsed());
+}
+
+/// Only work of low priority is refused, and that is a thread's for good. So this has one of its own.
+#[test]
+fn a_query_that_finds_a_nodes_queue_full_is_refused_as_overloaded() {
+    let refusal = std::thread::spawn(read_beside_a_full_queue).join().unwrap().unwrap_err();
+    assert!(refusal.is_overload() && refusal.to_string().contains("node a has"), "{refusal}");
+}
+
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn read_beside_a_full_queue() -> Result<u64> {
+    let (work, site) = (work_on_anothers_rows().await, Site::with_stars().await);
+    site.impostor.get_or_init(|| Arc::new(Unheard::default()));
+    Priority::lower();
+    // These are never polled again, and so keep their places.
+    let mut queued = Vec::new();
+    loop {
+        let mut answer = site.nodes[0].answer(work.clone());
+        match (&mut answer).now_or_never() {
+            None => queued.push(answer),
+            Some(refusal) => break assert!(refusal.is_err_and(|error| error.is_overload())),
+        }
+    }
+    site.read("stars").await
 }
 
 /// It has an empty disk, and no call that it makes is answered.

@@ -11,11 +11,11 @@ use parking_lot::Mutex;
 use skyweave_cluster::{Gateway, Limits, Settings, StorageNode, Upkeep, Workers};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Catalog, Checkpoint, Commit, Decision, EmbeddedLog, Entry, Ledger, Log, Position, Segment,
-    State, Stretch, Target, WriteError,
+    Catalog, Checkpoint, Commit, Decision, Doubt, EmbeddedLog, Entry, Ledger, Log, NodeId,
+    Position, Segment, State, Stretch, Target, WriteError,
 };
 use skyweave_protocol::{
-    Connect, Heading, Ingest, Receipt, Reply, Rows, Run, Save, Service, Shipment, Want,
+    Connect, Heading, Ingest, Node, Receipt, Reply, Rows, Run, Save, Service, Shipment, Want,
 };
 use skyweave_query::{Query, Source};
 use skyweave_sky::TilingPolicy;
@@ -44,6 +44,8 @@ struct UnreliableLog {
     next_mishap: Mutex<Option<Mishap>>,
     /// While this is false, a merge waits to enter the log.
     takes_merges: watch::Sender<bool>,
+    /// A node that is doubted just before every commit.
+    unsteady: OnceLock<NodeId>,
 }
 
 #[async_trait]
@@ -54,6 +56,11 @@ impl Log for UnreliableLog {
             Entry::Decide(_, Decision::Replace(..))
         ) {
             self.takes_merges.subscribe().wait_for(|takes| *takes).await.map(drop).unwrap();
+        }
+        if let Some(&node) = self.unsteady.get()
+            && matches!(Entry::decode(Position(0), &entry)?.bare(), Entry::Commit(_))
+        {
+            self.log.append(Entry::Doubt(vec![Doubt::Silent(node)]).encode()?).await?;
         }
         let position = self.log.append(entry.clone()).await?;
         let publishes = matches!(
@@ -94,6 +101,9 @@ pub(crate) struct Site {
     pub(crate) disks: Vec<(Memory, Arc<Store>)>,
     /// Set this before any node has called another, and none of them can.
     pub(crate) are_nodes_apart: Arc<AtomicBool>,
+    /// If this is set, it is whom the nodes reach when they call one another.
+    pub(crate) impostor: Arc<OnceLock<Arc<dyn Node>>>,
+    pub(crate) nodes: Vec<Arc<StorageNode>>,
     _folder: TempDir,
 }
 
@@ -117,16 +127,18 @@ impl Site {
             (disk.clone(), Arc::new(Store::on(Arc::new(disk)).unwrap()))
         }));
         let are_nodes_apart = Arc::new(AtomicBool::new(false));
-        let (are_apart, reach) = (are_nodes_apart.clone(), connect.clone());
+        let impostor = Arc::new(OnceLock::<Arc<dyn Node>>::new());
+        let (are_apart, instead, reach) =
+            (are_nodes_apart.clone(), impostor.clone(), connect.clone());
         let between_nodes: Connect = Arc::new(move |name| match are_apart.load(Relaxed) {
             true => Err(Error::Unavailable("the link is cut".into())),
-            false => reach(name),
+            false => instead.get().cloned().map_or_else(|| reach(name), Ok),
         });
         let start = |(name, (_, store)): (&String, &(Memory, Arc<Store>))| {
             let (store, spill) = (store.clone(), Scratch::in_memory());
             StorageNode::new(name, name, store, spill, workers.clone(), between_nodes.clone(), None)
         };
-        nodes.get_or_init(|| names.iter().zip(&disks).map(start).collect());
+        let nodes = nodes.get_or_init(|| names.iter().zip(&disks).map(start).collect()).clone();
         let mut settings = Settings {
             name: "gateway".into(),
             nodes: names,
@@ -139,11 +151,12 @@ impl Site {
         };
         let log = EmbeddedLog::open(&folder.path().join("ledger")).unwrap();
         let takes_merges = watch::Sender::new(true);
-        let log = Arc::new(UnreliableLog { log, next_mishap: Mutex::default(), takes_merges });
+        let (next_mishap, unsteady) = Default::default();
+        let log = Arc::new(UnreliableLog { log, next_mishap, takes_merges, unsteady });
         let ledger = Ledger::new(log.clone());
         adjust(&mut settings);
         let gateway = Gateway::new(ledger, connect, Scratch::in_memory(), workers, settings);
-        Self { gateway, log, disks, are_nodes_apart, _folder: folder }
+        Self { gateway, log, disks, are_nodes_apart, impostor, nodes, _folder: folder }
     }
 
     /// A site whose catalog "stars" has one batch, with the key "first".
@@ -159,6 +172,11 @@ impl Site {
 
     pub(crate) fn plant(&self, mishap: Mishap) {
         *self.log.next_mishap.lock() = Some(mishap);
+    }
+
+    /// From now on, it is as if `node` restarted just before every commit.
+    pub(crate) fn keep_doubting(&self, node: NodeId) {
+        self.log.unsteady.set(node).unwrap();
     }
 
     pub(crate) fn take_merges(&self, takes: bool) {
