@@ -96,6 +96,11 @@ impl State {
         holders.iter().copied().filter(|holder| !is_doubted(holder.node)).collect()
     }
 
+    /// The nodes that have been doubted after position `since`.
+    pub fn doubted(&self, since: Position) -> impl Iterator<Item = NodeId> {
+        self.proofs.last_doubted.iter().filter(move |(_, at)| **at > since).map(|(node, _)| *node)
+    }
+
     /// Whether copies that were confirmed after position `since` are still safe, and are all on
     /// nodes of this cluster.
     pub fn are_safe(&self, holders: &Holders, since: Position) -> bool {

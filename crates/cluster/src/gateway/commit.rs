@@ -57,7 +57,7 @@ impl Gateway {
             }
             _ => None,
         };
-        let (mut since, mut renewals) = (staging.since, 0);
+        let (mut since, mut renewals, mut unsteady) = (staging.since, 0, Vec::new());
         loop {
             staging.meet(Fate::InDoubt);
             let refusal = match self.roster.propose(&entry.clone().since(since)).await {
@@ -76,7 +76,12 @@ impl Gateway {
             if !is_curable || renewals == MOST_RENEWALS {
                 return Err(refusal);
             }
-            let renewed = self.renew(staging, staged, since, &state).await.map_err(|error| {
+            // A node that was doubted during a renewal is likely to be so during the next too.
+            if renewals > 0 {
+                unsteady.extend(state.doubted(since));
+            }
+            let renewed = self.renew(staging, staged, since, &state, &unsteady).await;
+            let renewed = renewed.map_err(|error| {
                 tracing::warn!(%error, "cannot renew staged copies");
                 refusal
             })?;

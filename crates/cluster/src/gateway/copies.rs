@@ -81,16 +81,19 @@ impl Gateway {
     }
 
     /// The same segments, with holders that are safe. `request` has a node store some of them.
+    /// The `unsteady` nodes are asked last, like those that are silent.
     pub(super) async fn secure<Stored: Future<Output = Result<()>> + Send + 'static>(
         &self,
         staging: &Arc<Staging>,
         group: Vec<Segment>,
         state: &State,
         patience: Patience,
+        unsteady: &[NodeId],
         request: impl Fn(NodeId, NodePeer, &[usize]) -> Stored,
     ) -> Result<Vec<Segment>> {
         let members = &state.members;
-        let is_suspect = |node| self.is_suspect(members, node, patience);
+        let is_suspect =
+            |node| unsteady.contains(&node) || self.is_suspect(members, node, patience);
 
         let mut copies: Vec<_> =
             group.iter().map(|of| Copies::on(members.having(&of.holders))).collect();

@@ -19,13 +19,14 @@ const GROUPS_AT_ONCE: usize = 4;
 
 impl Gateway {
     /// The same `segments`, whose copies were confirmed after position `since`, with holders that
-    /// count as of `state`.
+    /// count as of `state`. The `unsteady` nodes get no copy, unless no others will do.
     pub(super) async fn renew(
         &self,
         staging: &Arc<Staging>,
         mut segments: Vec<Segment>,
         since: Position,
         state: &State,
+        unsteady: &[NodeId],
     ) -> Result<Vec<Segment>> {
         let (mut groups, mut bytes): (Vec<Vec<&mut Segment>>, _) = (Vec::new(), 0);
         for segment in &mut segments {
@@ -38,8 +39,10 @@ impl Gateway {
             group.push(segment);
             groups.push(group);
         }
-        let renewals: Vec<_> =
-            groups.into_iter().map(|of| self.renew_group(staging, of, since, state)).collect();
+        let renewals: Vec<_> = groups
+            .into_iter()
+            .map(|of| self.renew_group(staging, of, since, state, unsteady))
+            .collect();
         stream::iter(renewals).buffer_unordered(GROUPS_AT_ONCE).try_collect::<()>().await?;
         Ok(segments)
     }
@@ -51,6 +54,7 @@ impl Gateway {
         group: Vec<&mut Segment>,
         since: Position,
         state: &State,
+        unsteady: &[NodeId],
     ) -> Result<()> {
         let members = &state.members;
         let mut staged: Vec<Segment> = group.iter().map(|of| Segment::clone(of)).collect();
@@ -94,6 +98,7 @@ impl Gateway {
             staged.iter().map(counted).collect(),
             state,
             Patience::LONG,
+            unsteady,
             request,
         );
         let secured = is_lost.run_until_cancelled(secured).await.ok_or_else(lost)??;

@@ -235,7 +235,8 @@ impl Gateway {
             };
             copying.run(self.workers.lane(false))
         };
-        let secured = self.secure(staging, vec![segment.clone()], state, COPYING_PATIENCE, copy);
+        let secured =
+            self.secure(staging, vec![segment.clone()], state, COPYING_PATIENCE, &[], copy);
         let secured = is_lost.run_until_cancelled(secured).await.ok_or_else(|| {
             Error::Unavailable(format!("node {} lost a piece", members.get(node).name))
         })?;

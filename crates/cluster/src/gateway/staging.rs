@@ -163,6 +163,6 @@ impl Gateway {
         };
         let segments =
             group.iter().map(|(of, _)| Segment { holders: Holders::new(), ..of.clone() });
-        self.secure(staging, segments.collect(), state, patience, send).await
+        self.secure(staging, segments.collect(), state, patience, &[], send).await
     }
 }

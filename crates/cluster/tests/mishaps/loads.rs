@@ -46,6 +46,19 @@ async fn a_batch_that_began_before_a_load_is_sent_again_so_that_both_have_the_sa
     assert_eq!(site.read("stars").await, Ok(3 * ROWS));
 }
 
+#[tokio::test]
+async fn a_node_that_keeps_restarting_does_not_stop_a_load() {
+    let site = Site::of(5, |_| {});
+    site.ingest("first", stars()).await.unwrap();
+    let state = site.state().await;
+    let (_, segment) = state.catalogs.segments().next().unwrap();
+    site.keep_doubting(segment.holders[0].node);
+    for index in 0..2 {
+        send_part(&site, index).await.unwrap();
+    }
+    assert_eq!(site.read("stars").await, Ok(3 * ROWS));
+}
+
 /// Only a commit of format 9 can bring this about, so one is appended here by hand.
 #[tokio::test]
 async fn a_load_that_can_no_longer_join_its_catalog_is_told_a_remedy_that_works() {
