@@ -16,6 +16,7 @@
 The check of a member's own address stays. It covers a case that the others cannot see: the old machine has learnt of the change, and the member that it calls has not.
 
 **Tests.** The three in `launcher/tests/ledger_members/replaced_machine.rs` take the place of the script, which needed root and most of a minute.
+The script itself passes now. So did three variants of it: with an old machine that never stopped, and after upgrades of one member at a time from 5aa71dc and from the build before this fix, which the old machine had missed.
 
 **Cost.** Each new connection between members takes one more request and one call back. Messages on an open connection cost what they did. Two members can no longer work together if only one of them can open connections to the other.
 A member with an empty folder starts up to 2 s later if another is silent. Nothing that is stored changes.
