@@ -13,3 +13,5 @@ An append is given up, and left in doubt, if the process finds that it has been 
 **Test.** `a_follower_that_is_paused_in_the_middle_of_a_proposal_does_not_go_on_with_another_log`, in `ledger/tests/logs/etcd_replaced.rs`.
 
 **Cost.** A pause of three seconds now leaves a commit in doubt, where five did before. The client sends it again by itself.
+
+**Independent check.** Nine times, four gateways were paused while they took visits, and a back-up was restored into a new cluster whose ledger had the same addresses. Three of those times the old nodes ran on. Twice more the gateways were not paused. None of the 44 answered or acknowledged anything afterwards, and the new cluster had exactly its own rows. With the same ledger, 14 pauses of 2 to 4.5 s failed no call, and each of 1,227 batches was stored once. But gateways that are left running claim empty nodes at their old nodes' addresses for the old cluster. The new cluster then says so, and does not become ready.

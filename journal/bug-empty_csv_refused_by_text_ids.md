@@ -11,3 +11,5 @@
 **Test.** `test_a_csv_of_no_rows_joins_a_catalog_whose_ids_are_text`, in `tests/files/test_meanings.py`, was seen to fail without the fix.
 
 **Cost.** 64-bit integer ids are refused by such a catalog when the first rows are checked, and no longer when the columns are.
+
+**Independent check.** Three spellings of an empty CSV were taken by such a catalog, and one also as a part of a load and with a match. Integer ids were still refused, in a CSV, in memory and in a part. But if an empty CSV is the first part of a new catalog, it makes the ids integers, and a later part with text ids is refused.

@@ -11,3 +11,5 @@
 **Test.** `test_a_feeder_lets_go_of_its_stream_while_an_exit_still_waits_for_it`, in `tests/test_streams.py`, was seen to fail without the fix.
 
 **Cost.** None.
+
+**Independent check.** 90 programs ended just after an ingest or a match had refused a dataset of 20 files, its scanner or its reader, for a bad row or a wrong column. None crashed or hung.

@@ -11,3 +11,5 @@
 **Test.** `a_batch_is_matched_with_a_later_catalog_that_its_gateway_has_not_heard_of`, in `crates/cluster/tests/mishaps/repeats.rs`. It failed with the same error without the fix.
 
 **Cost.** One more round trip to the ledger for such a query.
+
+**Independent check.** 150 catalogs were made through one gateway, some in parts and some dropped and made again. Each was at once matched with an earlier batch through another gateway: by a count, by reading the rows, by a save, or by sending the batch's key again. Every call succeeded, and none had a pair.

@@ -11,3 +11,5 @@
 **Test.** `test_an_outage_in_the_middle_of_a_result_is_reported_as_one`, in `tests/test_streams.py`, was seen to fail without the fix.
 
 **Cost.** None.
+
+**Independent check.** All the nodes, or the only gateway, were killed just after a result of two million rows had begun to be ingested into another store. The call raised `Unavailable`, or `OutcomeUnknown` if it had a key, and nothing was stored. Once the cluster was back, the same key and result stored every row.

@@ -11,3 +11,5 @@
 **Test.** `a_drop_ends_a_call_whose_slower_attempt_is_not_answered_soon`, beside it. The script was seen to fail without the fix, but this test was not run so. The older test beside it keeps its assertions, and now lets its slow attempt go on once the second has been refused, instead of once that has returned.
 
 **Cost.** A receipt that would have come after those five seconds is now `OutcomeUnknown`.
+
+**Independent check.** 48 parts were sent over a link that turned slow in one direction, for 2 to 30 s, while their catalog was dropped, and in about half of the cases begun again. 45 got a receipt, which agreed with the rows before and after the drop. Three ended after 5 s as `OutcomeUnknown` and named the drop, and their rows did not appear once the link was quick again.

@@ -25,3 +25,5 @@ As before, a column of integers becomes doubles beside `1.5`.
 
 **Afterwards.** An independent tester found that moving an `ORDER BY` into brackets spread two wrong refusals to statements that had been answered, and that the new names of subqueries spread a caught panic to one more form.
 Those are [mended](bug-order_by_position_of_a_grouped_value.md). So is a default of `-1.0` that [still rounded unsigned ids](bug-lag_rounds_unsigned_ids.md).
+
+**Independent check.** Both spellings of the wrong order now gave DuckDB's. 3,984 random statements with subqueries in their values, groups and sort keys had DuckDB's rows and order, and none had others. Some had their `ORDER BY` after brackets. Defaults of `lag` were tried [only on integers and decimals](bug-lag_rounds_unsigned_ids.md).

@@ -15,3 +15,5 @@ If that place is not known because of a `*`, or the key uses a name given by `AS
 **Test.** The four statements under "A subquery in a key that is also selected" in `tests/test_forms.sql`, and the refusal that uses `_OF_ROW` in `tests/test_forms.py`. All were seen to fail first.
 
 **Cost.** In those last two cases a correlated subquery, an `IN` or an `EXISTS` is refused, as in any other `ORDER BY`. Give the value an `AS`, and sort by that.
+
+**Independent check.** 3,984 random statements with subqueries in their values, groups and sort keys had DuckDB's rows and order, and none had others. But 105 more were refused with the false reason that a column must be in the `GROUP BY`. In those that were looked at, a key of the groups had a subquery and was only a part of a sort key, as in `GROUP BY n - (SELECT ...) ORDER BY -(n - (SELECT ...))`.

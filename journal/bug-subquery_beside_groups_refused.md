@@ -18,3 +18,5 @@ Equal keys share one join (`sql/src/subqueries/mod.rs`).
 **Cost.** One more step in the logical plan of such a table. From outside, that name hides a column of a query further out, as it does in PostgreSQL and did in 5aa71dc. In DuckDB it does not.
 
 **Afterwards.** An independent tester saw a sort key ignored beside a subquery that was a key of the groups. That was [an older bug](bug-selected_sort_key_loses_its_subquery.md), and is mended.
+
+**Independent check.** Six new statements of these two kinds were answered rightly. They used a `WITH`, a limit, places as keys, and correlated subqueries that were equal or only alike.

@@ -13,3 +13,5 @@ An earlier run had seen 2.8 GiB. Neither passed 4 GiB.
 The same 120 queries now make the gateway grow by 1,156 MiB, and four users may have about 800 MiB of working memory.
 
 **Cost.** None is known.
+
+**Independent check.** With 3,000 such columns, twelve users asked 240 times at once. The gateway's peak was 1,880 MiB. 78 calls got the right count, and the other replies that were looked at said that their user's share of queries was full.

@@ -11,3 +11,5 @@
 **Test.** `test_a_jobs_result_keeps_its_columns_as_an_upload_or_is_refused`, in `tests/web/test_tap.py`, was seen to fail without the fix.
 
 **Cost.** An uploaded CSV that has a tab inside a column's name must put that name in quotes.
+
+**Independent check.** Twenty results were uploaded again, each as TSV and as CSV, with tabs, line breaks, quotes, commas and nulls in them. All the CSVs and 16 of the TSVs came back the same. A TSV of only one column is still split at commas: it is refused if a value has one, and becomes two columns if its name has one too. A TSV with a comma beside a tab in its header is refused.

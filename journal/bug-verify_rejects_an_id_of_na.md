@@ -11,3 +11,5 @@
 **Test.** `test_verify_reads_the_text_ids_of_a_csv_as_they_are_spelt`, in `tests/files/test_meanings.py`, was seen to fail without the fix.
 
 **Cost.** None.
+
+**Independent check.** Nine sets of awkward text ids were matched and verified as CSV, TSV and gzipped CSV, with and without unmatched rows. Eight passed in every form, and a file in which `1.50` had been changed to `1.5` failed. An id that is the empty text is still taken for a missing one.

@@ -18,3 +18,5 @@ The message gives two spellings that leave no doubt, such as `right.mag` and `le
 **Cost.** None but that refusal.
 
 **Afterwards.** An independent tester found that the check passed over a struct's field, as in `right_phot.g`. That is [mended](bug-where_on_a_struct_filters_both_sides.md).
+
+**Independent check.** Such a name was refused when it was bare, in either kind of quotes, in a function and before an `IN`. The two spellings that the message gives, and a condition for each side, filtered only the side that they named, except [beside a struct that is called `right`](bug-where_on_a_struct_filters_both_sides.md).

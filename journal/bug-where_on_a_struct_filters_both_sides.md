@@ -11,3 +11,5 @@
 **Test.** `test_a_struct_that_means_another_column_on_each_side_is_refused`, in `tests/test_conditions.py`. It was seen to fail first.
 
 **Cost.** None but that refusal, which gives two spellings that leave no doubt.
+
+**Independent check.** The path was refused, also with its struct in brackets. But if the left table has a struct that is itself called `right`, with a field `mag`, then `right.mag < 20` still filters both sides, and a pair is missing without a word.
