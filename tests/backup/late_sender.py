@@ -19,6 +19,18 @@ LOST_BATCHES = 5
 GIVING_UP_SECONDS = LANDING_SECONDS = 2
 
 
+def admin_token(secrets):
+    """Makes the folder of secrets too, if there is none."""
+    if not secrets.exists():
+        subprocess.run([BINARY, "secrets", secrets], check=True, capture_output=True)
+    line = [BINARY, "token", "--secrets", secrets, "--user=sender", "--rights=admin"]
+    return subprocess.check_output(line, text=True).strip()
+
+
+def address_of(server):
+    return server["url"].removeprefix("grpc://")
+
+
 @contextmanager
 def restored_behind_a_relay(folder, *, by_copying=False):
     """Serves a store of one star, and one that was restored from it.
@@ -26,9 +38,7 @@ def restored_behind_a_relay(folder, *, by_copying=False):
     Gives a relay to the first, a connection through that, and the second with its address.
     """
     old, new, vault, secrets = (folder / name for name in ["old", "new", "vault", "secrets"])
-    subprocess.run([BINARY, "secrets", secrets], check=True, capture_output=True)
-    line = [BINARY, "token", "--secrets", secrets, "--user=sender", "--rights=admin"]
-    token = subprocess.check_output(line, text=True).strip()
+    token = admin_token(secrets)
     with skyweave.open(old) as sky:
         sky.ingest("stars", STAR)
     if by_copying:
@@ -39,15 +49,15 @@ def restored_behind_a_relay(folder, *, by_copying=False):
 
     with ExitStack() as stack:
         servers = [stack.enter_context(serve(store, "--secrets", secrets)) for store in (old, new)]
-        before, after = (server["url"].removeprefix("grpc://") for server in servers)
+        before, after = map(address_of, servers)
         relay = stack.enter_context(closing(Relay(before, math.inf)))
         connection = stack.enter_context(skyweave.connect(relay.url, token=token))
         yield relay, connection, stack.enter_context(skyweave.open(new)), after
 
 
-def undoes_a_drop(folder, *, has_sent_since, batches_after_the_drop):
+def undoes_a_drop(folder, *, has_sent_since, batches_after_the_drop, by_copying=False):
     """Whether the late batch brings back its catalog, which is dropped while it is on its way."""
-    with restored_behind_a_relay(folder) as (relay, sender, sky, after):
+    with restored_behind_a_relay(folder, by_copying=by_copying) as (relay, sender, sky, after):
         for _ in range(LOST_BATCHES):
             sender.ingest("stars", STAR)
         relay.redirect(after)

@@ -15,7 +15,7 @@ use futures::stream::{
 };
 use skyweave_error::{Error, Result};
 use skyweave_formats::write_file_while;
-use skyweave_ledger::{Origin, Version};
+use skyweave_ledger::{Digest, Origin, Version};
 use skyweave_protocol::{Reply, Run, Want};
 use skyweave_query::Question;
 use skyweave_sky::Key;
@@ -45,6 +45,8 @@ pub struct Answer {
     version: Version,
     /// Another cluster at the same address may come to have a version of the same number.
     origin: Option<Origin>,
+    /// So may a copy of the store's folder, which has the same name.
+    digest: Option<Digest>,
     schema: SchemaRef,
     missing: Vec<Range<Key>>,
     cuts: Vec<Key>,
@@ -86,6 +88,7 @@ impl Answer {
             uploads,
             version,
             origin: prepared.origin,
+            digest: prepared.digest,
             schema: prepared.schema,
             missing: Vec::new(),
             cuts: prepared.cuts,
@@ -275,6 +278,7 @@ impl Answer {
             missing: self.missing.clone(),
             id: self.id,
             origin: self.origin,
+            digest: self.digest,
             time_left,
             ..Run::new(self.question.clone(), want)
         }

@@ -63,9 +63,7 @@ impl Sky {
         let in_doubt = |cause: &Error| {
             Error::OutcomeUnknown(format!("it may have been restored ({cause}); restore it again"))
         };
-        restored
-            .inspect(|&of| self.0.session.hear_of(of))
-            .map_err(|error| doubt.conclude_with(error, in_doubt))
+        restored.map_err(|error| doubt.conclude_with(error, in_doubt))
     }
 }
 

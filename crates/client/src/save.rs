@@ -10,7 +10,7 @@ use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
-use skyweave_protocol::{Reply, Save};
+use skyweave_protocol::{Moment, Reply, Save};
 use tokio::time::Instant;
 
 use crate::gateways::GatewayPeer;
@@ -57,9 +57,10 @@ impl Session {
     ) -> Result<Version> {
         // An attempt that lands late must not bring back a table that was dropped since.
         let began = Instant::now();
-        let as_of = self.insist(time_left, |gateway| gateway.far.clone().version()).await?;
+        let Moment { version: as_of, era } =
+            self.insist(time_left, |gateway| gateway.far.clone().now()).await?;
         let time_left = time_left.map(|left| left.saturating_sub(began.elapsed()));
-        let save = Save { name: name.to_owned(), key: key.to_owned(), as_of };
+        let save = Save { name: name.to_owned(), key: key.to_owned(), as_of, era };
         let attempt = |gateway| {
             let mut saved = run(gateway, save.clone()).try_filter_map(|of| ready(Ok(of.saved)));
             let unsaid =
@@ -76,7 +77,9 @@ impl Session {
                 last => Ok(last),
             })
         };
-        self.insist(time_left, attempt).await?.inspect(|&version| self.hear_of(version))
+        self.insist(time_left, attempt)
+            .await?
+            .inspect(|&version| self.hear_of(Moment { version, era }))
     }
 }
 

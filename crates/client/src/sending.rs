@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
-use skyweave_protocol::{Acknowledgement, Ingest, Receipt, Remainder, Rows, Service};
+use skyweave_protocol::{Acknowledgement, Ingest, Moment, Receipt, Remainder, Rows, Service};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Doubt;
@@ -28,7 +28,7 @@ pub(crate) struct Sending<'a, Read> {
     /// The batch on its nodes, until a gateway refuses its vouchers.
     staged: Mutex<Option<Arc<Staged>>>,
     /// The version that attempts are made as of. Without one, the next asks its gateway.
-    as_of: Mutex<Option<Version>>,
+    as_of: Mutex<Option<Moment>>,
     began: Instant,
     is_unread: Arc<AtomicBool>,
     /// Each attempt has a clone of this until it ends.
@@ -43,7 +43,7 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
         doubt: &'a Doubt,
         rows: Read,
         staged: Option<Staged>,
-        as_of: Option<Version>,
+        as_of: Option<Moment>,
         began: Instant,
     ) -> Self {
         let (staged, as_of) = (Mutex::new(staged.map(Arc::new)), Mutex::new(as_of));
@@ -57,7 +57,7 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
     }
 
     /// The version that the next attempt would be made as of, unless it would ask for one.
-    pub(crate) fn as_of(&self) -> Option<Version> {
+    pub(crate) fn as_of(&self) -> Option<Moment> {
         *self.as_of.lock()
     }
 
@@ -66,15 +66,17 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
         let Self { doubt, as_of, .. } = self;
         let (gateway, under_way) = (gateway.far.clone(), self.under_way.clone());
         if as_of.lock().is_none() {
-            let latest = gateway.clone().version().await?;
+            let latest = gateway.clone().now().await?;
             as_of.lock().get_or_insert(latest);
         }
+        let known = as_of.lock().unwrap_or_default();
         let ingest = Ingest {
-            as_of: as_of.lock().unwrap_or_default(),
+            as_of: known.version,
+            era: known.era,
             waited: self.began.elapsed(),
             ..self.ingest.clone()
         };
-        let (known, staged) = (ingest.as_of, self.staged.lock().clone());
+        let staged = self.staged.lock().clone();
         let sent = match staged {
             None => self.relay(gateway, ingest).await,
             Some(staged) => self.hand_over(gateway, &ingest, &staged).await,
@@ -91,7 +93,7 @@ impl<'a, Read: Fn() -> Rows> Sending<'a, Read> {
             return Err(error);
         }
         drop(under_way);
-        let since = *self.overtaken.lock().entry(known).or_insert_with(Instant::now);
+        let since = *self.overtaken.lock().entry(known.version).or_insert_with(Instant::now);
         let others_end = async {
             while Arc::strong_count(&self.under_way) > 1 {
                 sleep(TIME_BETWEEN_LOOKS).await;
@@ -157,6 +159,7 @@ mod tests {
         let gateway = Peer::<dyn Service>::new("only", store.clone());
         let first = Ingest::new("stars", "a");
         let before = store.clone().ingest(first.clone(), star()).await.unwrap().receipt.version;
+        let before = Moment::from(before);
 
         // The rows of the first attempt stall once the gateway has begun to read them.
         let ((began, has_begun), (release, released)) = (oneshot::channel(), oneshot::channel());

@@ -8,7 +8,9 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Version};
-use skyweave_protocol::{Ingest, MOST_ROWS_OF_A_VISIT, Patience, Peer, Receipt, Rows, Service};
+use skyweave_protocol::{
+    Ingest, MOST_ROWS_OF_A_VISIT, Moment, Patience, Peer, Receipt, Rows, Service,
+};
 use tokio::time::{Instant, timeout};
 
 use crate::Courier;
@@ -40,7 +42,7 @@ pub struct Session {
     /// Catalogs and keys whose ingests ended in doubt, and might yet commit.
     keys_in_doubt: Mutex<HashSet<(String, String)>>,
     /// The latest version that a cluster has told this connection of.
-    version: Mutex<Option<Version>>,
+    heard: Mutex<Option<Moment>>,
 }
 
 impl Session {
@@ -56,7 +58,7 @@ impl Session {
     }
 
     pub(crate) fn new(gateways: Gateways) -> Self {
-        Self { gateways, courier: None, keys_in_doubt: Mutex::default(), version: Mutex::default() }
+        Self { gateways, courier: None, keys_in_doubt: Mutex::default(), heard: Mutex::default() }
     }
 
     /// Makes a call that does no harm twice, on whichever gateway will answer it.
@@ -107,7 +109,7 @@ impl Session {
         time_left: Option<Duration>,
     ) -> Result<Receipt> {
         // A part in doubt is refused for good if its version is too old, and can spare a round trip.
-        let as_of = self.version.lock().filter(|_| ingest.part.is_none());
+        let as_of = self.heard.lock().filter(|_| ingest.part.is_none());
         let began = Instant::now();
         let staged = match self.courier.as_ref().zip(row_count) {
             Some((courier, count)) => courier.stage(&self.gateways, ingest, &rows, count).await,
@@ -135,8 +137,8 @@ impl Session {
             .await
             .flatten();
         // Versions go back only if an older back-up was restored. What was heard before is then void.
-        if sending.as_of().is_some_and(|latest| Some(latest) < as_of) {
-            *self.version.lock() = sending.as_of();
+        if sending.as_of().zip(as_of).is_some_and(|(now, then)| now.version < then.version) {
+            *self.heard.lock() = sending.as_of();
         }
         // Unless a file is what is missing, a matched catalog is, and no attempt can use a later one.
         if matches!(sent, Err(Error::NotFound(_))) && !sending.has_failed_to_read() {
@@ -161,7 +163,9 @@ impl Session {
             }
             result => result,
         };
-        result.iter().for_each(|receipt| self.hear_of(receipt.version));
+        result
+            .iter()
+            .for_each(|&Receipt { version, era, .. }| self.hear_of(Moment { version, era }));
         let name = (ingest.catalog, ingest.key);
         match &result {
             Err(Error::OutcomeUnknown(_)) => self.keys_in_doubt.lock().insert(name),
@@ -186,14 +190,14 @@ impl Session {
 
     /// What would be refused is refused here, where a gateway that fails leaves no doubt. And an
     /// attempt that lands late must not touch a catalog that has taken the name since this version.
-    async fn rehearse(&self, change: &Change, time_left: Option<Duration>) -> Result<Version> {
+    async fn rehearse(&self, change: &Change, time_left: Option<Duration>) -> Result<Moment> {
         self.insist(time_left, |gateway| gateway.far.clone().rehearse(change.clone())).await
     }
 
     async fn change_as_of(
         &self,
         change: &Change,
-        mut as_of: Version,
+        mut as_of: Moment,
         doubt: &Doubt,
         time_left: Option<Duration>,
     ) -> Result<Version> {
@@ -219,14 +223,15 @@ impl Session {
         if matches!((change, &changed), (Change::Retract { .. }, Err(Error::NotFound(_)))) {
             doubt.dispel();
         }
-        changed.inspect(|&version| self.hear_of(version))
+        changed.inspect(|&version| self.hear_of(Moment { version, ..as_of }))
     }
 
     /// Saves the next ingest a round trip. An embedded store, which is tried only once, asks anew.
-    pub(crate) fn hear_of(&self, version: Version) {
+    pub(crate) fn hear_of(&self, moment: Moment) {
         if let Gateways::Remote(..) = self.gateways {
-            let mut known = self.version.lock();
-            *known = Some(version).max(*known);
+            let mut known = self.heard.lock();
+            let is_later = |of: &Moment| of.era == moment.era && of.version > moment.version;
+            *known = known.filter(is_later).or(Some(moment));
         }
     }
 
@@ -319,12 +324,12 @@ mod tests {
         let ((session, _lock), (other, _other_lock)) = (open().await, open().await);
         attempts_to_send(&session, "a").await;
         attempts_to_send(&other, "b").await;
-        session.hear_of(Version(2));
+        session.hear_of(Version(2).into());
         assert_eq!(attempts_to_send(&session, "c").await, 1);
 
-        session.hear_of(Version(20));
+        session.hear_of(Version(20).into());
         assert_eq!(attempts_to_send(&session, "d").await, 2);
-        assert_eq!(*session.version.lock(), Some(Version(4)));
+        assert_eq!(session.heard.lock().map(|of| of.version), Some(Version(4)));
     }
 
     fn ingest_of(part: Option<Part>) -> Ingest {
@@ -369,7 +374,7 @@ mod tests {
         let rows = Rows { heading, batches: stream::iter([Ok(star)]).boxed() };
         gateway.clone().ingest(ingest, rows).await.unwrap();
 
-        let (as_of, doubt) = (gateway.clone().version().await.unwrap(), Doubt::default());
+        let (as_of, doubt) = (gateway.clone().now().await.unwrap(), Doubt::default());
         assert!(
             doubt.attempt_change(std::future::pending::<Result<()>>()).now_or_never().is_none()
         );

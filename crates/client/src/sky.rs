@@ -201,7 +201,6 @@ impl Sky {
         let both = async { tokio::try_join!(assessed, session.gateways.faulty_disks().map(Ok)) };
         let (mut health, faulty_disks) = self.0.runtime.wait(&mut call, both)?;
         health.faulty_disks.extend(faulty_disks);
-        session.hear_of(health.version);
         Ok(health)
     }
 

@@ -59,7 +59,10 @@ pub async fn open_embedded_with(
     });
     let lock = lock.await?;
     let is_alone = lock.try_alone();
-    if !is_alone {
+    if is_alone {
+        let lock = lock.clone();
+        on_disk(&folder, move |_| lock.end_opening()).await?;
+    } else {
         lock.share().await?;
     }
 
@@ -92,6 +95,8 @@ pub async fn open_embedded_with(
     let scratch = Scratch::new(&folder, Gateway::SCRATCH_MEMORY_BYTES);
     let gateway =
         Gateway::new(ledger, Arc::new(move |_| Ok(node.clone())), scratch, workers, settings);
+    let (its_lock, version) = (lock.clone(), state.version());
+    gateway.belong_to(on_disk(&folder, move |_| Ok(its_lock.opening(version, is_alone))).await?);
     if is_alone {
         if state.cluster.is_some()
             && let Err(error) = tidy(&gateway, store, log, lock.clone()).await
@@ -200,7 +205,8 @@ fn kept_by(state: &State) -> BTreeSet<SegmentId> {
 mod tests {
     use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
     use futures::stream::{self, StreamExt, TryStreamExt};
-    use skyweave_protocol::{Heading, Ingest, Receipt, Rows, Run, Service, Want};
+    use skyweave_ledger::{Change, Version};
+    use skyweave_protocol::{Heading, Ingest, Moment, Receipt, Rows, Run, Service, Want};
     use skyweave_query::{Query, Source};
     use tokio::time::sleep;
 
@@ -224,6 +230,28 @@ mod tests {
         let search = Run::new(Query::search(Source::Catalog("stars".into())), Want::Rows);
         let replies = gateway.run(search, Vec::new()).await?;
         replies.try_fold(0, async |rows, reply| Ok(rows + reply.rows)).await
+    }
+
+    #[tokio::test]
+    async fn an_attempt_is_taken_by_whoever_shares_its_store_or_opens_it_next_but_not_by_an_older_copy()
+     {
+        let _turn = FORKING.lock().await;
+        let folder = tempfile::tempdir().unwrap();
+        let open = async || open_embedded(folder.path(), TilingPolicy::default()).await.unwrap();
+        let expire = async |gateway: Arc<Gateway>, as_of| {
+            gateway.change(Change::Expire(Version(0)), as_of).await
+        };
+        let (first, second) = (open().await, open().await);
+        send_a_star(first.0.clone(), "a").await.unwrap();
+        let heard = first.0.clone().now().await.unwrap();
+        expire(second.0.clone(), heard).await.unwrap();
+        drop((first, second));
+
+        let (next, _lock) = open().await;
+        expire(next.clone(), heard).await.unwrap();
+        // Had the first opening reached version 2, this would be an older copy that has caught up.
+        let version = send_a_star(next.clone(), "b").await.unwrap().version;
+        assert!(expire(next, Moment { version, ..heard }).await.unwrap_err().is_overtaken());
     }
 
     #[tokio::test]

@@ -1,11 +1,14 @@
 //! How the processes that use an embedded store know of each other.
 
 use std::fs::{File, TryLockError};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
+use skyweave_ledger::Version;
+use skyweave_store::fresh_id;
 use tokio::time::sleep;
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(10);
@@ -17,6 +20,14 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_millis(10);
 pub struct StoreLock {
     files: [(PathBuf, File); 2],
     is_shared: AtomicBool,
+}
+
+/// A time throughout which some process has a store open, so that no copy can have taken its place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Opening {
+    pub(crate) name: u128,
+    /// The latest version when it began.
+    pub(crate) version: Version,
 }
 
 impl StoreLock {
@@ -33,6 +44,33 @@ impl StoreLock {
     /// Whether nobody else uses the store. Either way, others may wait until it is shared.
     pub(crate) fn try_alone(&self) -> bool {
         self.files.iter().all(|(_, file)| file.try_lock().is_ok())
+    }
+
+    /// Forgets the last opening. Whoever finds the store unused must do this before all else.
+    pub(crate) fn end_opening(&self) -> Result<()> {
+        let [_, (path, file)] = &self.files;
+        file.set_len(0).map_err(|cause| Error::writing(path, &cause))
+    }
+
+    /// The opening that the file names, or else one that begins at `version`. A process that
+    /// `is_alone` names it there, for those that will share the store.
+    ///
+    /// If that fails, as on a full disk, each of them has an opening of its own. They then refuse
+    /// some of the attempts of each other's senders, which is safe.
+    pub(crate) fn opening(&self, version: Version, is_alone: bool) -> Opening {
+        let [_, (path, file)] = &self.files;
+        let fresh = Opening { name: fresh_id().as_u128(), version };
+        if is_alone {
+            let _ = (&*file).write_all(format!("{:x} {version}\n", fresh.name).as_bytes());
+            return fresh;
+        }
+        let named = || {
+            let line = std::fs::read_to_string(path).ok()?;
+            let (name, version) = line.strip_suffix('\n')?.split_once(' ')?;
+            let name = u128::from_str_radix(name, 16).ok()?;
+            Some(Opening { name, version: Version(version.parse().ok()?) })
+        };
+        named().unwrap_or(fresh)
     }
 
     /// Lets others in, and waits for anyone who has the store alone. That process may have been
@@ -74,6 +112,16 @@ mod tests {
         let [ours, theirs] = [&here, &there].map(|of| StoreLock::open(of.path(), &file).unwrap());
         theirs.share().await.unwrap();
         assert!(!ours.try_alone());
+    }
+
+    #[test]
+    fn those_who_share_a_store_share_its_opening_and_the_next_to_find_it_unused_begins_another() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || StoreLock::open(folder.path(), &folder.path().join("lock")).unwrap();
+        let first = open().opening(Version(1), true);
+        assert_eq!(open().opening(Version(2), false), first);
+        open().end_opening().unwrap();
+        assert_ne!(open().opening(Version(1), false), first);
     }
 
     #[test]

@@ -173,7 +173,7 @@ async fn a_batch_that_waited_on_disk_keeps_each_text_with_its_row() {
 #[tokio::test]
 async fn a_saved_piece_has_the_rows_of_all_its_turns() {
     let (gateway, _folder) = site(stars(ROWS), HUGE_COST).await;
-    let save = Some(Save { name: "ids".into(), key: "once".into(), as_of: Version(1) });
+    let save = Some(Save { name: "ids".into(), key: "once".into(), as_of: Version(1), era: None });
     let run = Run { save, ..Run::new(search("stars", &["id"]), Want::Rows) };
     pieces(&gateway, run, Vec::new()).await;
     assert_each_id_once(&rows_of(&gateway, search("ids", &[])).await);
@@ -227,7 +227,7 @@ async fn batches_are_refused_before_their_records_fill_the_gateway() {
     assert_eq!(send(0, 0).await, Ok(()), "a repeat is still acknowledged");
 
     let change = async |change| {
-        let latest = gateway.clone().version().await.unwrap();
+        let latest = gateway.clone().now().await.unwrap();
         gateway.clone().change(change, latest).await.unwrap()
     };
     change(Change::Expire(change(Change::Drop("keys".into())).await)).await;

@@ -32,7 +32,12 @@ async fn a_save_can_be_ended_for_as_long_as_it_waits_for_its_reader() {
     let ingest = Ingest::new("pile", "all");
     gateway.clone().ingest(ingest, pile()).await.unwrap();
 
-    let save = Some(Save { name: "copy".into(), key: "once".into(), as_of: Default::default() });
+    let save = Some(Save {
+        name: "copy".into(),
+        key: "once".into(),
+        as_of: Default::default(),
+        era: None,
+    });
     let run = Run { save, ..Run::new(Query::search(Source::Catalog("pile".into())), Want::Rows) };
     let mut replies = gateway.clone().run(run, Vec::new()).await.unwrap();
     let mut rows = 0;

@@ -12,7 +12,8 @@ use skyweave_cluster::{DirectRoute, Gateway, Limits, Settings, StorageNode, Upke
 use skyweave_error::Result;
 use skyweave_ledger::{EmbeddedLog, Ledger};
 use skyweave_protocol::{
-    Chart, Connect, Delivered, Delivery, Handover, Node, Outline, Seal, Service, Stop, Visit,
+    Chart, Connect, Delivered, Delivery, Handover, Moment, Node, Outline, Seal, Service, Stop,
+    Visit,
 };
 use skyweave_security::{GatewaySecrets, NodeSecrets, Right, create_secrets};
 use skyweave_sky::{Radius, Tiling, TilingPolicy};
@@ -203,8 +204,14 @@ impl Racks {
         for delivery in deliveries {
             vouchers.extend(self.deliver(delivery, 0).await?.voucher);
         }
-        let as_of = self.gateway.clone().version().await?;
-        Ok(Handover { brief: deliveries[0].brief.clone(), vouchers, as_of, waited: Duration::MAX })
+        let Moment { version: as_of, era } = self.gateway.clone().now().await?;
+        Ok(Handover {
+            brief: deliveries[0].brief.clone(),
+            vouchers,
+            as_of,
+            waited: Duration::MAX,
+            era,
+        })
     }
 }
 

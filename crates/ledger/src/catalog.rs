@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 use skyweave_sky::{Cell, Radius};
 
+use crate::digest::Sums;
 use crate::{Fingerprint, Ids, Layout, Segment, SegmentIndex, Version, Versions};
 
 /// A field that lies on a corner of large cells needs four, and so this leaves it a close fit.
@@ -32,6 +33,9 @@ pub struct Catalog {
     pub retracted: OrdMap<Version, Version>,
     /// Its segments by cell.
     pub segments: SegmentIndex,
+    /// What it adds to the digest of each version. Whoever reads a catalog must make these again.
+    #[serde(skip)]
+    pub(crate) sums: Sums,
 }
 
 /// What is remembered of a batch. Its rows are in whichever segments have its version.
@@ -83,8 +87,23 @@ impl Snapshot {
 
 impl Catalog {
     pub(crate) fn new(name: &str, created: Version, layout: Arc<Layout>) -> Self {
-        let (dropped, batches, retracted, segments) = Default::default();
-        Self { name: name.to_owned(), created, dropped, layout, batches, retracted, segments }
+        let (dropped, batches, retracted, segments, sums) = Default::default();
+        let name = name.to_owned();
+        Self { name, created, dropped, layout, batches, retracted, segments, sums }.with_sums()
+    }
+
+    pub(crate) fn with_sums(self) -> Self {
+        Self { sums: Sums::of(&self), ..self }
+    }
+
+    pub(crate) fn add(&mut self, key: String, batch: Batch) {
+        self.sums.add_batch(&key, &batch);
+        self.batches.insert(key, batch);
+    }
+
+    pub(crate) fn retract(&mut self, batch: Version, at: Version) {
+        self.sums.add_retraction(batch, at);
+        self.retracted.insert(batch, at);
     }
 
     /// Whether `version` has this catalog.
@@ -177,6 +196,7 @@ impl Catalog {
 
     /// Forgets what only versions before `horizon` need, and gives up the segments of that kind.
     pub(crate) fn expire(&mut self, horizon: Version) -> Vec<Segment> {
+        self.sums.expire(horizon);
         for (key, batch) in &self.batches.clone() {
             if batch.version < horizon && !(batch.footprint.is_empty() && batch.matches.is_empty())
             {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::Radius;
 use skyweave_store::ClusterId;
@@ -19,6 +19,7 @@ use crate::{
 pub struct Catalogs {
     /// The latest version.
     pub version: Version,
+    #[serde(deserialize_with = "read_catalogs")]
     by_creation: OrdMap<Version, Catalog>,
     loads: OrdMap<(String, String), Load>,
     last_dropped: OrdMap<String, Version>,
@@ -289,7 +290,7 @@ impl Catalogs {
     }
 
     pub(crate) fn restored(Contents { origin, catalogs, last_dropped, .. }: Contents) -> Self {
-        let by_creation = catalogs.into_iter().map(|catalog| (catalog.created, catalog)).collect();
+        let by_creation = by_creation(catalogs);
         Self { version: origin.version, by_creation, last_dropped, ..Self::default() }
     }
 
@@ -385,7 +386,7 @@ impl Catalogs {
         let catalog =
             self.by_creation.entry(created).or_insert_with(|| Catalog::new(name, created, layout));
         let versions = Versions::only(batch.version);
-        catalog.batches.insert(key, Batch { footprint: footprint(&segments), ..batch });
+        catalog.add(key, Batch { footprint: footprint(&segments), ..batch });
         for segment in segments {
             catalog.segments.insert(Segment { versions, ..segment });
         }
@@ -438,7 +439,7 @@ impl Catalogs {
             return Err(dropped_first(name, key, dropped));
         }
         let (created, version) = (catalog.created, self.next_version());
-        self.by_creation[&created].retracted.insert(batch, version);
+        self.by_creation[&created].retract(batch, version);
         Ok((version, Vec::new()))
     }
 
@@ -524,6 +525,16 @@ impl Catalogs {
         self.version.0 += 1;
         self.version
     }
+}
+
+fn read_catalogs<'de, D: Deserializer<'de>>(from: D) -> Result<OrdMap<Version, Catalog>, D::Error> {
+    let read = OrdMap::<Version, Catalog>::deserialize(from)?;
+    Ok(by_creation(read.into_iter().map(|(_, catalog)| catalog)))
+}
+
+/// Catalogs that were read from a checkpoint or a back-up, ready for use.
+fn by_creation(read: impl IntoIterator<Item = Catalog>) -> OrdMap<Version, Catalog> {
+    read.into_iter().map(|catalog| (catalog.created, catalog.with_sums())).collect()
 }
 
 fn dropped_first(name: &str, key: &str, dropped: Version) -> Error {

@@ -11,7 +11,7 @@ use skyweave_ledger::{
     Move, NodeId, Part, Position, Replacement, Segment, State, Status, Target, Version, Versions,
 };
 use skyweave_sky::{Cell, Radius};
-use skyweave_store::{DiskId, Epoch, SegmentId, StagingId};
+use skyweave_store::{ClusterId, DiskId, Epoch, SegmentId, StagingId};
 use uuid::Uuid;
 
 /// Five nodes in five racks, with a steward.
@@ -484,4 +484,82 @@ fn a_part_from_before_a_load_was_given_up_neither_reopens_it_nor_joins_the_next(
     assert!(matches!(cluster.apply(lingering[1].clone()), Err(Error::Unavailable(_))));
     cluster.apply(part(&cluster, "load", 1)).unwrap();
     assert!(cluster.0.catalogs.get("stars").is_some());
+}
+
+#[test]
+fn the_digest_of_a_version_never_changes_while_the_version_is_kept() {
+    let mut cluster = Cluster::new();
+    cluster.apply(Entry::Found(ClusterId::fresh())).unwrap();
+    let (mut digests, mut effects) = (vec![cluster.0.digest_at(Version(0))], [0; 7]);
+    for step in 0..600_u64 {
+        let dice = xxhash_rust::xxh3::xxh3_64(&step.to_le_bytes()).to_le_bytes().map(usize::from);
+        let (name, key) = (["stars", "night"][dice[0] % 2].to_owned(), (dice[1] % 6).to_string());
+        let (latest, kind) = (cluster.0.version(), dice[2] % effects.len());
+        let commit = Commit { catalog: name.clone(), ..cluster.staged(&key) };
+        let entry = match kind {
+            0 | 1 => Entry::Commit(commit),
+            2 => {
+                let part = Some(Part { index: dice[3] as u32 % 2, count: 2 });
+                Entry::Commit(Commit { key: "load".into(), part, ..commit })
+            }
+            3 => Entry::Change(Change::Retract { catalog: name, key }, latest),
+            4 if dice[3] % 3 == 0 => Entry::Change(Change::Drop(name), latest),
+            4 => continue,
+            5 => Entry::Change(Change::Expire(Version(latest.0.saturating_sub(8))), latest),
+            _ => {
+                let Some(catalog) = cluster.0.catalogs.get(&name) else { continue };
+                let old = catalog.segments.iter().map(Segment::key).collect();
+                let merged = Replacement { owner: catalog.created, old, new: commit.segments };
+                Entry::Decide(1, Decision::Replace(commit.epoch, vec![merged]))
+            }
+        };
+        effects[kind] += usize::from(cluster.apply(entry).is_ok());
+        let state = &cluster.0;
+        digests.extend((state.version() > latest).then(|| state.digest_at(state.version())));
+
+        let restarted: State = postcard::from_bytes(&postcard::to_stdvec(state).unwrap()).unwrap();
+        let shipped = postcard::to_stdvec(&state.contents().unwrap()).unwrap();
+        let mut restored = Cluster::new();
+        restored.apply(Entry::Restore(postcard::from_bytes(&shipped).unwrap(), Epoch(0))).unwrap();
+        for (version, &digest) in (0..).zip(&digests).skip(state.calendar.horizon.0 as usize) {
+            for state in [state, &restarted, &restored.0] {
+                assert_eq!(state.check_digest(Version(version), digest), Ok(()), "step {step}");
+            }
+        }
+    }
+    assert!(effects.iter().all(|&count| count >= 10), "{effects:?}");
+}
+
+#[test]
+fn copies_that_have_gone_different_ways_have_different_digests() {
+    let mut first = Cluster::new();
+    _ = [first.commit("a"), first.commit("b")];
+    let (commit, latest) = (first.staged("c"), first.0.version());
+    let retract = |key: &str| Change::Retract { catalog: "stars".into(), key: key.into() };
+    let fingerprint = Fingerprint { hash: 8, ..commit.fingerprint };
+    let Target::Like(layout) = &commit.target else { unreachable!() };
+    let target = Target::Like(Arc::new(Layout { ra: 2, dec: 1, ..Layout::clone(layout) }));
+    let ways = [
+        Entry::Commit(commit.clone()),
+        Entry::Commit(Commit { fingerprint, ..commit.clone() }),
+        Entry::Commit(Commit { key: "d".into(), ..commit.clone() }),
+        Entry::Commit(Commit { catalog: "day".into(), ..commit.clone() }),
+        Entry::Commit(Commit { catalog: "night".into(), ..commit.clone() }),
+        Entry::Commit(Commit { catalog: "night".into(), target, ..commit }),
+        Entry::Change(retract("a"), latest),
+        Entry::Change(retract("b"), latest),
+        Entry::Change(Change::Drop("stars".into()), latest),
+    ];
+    let copies = ways.map(|way| {
+        let mut copy = Cluster(first.0.clone());
+        assert_eq!(copy.apply(way), Ok(Version(3)));
+        copy.0
+    });
+    for copy in &copies {
+        let digest = copy.digest_at(Version(3));
+        let alike = copies.iter().filter(|of| of.check_digest(Version(3), digest).is_ok());
+        assert_eq!(alike.count(), 1);
+    }
+    // A client may hold a result while its cluster is upgraded.
+    assert_eq!(format!("{:?}", copies[6].digest_at(Version(3))), "Digest(112585962971396797)");
 }

@@ -20,7 +20,7 @@ use skyweave_query::{Task, Unit};
 use skyweave_sky::{Cell, Radius, Tiling};
 use skyweave_store::{ClusterId, DiskId, Epoch, StagingId};
 
-use crate::{Acknowledgement, Node, Peer, Sealable, Sealed, Timings};
+use crate::{Acknowledgement, Era, Node, Peer, Sealable, Sealed, Timings};
 
 /// What a sender needs to cut a catalog's visits, and to reach the nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -223,6 +223,9 @@ pub struct Handover {
     pub as_of: Version,
     /// How long its sender has been at it already. This is only ever shown.
     pub waited: Duration,
+    /// The era in which the sender heard of `as_of`. An earlier build does not say.
+    #[serde(deserialize_with = "crate::trailer")]
+    pub era: Option<Era>,
 }
 
 /// A receipt that lacks the pairs which its sender has already.

@@ -13,7 +13,7 @@ use skyweave_query::{Query, Source};
 use skyweave_sky::Radius;
 use skyweave_store::batch_bytes;
 
-use crate::Timings;
+use crate::{Era, Timings};
 
 /// A client gathers no more pairs than this for one receipt, which is about eleven million.
 const MOST_GATHERED_BYTES: usize = 256 << 20;
@@ -35,6 +35,10 @@ pub struct Receipt {
     pub has_expired: bool,
     /// Where the time went, on the gateway and on the direct route.
     pub timings: Timings,
+    /// The era in which the batch was acknowledged. A receipt that is looked up has none, and nor
+    /// has one from an earlier build.
+    #[serde(deserialize_with = "crate::trailer")]
+    pub era: Option<Era>,
 }
 
 /// A batch's pairs with one catalog.

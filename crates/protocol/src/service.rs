@@ -11,14 +11,14 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use skyweave_batch::ColumnNames;
 use skyweave_error::{Result, invalid};
-use skyweave_ledger::{Change, Layout, Origin, Part, Version, schema_bytes};
+use skyweave_ledger::{Change, Digest, Layout, Origin, Part, Version, schema_bytes};
 use skyweave_query::Question;
 use skyweave_sky::{EVERY_KEY, Key, Radius};
 use skyweave_store::SegmentId;
 
 use crate::{
-    Acknowledgement, Chart, Handover, Health, Metrics, Outline, Ping, Receipt, Remainder, Route,
-    Running, Shipment, User,
+    Acknowledgement, Chart, Era, Handover, Health, Metrics, Moment, Outline, Ping, Receipt,
+    Remainder, Route, Running, Shipment, User,
 };
 
 /// A batch with more rows than this is a bulk load, for which throughput matters and waits do not.
@@ -49,14 +49,19 @@ pub trait Service: Ping {
     /// Every catalog, at the latest version.
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>>;
 
+    /// The latest version, as an attempt must name it.
+    async fn now(self: Arc<Self>) -> Result<Moment>;
+
     /// The latest version.
-    async fn version(self: Arc<Self>) -> Result<Version>;
+    async fn version(self: Arc<Self>) -> Result<Version> {
+        Ok(self.now().await?.version)
+    }
 
     /// The latest version, or the error that making `change` there would give. This changes nothing.
-    async fn rehearse(self: Arc<Self>, change: Change) -> Result<Version>;
+    async fn rehearse(self: Arc<Self>, change: Change) -> Result<Moment>;
 
-    /// Changes what there was at version `as_of`, and gives the first version that shows it.
-    async fn change(self: Arc<Self>, change: Change, as_of: Version) -> Result<Version>;
+    /// Changes what there was `as_of` then, and gives the first version that shows it.
+    async fn change(self: Arc<Self>, change: Change, as_of: Moment) -> Result<Version>;
 
     /// Pins the latest version and ships those of its segments that are `wanted`, which the caller
     /// may choose once it has seen the contents. They are kept for as long as the shipment lasts.
@@ -130,6 +135,9 @@ pub struct Ingest {
     pub part: Option<Part>,
     /// Any version that the sender knows of. If the catalog was dropped since, this is refused.
     pub as_of: Version,
+    /// The era in which `as_of` was heard of. This travels at the end of the request.
+    #[serde(skip)]
+    pub era: Option<Era>,
     /// How long its sender has been at it already. This is only ever shown.
     pub waited: Duration,
     /// The rows are only to be compared with those that have the key. If none has it, that is a
@@ -141,8 +149,8 @@ impl Ingest {
     /// A whole batch that is matched with nothing, from a sender who knows of no version yet.
     pub fn new(catalog: impl Into<String>, key: impl Into<String>) -> Self {
         let (catalog, key) = (catalog.into(), key.into());
-        let (matches, part, as_of, waited) = Default::default();
-        Self { catalog, key, matches, part, as_of, waited, must_repeat: false }
+        let (matches, part, as_of, era, waited) = Default::default();
+        Self { catalog, key, matches, part, as_of, era, waited, must_repeat: false }
     }
 }
 
@@ -182,6 +190,9 @@ pub struct Prepared {
     /// The snapshot again, with the store or cluster that has it. An earlier build does not say.
     #[serde(deserialize_with = "crate::trailer")]
     pub origin: Option<Origin>,
+    /// What the catalogs held in that snapshot. An earlier build does not say.
+    #[serde(deserialize_with = "crate::trailer")]
+    pub digest: Option<Digest>,
 }
 
 /// One run of a query.
@@ -203,6 +214,9 @@ pub struct Run {
     /// is another. This travels at the end of the request.
     #[serde(skip)]
     pub origin: Option<Origin>,
+    /// What the catalogs held in that snapshot. It is checked, and travels, with the `origin`.
+    #[serde(skip)]
+    pub digest: Option<Digest>,
     /// Whose share of the cluster it uses. A gateway's port takes this from the token.
     #[serde(skip)]
     pub user: User,
@@ -217,13 +231,16 @@ pub struct Save {
     pub key: String,
     /// Any version that the caller knows of. If the name was dropped since, this is refused.
     pub as_of: Version,
+    /// The era in which `as_of` was heard of. This travels at the end of the request.
+    #[serde(skip)]
+    pub era: Option<Era>,
 }
 
 impl Run {
     /// A run over the whole sky.
     pub fn new(question: impl Into<Question>, want: Want) -> Self {
-        let (missing, id, time_left, save, origin, user) = Default::default();
-        Self { question: question.into(), want, missing, id, time_left, save, origin, user }
+        let (missing, id, time_left, save, origin, digest, user) = Default::default();
+        Self { question: question.into(), want, missing, id, time_left, save, origin, digest, user }
     }
 
     /// Refuses `missing` ranges that no survey would have found, and saving less than everything.

@@ -63,6 +63,7 @@ impl Forgery {
             vouchers: Vec::new(),
             as_of: Version(1),
             waited: Default::default(),
+            era: None,
         }
     }
 

@@ -225,7 +225,7 @@ fn served_calls(site: &Site, address: &str, is_encrypted: bool, token: Option<&s
             gateway.clone().receipt("optical".into(), "k".into()).await.err(),
             gateway.clone().catalogs().await.err(),
             gateway.clone().version().await.err(),
-            gateway.clone().change(Change::Drop("none".into()), as_of).await.err(),
+            gateway.clone().change(Change::Drop("none".into()), as_of.into()).await.err(),
             gateway.clone().join("nowhere".into()).await.err(),
             gateway.clone().back_up(Box::pin(futures::stream::empty())).await.err(),
             gateway.clone().restore(shipment).await.err(),

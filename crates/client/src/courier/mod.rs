@@ -168,8 +168,8 @@ impl Staged {
         Self { brief, vouchers, matches, timings }
     }
 
-    pub(crate) fn handover(&self, &Ingest { as_of, waited, .. }: &Ingest) -> Handover {
-        Handover { brief: self.brief.clone(), vouchers: self.vouchers.clone(), as_of, waited }
+    pub(crate) fn handover(&self, &Ingest { as_of, era, waited, .. }: &Ingest) -> Handover {
+        Handover { brief: self.brief.clone(), vouchers: self.vouchers.clone(), as_of, waited, era }
     }
 
     /// The whole receipt: what the gateway sent, and those of the nodes' pairs that still stand.

@@ -31,8 +31,8 @@ impl Gateway {
             ));
         }
         let Visit { catalog, created, key, matches, .. } = brief.visit.clone();
-        let Handover { as_of, waited, .. } = handover;
-        self.check_reached(as_of).await?;
+        let Handover { as_of, era, waited, .. } = handover;
+        self.check_fenced(as_of, era).await?;
         let ingest = Ingest { matches, as_of, waited, ..Ingest::new(catalog, key) };
         let segments = all_segments(&brief, &vouchers)?;
         let fingerprint = audit(&brief, &vouchers, &direct.seal)?;

@@ -47,7 +47,7 @@ impl Gateway {
     ) -> Result<Stored> {
         check(ingest)?;
         self.enrol().await?;
-        self.check_reached(ingest.as_of).await?;
+        self.check_fenced(ingest.as_of, ingest.era).await?;
         let Admitted { state, intake, earlier } = self.admit_batch(ingest, &rows.heading).await?;
         let target = match state.catalogs.get(&ingest.catalog) {
             Some(catalog) if catalog.layout == intake.layout => Target::Existing(catalog.created),

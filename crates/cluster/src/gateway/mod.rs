@@ -5,6 +5,7 @@ mod carrying;
 mod commit;
 mod copies;
 mod dispatch;
+mod eras;
 mod handover;
 mod headings;
 mod ingest;
@@ -34,8 +35,8 @@ mod survey;
 mod tally;
 mod waits;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -44,8 +45,8 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Change, Entry, Ledger, State, Version};
 use skyweave_protocol::{
     Acknowledgement, CatalogSummary, Chart, Connect, Handover, Heading, Health, Ingest, Metrics,
-    Outline, Ping, Prepared, Priority, Receipt, Remainder, Reply, Route, Rows, Run, Running,
-    Service, Shipment, User,
+    Moment, Outline, Ping, Prepared, Priority, Receipt, Remainder, Reply, Route, Rows, Run,
+    Running, Service, Shipment, User,
 };
 use skyweave_query::Question;
 use skyweave_sky::TilingPolicy;
@@ -64,6 +65,7 @@ use self::tally::Tally;
 use self::waits::Waits;
 use crate::roster::Roster;
 use crate::steward::Steward;
+use crate::store_lock::Opening;
 use crate::workers::take_turn;
 use crate::{Upkeep, Workers, telemetry};
 
@@ -98,6 +100,8 @@ pub struct Gateway {
     scratch: Scratch,
     settings: Settings,
     enrolled: OnceCell<()>,
+    /// Only an embedded store has this.
+    opening: OnceLock<Opening>,
     /// Places for each priority, so that loads and look-ups never take those of visits.
     batches: [Arc<Semaphore>; 2],
     desk: Desk,
@@ -137,6 +141,7 @@ impl Gateway {
             scratch,
             settings,
             enrolled,
+            opening: OnceLock::new(),
             batches,
             desk,
             pacing: Pacing::default(),
@@ -173,19 +178,6 @@ impl Gateway {
     async fn latest(&self) -> Result<State> {
         self.enrol().await?;
         self.roster.latest().await
-    }
-
-    /// Refuses an attempt as of a version that this cluster has not reached, for no drop would fence
-    /// it. Its sender must have heard of that version before an older back-up was restored here.
-    async fn check_reached(&self, as_of: Version) -> Result<()> {
-        // This gateway may merely lag behind the one that told the sender.
-        if as_of <= self.roster.ledger.known().version() || as_of <= self.latest().await?.version()
-        {
-            return Ok(());
-        }
-        Err(Error::overtaken(format!(
-            "this was sent as of version {as_of}, which the cluster has not reached, as after a restore; send it again"
-        )))
     }
 
     pub(crate) fn steward(&self) -> Steward {
@@ -249,18 +241,19 @@ impl Service for Gateway {
         Ok(all)
     }
 
-    async fn version(self: Arc<Self>) -> Result<Version> {
-        Ok(self.latest().await?.version())
+    async fn now(self: Arc<Self>) -> Result<Moment> {
+        Ok(self.moment(&self.latest().await?))
     }
 
-    async fn rehearse(self: Arc<Self>, change: Change) -> Result<Version> {
+    async fn rehearse(self: Arc<Self>, change: Change) -> Result<Moment> {
         let state = self.latest().await?;
-        let version = state.version();
-        self.check_change(state, &change, version).map(|()| version)
+        let now = self.moment(&state);
+        self.check_change(state, &change, now.version).map(|()| now)
     }
 
-    async fn change(self: Arc<Self>, change: Change, as_of: Version) -> Result<Version> {
-        self.check_reached(as_of).await?;
+    async fn change(self: Arc<Self>, change: Change, as_of: Moment) -> Result<Version> {
+        let Moment { version: as_of, era } = as_of;
+        self.check_fenced(as_of, era).await?;
         self.check_change(self.latest().await?, &change, as_of)?;
         let (version, _) = self.roster.propose(&Entry::Change(change.clone(), as_of)).await?;
         tracing::info!(?change, version = version.0, "changed");
@@ -322,6 +315,11 @@ impl Service for Gateway {
             && let Some(done) = ticket.guard(self.saved_earlier(save)).await?
         {
             return Ok(done);
+        }
+        // An answer that has been saved is still owed its version, even if its own has expired.
+        if let Some((origin, digest)) = run.origin.zip(run.digest) {
+            let (state, version) = ticket.guard(self.pin(Some(origin.version))).await?;
+            state.check_digest(version, digest)?;
         }
         let place = ticket.guard(self.desk.admit(&ticket, uploads.is_empty())).await?;
         let uploads = uploads.into_iter().map(|rows| ticket.receive(rows)).collect();

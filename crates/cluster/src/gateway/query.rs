@@ -67,6 +67,7 @@ impl Gateway {
         Ok(Prepared {
             version,
             origin: state.origin_at(version),
+            digest: Some(state.digest_at(version)),
             schema: task.schema().clone(),
             upload_columns: uploads.iter().enumerate().map(columns).collect(),
             cuts: if uploads.is_empty() {

@@ -49,6 +49,7 @@ impl Gateway {
         Arrival { mut stopwatch, wait, place }: Arrival,
     ) -> Result<Acknowledgement> {
         let (receipt, plans) = receipt_of(ingest, &stored).map_err(although_stored)?;
+        let receipt = Receipt { era: self.era(&stored.state), ..receipt };
         let ticket = self.desk.issue_for_receipt();
         let pairs = |(number, plan)| {
             let settled = settled.get(number).copied().unwrap_or_default();
@@ -169,7 +170,7 @@ fn receipt_for(
 }
 
 fn bare(key: &str, version: Version, rows: u64) -> Receipt {
-    let (parts_awaited, matches, has_expired) = Default::default();
+    let (parts_awaited, matches, has_expired, era) = Default::default();
     let (key, timings) = (key.to_owned(), Timings::default());
-    Receipt { key, version, rows, parts_awaited, matches, has_expired, timings }
+    Receipt { key, version, rows, parts_awaited, matches, has_expired, timings, era }
 }

@@ -115,7 +115,7 @@ impl Gateway {
         if let Some(done) = already_saved(&save, &state) {
             return Ok(stream::once(ready(Ok(done))).boxed());
         }
-        self.check_reached(save.as_of).await?;
+        self.check_fenced(save.as_of, save.era).await?;
         state.check_attempt(&save.name, &save.key, None, save.as_of)?;
         state.catalogs.check_name(&save.name, true)?;
         let saving = Arc::new(Saving {

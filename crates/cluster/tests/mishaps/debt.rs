@@ -8,7 +8,7 @@ use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use skyweave_cluster::Settings;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Catalog, Change, Part, Segment};
+use skyweave_ledger::{Change, Part, Segment};
 use skyweave_protocol::{Heading, Health, Ingest, Receipt, Rows, Service};
 use skyweave_store::{StagingId, nameless};
 use tokio::time::{Instant, sleep};
@@ -152,7 +152,7 @@ async fn dropped_catalogs_refuse_only_scattered_batches_and_only_until_they_expi
     let site = site(1, adjust).await;
     let change = async |change| {
         let version = site.gateway().version().await.unwrap();
-        site.gateway().change(change, version).await.unwrap()
+        site.gateway().change(change, version.into()).await.unwrap()
     };
     let mut latest = Default::default();
     for name in ["first", "second"] {
@@ -200,7 +200,8 @@ async fn a_merge_that_panics_stops_no_other_and_shows_in_health() {
         let rows = nameless(vec![numbers.clone(); 5]).unwrap();
         site.disks[0].1.stage(state.calendar.now, &[(segment.id, rows)]).unwrap();
     }
-    let odd_catalog = Catalog { name: "odd".into(), ..stars_catalog.clone() };
+    let mut odd_catalog = stars_catalog.clone();
+    odd_catalog.name = "odd".into();
     site.create_by_hand(&odd_catalog, odd.into()).await;
 
     for key in 1..10 {

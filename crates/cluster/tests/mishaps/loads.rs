@@ -70,7 +70,7 @@ async fn a_load_that_can_no_longer_join_its_catalog_is_told_a_remedy_that_works(
     let refusal = send_part(&site, 1).await.unwrap_err();
     assert!(matches!(&refusal, Error::InvalidInput(why) if why.contains("retract")), "{refusal}");
     let retract = Change::Retract { catalog: "stars".into(), key: "load".into() };
-    site.gateway().change(retract, site.state().await.version()).await.unwrap();
+    site.gateway().change(retract, site.state().await.version().into()).await.unwrap();
     for index in 0..2 {
         send_part(&site, index).await.unwrap();
     }
@@ -83,7 +83,7 @@ async fn a_late_part_of_a_retracted_load_is_refused_after_a_restore_too() {
     let first_sent = site.state().await.version();
     send_part(&site, 0).await.unwrap();
     let retract = Change::Retract { catalog: "stars".into(), key: "load".into() };
-    site.gateway().change(retract, site.state().await.version()).await.unwrap();
+    site.gateway().change(retract, site.state().await.version().into()).await.unwrap();
     restored.gateway().restore(site.back_up().await).await.unwrap();
 
     let late = send_rows(&restored, 1, first_sent, stars()).await;

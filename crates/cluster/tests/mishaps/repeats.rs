@@ -77,7 +77,7 @@ async fn other_rows_are_not_given_a_batchs_receipt_because_a_later_catalog_has_t
     // This happens once the second batch has been admitted, when its rows are asked for.
     let (Rows { heading, batches }, same_site) = (stars(Shape::OfSeven), site.clone());
     let make_anew = stream::once(async move {
-        same_site.gateway().change(Change::Drop("stars".into()), as_of).await?;
+        same_site.gateway().change(Change::Drop("stars".into()), as_of.into()).await?;
         send(&same_site, "batch", None, Shape::OfSeven).await.map(|_| batches)
     });
     let rows = Rows { heading, batches: make_anew.try_flatten().boxed() };

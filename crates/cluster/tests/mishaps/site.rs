@@ -226,7 +226,7 @@ impl Site {
     /// Begins to save "stars" as "copy".
     pub(crate) async fn save(&self) -> BoxStream<'static, Result<Reply>> {
         let as_of = self.state().await.version();
-        let save = Some(Save { name: "copy".into(), key: "once".into(), as_of });
+        let save = Some(Save { name: "copy".into(), key: "once".into(), as_of, era: None });
         self.gateway().run(Run { save, ..search("stars") }, Vec::new()).await.unwrap()
     }
 

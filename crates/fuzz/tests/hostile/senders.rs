@@ -14,8 +14,8 @@ use skyweave_fuzz::racks::{Cargo, Racks, with_nodes_in, with_racks};
 use skyweave_fuzz::site::{ingest, rows, stars};
 use skyweave_ledger::{Beat, Change, Decision, Entry, Ids, Member, Part, Version};
 use skyweave_protocol::{
-    Brief, Delivery, Handover, Health, Hello, Ingest, Peer, Receipt, Rows, Run, Save, Seal, Sealed,
-    Service, Stop, Sweep, Voucher, Want,
+    Brief, Delivery, Era, Handover, Health, Hello, Ingest, Moment, Peer, Receipt, Rows, Run, Save,
+    Seal, Sealed, Service, Stop, Sweep, Voucher, Want,
 };
 use skyweave_query::{Query, Source};
 use skyweave_security::Right;
@@ -134,7 +134,8 @@ fn a_visit_commits_once_and_only_with_a_voucher_for_each_of_its_own_orders() {
 fn a_handover_is_refused_as_of_a_version_before_its_catalog_was_dropped_or_its_match_made() {
     with_racks(async |racks| {
         let admin = racks.gateway_for(&[Right::Admin]);
-        let as_of = admin.clone().change(Change::Drop("night".into()), Version(2)).await.unwrap();
+        let as_of =
+            admin.clone().change(Change::Drop("night".into()), Version(2).into()).await.unwrap();
         let mut cargo = cargo(racks, "a");
         let anew = async |catalog, as_of| {
             let ingest = Ingest { as_of, ..ingest(catalog, "anew") };
@@ -156,21 +157,33 @@ fn a_handover_is_refused_as_of_a_version_before_its_catalog_was_dropped_or_its_m
 
 #[test]
 fn nothing_is_done_as_of_a_version_that_the_cluster_has_not_reached() {
+    let next = |now: Moment| Moment { version: Version(now.version.0 + 1), ..now };
+    assert_nothing_is_done(next, "not reached");
+}
+
+#[test]
+fn nothing_is_done_as_of_a_version_of_another_cluster() {
+    let era = Some(Era { cluster: skyweave_store::ClusterId::fresh(), opening: None });
+    assert_nothing_is_done(|now| Moment { era, ..now }, "has been replaced");
+}
+
+/// Makes each kind of attempt as of what `distort` makes of the present.
+fn assert_nothing_is_done(distort: impl Fn(Moment) -> Moment, why: &str) {
     with_racks(async |racks| {
         let admin = racks.gateway_for(&[Right::Admin]);
-        let latest = admin.clone().version().await.unwrap();
-        let as_of = Version(latest.0 + 1);
+        let now = admin.clone().now().await.unwrap();
+        let Moment { version: as_of, era } = distort(now);
         let genuine = racks.deliver_all(&deliveries(racks, "a").await).await.unwrap();
-        assert_refused(admin.clone().hand_over(Handover { as_of, ..genuine }).await, "not reached");
-        let relayed = Ingest { as_of, ..ingest("night", "b") };
-        assert_refused(admin.clone().ingest(relayed, rows(stars(40))).await, "not reached");
+        assert_refused(admin.clone().hand_over(Handover { as_of, era, ..genuine }).await, why);
+        let relayed = Ingest { as_of, era, ..ingest("night", "b") };
+        assert_refused(admin.clone().ingest(relayed, rows(stars(40))).await, why);
         let drop = Change::Drop("night".into());
-        assert_refused(admin.clone().change(drop, as_of).await, "not reached");
-        let save = Some(Save { name: "copy".into(), key: "once".into(), as_of });
+        assert_refused(admin.clone().change(drop, distort(now)).await, why);
+        let save = Some(Save { name: "copy".into(), key: "once".into(), as_of, era });
         let search = Run::new(Query::search(Source::Catalog("stars".into())), Want::Rows);
         let replies = stream::once(admin.clone().run(Run { save, ..search }, Vec::new()));
-        assert_refused(replies.try_flatten().try_collect::<Vec<_>>().await, "not reached");
-        assert_eq!(admin.version().await, Ok(latest));
+        assert_refused(replies.try_flatten().try_collect::<Vec<_>>().await, why);
+        assert_eq!(admin.now().await, Ok(now));
     });
 }
 
@@ -185,7 +198,8 @@ fn no_pairs_stand_with_a_catalog_that_was_made_anew_elsewhere_on_the_sky() {
         };
         assert!(!standing(&first).await.contains(&false));
 
-        let as_of = admin.clone().change(Change::Drop("stars".into()), Version(3)).await.unwrap();
+        let as_of =
+            admin.clone().change(Change::Drop("stars".into()), Version(3).into()).await.unwrap();
         let mut columns = stars(1).columns().to_vec();
         columns[1] = Arc::new(Float64Array::from(vec![180.0]));
         let far = rows(RecordBatch::try_new(stars(1).schema(), columns).unwrap());
@@ -575,7 +589,7 @@ fn a_save_whose_name_is_dropped_meanwhile_is_refused_at_once() {
             let (admin, search) = (admin.clone(), Query::search(Source::Catalog("stars".into())));
             let run = Run { save: Some(save), ..Run::new(search, Want::Rows) };
             let overtaken = async move {
-                admin.clone().change(Change::Drop("night".into()), Version(2)).await?;
+                admin.clone().change(Change::Drop("night".into()), Version(2).into()).await?;
                 admin.run(run, Vec::new()).await
             };
             stream::once(overtaken).try_flatten().boxed()
@@ -601,7 +615,7 @@ fn a_part_in_doubt_whose_catalog_is_dropped_is_not_sent_again_in_vain() {
         session.save("other", "once", &doubt, Some(Duration::ZERO), cut_short).await.unwrap_err();
         let overtaken = || {
             let (admin, Rows { heading, batches }) = (admin.clone(), rows(stars(40)));
-            let dropped = admin.change(Change::Drop("night".into()), Version(2));
+            let dropped = admin.change(Change::Drop("night".into()), Version(2).into());
             Rows {
                 heading,
                 batches: stream::once(dropped.map(|_| batches).boxed()).flatten().boxed(),

@@ -11,8 +11,8 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{
     Acknowledgement, Brief, CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics,
-    Outline, Peer, Ping, Prepared, Receipt, Remainder, Reply, Route, Rows, Run, Running, Service,
-    Shipment, User, Want,
+    Moment, Outline, Peer, Ping, Prepared, Receipt, Remainder, Reply, Route, Rows, Run, Running,
+    Service, Shipment, User, Want,
 };
 use skyweave_store::{DiskCondition, SegmentId};
 use tokio::time::Instant;
@@ -119,8 +119,8 @@ async fn acknowledge_early(
 ) -> Result<Acknowledgement> {
     let (key, version) = (ingest.key.clone(), Version(gateway.clone().version().await?.0 + 1));
     tokio::spawn(gateway.ingest(ingest, rows));
-    let (rows, parts_awaited, matches, has_expired, timings) = Default::default();
-    let receipt = Receipt { key, version, rows, parts_awaited, matches, has_expired, timings };
+    let (rows, parts_awaited, matches, has_expired, timings, era) = Default::default();
+    let receipt = Receipt { key, version, rows, parts_awaited, matches, has_expired, timings, era };
     Ok(Acknowledgement::alone(receipt))
 }
 
@@ -186,15 +186,15 @@ impl Service for Link {
         self.call(Service::catalogs).await
     }
 
-    async fn version(self: Arc<Self>) -> Result<Version> {
-        self.call(Service::version).await
+    async fn now(self: Arc<Self>) -> Result<Moment> {
+        self.call(Service::now).await
     }
 
-    async fn rehearse(self: Arc<Self>, change: Change) -> Result<Version> {
+    async fn rehearse(self: Arc<Self>, change: Change) -> Result<Moment> {
         self.call(move |gateway| gateway.rehearse(change)).await
     }
 
-    async fn change(self: Arc<Self>, change: Change, as_of: Version) -> Result<Version> {
+    async fn change(self: Arc<Self>, change: Change, as_of: Moment) -> Result<Version> {
         self.call_or(Error::OutcomeUnknown, move |gateway| gateway.change(change, as_of)).await
     }
 

@@ -9,7 +9,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Origin, Version};
+use skyweave_ledger::{Digest, Origin, Version};
 use skyweave_protocol::{Prepared, Run, Service, trailer};
 use skyweave_query::{Question, Statement};
 use tonic::Status;
@@ -34,6 +34,8 @@ struct Pinned {
     version: Version,
     #[serde(deserialize_with = "trailer")]
     origin: Option<Origin>,
+    #[serde(deserialize_with = "trailer")]
+    digest: Option<Digest>,
 }
 
 pub(super) async fn prepare(
@@ -88,8 +90,9 @@ pub(super) async fn pin(
     text: String,
     caller: &Caller,
 ) -> Result<(SchemaRef, Bytes)> {
-    let Prepared { schema, version, origin, .. } = check(gateway, text.clone(), caller).await?;
-    Ok((schema, encode(&Pinned { text, version, origin })?))
+    let Prepared { schema, version, origin, digest, .. } =
+        check(gateway, text.clone(), caller).await?;
+    Ok((schema, encode(&Pinned { text, version, origin, digest })?))
 }
 
 pub(super) async fn run(
@@ -97,10 +100,11 @@ pub(super) async fn run(
     ticket: &[u8],
     caller: &Caller,
 ) -> Result<Table> {
-    let Pinned { text, version, origin } = decode(ticket)?;
+    let Pinned { text, version, origin, digest } = decode(ticket)?;
     let question = Question::from(Statement::new(text)).pinned(version);
     let schema = gateway.clone().prepare(caller.run(question.clone()), Vec::new()).await?.schema;
-    let replies = gateway.clone().run(Run { origin, ..caller.run(question) }, Vec::new()).await?;
+    let replies =
+        gateway.clone().run(Run { origin, digest, ..caller.run(question) }, Vec::new()).await?;
     let batches = replies.map_ok(|reply| stream::iter(reply.batches).map(Ok)).try_flatten();
     Ok((schema, batches.boxed()))
 }

@@ -7,15 +7,15 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Version};
 use skyweave_protocol::{
-    Acknowledgement, CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics, Outline,
-    Ping, Prepared, Receipt, Remainder, Reply, Route, Rows, Run, Running, Sequel, Service,
+    Acknowledgement, CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics, Moment,
+    Outline, Ping, Prepared, Receipt, Remainder, Reply, Route, Rows, Run, Running, Sequel, Service,
     Shipment, User,
 };
 use skyweave_store::{DiskCondition, SegmentId};
 use tokio::sync::Mutex;
 use tonic::transport::ClientTlsConfig;
 
-use super::{Request, receive_series, receive_shipment, send_series, send_shipment};
+use super::{Request, RunTrailer, receive_series, receive_shipment, send_series, send_shipment};
 use crate::exchange::{Inbox, Outbox, call, single};
 use crate::link::Link;
 
@@ -83,7 +83,9 @@ impl Ping for RemoteGateway {
 #[async_trait]
 impl Service for RemoteGateway {
     async fn ingest(self: Arc<Self>, ingest: Ingest, rows: Rows) -> Result<Acknowledgement> {
-        let inbox = self.ask(Request::Ingest(ingest, rows.heading.clone()), vec![rows]).await?;
+        let era = ingest.era;
+        let inbox =
+            self.ask(Request::Ingest(ingest, rows.heading.clone(), era), vec![rows]).await?;
         receive_acknowledgement(inbox).await
     }
 
@@ -109,15 +111,15 @@ impl Service for RemoteGateway {
         self.ask(Request::Catalogs, Vec::new()).await?.note().await
     }
 
-    async fn version(self: Arc<Self>) -> Result<Version> {
+    async fn now(self: Arc<Self>) -> Result<Moment> {
         self.ask(Request::Version, Vec::new()).await?.note().await
     }
 
-    async fn rehearse(self: Arc<Self>, change: Change) -> Result<Version> {
+    async fn rehearse(self: Arc<Self>, change: Change) -> Result<Moment> {
         self.ask(Request::Rehearse(change), Vec::new()).await?.note().await
     }
 
-    async fn change(self: Arc<Self>, change: Change, as_of: Version) -> Result<Version> {
+    async fn change(self: Arc<Self>, change: Change, as_of: Moment) -> Result<Version> {
         self.ask(Request::Change(change, as_of), Vec::new()).await?.note().await
     }
 
@@ -155,8 +157,8 @@ impl Service for RemoteGateway {
         uploads: Vec<Rows>,
     ) -> Result<BoxStream<'static, Result<Reply>>> {
         let headings = uploads.iter().map(|rows| rows.heading.clone()).collect();
-        let origin = run.origin;
-        let inbox = self.ask(Request::Run(run, headings, origin), uploads).await?;
+        let trailer = RunTrailer::of(&run);
+        let inbox = self.ask(Request::Run(run, headings, trailer), uploads).await?;
         Ok(receive_series(Arc::new(Mutex::new(inbox)))
             .map_ok(|(reply, batches)| Reply { batches, ..reply })
             .boxed())

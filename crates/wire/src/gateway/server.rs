@@ -9,8 +9,8 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::Change;
 use skyweave_protocol::stock::{Holding, Stock};
 use skyweave_protocol::{
-    Acknowledgement, Heading, MOST_BATCHES, Priority, Receipt, Remainder, Rows, Run, Sequel,
-    Service, User,
+    Acknowledgement, Heading, Ingest, MOST_BATCHES, Priority, Receipt, Remainder, Rows, Run,
+    Sequel, Service, User,
 };
 use skyweave_security::{Right, Tokens, check_exposure};
 use tokio::net::TcpListener;
@@ -102,7 +102,7 @@ fn rights_for(request: &Request) -> &'static [Right] {
     match request {
         Request::Ping | Request::Version => &[],
         // A receipt's matches are rows of other catalogs.
-        Request::Ingest(ingest, _) if !ingest.matches.is_empty() => &[Right::Ingest, Right::Read],
+        Request::Ingest(ingest, ..) if !ingest.matches.is_empty() => &[Right::Ingest, Right::Read],
         Request::Route(outline) if !outline.visit.matches.is_empty() => {
             &[Right::Ingest, Right::Read]
         }
@@ -173,7 +173,8 @@ impl Port {
         };
         Ok(match request {
             Request::Ping => single(&gateway.ping().await?, &[]),
-            Request::Ingest(ingest, heading) => {
+            Request::Ingest(ingest, heading, era) => {
+                let ingest = Ingest { era, ..ingest };
                 send_acknowledgement(readable(gateway.ingest(ingest, rows(heading)).await?))
             }
             Request::Chart(catalog) => {
@@ -192,7 +193,7 @@ impl Port {
             }
             Request::Receipt { catalog, key } => single(&gateway.receipt(catalog, key).await?, &[]),
             Request::Catalogs => single(&gateway.catalogs().await?, &[]),
-            Request::Version => single(&gateway.version().await?, &[]),
+            Request::Version => single(&gateway.now().await?, &[]),
             Request::Rehearse(change) => single(&gateway.rehearse(change).await?, &[]),
             Request::Change(change, as_of) => single(&gateway.change(change, as_of).await?, &[]),
             Request::Join(address) => single(&gateway.join(address).await?, &[]),
@@ -211,8 +212,8 @@ impl Port {
             Request::Running => single(&gateway.running(whose()).await?, &[]),
             Request::Cancel(id) => single(&gateway.cancel(id, whose()).await?, &[]),
             Request::Reading(id) => single(&gateway.note_reading(id, whose()).await?, &[]),
-            Request::Run(run, headings, origin) => {
-                let run = Run { user, origin, ..run };
+            Request::Run(run, headings, trailer) => {
+                let run = Run { user, ..trailer.complete(run) };
                 let replies = gateway.run(run, headings.into_iter().map(rows).collect()).await?;
                 send_series(replies.map_ok(|mut reply| {
                     let batches = std::mem::take(&mut reply.batches);

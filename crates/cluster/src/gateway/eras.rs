@@ -1,0 +1,52 @@
+//! Telling senders what [time](Moment) it is, and refusing the attempts that a restore has outdated.
+
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{State, Version};
+use skyweave_protocol::{Era, Moment};
+
+use super::Gateway;
+use crate::store_lock::Opening;
+
+impl Gateway {
+    /// Makes this the gateway of an embedded store, which has been open since `opening`.
+    pub(crate) fn belong_to(&self, opening: Opening) {
+        self.opening.get_or_init(|| opening);
+    }
+
+    pub(super) fn era(&self, state: &State) -> Option<Era> {
+        let opening = self.opening.get().map(|opening| opening.name);
+        state.cluster.map(|cluster| Era { cluster, opening })
+    }
+
+    pub(super) fn moment(&self, state: &State) -> Moment {
+        Moment { version: state.version(), era: self.era(state) }
+    }
+
+    /// Refuses an attempt unless every drop that follows it will have a later version than it names.
+    pub(super) async fn check_fenced(&self, version: Version, era: Option<Era>) -> Result<()> {
+        let check = |state: State| {
+            let problem = if version > state.version() {
+                "which the cluster has not reached"
+            } else if era.is_some_and(|era| !self.continues(&state, era, version)) {
+                "of a store or cluster that has been replaced"
+            } else {
+                return Ok(());
+            };
+            Err(Error::overtaken(format!(
+                "this was sent as of version {version}, {problem}, as after a restore; send it again"
+            )))
+        };
+        // This gateway may merely lag behind the one that told the sender.
+        match check(self.roster.ledger.known()) {
+            Ok(()) => Ok(()),
+            Err(_) => check(self.latest().await?),
+        }
+    }
+
+    /// Whether all the versions that have been made here since `era` are later than `version`.
+    /// That holds for a store that was merely closed and opened again.
+    fn continues(&self, state: &State, era: Era, version: Version) -> bool {
+        let was_opened_later = self.opening.get().is_some_and(|opening| opening.version >= version);
+        Some(era) == self.era(state) || (Some(era.cluster) == state.cluster && was_opened_later)
+    }
+}

@@ -1,0 +1,97 @@
+//! Digests of what the catalogs held at each version, which tell a store from a copy of its folder
+//! that has gone its own way.
+//!
+//! A digest is a sum of hashes, of the name, the columns, the batches and the retractions of each
+//! catalog that the version has. The ledger never changes any of those while it keeps the version. Nothing about
+//! segments goes in, for merging and repair do change them. The sums are not stored, but are made
+//! again when a checkpoint or a back-up is read.
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::{Batch, Catalog, State, Version};
+
+/// Stands for all that the catalogs held at one version.
+///
+/// Clients keep this across an upgrade, so the way in which it is computed must never change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest(u64);
+
+/// A catalog's sum of hashes, as of each version that changed it. So no query goes through its batches.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Sums(OrdMap<Version, u64>);
+
+impl Sums {
+    pub(crate) fn of(catalog: &Catalog) -> Self {
+        let batches = catalog.batches.iter().map(|(key, of)| (of.version, hash_batch(key, of)));
+        let retractions =
+            catalog.retracted.iter().map(|(&batch, &at)| (at, hash_retraction(batch, at)));
+        let mut steps = Vec::from_iter(batches.chain(retractions));
+        steps.push((Version(0), hash_heading(catalog)));
+        steps.sort_unstable();
+        let mut sums = Self::default();
+        steps.into_iter().for_each(|(version, hash)| sums.add(version, hash));
+        sums
+    }
+
+    pub(crate) fn add_batch(&mut self, key: &str, batch: &Batch) {
+        self.add(batch.version, hash_batch(key, batch));
+    }
+
+    pub(crate) fn add_retraction(&mut self, batch: Version, at: Version) {
+        self.add(at, hash_retraction(batch, at));
+    }
+
+    /// Forgets the sums that only versions before `horizon` need.
+    pub(crate) fn expire(&mut self, horizon: Version) {
+        let older = Vec::from_iter(self.0.range(..=horizon).map(|(version, _)| *version));
+        for version in older.iter().rev().skip(1) {
+            self.0.remove(version);
+        }
+    }
+
+    fn add(&mut self, version: Version, hash: u64) {
+        self.0.insert(version, self.at(version).wrapping_add(hash));
+    }
+
+    fn at(&self, version: Version) -> u64 {
+        self.0.get_prev(&version).map_or(0, |(_, sum)| *sum)
+    }
+}
+
+impl State {
+    /// The digest of `version`, which must not have expired.
+    pub fn digest_at(&self, version: Version) -> Digest {
+        let catalogs = self.catalogs.kept().filter(|catalog| catalog.is_in(version));
+        let hash = |catalog: &Catalog| xxh3_64(&catalog.sums.at(version).to_le_bytes());
+        Digest(catalogs.map(hash).fold(0, u64::wrapping_add))
+    }
+
+    /// Succeeds if `version` is kept, and is the one that had `digest`.
+    pub fn check_digest(&self, version: Version, digest: Digest) -> Result<()> {
+        self.check_version(version)?;
+        if self.digest_at(version) == digest {
+            return Ok(());
+        }
+        Err(Error::NotFound(format!(
+            "this result is of version {version} of another copy of this store, which had other rows; make the query again"
+        )))
+    }
+}
+
+fn hash_heading(Catalog { name, layout, .. }: &Catalog) -> u64 {
+    let roles = [layout.id, layout.ra, layout.dec].map(|column| (column as u64).to_le_bytes());
+    let names = layout.schema.fields().iter().map(|field| field.name()).chain([name]);
+    names.fold(xxh3_64(roles.as_flattened()), |hash, name| xxh3_64_with_seed(name.as_bytes(), hash))
+}
+
+fn hash_batch(key: &str, Batch { version, fingerprint, .. }: &Batch) -> u64 {
+    let numbers = [version.0, fingerprint.rows, fingerprint.hash].map(u64::to_le_bytes);
+    xxh3_64_with_seed(numbers.as_flattened(), xxh3_64(key.as_bytes()))
+}
+
+fn hash_retraction(batch: Version, at: Version) -> u64 {
+    xxh3_64([batch.0, at.0].map(u64::to_le_bytes).as_flattened())
+}
