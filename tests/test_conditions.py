@@ -94,6 +94,19 @@ def test_a_struct_that_means_another_column_on_each_side_is_refused(sky, stored)
     assert count("left.right_phot.g < 20") == count("left_own.g < 2") == 1
 
 
+def test_a_side_is_not_taken_for_a_struct_of_the_same_name(sky, stored):
+    places = {"id": [1, 2], "ra": [1.0, 2.0], "dec": [0.0, 0.0]}
+    left = stored(places | {"right": [{"mag": 30, "flag": 0}, {"mag": 10, "flag": 1}]})
+    right = stored(places | {"mag": [10, 30]})
+
+    def ids(where):
+        return sky.match(left, right, 1, where=where).to_arrow()["left_id"].to_pylist()
+
+    assert ids("right.mag < 20") == [1]
+    assert ids("left.right.mag < 20") == ids({"left": "right.mag < 20"}) == [2]
+    assert ids("right.flag = 1") == [2]
+
+
 def test_a_name_that_means_another_column_in_the_answer_is_refused(sky, stored):
     places = {"ra": [1.0, 2.0], "dec": [0.0, 0.0]}
     right = stored(places | {"id": [1, 2]})

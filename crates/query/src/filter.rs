@@ -83,13 +83,17 @@ impl Filter {
                 }
                 Sql::Nested(inner) => terms.push(*inner),
                 term => {
-                    let before = filters.len();
+                    let mut fitting = Vec::new();
                     for &(side, layout) in sides.clone() {
-                        filters.extend(
+                        fitting.extend(
                             Self::on_side(&term, side, layout, stop)?.map(|filter| (side, filter)),
                         );
                     }
-                    if filters.len() == before {
+                    // `right.mag` is the right side's, even if the left has a struct called `right`.
+                    if fitting.iter().any(|(side, _)| names_side(&term, *side)) {
+                        fitting.retain(|(side, _)| names_side(&term, *side));
+                    }
+                    if fitting.is_empty() {
                         let columns = sides
                             .map(|(side, layout)| format!("{side}: {}", layout.column_names()));
                         return Err(invalid!(
@@ -97,6 +101,7 @@ impl Filter {
                             columns.collect::<Vec<_>>().join("; ")
                         ));
                     }
+                    filters.append(&mut fitting);
                 }
             }
         }
@@ -218,6 +223,15 @@ impl Filter {
         }
         Ok(())
     }
+}
+
+/// Whether a name in `term` has that of `side` in front, as `right.mag` has.
+fn names_side(term: &Sql, side: Side) -> bool {
+    let look = |part: &Sql| match part {
+        Sql::CompoundIdentifier(path) if path[0].value == side.to_string() => Break(()),
+        _ => Continue(()),
+    };
+    visit_expressions(term, look).is_break()
 }
 
 /// In a match's answer, `right_mag` is the right side's `mag`, and `right_id` is its id by any name.
