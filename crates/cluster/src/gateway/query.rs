@@ -115,7 +115,7 @@ impl Gateway {
         mut stopwatch: Stopwatch,
     ) -> Result<BoxStream<'static, Result<Reply>>> {
         let headings: Vec<_> = uploads.iter().map(|rows| rows.heading.clone()).collect();
-        let intakes = self.intakes(&task.binding().query, &headings)?;
+        let intakes = self.intakes(&task.binding().query, &headings, state)?;
         let plan = Plan { task, tiling: state.tiling.clone(), sources: Vec::new() };
         let mut job = self.job(plan, state, ticket.clone());
         let mut uploaded = Vec::new();
@@ -224,7 +224,7 @@ impl Gateway {
         if uploads.len() > 2 {
             return Err(invalid!("a query has two sides; send no more tables than that with it"));
         }
-        let intakes = self.intakes(&query, uploads)?;
+        let intakes = self.intakes(&query, uploads, state)?;
         let layouts = layouts(&query, &intakes, state, version)?;
         let binding = Binding {
             left_since: if query.batch.is_some() { version } else { Version::default() },
@@ -246,24 +246,32 @@ impl Gateway {
         self.workers.lane(false).on_behalf_of(&ticket.asker()).compute(compile).await
     }
 
-    pub(super) fn intakes(&self, query: &Query, uploads: &[Heading]) -> Result<Vec<Arc<Intake>>> {
+    /// A query must be bound and run with one `state`, for its uploads' margins depend on that.
+    pub(super) fn intakes(
+        &self,
+        query: &Query,
+        uploads: &[Heading],
+        state: &State,
+    ) -> Result<Vec<Arc<Intake>>> {
         let intake = |(number, heading): (usize, &Heading)| {
-            let purpose = Purpose::Upload(self.upload_margin(query, number)?);
+            let purpose = Purpose::Upload(self.upload_margin(query, number, state)?);
             Intake::new(&heading.schema, &heading.names, purpose).map(Arc::new)
         };
         uploads.iter().enumerate().map(intake).collect()
     }
 
     /// An upload is cut for one query, so its margin need be no wider than that query reaches.
-    fn upload_margin(&self, query: &Query, number: usize) -> Result<Radius> {
+    /// It has none if that is wider than a new catalog's would be.
+    fn upload_margin(&self, query: &Query, number: usize, state: &State) -> Result<Radius> {
         let radii = match &query.join {
             Some(join) if join.find == Find::Mutual && query.left == Source::Upload(number) => 2.0,
             Some(join) if join.right == Source::Upload(number) => 1.0,
-            _ => 0.0,
+            _ => return Ok(Radius::ZERO),
         };
         let reach_arcsec =
             radii * query.join.as_ref().map_or(0.0, |join| join.radius.angle().arcsec());
-        Radius::from_arcsec(if reach_arcsec <= self.settings.tiling.margin.angle().arcsec() {
+        let widest = state.tiling.fitting_margin(self.settings.tiling.margin);
+        Radius::from_arcsec(if reach_arcsec <= widest.angle().arcsec() {
             reach_arcsec
         } else {
             0.0

@@ -48,7 +48,7 @@ struct Leaves {
 
 impl Cluster for Leaves {
     fn layouts(&self, query: &Query, uploads: &[Heading]) -> Result<Vec<Arc<Layout>>> {
-        let intakes = self.gateway.intakes(query, uploads)?;
+        let intakes = self.gateway.intakes(query, uploads, &self.pinned.0)?;
         super::query::layouts(query, &intakes, &self.pinned.0, self.pinned.1)
     }
 
