@@ -163,15 +163,22 @@ def test_a_pending_job_can_be_changed_and_its_result_is_an_upload_of_the_next(gu
 
 
 def test_a_jobs_result_keeps_its_columns_as_an_upload_or_is_refused(anonymous):
-    def upload_result(format):
-        adql = """SELECT 1 AS n, 'a,b' AS "x, y", 2.5 AS z"""
-        job = pyvo_tap(anonymous).submit_job(adql, responseformat=format).run().wait()
-        address = f"t,{job.url}/results/result"
+    def upload_result(columns, format):
+        job = pyvo_tap(anonymous).submit_job(f"SELECT {columns}", responseformat=format)
+        address = f"t,{job.run().wait().url}/results/result"
         return sync(anonymous, "SELECT * FROM TAP_UPLOAD.t", UPLOAD=address, RESPONSEFORMAT="csv")
 
-    for format in ("csv", "tsv"):
-        assert upload_result(format).text == 'n,"x, y",z\n1,"a,b",2.5\n'
-    assert "in JSON cannot be uploaded" in upload_result("json").text
+    tables = {
+        """1 AS n, 'a,b' AS "x, y", 2.5 AS z""": 'n,"x, y",z\n1,"a,b",2.5\n',
+        # The first lines of these do not show their format.
+        """'a,b' AS "x,y" """: '"x,y"\n"a,b"\n',
+        "'a,b' AS x": 'x\n"a,b"\n',
+        '1 AS "<n"': "<n\n1\n",
+    }
+    for columns, text in tables.items():
+        for format in ("csv", "tsv"):
+            assert upload_result(columns, format).text == text
+    assert "in JSON cannot be uploaded" in upload_result("1", "json").text
 
 
 def test_json_tells_infinities_and_nans_from_nulls(anonymous):

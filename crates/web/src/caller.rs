@@ -8,7 +8,6 @@ use axum::http::request::Parts;
 use axum::http::{Extensions, HeaderMap, StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::{AppendHeaders, IntoResponse, Response};
-use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Layout;
@@ -63,7 +62,7 @@ impl Caller {
     }
 
     /// Opens a table that this user has sent.
-    pub(crate) async fn upload(&self, name: &str, file: Bytes) -> Result<Answer> {
+    pub(crate) async fn upload(&self, name: &str, file: upload::File) -> Result<Answer> {
         upload::read(name, file, self.site.uploads.open(self.user.clone())).await
     }
 

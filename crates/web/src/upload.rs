@@ -21,8 +21,22 @@ pub(crate) fn places() -> Arc<Stock<User>> {
     Stock::new(MOST_WAITING_TABLES)
 }
 
+/// The bytes of a table.
+#[derive(Clone)]
+pub(crate) struct File {
+    pub(crate) bytes: Bytes,
+    /// What separates its columns. This is known only of a job's result in CSV or TSV.
+    pub(crate) delimiter: Option<u8>,
+}
+
+impl From<Bytes> for File {
+    fn from(bytes: Bytes) -> Self {
+        Self { bytes, delimiter: None }
+    }
+}
+
 /// Opens the table called `name`. It fills its user's `place` until its rows are first asked for.
-pub(crate) async fn read(name: &str, file: Bytes, mut place: Holding<User>) -> Result<Answer> {
+pub(crate) async fn read(name: &str, file: File, mut place: Holding<User>) -> Result<Answer> {
     if !place.try_take(1) {
         return Err(Error::overloaded("too many uploads are waiting just now; try again"));
     }
@@ -35,13 +49,13 @@ pub(crate) async fn read(name: &str, file: Bytes, mut place: Holding<User>) -> R
     Ok(Answer { schema, batches: stream::try_unfold((batches, Some(place)), next).boxed() })
 }
 
-/// Its first character tells the format, since clients call every file `.csv`.
-fn open(file: Bytes) -> Result<(SchemaRef, Batches)> {
-    let text = file.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&file);
-    if !text.trim_ascii_start().starts_with(b"<") {
-        return read_csv(file);
+/// Unless the format is known, the first character tells it, since clients call every file `.csv`.
+fn open(File { bytes, delimiter }: File) -> Result<(SchemaRef, Batches)> {
+    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+    if delimiter.is_some() || !text.trim_ascii_start().starts_with(b"<") {
+        return read_csv(bytes, delimiter);
     }
-    let reader = votable::Reader::new(Cursor::new(file))?;
+    let reader = votable::Reader::new(Cursor::new(bytes))?;
     Ok((reader.schema(), Box::new(reader)))
 }
 
@@ -58,7 +72,7 @@ mod tests {
     #[tokio::test]
     async fn a_table_takes_its_senders_share_until_its_rows_are_asked_for() {
         let places = Stock::new(2);
-        let upload = |user: &str| read("t", "a\n1\n".into(), places.open(user.into()));
+        let upload = |user: &str| read("t", Bytes::from("a\n1\n").into(), places.open(user.into()));
         let mut first = upload("ada").await.unwrap();
         assert!(upload("ada").await.is_err_and(|error| error.is_overload()));
         assert!(upload("vera").await.is_ok());

@@ -18,10 +18,15 @@ const MOST_COLUMNS: usize = 10_000;
 
 /// The columns of `text`, whose first line names them, and its rows. This reads it all once, to
 /// find the types. Beside the text itself, memory is bounded.
-pub fn read_csv(text: impl AsRef<[u8]> + Send + 'static) -> Result<(SchemaRef, Batches)> {
+///
+/// If the `delimiter` is not known, the first line tells whether it is a comma or a tab.
+pub fn read_csv(
+    text: impl AsRef<[u8]> + Send + 'static,
+    delimiter: Option<u8>,
+) -> Result<(SchemaRef, Batches)> {
     let (mut columns, mut blocks) = (Vec::<(String, Fit)>::new(), Vec::new());
     let mut start = if text.as_ref().starts_with("\u{feff}".as_bytes()) { 3 } else { 0 };
-    let delimiter = find_delimiter(&text.as_ref()[start..]);
+    let delimiter = delimiter.unwrap_or_else(|| find_delimiter(&text.as_ref()[start..]));
     while start < text.as_ref().len() {
         let block = block_at(text.as_ref(), start, delimiter)?;
         let (skipped, mut rows) = (usize::from(columns.is_empty()), 0);
@@ -31,6 +36,8 @@ pub fn read_csv(text: impl AsRef<[u8]> + Send + 'static) -> Result<(SchemaRef, B
             } else if fields.len() == columns.len() {
                 zip(&mut columns, fields).for_each(|((_, fit), field)| fit.admit(field));
                 rows += 1;
+            } else if columns.len() == 1 && delimiter == b',' {
+                return Err("has a comma, but there is only one column; put the value in quotes");
             } else {
                 return Err("has too many fields or too few; give one for each column");
             }
@@ -58,12 +65,13 @@ pub fn read_csv(text: impl AsRef<[u8]> + Send + 'static) -> Result<(SchemaRef, B
 }
 
 /// A tab if tabs separate the names in the first line, which may then have commas of their own, as
-/// `atan2(y, x)` has. A tab that is beside a comma, or in quotes, does not separate names.
+/// `atan2(y, x)` has. A tab does not separate names if it is in quotes, or if no more than spaces
+/// stand between it and a comma.
 fn find_delimiter(text: &[u8]) -> u8 {
     let head = text[..text.len().min(BLOCK_BYTES)].trim_ascii_start();
     let line = head.split(|&byte| byte == b'\n').next().unwrap_or_default();
-    let unquoted: Vec<_> =
-        line.trim_ascii_end().split(|&byte| byte == b'"').step_by(2).flatten().copied().collect();
+    let unquoted = line.trim_ascii_end().split(|&byte| byte == b'"').step_by(2).flatten();
+    let unquoted = Vec::from_iter(unquoted.copied().filter(|&byte| byte != b' '));
     let is_padding = |pair: &[u8]| matches!(pair, b",\t" | b"\t,");
     if unquoted.contains(&b'\t') && !unquoted.windows(2).any(is_padding) { b'\t' } else { b',' }
 }
@@ -108,7 +116,7 @@ mod tests {
     #[test]
     fn a_type_fits_every_block_and_no_row_is_lost_between_them() {
         let rows: String = (0..200_000).map(|row| format!("{row},\"a\nb\"\n")).collect();
-        let (schema, batches) = read_csv(format!("\u{feff}n,note\n{rows}0.5,")).unwrap();
+        let (schema, batches) = read_csv(format!("\u{feff}n,note\n{rows}0.5,"), None).unwrap();
         let batches = batches.collect::<Result<Vec<_>>>().unwrap();
         assert!(batches.len() > 2);
         let all = concat_batches(&schema, &batches).unwrap();
@@ -117,8 +125,20 @@ mod tests {
     }
 
     #[test]
+    fn a_tab_that_only_pads_a_comma_separates_no_columns() {
+        let names = |text: &'static str| {
+            let (schema, _) = read_csv(text, None).unwrap();
+            Vec::from_iter(schema.fields().iter().map(|field| field.name().trim().to_owned()))
+        };
+        for text in ["ra,\tdec\n1,2\n", "ra, \tdec\n1, \t2\n", "ra\t ,dec\n1\t ,2\n"] {
+            assert_eq!(names(text), ["ra", "dec"], "{text:?}");
+        }
+        assert_eq!(names("atan2(y, x)\tdec\n1\t2\n"), ["atan2(y, x)", "dec"]);
+    }
+
+    #[test]
     fn a_ragged_line_is_refused_by_its_number() {
-        let refusal = read_csv("a,b\n1,2\n3\n").err().unwrap().to_string();
+        let refusal = read_csv("a,b\n1,2\n3\n", None).err().unwrap().to_string();
         assert!(refusal.starts_with("line 3 "), "{refusal}");
     }
 }

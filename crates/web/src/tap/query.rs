@@ -1,6 +1,5 @@
 //! What a request's parameters ask for.
 
-use bytes::Bytes;
 use skyweave_error::{Result, invalid};
 use skyweave_formats::votable::Serialization;
 use skyweave_protocol::{Heading, Rows};
@@ -9,6 +8,7 @@ use skyweave_query::{Language, Statement};
 use super::identifiers::is_plain;
 use super::{tables, tap_schema};
 use crate::encoders::Format;
+use crate::upload::File;
 use crate::{Answer, Caller, Parameters};
 
 const MOST_UPLOADS: usize = 16;
@@ -17,7 +17,7 @@ const MOST_UPLOADS: usize = 16;
 pub(super) struct Query {
     adql: String,
     /// Each table's full name, and its file.
-    uploads: Vec<(String, Bytes)>,
+    uploads: Vec<(String, File)>,
     pub(super) format: Format,
     pub(super) most_rows: u64,
 }
@@ -91,7 +91,7 @@ fn format(parameters: &Parameters) -> Result<Format> {
 }
 
 /// Reads `name,param:part`, or `name,` and the address of a job's result, which is looked up here.
-fn find_upload(pair: &str, parameters: &Parameters, caller: &Caller) -> Result<(String, Bytes)> {
+fn find_upload(pair: &str, parameters: &Parameters, caller: &Caller) -> Result<(String, File)> {
     let Some((name, address)) = pair.trim().split_once(',').filter(|(name, _)| is_plain(name))
     else {
         return Err(invalid!(
@@ -102,13 +102,19 @@ fn find_upload(pair: &str, parameters: &Parameters, caller: &Caller) -> Result<(
         address.strip_suffix("/results/result").and_then(|job| job.rsplit_once("/tap/async/"));
     let file = if let Some(part) = address.trim().strip_prefix("param:") {
         let missing = || invalid!("the request has no file called '{part:.80}'; attach the table");
-        parameters.file(part)?.ok_or_else(missing)?
+        parameters.file(part)?.ok_or_else(missing)?.into()
     } else if let Some((_, id)) = job {
         let result = caller.site.jobs.find(&caller.user, id)?.result()?;
-        if result.content_type.contains("json") {
-            return Err(invalid!("a result in JSON cannot be uploaded; run its job for a votable"));
-        }
-        result.bytes
+        let delimiter = match result.content_type.split(';').next().unwrap_or_default().parse() {
+            Ok(Format::Separated(delimiter)) => Some(delimiter),
+            Ok(Format::Json) => {
+                return Err(invalid!(
+                    "a result in JSON cannot be uploaded; run its job for a votable"
+                ));
+            }
+            _ => None,
+        };
+        File { bytes: result.bytes, delimiter }
     } else {
         return Err(invalid!(
             "this service fetches no address; send the table '{name:.80}' in the request, as param:PART"

@@ -49,7 +49,7 @@ impl Table {
                 passed,
             });
         };
-        let rows = caller.upload(&table, file).await?;
+        let rows = caller.upload(&table, file.into()).await?;
         // Under these names no column is taken for the ids, which could not be null or fractions.
         let rename = |name: &str| format!("{name} of {table}");
         let columns = choose(&rows.schema, wanted, rename)?;
