@@ -13,3 +13,5 @@
 **Cost.** None. A default with a fraction, such as `1.5`, still gives doubles, as [the reference](../docs/sql.md) says.
 
 **Independent check.** Fifteen defaults were tried on five types of column. No whole default, up to `1e38`, rounded a 64-bit integer. A default of NaN still gives doubles, and so does `1e20` for ids of the type `DECIMAL(20, 0)`.
+
+**Afterwards.** The decimal of 38 digits [cut quotients short](bug-lag_default_makes_four_places.md), and is no longer tried.

@@ -68,6 +68,11 @@ def test_a_column_is_widened_for_a_default_that_it_would_change(lagged, column, 
     assert second == (datetime.combine(own, time()) if type(own) is date else own)
 
 
+def test_a_default_far_beyond_any_id_gives_doubles(lagged):
+    assert lagged("big", "1e30").to_pylist() == [1e30, float(LONG_ID)]
+    assert lagged("big", "1e30").type == pa.float64()
+
+
 @pytest.mark.parametrize(
     ("column", "default", "expected"),
     [

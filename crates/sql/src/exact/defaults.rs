@@ -90,8 +90,9 @@ fn wider_types(own: &DataType, default: &DataType) -> Vec<DataType> {
         Duration(unit) => finer_than(*unit).map(Duration).collect(),
         _ if !own.is_numeric() || !default.is_numeric() => Vec::new(),
         // A double would round a long id, which a whole default such as `-1.0` gives no reason for.
+        // One such as `1e30` stands for no id, and a decimal would cut the column's quotients short.
         Int64 | UInt64 if default.is_floating() => {
-            vec![Decimal128(20, 0), Decimal128(38, 0), Float64]
+            vec![Decimal128(20, 0), Float64]
         }
         _ if own.is_floating() || default.is_floating() => vec![Float64],
         _ => comparison_coercion(own, default).into_iter().chain([WIDE_KEY]).collect(),
