@@ -13,12 +13,12 @@ For `-n` it looks among the tables' columns as well as the selected ones. And it
 
 **Fix.** In the same order:
 
-- The value is selected once more, under a hidden name by which the rows are sorted (`select_places`, in `sql/src/exact/hidden.rs`). Writing the value in the key's place would not do, for there an `AS` can hide a column.
+- The value was selected once more, under a hidden name by which the rows were sorted. [A later fix](bug-rare_sort_keys_beside_groups.md) gives it an `AS` instead. Writing the value in the key's place would not do, for there an `AS` can hide a column.
 - If just one of the columns of that name is selected, its table's name is put in front (`qualify_selected_columns`, in `exact/spelling.rs`).
 - The statement is refused with a remedy, as PostgreSQL refuses it too (`check_unions_line_up`, in `exact/sorts.rs`).
 
 **Test.** The statements under "The place of a value" and "A name that two tables have" in `tests/test_forms.sql`, and the two refusals of a `UNION ALL` with `ORDER BY n` in `tests/test_forms.py`. Sixteen of these were seen to fail first.
 
-**Cost.** Such a value may be computed twice for each group. It still needs an `AS` if it follows a `*`, or if it has a subquery that is itself sorted in this way.
+**Cost.** Until the later fix, such a value could be computed twice for each group, and still needed an `AS` if it followed a `*`.
 
 **Independent check.** 3,984 random statements with subqueries in their values, groups and sort keys had DuckDB's rows and order, and none had others. They sorted by places, names and expressions, also in brackets, subqueries and unions. None was refused for a place. `ORDER BY -n` after a join was answered rightly, and the `UNION` was refused with its remedy.

@@ -1,6 +1,6 @@
 # An upload's format was guessed wrongly
 
-**Found by** a developer, who followed up two doubts about [an earlier fix](bug-tsv_result_uploaded_as_one_column.md).
+**Found by** a developer, who followed up two doubts about [an earlier fix](bug-tsv_result_uploaded_as_one_column.md). An independent tester found the first case too.
 
 **How it showed.**
 

@@ -809,6 +809,27 @@ SELECT band, count(*) * 1.0 / (SELECT count(*) FROM a) FROM a GROUP BY 1 ORDER B
 SELECT * FROM (SELECT band, sum(id) + 1 FROM a GROUP BY band ORDER BY 2 DESC, 1 LIMIT 3) x
 SELECT id FROM a WHERE n IN (SELECT n + 1 FROM b GROUP BY n ORDER BY 1 LIMIT 3)
 SELECT 0 UNION ALL (SELECT sum(id) + 1 FROM a GROUP BY band ORDER BY 1 LIMIT 3)
+SELECT *, count(*) + 1 FROM (SELECT band FROM a) x GROUP BY band ORDER BY 2, 1
+SELECT *, -count(*), n % 2, max(n) - n FROM (SELECT n, f FROM a) x GROUP BY n, f ORDER BY 4, 3, 1, 2
+SELECT *, n + 1, -count(*) FROM (SELECT n FROM a) x GROUP BY ALL HAVING n + 1 > 3 ORDER BY 3, 2
+SELECT * FROM (SELECT x.*, -count(*) FROM (SELECT n FROM a) x GROUP BY n ORDER BY 2, 1 LIMIT 3) y
+SELECT band, rank() OVER (ORDER BY max(mag)) + 1 FROM a GROUP BY ALL ORDER BY 2, 1
+  -- SELECT band, rank() OVER (ORDER BY max(mag)) + 1 FROM a GROUP BY band ORDER BY 2, 1
+
+-- A name given by AS hides a column's inside a key, even if a group has the same text.
+SELECT -n AS n, n + 1 FROM a GROUP BY ALL ORDER BY n + 1
+  -- SELECT -n AS k, n + 1 FROM a GROUP BY ALL ORDER BY k
+SELECT -n AS n, count(*) FROM a GROUP BY 1 ORDER BY -n
+  -- SELECT -n AS k, count(*) FROM a GROUP BY 1 ORDER BY -k
+SELECT -n AS n, abs(n - 20) AS far FROM a GROUP BY n, abs(n - 20) ORDER BY 2 * abs(n - 20) LIMIT 4
+  -- SELECT -n AS k, abs(n - 20) FROM a GROUP BY n ORDER BY abs(k - 20) LIMIT 4
+SELECT -max(id) AS n, n + 1 FROM a GROUP BY n + 1 ORDER BY n + 1
+  -- SELECT -max(id) AS k, n + 1 FROM a GROUP BY n + 1 ORDER BY k
+(WITH w AS (SELECT n FROM a) SELECT -n AS n, n + 1 FROM w GROUP BY ALL) ORDER BY n + 1
+  -- SELECT -n AS k, n + 1 FROM a GROUP BY ALL ORDER BY k
+SELECT -n AS n, n + 1 FROM a GROUP BY ALL ORDER BY a.n + 1
+SELECT n AS n, n % 3 FROM a GROUP BY ALL ORDER BY n % 3, -n
+  -- SELECT n, n % 3 FROM a GROUP BY n ORDER BY n % 3, -n
 
 -- A name that two tables have means the selected column, even inside a key.
 (SELECT a.n FROM a JOIN b ON a.n < b.n) ORDER BY -n
@@ -817,6 +838,24 @@ SELECT DISTINCT b.n FROM a JOIN b ON a.n < b.n ORDER BY -n
   -- SELECT DISTINCT b.n FROM a JOIN b ON a.n < b.n ORDER BY -b.n
 SELECT id FROM a JOIN b USING (id) ORDER BY -id
 SELECT * FROM (SELECT id, n FROM a) x JOIN (SELECT id, mag FROM b) y USING (id) ORDER BY -id
+
+-- A column that a join shares may be negated in any clause.
+SELECT -n, count(*) FROM a JOIN b USING (n) GROUP BY -n
+SELECT n, count(*) FROM b JOIN a USING (n) GROUP BY n HAVING -n < -3
+SELECT n, rank() OVER (ORDER BY n) AS r FROM b JOIN a USING (n) QUALIFY -n < -3 AND r > 0
+SELECT n, n + 1, count(*) FROM (SELECT n FROM b) y NATURAL JOIN (SELECT n, f FROM a) x GROUP BY n, n + 1 HAVING -n < -3
+SELECT b.n, count(*) FROM a JOIN b USING (n) GROUP BY n HAVING -n < -3
+  -- SELECT b.n, count(*) FROM a JOIN b USING (n) GROUP BY b.n HAVING -b.n < -3
+
+-- A part of a sort key may be a key of the groups that has a subquery.
+SELECT count(*) FROM a GROUP BY floor(mag - (SELECT min(mag) FROM a)) ORDER BY -floor(mag - (SELECT min(mag) FROM a))
+  -- SELECT count(*) FROM (SELECT floor(mag - (SELECT min(mag) FROM a)) AS k FROM a) GROUP BY k ORDER BY -k
+SELECT floor(mag - (SELECT min(mag) FROM a)), count(*) FROM a GROUP BY 1 ORDER BY floor(mag - (SELECT min(mag) FROM a)) * (SELECT -min(mag) FROM b)
+  -- SELECT k, count(*) FROM (SELECT floor(mag - (SELECT min(mag) FROM a)) AS k FROM a) GROUP BY k ORDER BY -k
+SELECT floor(mag - (SELECT min(mag) FROM a)) AS k, count(*) FROM a GROUP BY k ORDER BY -floor(mag - (SELECT min(mag) FROM a))
+  -- SELECT k, count(*) FROM (SELECT floor(mag - (SELECT min(mag) FROM a)) AS k FROM a) GROUP BY k ORDER BY -k
+SELECT n IN (SELECT n FROM c), count(*) FROM a GROUP BY ALL ORDER BY NOT (n IN (SELECT n FROM c))
+  -- SELECT k, count(*) FROM (SELECT n IN (SELECT n FROM c) AS k FROM a) GROUP BY k ORDER BY NOT k
 
 -- A subquery in a key that is also selected is not taken for an aggregate or a group.
 SELECT band, avg(mag), avg(mag) - (SELECT avg(mag) FROM a) FROM a GROUP BY band ORDER BY avg(mag) - (SELECT avg(mag) FROM a), band

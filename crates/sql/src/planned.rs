@@ -199,6 +199,7 @@ fn analyse(
     exact::name_subqueries_apart(&mut statement);
     exact::name_apart(&mut statement);
     exact::sign_ranks(&mut statement);
+    exact::mark_grouped_sorts(&mut statement);
     checkpoint().map_err(carry)?;
     let plan = SqlToRel::new(tables).sql_statement_to_plan(statement)?;
     guard::check_weight(&plan)?;

@@ -17,7 +17,7 @@ use skyweave_store::Lazy;
 
 use crate::Context;
 use crate::cells::Scan;
-use crate::exact::{NAMED, Named, RANGE_KEY};
+use crate::exact::{GroupedSorts, NAMED, Named, RANGE_KEY};
 use crate::listing::listing;
 use crate::uniqueness::ForgetUniqueness;
 use crate::upload::UploadTable;
@@ -49,8 +49,9 @@ static FUNCTIONS: Lazy<Functions> = Lazy::new(|| {
     scalars
         .extend(SkyFunction::all().chain([Named::function(), NumberFunction::RangeKey.function()]));
     aggregates.retain(|function| AGGREGATES.split(' ').any(|name| name == function.name()));
-    let (windows, planners) =
+    let (windows, mut planners) =
         (Defaults::default_window_functions(), Defaults::default_expr_planners());
+    planners.push(Arc::new(GroupedSorts));
     Functions { scalars, aggregates, windows, planners, relations: [Arc::new(ForgetUniqueness)] }
 });
 

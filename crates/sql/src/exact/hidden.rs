@@ -3,22 +3,18 @@
 //! For `SELECT round(mag) AS mag FROM a ORDER BY a.mag`, DataFusion would put `a.mag` beside the
 //! selected `mag`, and then refuse to have both. So the key is selected here under a name of its own,
 //! and is left out again once the rows are sorted.
-//!
-//! The same is done for `SELECT band, max(n) - 1 ... GROUP BY band ORDER BY 2`. DataFusion can sort
-//! by the place of what is computed from groups only if that has an `AS`.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::ptr;
 
 use datafusion::sql::sqlparser::ast::{
-    Distinct, ExcludeSelectItem, Expr, GroupByExpr, Ident, OrderBy, OrderByKind, Query, Select,
-    SelectItem, SetExpr, Statement, Value, Visit, VisitMut, Visitor, VisitorMut,
+    Distinct, ExcludeSelectItem, Expr, GroupByExpr, Ident, Query, Select, SelectItem, SetExpr,
+    Statement, Visit, VisitMut, Visitor, VisitorMut,
 };
 use skyweave_error::{Error, Result};
 
-use super::rephrase::{has_aggregate, select_all_from};
+use super::rephrase::select_all_from;
 use super::sorts::takes_many_rows;
 use super::unnamed::tables_of;
 use super::using::name_of;
@@ -53,73 +49,12 @@ impl VisitorMut for Keys {
     }
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
-        select_places(query);
         select_keys(query);
         if self.in_order.pop_if(|last| ptr::eq(*last, query)).is_some() {
             return Continue(());
         }
         leave_out_keys(query).map_or_else(Break, Continue)
     }
-}
-
-/// A second copy of a column changes neither the groups nor which rows are distinct.
-fn select_places(query: &mut Query) {
-    let (SetExpr::Select(select), Some(OrderBy { kind: OrderByKind::Expressions(keys), .. })) =
-        (&mut *query.body, &mut query.order_by)
-    else {
-        return;
-    };
-    // A place past the end must not come to mean one of the copies.
-    if keys.iter().filter_map(|key| place_of(&key.expr)).any(|it| it >= select.projection.len()) {
-        return;
-    }
-    let mut copies = BTreeMap::new();
-    for key in keys {
-        let Some(place) = place_of(&key.expr) else { continue };
-        if copies.entry(place).or_insert_with(|| computed_from_groups(select, place)).is_some() {
-            key.expr = Expr::Identifier(name_at(place));
-        }
-    }
-    select.projection.extend(copies.into_iter().filter_map(|(place, copy)| {
-        Some(SelectItem::ExprWithAlias { expr: copy?, alias: name_at(place) })
-    }));
-}
-
-fn name_at(place: usize) -> Ident {
-    Ident::new(format!("{SORT_KEY}at {place})"))
-}
-
-/// The place in the select list, counted from 0, that a key such as `2` stands for.
-fn place_of(key: &Expr) -> Option<usize> {
-    let Expr::Value(constant) = key else { return None };
-    let Value::Number(digits, _) = &constant.value else { return None };
-    digits.parse::<usize>().ok()?.checked_sub(1)
-}
-
-/// What a grouped `select` has at `place`, unless that has an `AS`, or is just a key or an aggregate.
-fn computed_from_groups(select: &Select, place: usize) -> Option<Expr> {
-    let items = Vec::from_iter(select.projection.iter().map_while(|item| match item {
-        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
-        // The places after a `*` are not known yet.
-        _ => None,
-    }));
-    let value = *items.get(place)?;
-    let is_computed = match &select.group_by {
-        GroupByExpr::All(_) => has_aggregate(value),
-        GroupByExpr::Expressions(keys, _) if keys.is_empty() => {
-            items.iter().any(|item| has_aggregate(item))
-        }
-        GroupByExpr::Expressions(keys, _) => !keys
-            .iter()
-            .any(|key| key == value && place_of(key).is_none() || place_of(key) == Some(place)),
-    };
-    let is_aggregate =
-        matches!(value, Expr::Function(call) if call.over.is_none()) && takes_many_rows(value);
-    let is_named = last_name(value).is_some()
-        || matches!(select.projection[place], SelectItem::ExprWithAlias { .. });
-    // Copies of subqueries that have copies in them would double at each level.
-    (is_computed && !is_aggregate && !is_named && !value.to_string().contains(SORT_KEY))
-        .then(|| value.clone())
 }
 
 fn select_keys(query: &mut Query) {

@@ -5,11 +5,10 @@ use std::mem::replace;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    self, CastKind, CharacterLength, DataType, Distinct, Expr, Function, GroupByExpr,
-    NamedWindowExpr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Statement,
-    TableFactor, TypedString, UnaryOperator, Value, VisitMut, Visitor, VisitorMut,
-    WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType, visit_expressions,
-    visit_expressions_mut,
+    CastKind, CharacterLength, DataType, Distinct, Expr, Function, GroupByExpr, NamedWindowExpr,
+    OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Statement, TableFactor, TypedString,
+    UnaryOperator, Value, VisitMut, VisitorMut, WindowFrameBound, WindowFrameUnits, WindowSpec,
+    WindowType, visit_expressions, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -17,7 +16,7 @@ use skyweave_error::{Error, Result};
 
 use super::alike::has_own_subquery;
 use super::call;
-use super::sorts::takes_many_rows;
+use super::parts::OwnParts;
 use super::using::for_bare_names;
 
 /// The name of [`NumberFunction::RangeKey`](skyweave_query::NumberFunction::RangeKey).
@@ -151,7 +150,7 @@ fn sort_by_places(query: &mut Query) {
     });
     for key in keys {
         let may_be_misread = select.distinct == Some(Distinct::Distinct)
-            || has_group_by(select) && visit_expressions(&key.expr, stop_at_subquery).is_break();
+            || has_group_by(select) && has_subquery(&key.expr);
         let needs_place = may_be_misread && !uses_alias(&mut key.expr, select);
         let place = items.clone().position(|(value, alias)| match &key.expr {
             Expr::Identifier(name) => alias == Some(&name.value),
@@ -164,8 +163,9 @@ fn sort_by_places(query: &mut Query) {
     }
 }
 
-fn stop_at_subquery(part: &Expr) -> ControlFlow<()> {
-    if has_own_subquery(part) { Break(()) } else { Continue(()) }
+pub(super) fn has_subquery(value: &Expr) -> bool {
+    let look = |part: &Expr| if has_own_subquery(part) { Break(()) } else { Continue(()) };
+    visit_expressions(value, look).is_break()
 }
 
 pub(super) fn has_group_by(select: &Select) -> bool {
@@ -194,51 +194,16 @@ fn places_of_keys(items: &[SelectItem]) -> Option<Vec<Expr>> {
         let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else {
             return None;
         };
-        let mut calls = OwnCalls::default();
-        ast::Visit::visit(expr, &mut calls).continue_value()?;
-        if !calls.has_aggregate {
+        let parts = OwnParts::of(expr);
+        if parts.has_window {
+            return None;
+        }
+        if !parts.has_aggregate {
             has_alias |= matches!(item, SelectItem::ExprWithAlias { .. });
             places.push(Expr::value(Value::Number((place + 1).to_string(), false)));
         }
     }
     has_alias.then_some(places)
-}
-
-/// Whether `item` has an aggregate of its own query, before any window.
-pub(super) fn has_aggregate(item: &Expr) -> bool {
-    let mut calls = OwnCalls::default();
-    let _ = ast::Visit::visit(item, &mut calls);
-    calls.has_aggregate
-}
-
-/// Looks at one selected item, but not into its subqueries. It breaks off at a window.
-#[derive(Default)]
-struct OwnCalls {
-    has_aggregate: bool,
-    open_queries: usize,
-}
-
-impl Visitor for OwnCalls {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
-        self.open_queries += 1;
-        Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
-        self.open_queries -= 1;
-        Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, part: &Expr) -> ControlFlow<()> {
-        match part {
-            _ if self.open_queries > 0 => {}
-            Expr::Function(call) if call.over.is_some() => return Break(()),
-            _ => self.has_aggregate |= takes_many_rows(part),
-        }
-        Continue(())
-    }
 }
 
 /// The text of `number`, if it is a constant with no exponent.

@@ -19,8 +19,10 @@ use datafusion::sql::sqlparser::ast::{
 use skyweave_error::{Error, Result, invalid};
 use skyweave_query::carry;
 
+use super::grouped::place_of;
 use super::names::{NAMED, call};
-use super::rephrase::{has_group_by, select_all_from, uses_alias};
+use super::parts::OwnParts;
+use super::rephrase::{has_group_by, has_subquery, select_all_from, uses_alias};
 use crate::tables::{Kind, find_function};
 
 pub(crate) fn name_subqueries_in_sorts(statement: &mut Statement) -> Result<()> {
@@ -54,8 +56,9 @@ impl VisitorMut for Sorts {
         if keys.iter().any(|key| is_computed(&key.expr)) {
             check_aliases_unlike_groups(&query.body)?;
         }
-        let mut subqueries = Subqueries::default();
         let grouped = query.body.as_select().filter(|select| has_group_by(select));
+        let groups = grouped.map(groups_with_subqueries).unwrap_or_default();
+        let mut subqueries = Subqueries { groups, ..Subqueries::default() };
         keys.iter_mut().try_for_each(|key| {
             if computes(&query.body, &key.expr) {
                 return match grouped.is_some_and(|select| goes_by_name(&mut key.expr, select)) {
@@ -174,8 +177,45 @@ fn goes_by_name(key: &mut Expr, select: &Select) -> bool {
     !is_group && !is_distinct && select.projection.iter().any(is_unnamed) || uses_alias(key, select)
 }
 
+/// The keys of the `GROUP BY` that have a subquery, and that mean the same in an `ORDER BY`.
+fn groups_with_subqueries(select: &Select) -> Vec<Expr> {
+    // The places after a `*` are not known yet.
+    let mut follows_star = false;
+    let selected = select.projection.iter().enumerate().filter_map(|(place, item)| {
+        let (value, alias) = match item {
+            SelectItem::UnnamedExpr(expr) => (expr, None),
+            SelectItem::ExprWithAlias { expr, alias } => (expr, Some(&alias.value)),
+            _ => {
+                follows_star = true;
+                return None;
+            }
+        };
+        let means_it = |key: &Expr| match key {
+            Expr::Identifier(name) => alias == Some(&name.value),
+            key => !follows_star && place_of(key) == Some(place),
+        };
+        let is_key = match &select.group_by {
+            GroupByExpr::All(_) => !OwnParts::of(value).takes_many_rows(),
+            GroupByExpr::Expressions(keys, _) => keys.iter().any(means_it),
+        };
+        is_key.then_some(value)
+    });
+    let written = match &select.group_by {
+        GroupByExpr::All(_) => &[][..],
+        GroupByExpr::Expressions(keys, _) => keys,
+    };
+    let keys = selected.chain(written).filter(|key| has_subquery(key)).cloned();
+    keys.filter_map(|mut key| (!uses_alias(&mut key, select)).then_some(key)).collect()
+}
+
+/// Gives each subquery of a sort key a name of its own.
 #[derive(Default)]
 struct Subqueries {
+    /// A part that is one of these must stay as it is, or it would not be found among the groups.
+    groups: Vec<Expr>,
+    /// For each open expression, whether it is one of the `groups`.
+    are_groups: Vec<bool>,
+    /// How many queries and groups are open.
     open: usize,
     named: usize,
 }
@@ -193,7 +233,18 @@ impl VisitorMut for Subqueries {
         Continue(())
     }
 
+    fn pre_visit_expr(&mut self, value: &mut Expr) -> ControlFlow<Error> {
+        let is_group = self.open == 0 && self.groups.contains(value);
+        self.are_groups.push(is_group);
+        self.open += usize::from(is_group);
+        Continue(())
+    }
+
     fn post_visit_expr(&mut self, value: &mut Expr) -> ControlFlow<Error> {
+        if self.are_groups.pop() == Some(true) {
+            self.open -= 1;
+            return Continue(());
+        }
         match value {
             _ if self.open > 0 => Continue(()),
             Expr::Subquery(subquery) => {
@@ -227,7 +278,7 @@ struct Arguments<'a> {
     open_queries: usize,
 }
 
-pub(crate) fn takes_many_rows(value: &Expr) -> bool {
+pub(super) fn takes_many_rows(value: &Expr) -> bool {
     let Expr::Function(call) = value else { return false };
     let found = find_function(&call.name.to_string(), call.over.is_some());
     found.is_ok_and(|(_, kind)| kind != Kind::Scalar)

@@ -4,7 +4,7 @@
 //! it twice, it silently takes the column of the query around. So each name is looked up here first,
 //! in any case and from the innermost query outwards, and is given the spelling of what it finds.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::mem::{replace, take};
 use std::ops::ControlFlow::{self, Break, Continue};
 
@@ -148,6 +148,21 @@ impl Scope {
             own.flat_map(|it| it.columns.meant_by(name).into_iter().map(move |of| (it, of)));
         let [(relation, column)] = Vec::from_iter(found)[..] else { return None };
         Some(vec![Ident::new(relation.name.as_deref()?), Ident::new(column)])
+    }
+
+    /// The same, but only if a join shares it. It is the first table's, unless only another's is
+    /// among the `selected` columns, each of which is the place of its table and its name.
+    fn shared_in_full(
+        &self,
+        name: &Ident,
+        selected: &HashSet<(usize, String)>,
+    ) -> Option<Vec<Ident>> {
+        let mut path = self.in_full(name).filter(|_| !self.shared.meant_by(name).is_empty())?;
+        let places = selected.iter().filter(|(_, column)| *column == path[1].value);
+        if let Some(place) = places.map(|(place, _)| *place).min() {
+            path[0] = Ident::new(self.relations[place].name.as_deref()?);
+        }
+        Some(path)
     }
 
     /// A `*` as `a.*, b.* EXCLUDE (id)`, if a join shares columns. DataFusion would keep the `id` of
@@ -305,17 +320,12 @@ impl Speller<'_> {
             items.flat_map(|mut item| from.star_by_tables(&mut item).unwrap_or_else(|| vec![item])),
         );
         // In these clauses a name is that of a table's column, or else of something selected.
-        // DataFusion would prefer the latter to a column that a join shares.
-        let others = named_by_as(&select.projection)
-            .filter(|(alias, value)| column_name(value, &from) != Some(alias));
-        let others = Names::of(others.map(|(alias, _)| alias));
-        for clause in [&mut select.having, &mut select.qualify] {
-            for_bare_names(clause, &mut |name| {
-                let is_both =
-                    [&others, &from.shared].iter().all(|it| !it.meant_by(name).is_empty());
-                from.in_full(name).filter(|_| is_both)
-            });
-        }
+        // Of a column that a join shares, DataFusion would prefer the latter, or call it ambiguous.
+        let selected = columns_under_own_names(&mut select.projection, &from);
+        let mut if_shared = |name: &Ident| from.shared_in_full(name, &selected);
+        for_bare_names(&mut select.group_by, &mut if_shared);
+        for_bare_names(&mut select.having, &mut if_shared);
+        for_bare_names(&mut select.qualify, &mut if_shared);
         self.within(Scope::of(columns.clone()), |speller| {
             speller.within(from.clone(), |speller| {
                 speller.clause(&mut select.group_by)?;
@@ -325,13 +335,12 @@ impl Speller<'_> {
         })?;
         // In these it is the other way round. But a column that is only selected does not hide
         // another of the tables' columns that has its name in another case.
-        let aliases = Names::of(named_by_as(&select.projection).map(|(alias, _)| alias));
+        let aliases = Names::of(named_by_as(&select.projection));
         qualify_arguments(order, &|name| {
             from.in_full(name).filter(|_| !aliases.meant_by(name).is_empty())
         });
         for_bare_names(order, &mut |name| {
-            let is_shared = !from.shared.meant_by(name).is_empty();
-            from.in_full(name).filter(|_| is_shared && columns.meant_by(name).is_empty())
+            if_shared(name).filter(|_| columns.meant_by(name).is_empty())
         });
         qualify_selected_columns(order, &mut select.projection, &from, &aliases);
         let mut hiding = columns.clone();
@@ -684,9 +693,19 @@ fn qualify_selected_columns(
     }
 }
 
-fn named_by_as(items: &[SelectItem]) -> impl Iterator<Item = (&String, &Expr)> {
+/// The columns of `from` that `items` select with no `AS`, or with one that changes nothing.
+fn columns_under_own_names(items: &mut [SelectItem], from: &Scope) -> HashSet<(usize, String)> {
+    let mut columns = plain_columns(items, from);
+    columns.extend(items.iter().filter_map(|item| {
+        let SelectItem::ExprWithAlias { expr, alias } = item else { return None };
+        from.column(expr).filter(|(_, name)| *name == alias.value)
+    }));
+    columns
+}
+
+fn named_by_as(items: &[SelectItem]) -> impl Iterator<Item = &String> {
     items.iter().filter_map(|item| match item {
-        SelectItem::ExprWithAlias { expr, alias } => Some((&alias.value, expr)),
+        SelectItem::ExprWithAlias { alias, .. } => Some(&alias.value),
         _ => None,
     })
 }

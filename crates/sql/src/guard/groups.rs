@@ -9,13 +9,11 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::{Expr as Term, LogicalPlan};
-use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, Query, Select, SelectItem, Statement, Visit, Visitor,
-};
+use datafusion::sql::sqlparser::ast::{GroupByExpr, Select, SelectItem, Statement, Visit, Visitor};
 use skyweave_error::invalid;
 use skyweave_query::carry;
 
-use crate::exact::takes_many_rows;
+use crate::exact::OwnParts;
 
 /// Whether the statement's plan must pass [`check_keys_use_the_row`].
 pub(crate) fn may_group_all_by_constants(statement: &Statement) -> bool {
@@ -70,36 +68,8 @@ impl Visitor for Selects {
 fn has_keys_but_no_column(selected: &[SelectItem]) -> bool {
     let mut keys = selected.iter().filter_map(|item| {
         let is_star = matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..));
-        let mut key = Key { has_column: is_star, open_queries: 0 };
-        item.visit(&mut key).is_continue().then_some(key)
+        let parts = OwnParts::of(item);
+        (!parts.takes_many_rows()).then_some(is_star || parts.has_column)
     });
-    keys.next().is_some_and(|first| !first.has_column && keys.all(|key| !key.has_column))
-}
-
-/// Looks at one selected item, but not into its subqueries. It breaks off at an aggregate.
-struct Key {
-    has_column: bool,
-    open_queries: usize,
-}
-
-impl Visitor for Key {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
-        self.open_queries += 1;
-        Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
-        self.open_queries -= 1;
-        Continue(())
-    }
-
-    fn pre_visit_expr(&mut self, value: &Expr) -> ControlFlow<()> {
-        if self.open_queries > 0 {
-            return Continue(());
-        }
-        self.has_column |= matches!(value, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
-        if takes_many_rows(value) { Break(()) } else { Continue(()) }
-    }
+    keys.next() == Some(false) && keys.all(|has_column| !has_column)
 }

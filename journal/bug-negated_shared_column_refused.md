@@ -1,0 +1,13 @@
+# A negated column of a USING was called ambiguous in a GROUP BY
+
+**Found by** a developer, with random statements that checked [another fix](bug-rare_sort_keys_beside_groups.md).
+
+**How it showed.** `SELECT -n, count(*) FROM a JOIN b USING (n) GROUP BY -n` was refused, because `n` was said to be ambiguous. So was `-n` in a `HAVING` or a `QUALIFY`.
+
+**Cause.** DataFusion asks for the type of a negated value before it has learnt that the join makes the two columns one.
+
+**Fix.** In those three clauses, every bare column that a join shares gets its table's name in front (`shared_in_full`, in `sql/src/exact/spelling.rs`). Before, that was done only where an `AS` had the same name.
+
+**Test.** The statements under "A column that a join shares may be negated" in `tests/test_forms.sql`. They were seen to fail first.
+
+**Cost.** None.
