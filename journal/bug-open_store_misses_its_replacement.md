@@ -14,4 +14,4 @@ If it does not, the call fails, and says to open the store again.
 
 **Cost.** One more system call for each use of the ledger. A store whose folder is renamed while it is open must now be opened again even to be read.
 
-**Independent check.** An idle process was refused after its store had been deleted, moved, copied over or unpacked over, and after a link to it had been turned to another. A move away and back, and a change of the working directory, did no harm. A busy process acknowledged no batch that it began after the swap, in 40 tries. But it still reaches the segments by their path, and so can harm the store that has taken the place of its own. A commit that was under way left its position there, so that this store was refused as an old copy, in 24 and 62 of 150 tries. And a process that was just opening its store deleted the other's segments as garbage, in 35 of 1,000 swaps that were aimed at that moment.
+**Independent check.** An idle process was refused after its store had been deleted, moved, copied over or unpacked over, and after a link to it had been turned to another. A move away and back, and a change of the working directory, did no harm. A busy process acknowledged no batch that it began after the swap, in 40 tries. But it still reaches the segments by their path, and so can harm the store that has taken the place of its own. A commit that was under way left its position there, so that this store was refused as an old copy, in 24 and 62 of 150 tries. And a process that was just opening its store deleted the other's segments as garbage, in 35 of 1,000 swaps that were aimed at that moment. [Both have been mended](bug-swapped_store_is_harmed.md).

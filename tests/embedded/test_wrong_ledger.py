@@ -323,6 +323,16 @@ def test_a_store_that_is_deleted_while_it_is_open_vouches_for_nothing(tmp_path, 
     assert not is_replaced or count(ours) == 100
 
 
+def test_no_batch_is_acknowledged_into_segments_that_have_been_moved_aside(tmp_path):
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("stars", STAR)
+        (tmp_path / "segments").rename(tmp_path / "aside")
+        shutil.copytree(tmp_path / "aside", tmp_path / "segments")
+        with pytest.raises(skyweave.Unavailable, match="open the store again"):
+            sky.ingest("stars", STAR)
+    assert count(tmp_path) == 1
+
+
 def as_of_an_earlier_build(store):
     shutil.rmtree(store / "segments/last-entry")
     with closing(sqlite3.connect(store / "ledger.sqlite")) as ledger:

@@ -48,7 +48,7 @@ impl Sky {
         if is_one_file {
             return Ok((version, whole.write(path, call.rest())?));
         }
-        let layout = self.layout_at(catalog, version, &call)?;
+        let layout = self.layout_at(catalog, version, call.part()?)?;
         layout.check_has_positions(catalog)?;
         let collection = HatsCollection {
             name: catalog,
@@ -68,10 +68,13 @@ impl Sky {
 
     /// The layout of what was called `name` at `version`. A gateway lists only the catalogs of its
     /// latest version, so this refuses one that has been dropped, even if another has its name.
-    fn layout_at(&self, name: &str, version: Version, call: &Shared) -> Result<Arc<Layout>> {
-        let dropped =
-            || Error::NotFound(format!("'{name}' has been dropped; export it to a file instead"));
-        let mut catalogs = self.catalogs(call.part()?)?.into_iter();
+    pub fn layout_at(&self, name: &str, version: Version, call: Call) -> Result<Arc<Layout>> {
+        let dropped = || {
+            Error::NotFound(format!(
+                "'{name}' has been dropped; export it to a file, and use that instead"
+            ))
+        };
+        let mut catalogs = self.catalogs(call)?.into_iter();
         let listed = catalogs.find(|each| each.name == name && each.created <= version);
         Ok(listed.ok_or_else(dropped)?.layout)
     }

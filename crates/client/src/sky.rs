@@ -62,6 +62,11 @@ impl Sky {
         Ok(Self::new(Session::new(gateways), runtime, Some(lock)))
     }
 
+    /// The health of the embedded store in `folder`, once all its files have been read and checked.
+    pub fn examine(folder: &Path, mut call: Call) -> Result<Health> {
+        Runtime::new()?.wait(&mut call, skyweave_cluster::examine_embedded(folder))
+    }
+
     /// A cluster, at a url such as `grpc://host:port,host:port`. Nothing is sent until the first call.
     ///
     /// With `grpc+tls://`, the gateways must be vouched for by `authority`, or else by the system's.

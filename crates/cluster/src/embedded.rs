@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{EmbeddedLog, Ledger, State};
-use skyweave_protocol::Connect;
+use skyweave_protocol::{Connect, Health, Service};
 use skyweave_sky::TilingPolicy;
-use skyweave_store::{Epoch, Scratch, SegmentId, Store, create_folder};
+use skyweave_store::{Anchor, Epoch, Scratch, SegmentId, Store, create_folder};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
@@ -49,15 +49,37 @@ pub async fn open_embedded_with(
     tiling: TilingPolicy,
     limits: Limits,
 ) -> Result<(Arc<Gateway>, Arc<StoreLock>)> {
+    open(folder, tiling, limits).await.map(|(gateway, lock, _)| (gateway, lock))
+}
+
+/// The health of the store in `folder`. Nothing checks its files in the background, so this reads them all.
+pub async fn examine_embedded(folder: &Path) -> Result<Health> {
+    require_embedded(folder)?;
+    let (gateway, _lock, store) = open(folder, TilingPolicy::default(), Limits::EMBEDDED).await?;
+    let scrub = |store: Arc<Store>| on_disk(folder, move |_| Ok(store.scrub()));
+    while scrub(store.clone()).await? > 0 {}
+    // The gateway may find further files, but other processes have only just written those.
+    let unchecked_bytes = store.usage().unchecked_bytes;
+    let mut health = gateway.health().await?;
+    health.nodes.iter_mut().for_each(|node| node.usage.unchecked_bytes = unchecked_bytes);
+    Ok(health)
+}
+
+async fn open(
+    folder: &Path,
+    tiling: TilingPolicy,
+    limits: Limits,
+) -> Result<(Arc<Gateway>, Arc<StoreLock>, Arc<Store>)> {
     let folder = std::path::absolute(folder).map_err(|cause| Error::writing(folder, &cause))?;
     let segments = folder.join(SEGMENTS_FOLDER);
-    let lock = on_disk(&folder, |folder| {
+    // The anchor comes first, so the ledger's first look at it shows that all the parts are of one store.
+    let held = on_disk(&folder, |folder| {
         let segments = folder.join(SEGMENTS_FOLDER);
         create_folder(folder)?;
         create_folder(&segments)?;
-        StoreLock::open(&segments, &folder.join("lock")).map(Arc::new)
+        Ok((Anchor::open(&segments)?, Arc::new(StoreLock::open(&segments, &folder.join("lock"))?)))
     });
-    let lock = lock.await?;
+    let (anchor, lock) = held.await?;
     let is_alone = lock.try_alone();
     if is_alone {
         let lock = lock.clone();
@@ -73,7 +95,7 @@ pub async fn open_embedded_with(
     let spill = Scratch::new(&segments, 0);
     let node = StorageNode::new(NODE, NODE, store.clone(), spill, workers.clone(), no_other, None);
     let log = on_disk(&folder.join(LEDGER_FILE), EmbeddedLog::open).await?.under(&lock);
-    let log = Arc::new(log.witnessed_by(store.clone(), &segments));
+    let log = Arc::new(log.witnessed_by(store.clone(), anchor));
     if is_alone && log.lacks_only_tidying().await? && has_all_segments(&folder, &store).await? {
         log.forget_lacking_tidying().await?;
     }
@@ -99,13 +121,13 @@ pub async fn open_embedded_with(
     gateway.belong_to(on_disk(&folder, move |_| Ok(its_lock.opening(version, is_alone))).await?);
     if is_alone {
         if state.cluster.is_some()
-            && let Err(error) = tidy(&gateway, store, log, lock.clone()).await
+            && let Err(error) = tidy(&gateway, store.clone(), log, lock.clone()).await
         {
             tracing::warn!(%error, "cannot tidy the store");
         }
         lock.share().await?;
     }
-    Ok((gateway, lock))
+    Ok((gateway, lock, store))
 }
 
 /// Does `work` at `path` on a thread of its own, so that whoever opens the store can give up. It may

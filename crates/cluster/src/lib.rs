@@ -22,7 +22,7 @@ pub mod telemetry;
 mod turns;
 mod workers;
 
-pub use embedded::{open_embedded, open_embedded_with, require_embedded};
+pub use embedded::{examine_embedded, open_embedded, open_embedded_with, require_embedded};
 pub use gateway::{DirectRoute, Gateway, Limits, Settings};
 pub use node::StorageNode;
 pub use overview::{CatalogOverview, Density, NodeOverview, Overview};

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rusqlite::TransactionBehavior::Immediate;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, ffi};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_store::{NoFork, Store, fresh_id};
+use skyweave_store::{Anchor, NoFork, Store, fresh_id};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::log::check_reached;
@@ -136,7 +136,7 @@ impl EmbeddedLog {
     /// before an entry that the store has heard of, because it is an old copy or is damaged, the log
     /// refuses all use. So it does if that entry has another writer, as in a copy of the store.
     #[must_use]
-    pub fn witnessed_by(self, store: Arc<Store>, folder: &Path) -> Self {
+    pub fn witnessed_by(self, store: Arc<Store>, folder: Anchor) -> Self {
         Self { witness: Some(Witness::new(store, folder)), ..self }
     }
 
@@ -243,13 +243,14 @@ impl EmbeddedLog {
         self.with_own_file(work).await?
     }
 
-    /// The inner error says that the file has been deleted or replaced, so `work` was not begun.
-    /// SQLite would go on reading the old file, and vouch for batches that the store no longer has.
+    /// The inner error says that the file or the folder of segments has been deleted or replaced, so
+    /// `work` was not begun. The old ones would vouch for batches that the store no longer has.
     async fn with_own_file<T: Send + 'static>(
         &self,
         work: impl FnOnce(&mut Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<Result<T>> {
         let (database, path, inode) = (self.database.clone(), self.path.clone(), self.inode);
+        let segments = self.witness.as_ref().map(|witness| witness.segments.clone());
         let checked = move |connection: &mut Connection| {
             if inode_at(&path) != inode {
                 return Ok(Err(Error::Unavailable(format!(
@@ -257,7 +258,10 @@ impl EmbeddedLog {
                     path.display()
                 ))));
             }
-            work(connection).map(Ok)
+            match segments.map_or(Ok(()), |segments| segments.check_in_place()) {
+                Ok(()) => work(connection).map(Ok),
+                Err(error) => Ok(Err(error)),
+            }
         };
         let done = tokio::task::spawn_blocking(move || database.with(checked)).await;
         done.map_err(Error::internal)?.map_err(|cause| unavailable(&self.path, &cause))

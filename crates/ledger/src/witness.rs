@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use skyweave_error::{Error, Result};
-use skyweave_store::{Store, fresh_id};
+use skyweave_store::{Anchor, Store, fresh_id};
 
 use crate::Position;
 
@@ -68,6 +68,7 @@ impl Note {
 #[derive(Clone)]
 pub(crate) struct Witness {
     store: Arc<Store>,
+    pub(crate) segments: Arc<Anchor>,
     folder: PathBuf,
 }
 
@@ -79,8 +80,8 @@ pub(crate) struct Seen {
 }
 
 impl Witness {
-    pub(crate) fn new(store: Arc<Store>, segments: &Path) -> Self {
-        Self { store, folder: segments.join(FOLDER) }
+    pub(crate) fn new(store: Arc<Store>, segments: Anchor) -> Self {
+        Self { store, folder: segments.way_in().join(FOLDER), segments: Arc::new(segments) }
     }
 
     pub(crate) fn seen(&self) -> Seen {

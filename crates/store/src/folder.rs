@@ -10,22 +10,36 @@ use skyweave_error::{Error, Result};
 use uuid::Uuid;
 
 use crate::watchdog::{using, writing};
-use crate::{Disk, DiskFile, Mapping, Space, Stamp};
+use crate::{Anchor, Disk, DiskFile, Mapping, Space, Stamp};
 
 pub(crate) struct Folder {
-    pub(crate) path: PathBuf,
-    pub(crate) is_shared: bool,
+    path: PathBuf,
+    /// A shared folder goes with its ledger, so it is held on to. A node uses whatever is at its path.
+    anchor: Option<Anchor>,
 }
 
 impl Folder {
+    /// The folder at `path`, which is made if need be.
+    pub(crate) fn open(path: &Path, is_shared: bool) -> Result<Self> {
+        create_folder(path)?;
+        Ok(Self {
+            path: path.to_owned(),
+            anchor: is_shared.then(|| Anchor::open(path)).transpose()?,
+        })
+    }
+
+    fn way_in(&self) -> &Path {
+        self.anchor.as_ref().map_or(&self.path, Anchor::way_in)
+    }
+
     fn writable(&self, name: &str) -> io::Result<File> {
-        let path = self.path.join(name);
+        let path = self.way_in().join(name);
         let open =
             || File::options().read(true).write(true).create(true).truncate(false).open(&path);
         writing(|| match open() {
             // A node outlives the loss of its folder. A shared one went with its ledger.
-            Err(cause) if cause.kind() == ErrorKind::NotFound && !self.is_shared => {
-                create_durably(&self.path).and_then(|()| open())
+            Err(cause) if cause.kind() == ErrorKind::NotFound && !self.is_shared() => {
+                create_durably(self.way_in()).and_then(|()| open())
             }
             opened => opened,
         })
@@ -38,7 +52,7 @@ impl Disk for Folder {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        using(|| match fs::read_dir(&self.path) {
+        using(|| match fs::read_dir(self.way_in()) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Vec::new()),
             entries => {
                 entries?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
@@ -47,11 +61,11 @@ impl Disk for Folder {
     }
 
     fn stamp(&self, name: &str) -> io::Result<Stamp> {
-        using(|| fs::metadata(self.path.join(name))).map(stamp)
+        using(|| fs::metadata(self.way_in().join(name))).map(stamp)
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
-        Ok(Box::new(using(|| File::open(self.path.join(name)))?))
+        Ok(Box::new(using(|| File::open(self.way_in().join(name)))?))
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
@@ -59,22 +73,22 @@ impl Disk for Folder {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        writing(|| fs::remove_file(self.path.join(name)))
+        writing(|| fs::remove_file(self.way_in().join(name)))
     }
 
     fn sync_folder(&self) -> io::Result<()> {
-        writing(|| File::open(&self.path)?.sync_all())
+        writing(|| File::open(self.way_in())?.sync_all())
     }
 
     /// One call does it, however many files there are. It is not watched, for it also waits for all
     /// that other programs have written, which may rightly take minutes.
     #[cfg(target_os = "linux")]
     fn sync_everything(&self) -> io::Result<()> {
-        Ok(rustix::fs::syncfs(File::open(&self.path)?)?)
+        Ok(rustix::fs::syncfs(File::open(self.way_in())?)?)
     }
 
     fn space(&self) -> io::Result<Space> {
-        let device = using(|| rustix::fs::statvfs(&self.path))?;
+        let device = using(|| rustix::fs::statvfs(self.way_in()))?;
         Ok(Space {
             total_bytes: device.f_blocks.saturating_mul(device.f_frsize),
             free_bytes: device.f_bavail.saturating_mul(device.f_frsize),
@@ -86,11 +100,11 @@ impl Disk for Folder {
     }
 
     fn is_shared(&self) -> bool {
-        self.is_shared
+        self.anchor.is_some()
     }
 
     fn lock(&self, name: &str) -> io::Result<Box<dyn Any>> {
-        if !self.is_shared {
+        if !self.is_shared() {
             return Ok(Box::new(()));
         }
         let file = self.writable(name)?;

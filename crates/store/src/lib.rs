@@ -3,6 +3,7 @@
 //! A store does not know which segments are visible, or what their columns mean. It keeps what it
 //! is given, and returns exactly that or an error.
 
+mod anchor;
 pub mod budget;
 mod bus_error;
 mod column;
@@ -28,6 +29,7 @@ mod sweep;
 mod threads;
 mod watchdog;
 
+pub use anchor::Anchor;
 pub use column::{detach, nameless};
 pub use disk::{Disk, DiskFile, Space, Stamp};
 pub use folder::create_folder;

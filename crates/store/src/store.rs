@@ -15,9 +15,7 @@ use crate::label::{Label, forget_unclaimed_id, owner_of};
 use crate::packs::Packs;
 use crate::scrub::Scrub;
 use crate::watchdog::unwritable;
-use crate::{
-    ClusterId, Disk, DiskId, Epoch, SegmentId, Space, StagingId, batch_bytes, create_folder,
-};
+use crate::{ClusterId, Disk, DiskId, Epoch, SegmentId, Space, StagingId, batch_bytes};
 
 /// Freeing part of a pack takes room for the rest, so staging leaves a 32nd of a disk, up to this.
 const MOST_RESERVE_BYTES: u64 = 256 << 20;
@@ -50,15 +48,13 @@ impl Store {
     ///
     /// If it `is_shared` with other processes, each miss costs a listing of the folder.
     pub fn open(folder: &Path, is_shared: bool) -> Result<Self> {
-        create_folder(folder)?;
-        Self::on(Arc::new(Folder { path: folder.to_owned(), is_shared }))
+        Self::on(Arc::new(Folder::open(folder, is_shared)?))
     }
 
     /// Opens the store of a node, which has `folder` to itself. Until a cluster has claimed the disk,
     /// it gets a new id each time, so that machines which were made from one image share none.
     pub fn open_for_node(folder: &Path) -> Result<Self> {
-        create_folder(folder)?;
-        let disk = Folder { path: folder.to_owned(), is_shared: false };
+        let disk = Folder::open(folder, false)?;
         forget_unclaimed_id(&disk).map_err(|cause| unwritable(folder, &cause))?;
         Self::on(Arc::new(disk))
     }

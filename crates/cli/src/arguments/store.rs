@@ -4,7 +4,7 @@ use std::env;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use skyweave_client::{Call, Sky, TilingPolicy};
+use skyweave_client::{Call, Health, Sky, TilingPolicy};
 use skyweave_error::{Result, invalid};
 
 use super::values;
@@ -44,6 +44,13 @@ impl StoreOptions {
 
     pub(crate) fn open_or_create(&self) -> Result<Sky> {
         self.reach(|folder, call| Sky::open_within(folder, TilingPolicy::default(), call))
+    }
+
+    pub(crate) fn health(&self) -> Result<Health> {
+        match self.store_and_url() {
+            (Some(folder), None) => Sky::examine(&folder, self.watch().call()),
+            _ => self.open()?.health(self.watch().call()),
+        }
     }
 
     /// The url of the cluster, if one is named, and what vouches for it.

@@ -50,7 +50,7 @@ pub(crate) struct Drain {
 
 impl Health {
     pub(crate) fn run(self) -> Result<ExitCode> {
-        let health = self.store.open()?.health(self.store.watch().call())?;
+        let health = self.store.health()?;
         let mut report = json!({
             "healthy": health.is_healthy(),
             "steward": health.steward,

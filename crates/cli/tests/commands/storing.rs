@@ -131,3 +131,16 @@ fn a_dropped_catalog_is_not_exported_with_the_roles_of_its_successor() {
     folder.succeed("export stars after.csv --at 3 --store sky");
     folder.succeed("export stars successor --at 5 --store sky");
 }
+
+#[test]
+fn the_health_of_a_store_tells_a_sound_one_from_a_damaged_one() {
+    let folder = Folder::with_store();
+    assert_eq!(folder.succeed("health --check --json --store sky").json()["healthy"], true);
+    let pack = folder.list("sky/segments").into_iter().find(|name| name.ends_with(".pack"));
+    let pack = folder.path(&format!("sky/segments/{}", pack.unwrap()));
+    let mut bytes = std::fs::read(&pack).unwrap();
+    bytes[0] ^= 1;
+    std::fs::write(pack, bytes).unwrap();
+    let outcome = folder.run_after("", "health --check --json --store sky");
+    assert_eq!((outcome.code, &outcome.json()["unreachable_segments"]), (Some(1), &1.into()));
+}

@@ -86,3 +86,16 @@ fn separations_and_ids_that_cannot_be_read_do_not_pass() {
         assert_eq!(outcome.code, Some(code), "{pair}");
     }
 }
+
+#[test]
+fn an_old_version_is_never_judged_by_the_columns_of_a_newer_catalog() {
+    let folder = Folder::new();
+    folder.write("two.csv", "id,ra,dec,x,y\n1,5,5,9,9\n2,5,5,8,8\n");
+    folder.succeed("ingest stars two.csv --store sky");
+    folder.succeed("verify stars stars -r 1 --store sky --at 1");
+    folder.succeed("drop stars --store sky");
+    folder.succeed("ingest stars two.csv --store sky --ra x --dec y");
+    folder.fail("verify stars stars -r 1 --store sky --at 1", 3, &["dropped", "export"]);
+    folder.succeed("export stars old.parquet --store sky --at 1");
+    folder.succeed("verify old.parquet old.parquet -r 1");
+}

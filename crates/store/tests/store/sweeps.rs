@@ -165,3 +165,24 @@ fn two_sweeps_never_each_delete_a_copy_for_the_other() {
         }
     }
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_shared_store_does_nothing_to_the_one_that_has_taken_its_place() {
+    let folder = tempfile::tempdir().unwrap();
+    let [ours, theirs, aside] = ["ours", "theirs", "aside"].map(|name| folder.path().join(name));
+    let store = Store::open(&ours, true).unwrap();
+    std::fs::create_dir(&theirs).unwrap();
+    // It begins as a copy, and so has the same label.
+    for file in std::fs::read_dir(&ours).unwrap().flatten() {
+        std::fs::copy(file.path(), theirs.join(file.file_name())).unwrap();
+    }
+    stage(&Store::open(&theirs, true).unwrap(), 1, 0..2).unwrap();
+    std::fs::rename(&ours, aside).unwrap();
+    std::fs::rename(theirs, &ours).unwrap();
+
+    store.note_position(7);
+    sweep(&store, 2, 0..0);
+    let other = Store::open(&ours, true).unwrap();
+    assert_eq!((readable(&other, 0..2), other.highest_position()), (vec![0, 1], 0));
+}

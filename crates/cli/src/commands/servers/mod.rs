@@ -2,14 +2,15 @@
 
 mod gateway;
 mod ledger;
+mod log;
 mod node;
 mod serve;
 
 use std::ffi::c_long;
 use std::fs::{File, TryLockError};
 use std::path::PathBuf;
+use std::thread;
 use std::time::Duration;
-use std::{io, thread};
 
 use rustix::fs::{Mode, chmod};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
@@ -22,6 +23,7 @@ use tracing_subscriber::filter::LevelFilter;
 
 pub(super) use self::gateway::Gateway;
 pub(super) use self::ledger::{Ledger, LedgerFront, LedgerGuard};
+use self::log::Log;
 pub(super) use self::node::Node;
 pub(super) use self::serve::Serve;
 
@@ -117,8 +119,8 @@ fn prepare_process(usual_level: LevelFilter) -> Result<()> {
         invalid!("cannot read SKYWEAVE_LOG ({cause}); set it to a level, such as debug")
     })?;
     let logs = tracing_subscriber::fmt().json().flatten_event(true).with_span_list(false);
-    // A log that cannot be written, as on a full disk, must not take the process with it.
-    let logs = logs.log_internal_errors(false).with_env_filter(filter).with_writer(io::stderr);
+    let log = Log::start().map_err(Error::internal)?;
+    let logs = logs.log_internal_errors(false).with_env_filter(filter).with_writer(log);
     logs.try_init().map_err(Error::internal)?;
 
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);

@@ -24,12 +24,9 @@ pub(super) fn sources(
         Source::Upload(index) => return sources_in_file(&asked.sides.files[*index], watch),
         Source::Catalog(name) => name,
     };
-    let catalogs = asked.sides.sky.catalogs(watch.call())?;
-    let layout = catalogs.iter().find(|catalog| catalog.name == *name).map(|of| &of.layout);
-    let (layout, [id, ra, dec]) =
-        layout.and_then(|of| Some((of, of.role_names()?))).ok_or_else(|| {
-            Error::NotFound(format!("the catalog '{name}' has just been dropped; name another"))
-        })?;
+    let layout = asked.sides.sky.layout_at(name, asked.answer.version(), watch.call())?;
+    layout.check_has_positions(name)?;
+    let [id, ra, dec] = layout.role_names().unwrap_or_default();
     let columns = [id, ra, dec].map(String::from).into();
     let whole = Query { columns, at: Some(asked.answer.version()), ..Query::search(side.clone()) };
     let answer = asked.sides.sky.query(whole, Vec::new(), watch.call())?;
