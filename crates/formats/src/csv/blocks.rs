@@ -62,8 +62,8 @@ impl Sheet {
         let header = &text[..records.position];
         if !header.ends_with('\n') && (header_bytes < head.len() || !is_all) {
             return Err(flawed(&file, line, NOT_TEXT));
-        } else if !header.contains('"') && header.trim_end().contains('\r') {
-            return Err(flawed(&file, line, "ends in CR alone; end the lines with LF or CRLF"));
+        } else if let Err(flaw) = records.check_line_ends() {
+            return Err(flawed(&file, line, flaw));
         } else if declared.is_some() && !header.ends_with('\n') {
             return Err(file.cut_short());
         } else if declared.is_none() && names.iter().all(|name| name.parse::<f64>().is_ok()) {

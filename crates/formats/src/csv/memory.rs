@@ -87,7 +87,7 @@ fn parse(
     text: &[u8],
     block: Range<usize>,
     delimiter: u8,
-    has_header: bool,
+    mut has_header: bool,
     mut visit: impl FnMut(&[Cow<str>]) -> Result<(), &'static str>,
 ) -> Result<()> {
     let flawed = |position: usize, flaw| {
@@ -99,6 +99,9 @@ fn parse(
     let (mut records, mut fields) = (Records::new(lines, delimiter), Vec::new());
     records.reads_null_words = !has_header;
     while records.next_into(&mut fields).map_err(|flaw| flawed(records.record_start, flaw))? {
+        if std::mem::take(&mut has_header) {
+            records.check_line_ends().map_err(|flaw| flawed(records.record_start, flaw))?;
+        }
         visit(&fields).map_err(|flaw| flawed(records.record_start, flaw))?;
         records.reads_null_words = true;
     }
@@ -134,6 +137,14 @@ mod tests {
             assert_eq!(names(text), ["ra", "dec"], "{text:?}");
         }
         assert_eq!(names("atan2(y, x)\tdec\n1\t2\n"), ["atan2(y, x)", "dec"]);
+    }
+
+    #[test]
+    fn lines_that_end_in_cr_alone_are_not_taken_for_one_header() {
+        for text in ["a,b\r1,2\r", "a,b\r1,\"2\",3\r\n"] {
+            assert!(read_csv(text, None).err().unwrap().to_string().contains("CR alone"));
+        }
+        assert!(read_csv("a,\"b\rc\"\r\n1,2\r\n", None).is_ok());
     }
 
     #[test]
