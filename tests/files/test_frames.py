@@ -86,6 +86,15 @@ def test_each_table_of_such_a_file_has_its_own_frame(sky, tmp_path):
         sky.match(tmp_path / "mixed.fits", STAR, 1).count()
 
 
+def test_such_a_table_keeps_its_frame_when_an_image_is_put_before_it(sky, tmp_path):
+    stilts("tcopy", f"in={votable(tmp_path, B1950)}", f"out={tmp_path}/a.fits", "ofmt=fits-plus")
+    with fits.open(tmp_path / "a.fits") as extensions:
+        extensions.insert(1, fits.ImageHDU())
+        extensions.writeto(tmp_path / "b.fits")
+    with pytest.raises(InvalidInput, match="FK4"):
+        sky.match(tmp_path / "b.fits", STAR, 1).count()
+
+
 def test_sql_reads_such_positions_but_does_not_place_them_on_the_sky(sky, tmp_path):
     tables = {"t": votable(tmp_path, B1950)}
     statement = 'SELECT ra FROM t WHERE in_cone("RAJ2000", "DEJ2000", 10, 30, 1)'

@@ -46,10 +46,9 @@ impl SequentialFile for Part {
     fn open(file: InputFile) -> Result<Vec<Self>> {
         let tables = tables::choose(&file)?;
         let is_alone = tables.len() == 1;
-        let document = plus::document(&file)?;
+        let frames = plus::frames(&file)?;
         let part = |table: Extension| {
             let file = if is_alone { file.clone() } else { file.at_extension(table.number) };
-            let frames = plus::frames(&file, &document, table.number)?;
             Self::new(file, &table.header, table.start, &frames)
         };
         tables.into_iter().map(part).collect()
