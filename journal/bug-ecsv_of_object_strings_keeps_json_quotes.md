@@ -13,4 +13,4 @@ the ids were stored as `"Gaia DR3 1"`, quotes and all, and `variable = 'VARIABLE
 
 **Cost.** A catalog that an earlier build loaded from such a file keeps its quotes, and sending that file again with its key is a `Conflict`, for it is other data. Load it again under a new name.
 
-**Independent check.** Escapes, masks, a mixed folder, 120,000 rows and a key that was sent again held. A NaN among such strings becomes the text `NaN`.
+**Independent check.** Escapes, masks, a mixed folder, 120,000 rows and a key that was sent again held. A NaN among such strings became the text `NaN`, which [has been mended](bug-nan_among_texts_becomes_a_text.md).

@@ -166,7 +166,9 @@ def _from_numpy(column: Any) -> pa.Array:
         is_null = None if is_null is None else is_null | np.isnat(flat)
     if flat.dtype.kind in "SU":
         _check_text_is_whole(flat, is_null)
-    array = pa.array(flat, mask=is_null)
+    # Among texts, a NaN can only stand for a missing one.
+    has_text = flat.dtype.kind == "O" and any(isinstance(value, str) for value in flat)
+    array = pa.array(flat, mask=is_null, from_pandas=has_text)
     if values.dtype.kind == "S":
         array = array.cast(pa.string())
     for length in reversed(values.shape[1:]):

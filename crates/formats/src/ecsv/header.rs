@@ -51,8 +51,9 @@ pub(crate) struct Header {
 impl Header {
     /// `None` if `yaml` declares no columns. One of a type that Arrow lacks is text.
     pub(crate) fn parse(yaml: &str) -> Option<Self> {
-        let documents =
-            YamlLoader::load_from_str(&without_costly_aliases(&with_marks_moved_up(yaml))?).ok()?;
+        let load = |yaml: &str| YamlLoader::load_from_str(&without_costly_aliases(yaml)?).ok();
+        let yaml = with_marks_moved_up(yaml);
+        let documents = load(&yaml).or_else(|| load(&with_last_dashes_set_apart(&yaml)))?;
         let header = documents.first()?;
         let columns = header["datatype"].as_vec()?;
         let fields = columns.iter().map(field).collect::<Option<_>>()?;
@@ -133,6 +134,12 @@ fn with_marks_moved_up(yaml: &str) -> String {
         mended.extend([line, "\n"]);
     }
     mended
+}
+
+/// The loader refuses a text whose last word is a dash, as in `{description: + or -}`, unless a space
+/// follows it. Such a space is no part of a text without quotes.
+fn with_last_dashes_set_apart(yaml: &str) -> String {
+    yaml.replace(" -}", " - }").replace(" -,", " - ,").replace(" -]", " - ]")
 }
 
 /// `yaml` without most aliases and anchors, unless it is nested too deep. The loader copies what

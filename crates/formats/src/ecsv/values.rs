@@ -37,7 +37,9 @@ impl Declared {
     /// Appends a field, or returns `None` if it is an array of the wrong length.
     pub(super) fn push(&mut self, field: &str) -> Option<()> {
         // A JSON string or null is taken for its value. Any other JSON stays the text that it is.
-        let text = self.is_json.then(|| serde_json::from_str::<Option<String>>(field).ok());
+        // Python writes a bare `NaN` there too, which is how pandas marks a missing text.
+        let json = if field == "NaN" { "null" } else { field };
+        let text = self.is_json.then(|| serde_json::from_str::<Option<String>>(json).ok());
         let text = text.flatten().map(Option::unwrap_or_default);
         let field = text.as_deref().unwrap_or(field);
         let is_null = field.is_empty() || (self.data_type != DataType::Utf8 && means_null(field));

@@ -4,6 +4,7 @@ mod decode;
 mod footer;
 mod guard;
 mod joined;
+mod months;
 mod open;
 mod pages;
 mod times;

@@ -10,6 +10,7 @@ use super::decode;
 use super::footer::{look_over, open_footer};
 use super::guard::{MISCOUNTED, damaged, guarded};
 use super::joined::check_is_one_file;
+use super::months::refuse_lost_months;
 use super::times::with_int96_in_microseconds;
 use crate::batch::Batches;
 use crate::columns::{self, FileColumns};
@@ -41,8 +42,9 @@ impl Files {
         let open = move |file: InputFile| {
             let footer = read_footer(&file)?;
             let rows = footer.metadata().file_metadata().num_rows().unsigned_abs();
-            let Noted { decoded, range_index, columns } =
+            let Noted { decoded, range_index, mut columns } =
                 Noted::new(footer.schema(), Some(rows), &file.to_string())?;
+            refuse_lost_months(&file, &footer, &mut columns)?;
             let columns = FileColumns::new(&file, decoded, columns);
             Ok((
                 columns,
@@ -56,6 +58,12 @@ impl Files {
 }
 
 impl Part {
+    /// A file that is to be decoded in the types of this `footer`.
+    pub(super) fn of(file: InputFile, footer: ArrowReaderMetadata) -> Self {
+        let rows = footer.metadata().file_metadata().num_rows().unsigned_abs();
+        Self { file, footer: Some(footer), range_index: None, rows }
+    }
+
     pub(super) fn footer(&self) -> Result<ArrowReaderMetadata> {
         self.footer.clone().map_or_else(|| read_footer(&self.file), Ok)
     }

@@ -60,7 +60,10 @@ pub(super) fn convert(batch: &RecordBatch, written: &SchemaRef) -> Result<Record
 }
 
 /// The schema with each type that has no children exchanged, in the order of Parquet's columns.
-fn with_leaves(schema: &Schema, mut exchange: impl FnMut(&DataType) -> DataType) -> SchemaRef {
+pub(super) fn with_leaves(
+    schema: &Schema,
+    mut exchange: impl FnMut(&DataType) -> DataType,
+) -> SchemaRef {
     let fields: Vec<_> =
         schema.fields().iter().map(|field| exchanged(field, &mut exchange)).collect();
     Arc::new(Schema::new_with_metadata(fields, schema.metadata().clone()))

@@ -1,0 +1,65 @@
+//! Finds the intervals that would lose their months.
+//!
+//! An `INTERVAL` of Parquet has months, days and milliseconds. The decoder gives either the first or
+//! the other two, and drops the rest without a word.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayData, IntervalYearMonthArray};
+use arrow::datatypes::{DataType, IntervalUnit};
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use skyweave_error::Result;
+
+use super::decode;
+use super::guard::guarded;
+use super::open::Part;
+use super::times::with_leaves;
+use crate::columns::{self, FileColumns};
+use crate::input::InputFile;
+use crate::recipe::{Column, Recipe};
+use crate::source::Selection;
+
+const MONTHS: DataType = DataType::Interval(IntervalUnit::YearMonth);
+
+const HAS_MONTHS: &str = "has intervals of months or years, which cannot be read from Parquet; \
+    write them as text or in days or, in Python, pass the table itself";
+
+/// Marks as refused each of a file's `columns` that is read without the months that it has.
+pub(super) fn refuse_lost_months(
+    file: &InputFile,
+    footer: &ArrowReaderMetadata,
+    columns: &mut [Column],
+) -> Result<()> {
+    let usual = footer.schema();
+    let schema = with_leaves(usual, |leaf| match leaf {
+        DataType::Interval(IntervalUnit::DayTime) => MONTHS,
+        other => other.clone(),
+    });
+    let places = 0..schema.fields().len();
+    let places = Vec::from_iter(places.filter(|&place| schema.field(place) != usual.field(place)));
+    if places.is_empty() {
+        return Ok(());
+    }
+    let options = ArrowReaderOptions::new().with_schema(schema.clone());
+    let footer =
+        guarded(file, || ArrowReaderMetadata::try_new(footer.metadata().clone(), options))?;
+    let stored = FileColumns::new(file, schema.clone(), Column::all_stored(&schema));
+    let readings = columns::readings(&[stored], &Selection::of(&schema, places)?)?;
+    for batch in decode::read(vec![Arc::new(Part::of(file.clone(), footer))], readings) {
+        let batch = batch?;
+        for column in &mut *columns {
+            let values = batch.column_by_name(column.field.name());
+            if values.is_some_and(|values| has_months(&values.to_data())) {
+                column.recipe = Recipe::Refused(HAS_MONTHS.into());
+            }
+        }
+    }
+    Ok(())
+}
+
+fn has_months(values: &ArrayData) -> bool {
+    if *values.data_type() != MONTHS {
+        return values.child_data().iter().any(has_months);
+    }
+    IntervalYearMonthArray::from(values.clone()).iter().flatten().any(|months| months != 0)
+}

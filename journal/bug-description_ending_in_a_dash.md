@@ -1,0 +1,13 @@
+# astropy's file was refused if a description ended in a dash
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** An ECSV or Parquet file with the description "sign + or -" was said to have an unsound header.
+
+**Cause.** The YAML loader refuses a lone dash just before a closing brace or a comma, which astropy writes and reads.
+
+**Fix.** A header that cannot be loaded is tried once more, with a space after each such dash (`formats/src/ecsv/header.rs`).
+
+**Test.** `test_a_description_may_end_in_a_dash`, in `tests/files/test_ways_in.py`, was seen to fail without the fix.
+
+**Cost.** In such a header, a quoted text that has the same characters gains that space too.
