@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Independent check.** Tables, streams, keys and endless empty batches held. A column of lists that was made by hand, with an empty slice for its values, is still refused.
+**Independent check.** Tables, streams, keys and endless empty batches held. A column of lists that was made by hand, with an empty slice for its values, was still refused. [Its fix](bug-empty_lists_over_a_slice_refused.md) has replaced this one.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Independent check.** 90 programs ended just after an ingest or a match had refused a dataset of 20 files, its scanner or its reader, for a bad row or a wrong column. None crashed or hung.
+
+**What is left is pyarrow's own.** A program can still abort or hang as it ends if it has read part of a `Scanner.from_batches` over an endless generator. Four of six such programs did so without importing Skyweave at all.

@@ -6,7 +6,7 @@
 
 **Cause.** [The check that a dataset's files agree](bug-arrow_table_ignores_its_metadata.md) asked for the files in a way that pyarrow refuses once there is a filter. It also passed over the files of a scanner, and of a union of datasets, so a second file's radians were silently taken for degrees.
 
-**Fix.** All the files of a dataset are checked before it is read, with or without a filter, and those of a scanner as it reads them (`_Agreement`, in `python/skyweave/_tables.py`). That needs one private method of pyarrow's: the public way, by the dataset's file system, crashes pyarrow for a dataset of buffers.
+**Fix.** All the files of a dataset are checked before it is read, with or without a filter, and those of a scanner as it reads them (`_Agreement`, in `python/skyweave/_datasets.py`). That needs one private method of pyarrow's: the public way, by the dataset's file system, crashes pyarrow for a dataset of buffers.
 
 **Tests.** `test_each_library_gives_the_same_rows` and `test_a_scanner_of_files_in_different_units_is_refused`, in `tests/files/test_ways_in.py`, were seen to fail without the fix.
 

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Independent check.** It held for dicts, indexes, files, Polars, parts and keys. Periods that are the categories of a categorical column still mix, and `to_pandas` fails on a `UNION` of two frequencies. Neither was given a script.
+**Independent check.** It held for dicts, indexes, files, Polars, parts and keys. Periods that are the categories of a categorical column still mixed, and `to_pandas` failed on a `UNION` of two frequencies. [Both have been mended](bug-categories_of_periods_are_mixed.md).

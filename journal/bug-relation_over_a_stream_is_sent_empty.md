@@ -1,11 +1,15 @@
-# A relation of DuckDB that hides a stream is acknowledged with no rows if it is sent again
+# A relation of DuckDB that hid a stream was acknowledged with no rows when it was sent again
 
 **Found by** an independent tester of the fixes.
 
-**This is open.** A sender who tries again with the same relation gets a receipt for fewer rows than it had, or none.
+**How it showed.** The script `relation_over_a_stream_is_sent_empty` made a relation of Polars' `collect_batches()`, and ingested it twice. DuckDB gave it no rows the second time, and no error. A relation or a lazy frame of Polars that was joined to such a stream came back with as many rows, but with nulls in them.
 
-**How it shows.** `relation_over_a_stream_is_sent_empty` makes a relation of Polars' `collect_batches()`, and ingests it twice. DuckDB gives it no rows the second time, and no error.
+**Cause.** Most queries can rightly be run again, so a second reading was not refused. A first attempt at a fix found no way to tell which cannot.
 
-**What was tried.** [Streams and lazy frames](bug-retry_of_a_polars_stream_stores_the_rest.md) are refused the second time. That cannot be done here: most relations can rightly be read again, nothing in one says which kind it is, and a failed call may leave any part of the stream, so fewer rows prove nothing. Refusing every second reading would break the usual case.
+**Fix.** The query's plan shows whether it reads from a source in Python whose length is not known, and only such a source can be a stream. For those queries the hashes of the rows are summed as they are read. A later reading of the same object must give the same sum, or it fails before anything is committed. If the first reading did not finish, there is nothing to compare with, and a later one is refused (`python/skyweave/_rereading.py`).
 
-**What to do meanwhile.** Make the relation anew for each attempt, or pass the stream itself. The receipt's `rows` says how many were stored.
+This replaces the rule that a lazy frame which has had rows must have some again. That rule also refused a frame over a file that rightly had none the second time.
+
+**Test.** `test_a_query_that_hides_a_stream_is_not_stored_without_its_rows`, the DuckDB case of `test_nor_does_what_it_left_of_any_other_table_that_is_read_once`, and `test_a_query_of_a_file_may_rightly_have_no_rows_the_second_time`, in `tests/test_streams.py`, were seen to fail without the fix. DuckDB 1.5 was tried by hand.
+
+**Cost.** Each relation is planned once more. A query over a pyarrow dataset looks just like one over a stream, so it too must be made anew if its rows have changed or its first reading was cut short. Before DuckDB 2, that holds for a query over any Arrow table. A new query over a stream that has already been read cannot be recognised, for it is another object.

@@ -6,10 +6,10 @@
 
 **Cause.** Only pyarrow's own readers were remembered as having been read from. Any other stream was wrapped in a new reader for each call.
 
-**Fix.** What the caller gave is remembered, if it is any kind of iterator (`_begin_reading`, in `python/skyweave/_tables.py`). Most iterators of plain values cannot be remembered, but they are always read to their end. So a column that is an iterator with no values is refused.
+**Fix.** What the caller gave is remembered, if it is any kind of iterator (`begin`, in `python/skyweave/_rereading.py`). Most iterators of plain values cannot be remembered, but they are always read to their end. So a column that is an iterator with no values is refused.
 
 **Test.** `test_nor_does_what_it_left_of_any_other_table_that_is_read_once`, in `tests/test_streams.py`, was seen to fail without the fix.
 
 **Cost.** An empty batch must be given as lists, and not as iterators. An object that hides a stream and is no iterator itself is taken to give all its rows each time.
 
-**Independent check.** Polars' batches, readers, scanners that are read once and dicts of iterators held. A lazy frame of Polars over a stream was still acknowledged with no rows (`lazy_frame_over_a_stream_is_sent_empty`). One that had rows for an earlier call and has none is now refused, and the test has that case. The same with DuckDB [is open](bug-relation_over_a_stream_is_sent_empty.md).
+**Independent check.** Polars' batches, readers, scanners that are read once and dicts of iterators held. A lazy frame of Polars over a stream was still acknowledged with no rows (`lazy_frame_over_a_stream_is_sent_empty`). It is now refused, and the test has that case. So is [the same with DuckDB](bug-relation_over_a_stream_is_sent_empty.md).

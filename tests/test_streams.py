@@ -12,6 +12,7 @@ from contextlib import contextmanager
 import duckdb
 import polars as pl
 import pyarrow as pa
+import pyarrow.dataset as ds
 import pytest
 
 import skyweave
@@ -35,6 +36,11 @@ def stream(meanwhile):
         yield SECOND
 
     return pa.RecordBatchReader.from_batches(STARS.schema, batches())
+
+
+def polars_stream(table):
+    """A stream that says nothing when it is read again, and gives only what is left."""
+    return pl.from_arrow(table).lazy().collect_batches(chunk_size=10)
 
 
 @pytest.fixture
@@ -100,11 +106,12 @@ def test_what_a_failed_call_left_of_a_stream_does_not_pass_for_the_whole(sky, na
     assert not exists(sky, name)
 
 
-@pytest.mark.parametrize("kind", ["Polars", "lazy Polars", "iterators"])
+@pytest.mark.parametrize("kind", ["Polars", "lazy Polars", "DuckDB", "iterators"])
 def test_nor_does_what_it_left_of_any_other_table_that_is_read_once(sky, name, send, kind):
     stars = {
-        "Polars": lambda: pl.from_arrow(STARS).lazy().collect_batches(chunk_size=10),
+        "Polars": lambda: polars_stream(STARS),
         "lazy Polars": lambda: pl.scan_arrow_c_stream(STARS.to_reader()),
+        "DuckDB": lambda: duckdb.connect().from_arrow(polars_stream(STARS)),
         "iterators": lambda: {key: iter(values) for key, values in STARS.to_pydict().items()},
     }[kind]()
     with pytest.raises(skyweave.InvalidInput, match="no column"):
@@ -112,6 +119,45 @@ def test_nor_does_what_it_left_of_any_other_table_that_is_read_once(sky, name, s
     with pytest.raises(skyweave.InvalidInput, match=r"make a new one|an earlier call"):
         send(stars)
     assert not exists(sky, name)
+
+
+@pytest.mark.parametrize("is_joined", [False, True])
+@pytest.mark.parametrize("library", ["DuckDB", "Polars"])
+def test_a_query_that_hides_a_stream_is_not_stored_without_its_rows(sky, name, library, is_joined):
+    """What is joined to the stream has as many rows the second time, but with nulls in them."""
+    places = STARS.drop_columns("mag")
+    hidden = STARS.select(["id", "mag"]) if is_joined else STARS
+    if library == "DuckDB":
+        connection = duckdb.connect()
+        connection.register("hidden", polars_stream(hidden))
+        connection.register("places", places)
+        query = connection.sql(
+            "FROM places LEFT JOIN hidden USING (id)" if is_joined else "FROM hidden"
+        )
+    else:
+        query = pl.scan_arrow_c_stream(hidden.to_reader())
+        if is_joined:
+            query = pl.from_arrow(places).lazy().join(query, on="id", how="left")
+    sky.ingest(name, query)
+    with pytest.raises(skyweave.InvalidInput, match="it gave an earlier call other rows"):
+        sky.ingest(name, query)
+    assert rows_of(sky, name) == STARS.sort_by("id")
+
+
+@pytest.mark.parametrize("source", [pa.table, ds.dataset], ids=["table", "dataset"])
+def test_a_query_that_hides_no_stream_may_be_sent_again(sky, name, source):
+    relation = duckdb.connect().from_arrow(source(STARS))
+    frame = pl.scan_pyarrow_dataset(ds.dataset(STARS))
+    receipts = [sky.ingest(name, query, key="k") for query in [relation, frame] * 2]
+    assert [receipt.version for receipt in receipts] == [receipts[0].version] * 4
+
+
+def test_a_query_of_a_file_may_rightly_have_no_rows_the_second_time(sky, name, tmp_path):
+    pl.from_arrow(STARS).write_csv(path := tmp_path / "latest.csv")
+    frame = pl.scan_csv(path).filter(pl.col("id") >= 0)
+    assert sky.ingest(name, frame).rows == len(STARS)
+    pl.from_arrow(STARS).with_columns(id=-1).write_csv(path)
+    assert sky.ingest(name, frame).rows == 0
 
 
 def test_a_feeder_lets_go_of_its_stream_while_an_exit_still_waits_for_it(sky, name, monkeypatch):
@@ -131,6 +177,12 @@ def test_an_empty_slice_of_text_is_no_rows(sky, name):
     assert sky.ingest(name, pa.RecordBatchReader.from_batches(rows.schema, slices)).rows == 4
     assert sky.ingest(name, pa.Table.from_batches(slices)).rows == 4
     assert sky.ingest(name, slices[1]).rows == 0
+
+
+def test_the_items_of_empty_lists_may_be_such_a_slice(sky):
+    lists = pa.ListArray.from_arrays([0, 0, 0], pa.array(list("abcd")).slice(2, 0))
+    selected = sky.sql("SELECT * FROM t", tables={"t": pa.table({"x": lists})})
+    assert selected.to_arrow()["x"].to_pylist() == [[], []]
 
 
 @contextmanager

@@ -58,3 +58,26 @@ def test_the_periods_of_pandas_may_not_differ_in_frequency(sky, name, tmp_path):
         sky.ingest(name, seen("M"))
     sky.ingest(name, tmp_path / "D.parquet")
     assert list(map(str, sky.search(name).to_pandas()["seen"])) == ["2020-01-01"] * 2
+
+
+@pytest.mark.parametrize("form", [pd.DataFrame, dict, lambda frame: pa.table(frame).to_reader()])
+def test_nor_may_periods_that_are_categories(sky, name, form):
+    def seen(frequency):
+        periods = pd.Categorical([pd.Period("2020-01-01", frequency), None])
+        return form(pd.DataFrame({"id": [1, 2], "ra": 1.0, "dec": 1.0, "seen": periods}))
+
+    sky.ingest(name, seen("D"))
+    with pytest.raises(InvalidInput, match="freq"):
+        sky.ingest(name, seen("M"))
+    assert sorted(map(str, sky.search(name).to_pandas()["seen"])) == ["2020-01-01", "NaT"]
+
+
+def test_a_union_of_periods_has_plain_counts_if_their_frequencies_differ(sky):
+    def both(*frequencies):
+        frames = (pd.DataFrame({"seen": [pd.Period("1970-02-01", each)]}) for each in frequencies)
+        statement = "SELECT seen FROM a UNION ALL SELECT seen FROM b ORDER BY 1"
+        union = sky.sql(statement, tables=dict(zip("ab", frames, strict=True)))
+        return list(map(str, union.to_pandas()["seen"]))
+
+    assert both("M", "M") == ["1970-02", "1970-02"]
+    assert both("M", "D") == ["1", "31"]

@@ -55,8 +55,9 @@ def _parts(coordinate: Any) -> dict[str, Any]:
         names += ["radial_velocity"]
     icrs = _arguments.icrs_frame(coordinate)
     parts = {name: getattr(icrs, name) for name in names}
-    # astropy converts all parts as one vector, which a distance of 0 or any NaN spoils.
-    spoiled = np.any([np.isnan(part) for part in parts.values()], axis=0)
+    # astropy converts all parts as one vector, which a distance of 0, a NaN or a mask spoils.
+    missing = (np.isnan(np.asarray(part)) | getattr(part, "mask", False) for part in parts.values())
+    spoiled = np.any(list(missing), axis=0)
     spoiled |= "distance" in parts and np.asarray(parts["distance"]) == 0
     if _arguments.is_only_turned(coordinate) and not hasattr(motion, "d_x") and spoiled.any():
         apart = _turned_apart(coordinate)

@@ -40,7 +40,4 @@ class Feeder(threading.Thread):
             return False
         _exiting.rest_if_due()
         self._addresses.check(batch)
-        if batch.num_rows == 0:
-            # Arrow for Rust refuses an empty slice from the middle of a column of text.
-            return True
         return self.is_wanted and self._feed.send(batch)

@@ -2,24 +2,27 @@
 
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from typing import Any, NamedTuple
-from weakref import WeakSet, WeakValueDictionary
 
 import pyarrow as pa
 
-from skyweave import _addresses, _arguments, _astropy, _batch, _columns, _native, _nested
+from skyweave import (
+    _addresses,
+    _arguments,
+    _astropy,
+    _batch,
+    _columns,
+    _datasets,
+    _native,
+    _nested,
+    _rereading,
+)
 from skyweave._arguments import is_instance
 from skyweave._call import Call
 from skyweave._feeder import Feeder
 from skyweave.errors import Error, InvalidInput
 from skyweave.result import Result
-
-_begun: WeakSet[object] = WeakSet()
-"""Streams that a call has read from, even one that failed. The rest would pass for the whole."""
-
-_have_had_rows: WeakValueDictionary[int, object] = WeakValueDictionary()
-"""The lazy frames of Polars that have given a call some rows, by their ids."""
 
 
 class Names(NamedTuple):
@@ -76,16 +79,18 @@ def sending(
         return
     try:
         rows = _to_arrow(argument, table, names, known_names)
+        _check_positions_are_not_renamed(argument, rows.schema, names, known_names)
+        rows = _without_categories_of_extensions(rows)
         if _is_from_duckdb(table) and any(map(_is_from_duckdb, later)):
             rows = _read_all(argument, rows)
         if isinstance(rows, pa.Table):
-            batches = [batch for batch in rows.to_batches() if batch.num_rows]
+            batches = rows.to_batches()
             addresses = _addresses.Watch(rows.schema)
             for batch in batches:
                 addresses.check(batch)
             native, feeder = _native.Table.of_memory(rows.schema, batches, names), None
         else:
-            _begin_reading(argument, table)
+            _rereading.begin(argument, table)
             native, feed = _native.Table.of_feed(rows.schema, names)
             feeder = Feeder(rows, feed)
             feeder.start()
@@ -146,13 +151,16 @@ def _to_arrow(
         return pa.RecordBatchReader.from_batches(table.schema, table.batches())
     if is_instance(table, "pandas", "DataFrame"):
         return _from_pandas(table)
-    if is_instance(table, "polars", "DataFrame", "LazyFrame"):
-        return _from_polars(_collected(argument, table))
+    if is_instance(table, "polars", "DataFrame"):
+        return _from_polars(table)
+    if is_instance(table, "polars", "LazyFrame"):
+        return _from_polars(_rereading.collected(argument, table))
+    if _is_from_duckdb(table):
+        return _rereading.stream_of_relation(argument, table)
     if is_instance(table, "pyarrow.dataset", "Dataset"):
-        _Agreement().check_dataset(table)
-        return table.scanner().to_reader()
+        return _datasets.stream_of_dataset(table)
     if is_instance(table, "pyarrow.dataset", "Scanner"):
-        return pa.RecordBatchReader.from_batches(table.projected_schema, _checked_batches(table))
+        return _datasets.stream_of_scanner(table)
     if _arguments.is_coordinate(table):
         table = {"id": pa.array(range(table.size), pa.int64()), "position": table.ravel()}
     if is_instance(table, "astropy.io.fits", "FITS_rec"):
@@ -185,75 +193,51 @@ def _check_units_are_own(argument: str, schema: pa.Schema, positions: list[str])
             )
 
 
-class _Agreement:
-    """A dataset has the schema of its first file, and so loses the others' units and masks."""
+def _check_positions_are_not_renamed(
+    argument: str, schema: pa.Schema, names: Names, known_names: Callable[[], Names | None]
+) -> None:
+    """Notes name their columns, so a column that a scanner has renamed has lost its unit.
 
-    def __init__(self, is_read: Callable[[str], bool] = lambda _: True):
-        self._is_read = is_read
-        self._first: tuple[str, object] | None = None
-        self._last = pa.schema([])
-
-    def check(self, path: str, stored: pa.Schema) -> None:
-        if stored.equals(self._last, check_metadata=True):
-            return
-        self._last = stored
-        labels = _native.Table.of_memory(stored, [], Names()).meaning()
-        masked = {name.removesuffix(".mask") for name in stored.names if name.endswith(".mask")}
-        kept = {name: labels[name] for name in filter(self._is_read, labels)}
-        meaning = kept, set(filter(self._is_read, masked))
-        self._first = self._first or (path, meaning)
-        if meaning != self._first[1]:
+    Only radians and hours matter. In a smaller unit, declinations are refused as out of range.
+    """
+    noted = _native.noted_angles(schema)
+    lost = sorted(name for name in noted.keys() - {*schema.names} if (noted[name] or 0) > 1)
+    if not lost:
+        return
+    for name in _native.position_columns(schema, names.completed_by(known_names())):
+        if name not in noted and b"unit" not in (schema.field(name).metadata or {}):
             raise InvalidInput(
-                f"{self._first[0]} and {path} have different units, frames or masks, which "
-                "their dataset would lose; pass the path of their folder instead"
+                f"the metadata of {argument} says that '{lost[0]}' is not in degrees, and '{name}' "
+                "may be that column under a new name; pass the file's path and name its positions "
+                "with `ra` and `dec` or, if they are in degrees, a table's "
+                "replace_schema_metadata()"
             )
 
-    def check_dataset(self, dataset: Any) -> None:
-        if is_instance(dataset, "pyarrow.dataset", "UnionDataset"):
-            for part in dataset.children:
-                self.check_dataset(part)
-        elif is_instance(dataset, "pyarrow.dataset", "FileSystemDataset"):
-            # The public `get_fragments` refuses a dataset that has a filter.
-            for file in dataset._get_fragments(None):
-                self.check(file.path, file.physical_schema)
 
+def _without_categories_of_extensions(
+    rows: pa.Table | pa.RecordBatchReader,
+) -> pa.Table | pa.RecordBatchReader:
+    """Arrow for Rust would forget what such categories are, and so the frequency of periods."""
+    plain = {
+        place: field.with_type(field.type.value_type)
+        for place, field in enumerate(rows.schema)
+        if pa.types.is_dictionary(field.type)
+        and isinstance(field.type.value_type, pa.BaseExtensionType)
+    }
+    if not plain:
+        return rows
 
-def _checked_batches(scanner: Any) -> Iterator[pa.RecordBatch]:
-    """A scanner does not tell its files until it reads them, and may never read the first."""
-    whole = scanner.dataset_schema
-    # The stored columns of a coordinate are called `c.ra` and so on, and the coordinate's own `ra`.
-    read = {*scanner.projected_schema.names}
-    read |= {spelling for name in read for spelling in (name.replace(".", "_"), *name.split("."))}
-    agreement = _Agreement(read.__contains__)
-    is_labelled = bool(whole.metadata) or any(field.metadata for field in whole)
-    for batch, file in scanner.scan_batches():
-        if is_instance(file, "pyarrow.dataset", "FileFragment"):
-            if is_labelled:
-                agreement.check("the first file", whole)
-                is_labelled = False
-            agreement.check(file.path, file.physical_schema)
-        yield batch
+    def decoded(batch: pa.RecordBatch) -> pa.RecordBatch:
+        for place in plain:
+            values = batch.column(place).dictionary_decode()
+            batch = batch.set_column(place, batch.field(place).with_type(values.type), values)
+        return batch
 
-
-def _begin_reading(argument: str, table: object) -> None:
-    """Refuses a stream that can be read only once, and has been."""
-    if not isinstance(table, pa.RecordBatchReader | Iterator):
-        return
-    # What cannot be remembered has to refuse a second reading itself.
-    with suppress(TypeError):
-        if table in _begun:
-            raise InvalidInput(f"the stream given as {argument} has been read from; make a new one")
-        _begun.add(table)
-
-
-def _collected(argument: str, table: Any) -> Any:
-    """The rows of a frame of Polars. A lazy one that hides a stream has none the second time."""
-    frame = table.lazy().collect()
-    if is_instance(table, "polars", "LazyFrame") and frame.height:
-        _have_had_rows[id(table)] = table
-    elif _have_had_rows.get(id(table)) is table:
-        raise InvalidInput(f"{argument} had rows before and has none now; make a new one")
-    return frame
+    fields = [plain.get(place, field) for place, field in enumerate(rows.schema)]
+    schema = pa.schema(fields, rows.schema.metadata)
+    if isinstance(rows, pa.Table):
+        return pa.Table.from_batches(map(decoded, rows.to_batches()), schema)
+    return pa.RecordBatchReader.from_batches(schema, map(decoded, rows))
 
 
 def _from_polars(frame: Any) -> pa.Table:

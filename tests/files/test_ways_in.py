@@ -4,6 +4,7 @@ import uuid
 from datetime import datetime, timedelta, timezone
 
 import astropy.units as u
+import duckdb
 import numpy as np
 import pandas as pd
 import polars as pl
@@ -14,6 +15,8 @@ import pytest
 from astropy.coordinates import SkyCoord, SphericalCosLatDifferential, SphericalRepresentation
 from astropy.io import fits
 from astropy.table import MaskedColumn, Table
+from astropy.time import Time
+from astropy.utils.masked import Masked
 
 from skyweave import Cone, InvalidInput
 
@@ -314,6 +317,18 @@ def test_text_that_astropy_holds_as_objects_is_the_same_in_its_ecsv_file(select,
         assert select(given, "x").to_arrow()["x"].to_pylist() == [text or None for text in texts]
 
 
+@pytest.mark.parametrize("name", ["a.ecsv", "a.parquet"])
+def test_a_description_may_end_in_a_dash(select, tmp_path, name):
+    Table({"x": [1]}, descriptions={"x": "sign + or -"}).write(tmp_path / name)
+    assert select(tmp_path / name).to_astropy()["x"].description == "sign + or -"
+
+
+def test_a_nan_among_such_objects_is_null(select, tmp_path):
+    (table := Table({"x": np.array(["a", np.nan, "NaN"], object)})).write(tmp_path / "a.ecsv")
+    for given in [tmp_path / "a.ecsv", table]:
+        assert select(given).to_arrow()["x"].to_pylist() == ["a", None, "NaN"]
+
+
 @pytest.mark.parametrize("name", ["a.ecsv", "a.fits", "a.parquet"])
 def test_two_coordinates_may_share_their_equinox(select, tmp_path, name):
     def read(frame):
@@ -340,8 +355,12 @@ def test_an_unknown_distance_or_speed_does_not_spoil_the_rest_of_a_coordinate(se
 
     known = stored([5.0] * 3, np.ones(3))
     unknown = stored([0, np.nan, 5], np.array([1, 1, np.nan]))
+    masked = stored(Masked([5.0] * 3, [0, 1, 0]), Masked(np.ones(3), [0, 0, 1]))
     for name in ["ra", "dec", "pm_ra_cosdec", "pm_dec"]:
         assert unknown[name] == pytest.approx(known[name])
+        assert masked[name] == pytest.approx(known[name])
+    assert masked["distance"] == pytest.approx([5, None, 5])
+    assert masked["radial_velocity"] == pytest.approx([1, 1, None])
     assert unknown["distance"] == pytest.approx([0, None, 5])
     assert unknown["radial_velocity"] == pytest.approx([1, 1, None])
 
@@ -360,6 +379,58 @@ def test_a_scanner_of_files_in_different_units_is_refused(load, select, tmp_path
             load(mixed)
     Table({"id": [3], "mag": [1.0]}, units={"mag": "mag"}).write(folder / "wider.parquet")
     assert select(ds.dataset(folder).scanner(columns=["id"])).count() == 3
+
+
+def test_radians_that_a_scanner_has_renamed_are_not_taken_for_degrees(load, tmp_path):
+    def renamed(path):
+        columns = {"id": ds.field("id"), "ra": ds.field("alpha"), "dec": ds.field("delta")}
+        return ds.dataset(path).scanner(columns=columns)
+
+    for unit in ["deg", "rad"]:
+        table = Table({"id": [1], "alpha": [1.0], "delta": [1.0], "error": [2.0] * u.mas})
+        table["alpha"].unit = table["delta"].unit = unit
+        table.write(tmp_path / f"{unit}.parquet")
+    in_radians = renamed(tmp_path / "rad.parquet")
+    for in_doubt in [in_radians, in_radians.to_table(), in_radians.to_reader()]:
+        with pytest.raises(InvalidInput, match="under a new name"):
+            load(in_doubt)
+    with pytest.raises(InvalidInput, match="different units"):
+        load(renamed(tmp_path))
+    assert load(renamed(tmp_path / "deg.parquet")).to_arrow()["ra"].to_pylist() == [1.0]
+
+
+@pytest.mark.parametrize("lost", ["unit", "mask"])
+def test_a_dataset_is_refused_if_its_own_schema_loses_what_its_files_declare(load, tmp_path, lost):
+    table = Table(PLACES | {"n": MaskedColumn([7] * 4, mask=lost == "mask")})
+    table["ra"].unit = "rad" if lost == "unit" else "deg"
+    table.write(tmp_path / "a.parquet")
+    plain = pa.table(PLACES | {"n": [7] * 4}).schema
+    for given in [ds.dataset(tmp_path, plain), ds.dataset(tmp_path, plain).scanner()]:
+        with pytest.raises(InvalidInput, match=f"lacks the {lost}"):
+            load(given)
+    if lost == "mask":
+        assert load(ds.dataset(tmp_path, plain.remove(3))).to_arrow().to_pydict() == PLACES
+
+
+def test_a_dataset_does_not_read_every_files_times_on_the_scale_of_the_first(select, tmp_path):
+    for number, scale in enumerate(["utc", "tai"]):
+        times = Time([60000.0], format="mjd", scale=scale)
+        Table({"t": times}).write(tmp_path / f"{number}.parquet")
+    for given in [ds.dataset(tmp_path), ds.dataset(tmp_path).scanner()]:
+        with pytest.raises(InvalidInput, match="pass the path of their folder"):
+            select(given).to_arrow()
+
+
+def test_an_interval_of_parquet_is_not_read_without_its_months(select, tmp_path):
+    def written(span):
+        duckdb.connect().sql(f"SELECT {span} AS span").write_parquet(str(tmp_path / "a.parquet"))
+        return tmp_path / "a.parquet"
+
+    later = select(written("INTERVAL 2 DAY"), "TIMESTAMP '2021-01-01 12:00:00' + span AS x")
+    assert later.to_arrow()["x"].to_pylist() == [NOON + timedelta(days=2)]
+    for span in ["INTERVAL '1 year 2 days'", "[NULL, INTERVAL 1 MONTH]"]:
+        with pytest.raises(InvalidInput, match="intervals of months"):
+            select(written(span)).to_arrow()
 
 
 def test_a_cone_is_centred_on_a_coordinate_of_no_distance(sky, name):

@@ -42,5 +42,6 @@ pub use csv::{csv_header, csv_rows, read_csv};
 pub use format::Format;
 pub use frames::mark_frame;
 pub use hats::{HatsCatalog, HatsCollection, RowsByCell};
+pub use notes::noted_columns;
 pub use output::{is_closed_pipe, write_csv, write_file, write_file_while};
 pub use table::Table;

@@ -55,6 +55,16 @@ impl Noted {
     }
 }
 
+/// The columns that astropy or VOParquet has noted in a schema, whether or not it still has them.
+pub fn noted_columns(stored: &Schema) -> Vec<Field> {
+    let note = |key| stored.metadata().get(key);
+    let header = note(ASTROPY_HEADER).and_then(|yaml| ecsv::Header::parse(yaml));
+    let document = note(VOTABLE_HEADER)
+        .and_then(|document| votable::Reader::declared_schema(document.as_bytes()).ok());
+    let described = document.iter().flat_map(|schema| schema.fields()).map(|it| (**it).clone());
+    described.chain(header.into_iter().flat_map(|header| header.fields)).collect()
+}
+
 /// The `stored` columns, with the units, frames and descriptions that a VOTable without rows gives
 /// them. The standard matches the two by position, but columns may have been moved since.
 fn described(stored: &Schema, document: &str) -> Result<Schema> {

@@ -41,8 +41,12 @@ fn batch_of(data: &ArrayData) -> Result<RecordBatch, ArrowError> {
 /// Some rows of `data`, with the offset of every structure and fixed list moved to its children.
 ///
 /// Arrow for Rust applies the offset of a structure twice if that lies inside another or in a
-/// fixed list, and then panics. It has no such trouble where all those offsets are zero.
+/// fixed list, and then panics. It has no such trouble where all those offsets are zero. It also
+/// takes an empty slice from the middle of some text to be unsound, so empty arrays are made anew.
 fn slice(data: &ArrayData, start: usize, rows: usize) -> Result<ArrayData, ArrowError> {
+    if rows == 0 {
+        return Ok(ArrayData::new_empty(data.data_type()));
+    }
     let items_per_row = match data.data_type() {
         DataType::Struct(_) => 1,
         DataType::FixedSizeList(_, length) => *length as usize,

@@ -22,7 +22,7 @@ mod _native {
         grid::cells_of_grid,
         region::{Region, arcsec_up_to_degrees},
         sky::Sky,
-        table::{Feed, Table, frame_marks, position_columns},
+        table::{Feed, Table, frame_marks, noted_angles, position_columns},
     };
 
     #[pymodule_export]

@@ -13,7 +13,7 @@ use arrow_pyarrow::{IntoPyArrow, PyArrowType};
 use pyo3::prelude::*;
 use skyweave_batch::{Intake, OTHER_FRAME, Purpose, degrees_per_unit};
 use skyweave_client::{self as client, ColumnNames, Input, Radius};
-use skyweave_formats::mark_frame;
+use skyweave_formats::{mark_frame, noted_columns};
 
 use crate::batch::Batch;
 use crate::call::{Waiter, guarded, raise};
@@ -68,10 +68,16 @@ impl Table {
         fields.filter(|it| degrees_per_unit(it).is_some()).map(|it| it.name().clone()).collect()
     }
 
-    /// The unit and the frame of each column that has either.
+    /// The unit and the frame of each column that has either. Times on another scale than UTC cannot
+    /// be read, and that counts as their frame.
     fn meaning(&self) -> HashMap<String, [Option<String>; 2]> {
+        let is_refused =
+            |name: &str| self.0.table.select(&[name]).and_then(|it| it.read()).is_err();
         let of_field = |field: &FieldRef| {
-            let labels = ["unit", OTHER_FRAME].map(|key| field.metadata().get(key).cloned());
+            let mut labels = ["unit", OTHER_FRAME].map(|key| field.metadata().get(key).cloned());
+            if matches!(field.data_type(), DataType::Timestamp(..)) && is_refused(field.name()) {
+                labels[1] = Some("not UTC".into());
+            }
             labels.iter().any(Option::is_some).then(|| (field.name().clone(), labels))
         };
         self.0.table.schema().fields().iter().filter_map(of_field).collect()
@@ -120,6 +126,14 @@ impl Feed {
 pub(crate) fn position_columns(schema: PyArrowType<Schema>, names: Names) -> Vec<String> {
     let columns = ColumnNames::from(names).positions(&schema.0);
     columns.into_iter().map(|column| schema.0.field(column).name().clone()).collect()
+}
+
+/// Each column that is noted in a schema's metadata, and how many degrees its unit is if that is
+/// another unit of angle.
+#[pyfunction]
+pub(crate) fn noted_angles(schema: PyArrowType<Schema>) -> HashMap<String, Option<f64>> {
+    let columns = noted_columns(&schema.0);
+    columns.iter().map(|field| (field.name().clone(), degrees_per_unit(field))).collect()
 }
 
 /// The metadata that marks the frame of each of these columns, as FITS `keywords` declare it.

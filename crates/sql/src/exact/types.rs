@@ -231,6 +231,10 @@ fn settle_union(union: Union) -> Result<LogicalPlan> {
         for side in sides {
             let columns = fields.iter_mut().zip(side.fields());
             for (field, own) in columns.filter(|(_, own)| !own.data_type().is_null()) {
+                // The name of a type such as pandas' period means nothing without its frequency.
+                if field.extension_type_metadata() != own.extension_type_metadata() {
+                    field.metadata_mut().remove("ARROW:extension:name");
+                }
                 field.metadata_mut().retain(|key, label| own.metadata().get(key) == Some(label));
             }
         }

@@ -1,0 +1,13 @@
+# A column of empty lists was refused if its items were an empty slice of text
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** A column that was made with `ListArray.from_arrays` failed with "First offset 2 of Utf8 is larger than values length 0".
+
+**Cause.** It is that of [the empty batch](bug-empty_slice_of_text_refused.md), whose fix looked only at whole batches.
+
+**Fix.** Every empty array, at any depth, is made anew as it is taken from Python (`python/native/src/batch.rs`). That replaces the earlier fix.
+
+**Test.** `test_the_items_of_empty_lists_may_be_such_a_slice`, in `tests/test_streams.py`, was seen to fail without the fix.
+
+**Cost.** None.

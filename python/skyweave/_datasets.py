@@ -1,0 +1,92 @@
+"""pyarrow's datasets and scanners, which are refused if they would lose what their files declare.
+
+A dataset has one schema: that of its first file, or one that it was given. It reads every file as
+if that file had the same units, frames and masks.
+"""
+
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import pyarrow as pa
+
+from skyweave import _native
+from skyweave._arguments import is_instance
+from skyweave.errors import InvalidInput
+
+_Meaning = set[tuple[str, ...]]
+"""Entries such as ("ra", "unit", "rad") and ("mag", "mask"), which start with a column's name."""
+
+
+def stream_of_dataset(dataset: Any) -> pa.RecordBatchReader:
+    """Its rows, once all its files have been compared."""
+    agreement = _Agreement(dataset.schema, dataset.schema.names)
+    for file in _files(dataset):
+        agreement.check(file.path, file.physical_schema)
+    return dataset.scanner().to_reader()
+
+
+def stream_of_scanner(scanner: Any) -> pa.RecordBatchReader:
+    """Its rows. It does not tell its files until it reads them, so they are compared only then."""
+    return pa.RecordBatchReader.from_batches(scanner.projected_schema, _checked_batches(scanner))
+
+
+def _files(dataset: Any) -> Iterator[Any]:
+    if is_instance(dataset, "pyarrow.dataset", "UnionDataset"):
+        for part in dataset.children:
+            yield from _files(part)
+    elif is_instance(dataset, "pyarrow.dataset", "FileSystemDataset"):
+        # The public `get_fragments` refuses a dataset that has a filter.
+        yield from dataset._get_fragments(None)
+
+
+def _checked_batches(scanner: Any) -> Iterator[pa.RecordBatch]:
+    whole, read = scanner.dataset_schema, scanner.projected_schema.names
+    # A column that is renamed or computed may come from any other.
+    agreement = _Agreement(whole, read if {*read} <= {*whole.names} else whole.names)
+    is_labelled = bool(whole.metadata) or any(field.metadata for field in whole)
+    for batch, file in scanner.scan_batches():
+        if is_instance(file, "pyarrow.dataset", "FileFragment"):
+            if is_labelled:
+                # A filter may leave out the file that the schema came from.
+                agreement.check("the first file", whole)
+                is_labelled = False
+            agreement.check(file.path, file.physical_schema)
+        yield batch
+
+
+class _Agreement:
+    """Compares files with one another and with their dataset's schema, in the columns `read`."""
+
+    def __init__(self, schema: pa.Schema, read: Iterable[str]):
+        # A coordinate's stored columns are called `c.ra` and so on, and its own `ra` or `c_ra`.
+        self._read = {
+            each for name in read for each in (name, name.replace(".", "_"), *name.split("."))
+        }
+        self._own = self._meaning(schema)
+        self._first: tuple[str, _Meaning] | None = None
+        self._last = pa.schema([])
+
+    def check(self, path: str, stored: pa.Schema) -> None:
+        if stored.equals(self._last, check_metadata=True):
+            return
+        self._last, meaning = stored, self._meaning(stored)
+        self._first = self._first or (path, meaning)
+        if meaning != self._first[1]:
+            raise InvalidInput(
+                f"{self._first[0]} and {path} have different units, frames or masks, which "
+                "their dataset would lose; pass the path of their folder instead"
+            )
+        if lost := [entry for entry in meaning - self._own if entry[1:] != ("unit", "deg")]:
+            name, label, *_ = min(lost)
+            raise InvalidInput(
+                f"the schema of the dataset lacks the {label} that {path} gives to '{name}'; "
+                "leave out its `schema`, or pass the path of its files instead"
+            )
+
+    def _meaning(self, schema: pa.Schema) -> _Meaning:
+        masked = (name.removesuffix(".mask") for name in schema.names if name.endswith(".mask"))
+        entries: _Meaning = {(name, "mask") for name in masked}
+        for name, labels in _native.Table.of_memory(schema, [], (None,) * 3).meaning().items():
+            pairs = zip(("unit", "frame"), labels, strict=True)
+            entries |= {(name, kind, label) for kind, label in pairs if label is not None}
+        return {entry for entry in entries if entry[0] in self._read}
