@@ -8,6 +8,6 @@
 
 **Fix.** Both readers use one check, which refuses the text and says how to end its lines (`check_line_ends`, in `formats/src/csv/records.rs`).
 
-**Test.** `lines_that_end_in_cr_alone_are_not_taken_for_one_header`, in `formats/src/csv/memory.rs`, and a case of `malformed_text_is_refused_with_its_line`. The tester's script failed without the fix, and passes with it.
+**Test.** `lines_that_end_in_cr_alone_are_not_taken_for_one_header`, in `formats/src/csv/memory.rs`, and a case of `malformed_text_is_refused_with_its_line`, were seen to fail without the fix.
 
 **Cost.** None.
