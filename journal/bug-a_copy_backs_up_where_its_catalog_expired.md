@@ -18,6 +18,6 @@ in `tests/backup/test_clusters.py`, guard against a false refusal.
 **Cost.** An older copy of a store is now refused even if it has changed nothing, for a restore would not give its back-up either. Each back-up lists its place twice more.
 One that has been overtaken fetches the list of batches and segments again, and reads the newest manifest again.
 
-**What remains.** In the other order, with the copy's back-up first, the store's is accepted. That is [a known issue](bug-a_store_backs_up_after_its_copy.md).
+**What remained.** In the other order, with the copy's back-up first, the store's was accepted. That was [mended later](bug-a_store_backs_up_after_its_copy.md).
 
 **Independent check.** A tester made 1,412 back-ups of a store and a cluster, four at a time, beside drops, expiry and retractions. None was wrongly refused, though 39 were overtaken. Copies that were behind, level and ahead were all refused.

@@ -1,6 +1,8 @@
 """What a back-up's files are, and what happens when they are not what they should be."""
 
 import shutil
+import subprocess
+from contextlib import ExitStack
 from pathlib import Path
 
 import pyarrow as pa
@@ -19,7 +21,10 @@ from tests.backup.commands import (
     run,
     wait_for,
 )
+from tests.backup.late_sender import admin_token
+from tests.local_cluster import BINARY
 from tests.skies import crowds, rows_of, with_value
+from tests.web.sites import serve
 
 
 @pytest.fixture
@@ -197,6 +202,42 @@ def test_a_copy_that_is_behind_the_newest_back_up_is_refused(store, tmp_path):
     assert set(vault.rglob("*")) == files
 
 
+@pytest.mark.parametrize("is_served", [False, True])
+def test_a_store_is_refused_though_it_has_forgotten_where_it_left_its_copy(
+    store, tmp_path, is_served
+):
+    """Its catalogs are just what the copy's would be, had the copy dropped and expired its own."""
+    copy, vault = part_ways_in_a_catalog_that_expires(store, tmp_path / "copy"), tmp_path / "vault"
+    run(copy, "backup", vault)
+    with skyweave.open(copy) as sky:
+        sky.expire(sky.drop("night"))
+
+    def back_up(folder):
+        with ExitStack() as stack:
+            where = ["--store", folder]
+            if is_served:
+                token = admin_token(tmp_path / "secrets")
+                server = stack.enter_context(serve(folder, "--secrets", tmp_path / "secrets"))
+                where = ["--url", server["url"], "--token", token]
+            return subprocess.run([BINARY, "backup", vault, *where], check=False).returncode
+
+    assert [back_up(store), back_up(copy)] == [CONFLICT, 0]
+
+
+def test_fresh_mirrors_of_a_store_that_forgets_can_all_be_backed_up_to_one_place(store, tmp_path):
+    """Each mirror merges the small batches by itself, so its log has an end of its own."""
+    for night in range(3):
+        with skyweave.open(store) as sky:
+            for _ in range(12):
+                add_a_star(sky, "g", key=None)
+            sky.expire(sky.drop("optical"))
+            sky.ingest("optical", crowds(2))
+        mirror = shutil.copytree(store, tmp_path / f"mirror-{night}")
+        run(mirror, "backup", tmp_path / "vault")
+        merged, unmerged = ({pack.name for pack in of.rglob("*.pack")} for of in (mirror, store))
+        assert merged - unmerged
+
+
 @pytest.mark.parametrize("catches_up", [False, True])
 def test_a_copy_is_refused_if_the_store_overtakes_its_back_up(store, vault, tmp_path, catches_up):
     copy = part_ways_in_a_catalog_that_expires(store, tmp_path / "copy")
@@ -282,8 +323,8 @@ def begin_a_load(sky):
     sky.ingest("optical", crowds(2), key="load", part=(0, 2))
 
 
-def add_a_star(sky, column):
-    sky.ingest("star", {"id": [1], "ra": [1.0], "dec": [1.0], column: [1.0]}, key="star")
+def add_a_star(sky, column, key="star"):
+    sky.ingest("star", {"id": [1], "ra": [1.0], "dec": [1.0], column: [1.0]}, key=key)
 
 
 @pytest.mark.parametrize(

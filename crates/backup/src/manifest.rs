@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Contents, Origin, Version};
+use skyweave_ledger::{Contents, Mark, Origin, Version};
 use skyweave_store::ClusterId;
 
+use crate::ownership::Source;
 use crate::segment_file::checksum;
 use crate::{Place, ownership};
 
@@ -21,17 +22,20 @@ pub(crate) struct Manifest {
     pub(crate) contents: Contents,
     /// The name of each segment's file, in the order of the contents.
     pub(crate) files: Vec<String>,
+    /// Tells its store from a copy of that store's folder. Earlier releases neither write nor read it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) mark: Option<Mark>,
 }
 
 impl Manifest {
     /// Adds this to `place`, beside any other manifest of its version. Expiring makes no version,
     /// so an earlier one may be all that still names the files of the older versions.
-    pub(crate) async fn write(&self, place: &Place) -> Result<()> {
+    pub(crate) async fn write(&self, place: &Place, source: Source<'_>) -> Result<()> {
         let (Origin { cluster, version }, bytes) = (self.contents.origin, self.encode()?);
         let stem = format!("version-{version}-of-{cluster}");
         if !place.write_once(&format!("{stem}.jsonl"), &bytes).await? {
             // Whoever wrote that one may have done so just now.
-            ownership::check(place, &self.contents).await?;
+            ownership::check(place, &self.contents, source).await?;
             place.write(&format!("{stem}.{}.jsonl", checksum(&bytes)), bytes).await?;
         }
         place.sync("").await

@@ -8,6 +8,7 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{Catalog, Contents, Fingerprint, Version};
 use skyweave_protocol::Service;
 
+use crate::manifest::Manifest;
 use crate::{Place, manifest};
 
 const OWNER_FILE: &str = "owner";
@@ -30,32 +31,45 @@ impl Change<'_> {
     }
 }
 
-/// As [`check`], where `ours` came from `gateway` and may be older than the place's newest back-up.
+/// The store or cluster that is being backed up.
+#[derive(Clone, Copy)]
+pub(crate) struct Source<'a> {
+    pub(crate) gateway: &'a Arc<dyn Service>,
+    /// Whether it can say if its log has had an entry.
+    pub(crate) has_marks: bool,
+}
+
+/// How the changes that two back-ups know of compare, from the best to the worst.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Likeness {
+    Same,
+    /// One has a change in a catalog that the other has dropped and forgotten.
+    Unknown,
+    Different,
+}
+
+/// As [`check`], where `ours` may be older than the place's newest back-up.
 ///
 /// That happens if a later back-up has overtaken ours, or if ours is of an older copy of the store.
 /// Their histories may not tell which. But only in the first case has the store itself come so far.
-pub(crate) async fn check_source(
-    place: &Place,
-    ours: &Contents,
-    gateway: &Arc<dyn Service>,
-) -> Result<()> {
-    check(place, ours).await?;
+pub(crate) async fn check_source(place: &Place, ours: &Contents, source: Source<'_>) -> Result<()> {
+    check(place, ours, source).await?;
     let newest = manifest::list(place).await?.last().map(|listed| listed.origin.version);
     let Some(newest) = newest.filter(|newest| *newest > ours.origin.version) else { return Ok(()) };
-    let now = gateway.clone().back_up(stream::empty().boxed()).await?.contents;
+    let now = source.gateway.clone().back_up(stream::empty().boxed()).await?.contents;
     if now.origin.version < newest {
         return Err(Error::Conflict(format!(
             "{place} has a back-up of version {newest}, and this store or cluster is only at version {}, so a restore would not give this one; back up an older copy to another place",
             now.origin.version
         )));
     }
-    check(place, &now).await
+    check(place, &now, source).await
 }
 
 /// Succeeds if `place` is ours, after making it so if nobody has begun a back-up there.
 ///
 /// It is another's if its newest back-ups, or those of our own version, are not of our past.
-pub(crate) async fn check(place: &Place, ours: &Contents) -> Result<()> {
+pub(crate) async fn check(place: &Place, ours: &Contents, source: Source<'_>) -> Result<()> {
     let refusal = || {
         Err(Error::Conflict(format!(
             "{place} has the back-ups of another store or cluster; choose another place"
@@ -77,7 +91,7 @@ pub(crate) async fn check(place: &Place, ours: &Contents) -> Result<()> {
     }
     for listed in manifests.iter().filter(|listed| [newest, ours.origin].contains(&listed.origin)) {
         match listed.read(place).await {
-            Ok(theirs) if have_diverged(ours, &theirs.contents) => return refusal(),
+            Ok(theirs) if have_diverged(ours, &theirs, source).await? => return refusal(),
             // To back up again is the remedy for a damaged manifest.
             Ok(_) | Err(Error::InvalidInput(_)) => {}
             Err(error) => return Err(error),
@@ -86,19 +100,32 @@ pub(crate) async fn check(place: &Place, ours: &Contents) -> Result<()> {
     Ok(())
 }
 
-fn have_diverged(ours: &Contents, theirs: &Contents) -> bool {
-    !fits_in_the_past_of(ours, theirs) || !fits_in_the_past_of(theirs, ours)
+/// Where the catalogs no longer tell, the store's log does, for it never forgets who wrote an entry.
+async fn have_diverged(ours: &Contents, theirs: &Manifest, source: Source<'_>) -> Result<bool> {
+    let likeness = compare(ours, &theirs.contents).max(compare(&theirs.contents, ours));
+    // If theirs is the newer, `check_source` goes on to compare it with what the source has now.
+    let is_reached = theirs.contents.origin.version <= ours.origin.version;
+    match (likeness, theirs.mark.filter(|_| source.has_marks && is_reached)) {
+        (Likeness::Different, _) => Ok(true),
+        (Likeness::Unknown, Some(mark)) => Ok(!source.gateway.clone().has_had(mark).await?),
+        (Likeness::Unknown, None) | (Likeness::Same, _) => Ok(false),
+    }
 }
 
 /// Whether `other` has made each change that `one` knows of, as far as it has come. It may have
 /// forgotten one, but only if it has dropped that catalog since.
-fn fits_in_the_past_of(one: &Contents, other: &Contents) -> bool {
+fn compare(one: &Contents, other: &Contents) -> Likeness {
     let known: HashMap<_, _> = history(other).collect();
-    let fits = |(version, change): (Version, Change)| match known.get(&version) {
-        Some(known) => *known == change,
-        None => other.last_dropped.get(change.catalog()).is_some_and(|last| *last >= version),
+    let likeness = |(version, change): (Version, Change)| {
+        let was_dropped = other.last_dropped.get(change.catalog()).is_some_and(|at| *at >= version);
+        match known.get(&version) {
+            Some(known) if *known == change => Likeness::Same,
+            None if was_dropped => Likeness::Unknown,
+            _ => Likeness::Different,
+        }
     };
-    history(one).filter(|(version, _)| *version <= other.origin.version).all(fits)
+    let reached = history(one).filter(|(version, _)| *version <= other.origin.version);
+    reached.map(likeness).max().unwrap_or(Likeness::Same)
 }
 
 fn history(contents: &Contents) -> impl Iterator<Item = (Version, Change<'_>)> {

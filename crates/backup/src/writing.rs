@@ -12,6 +12,7 @@ use skyweave_protocol::{Service, Shipment};
 use skyweave_store::SegmentId;
 
 use crate::manifest::Manifest;
+use crate::ownership::Source;
 use crate::segment_file::{self, FOLDER};
 use crate::{FILES_AT_ONCE, Place, ownership};
 
@@ -43,9 +44,11 @@ pub async fn back_up(
     progress: impl Fn(u64, u64),
 ) -> Result<Summary> {
     let (want, wanted) = mpsc::unbounded();
-    let Shipment { contents, segments } = gateway.clone().back_up(wanted.map(Ok).boxed()).await?;
+    let Shipment { contents, mark, segments } =
+        gateway.clone().back_up(wanted.map(Ok).boxed()).await?;
     let origin = contents.origin;
-    ownership::check_source(place, &contents, &gateway).await?;
+    let source = Source { gateway: &gateway, has_marks: mark.is_some() };
+    ownership::check_source(place, &contents, source).await?;
     place.sync(FOLDER).await?;
     let present = &BTreeSet::from_iter(place.list(FOLDER).await?);
 
@@ -80,8 +83,8 @@ pub async fn back_up(
         files.collect::<Option<_>>().ok_or_else(|| Error::internal("a segment never came"))?;
     place.sync(FOLDER).await?;
     // A copy of this store that has gone its own way may have been backed up meanwhile.
-    ownership::check_source(place, &contents, &gateway).await?;
-    Manifest { contents, files }.write(place).await.map(|()| summary)
+    ownership::check_source(place, &contents, source).await?;
+    Manifest { contents, files, mark }.write(place, source).await.map(|()| summary)
 }
 
 /// Those of the files that are `present` which are named for the segment `id`.

@@ -326,6 +326,26 @@ impl Log for EmbeddedLog {
         Ok(stretch)
     }
 
+    async fn last_mark(&self) -> Result<Option<Mark>> {
+        let position = self.pin().await?;
+        let found = self.with(move |connection| {
+            // The hash that stands for an earlier build's writer may be trimmed, and so is no use.
+            let recorded = |position| {
+                let writer = recorded_writer(connection, position);
+                writer.map(|writer| writer.map(|writer| Mark { position, writer }))
+            };
+            let Some(last) = recorded(position)? else { return Ok(None) };
+            recorded(note_of(connection, last)?.asked_for.position)
+        });
+        found.await
+    }
+
+    async fn has_had(&self, Mark { position, writer }: Mark) -> Result<bool> {
+        let head = self.pin().await?;
+        let ours = self.with(move |connection| recorded_writer(connection, position)).await?;
+        Ok(position <= head && ours == Some(writer))
+    }
+
     async fn fold(&self, checkpoint: Checkpoint) -> Result<()> {
         check_reached(checkpoint.position, self.pin().await?)?;
         self.store(checkpoint).await?;

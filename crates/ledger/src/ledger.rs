@@ -11,7 +11,7 @@ use skyweave_error::{Error, Result};
 use tokio::time::{Instant, sleep};
 
 use crate::codec::{decode, encode, is_of_format_9};
-use crate::{Change, Checkpoint, Entry, Log, Position, State, Version, WriteError};
+use crate::{Change, Checkpoint, Entry, Log, Mark, Position, State, Version, WriteError};
 
 /// A proposer asks for its verdict at once, unless it was paused, and then it is left in doubt.
 const MOST_VERDICTS: usize = 1 << 14;
@@ -155,6 +155,16 @@ impl Ledger {
     /// The log's members that are not serving it just now.
     pub async fn absent_members(&self) -> Vec<String> {
         self.log.absent_members().await
+    }
+
+    /// As [`Log::last_mark`].
+    pub async fn last_mark(&self) -> Result<Option<Mark>> {
+        self.log.last_mark().await
+    }
+
+    /// As [`Log::has_had`].
+    pub async fn has_had(&self, mark: Mark) -> Result<bool> {
+        self.log.has_had(mark).await
     }
 
     /// The state to fold the log into, if the entries outweigh `least_bytes` and the last

@@ -52,4 +52,5 @@ pub use segments::{Segment, SegmentIndex, SegmentKey};
 pub use state::{State, Term};
 pub use tonight::{Arrival, Tonight};
 pub use version::{Version, Versions};
+pub use witness::Mark;
 pub use write_error::WriteError;

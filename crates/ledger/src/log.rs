@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use skyweave_error::{Error, Result};
 
-use crate::{Position, WriteError};
+use crate::{Mark, Position, WriteError};
 
 /// What stands for the beginning of a log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,6 +48,16 @@ pub trait Log: Send + Sync {
 
     /// Those of the machines that should have a copy of the log which are not serving it just now.
     async fn absent_members(&self) -> Vec<String>;
+
+    /// The last entry that did more than tidy, if this log can tell its entries from those of a copy.
+    async fn last_mark(&self) -> Result<Option<Mark>> {
+        Ok(None)
+    }
+
+    /// Whether this log has ever had the entry that it, or a copy of it, gave as its last mark.
+    async fn has_had(&self, _: Mark) -> Result<bool> {
+        Ok(false)
+    }
 
     /// Whether another log could come to answer in this one's place, without this handle's knowing.
     fn can_be_replaced(&self) -> bool {

@@ -12,6 +12,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 use skyweave_store::{Anchor, Store, fresh_id};
 
@@ -20,8 +21,10 @@ use crate::Position;
 const FOLDER: &str = "last-entry";
 
 /// An entry of the log. Copies of a store have the same writer only for entries that they share.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Mark {
+///
+/// Back-ups hold this by the names of its fields, so to change any is to change their format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
     pub(crate) position: Position,
     /// Earlier builds did not record their writers, so for them this is a hash of the entry.
     pub(crate) writer: u64,

@@ -3,7 +3,7 @@
 use arrow::array::RecordBatch;
 use futures::stream::BoxStream;
 use skyweave_error::Result;
-use skyweave_ledger::Contents;
+use skyweave_ledger::{Contents, Mark};
 use skyweave_store::SegmentId;
 
 /// Segments with their rows. None is missing if, and only if, this ends without an error.
@@ -13,6 +13,9 @@ pub type SegmentRows = BoxStream<'static, Result<(SegmentId, RecordBatch)>>;
 pub struct Shipment {
     /// What the version has. It names no holders.
     pub contents: Contents,
+    /// An entry that the store's log had by then, by which it is known from a copy of its folder.
+    /// A cluster gives none, nor does an earlier build, and a restore needs none.
+    pub mark: Option<Mark>,
     /// Its segments, in any order.
     pub segments: SegmentRows,
 }

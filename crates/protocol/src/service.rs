@@ -11,7 +11,7 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use skyweave_batch::ColumnNames;
 use skyweave_error::{Result, invalid};
-use skyweave_ledger::{Change, Digest, Layout, Origin, Part, Version, schema_bytes};
+use skyweave_ledger::{Change, Digest, Layout, Mark, Origin, Part, Version, schema_bytes};
 use skyweave_query::Question;
 use skyweave_sky::{EVERY_KEY, Key, Radius};
 use skyweave_store::SegmentId;
@@ -69,6 +69,9 @@ pub trait Service: Ping {
         self: Arc<Self>,
         wanted: BoxStream<'static, Result<SegmentId>>,
     ) -> Result<Shipment>;
+
+    /// Whether this store's log has had the entry that a [`Shipment::mark`] names.
+    async fn has_had(self: Arc<Self>, mark: Mark) -> Result<bool>;
 
     /// Makes a whole shipment visible at once, where there is no version yet, and gives its version.
     /// If that very version was restored here before, nothing changes.

@@ -213,7 +213,7 @@ fn served_calls(site: &Site, address: &str, is_encrypted: bool, token: Option<&s
     let origin = Origin { cluster: ClusterId::fresh(), version: as_of };
     let (catalogs, last_dropped) = Default::default();
     let contents = Contents { origin, horizon: as_of, catalogs, last_dropped };
-    let shipment = Shipment { contents, segments: Box::pin(futures::stream::empty()) };
+    let shipment = Shipment { contents, mark: None, segments: Box::pin(futures::stream::empty()) };
     let forged = Forgery::new();
     let refusals = Runtime::new().unwrap().block_on(async {
         let gateway = Arc::new(RemoteGateway::new(address, tls.as_ref(), token).unwrap());

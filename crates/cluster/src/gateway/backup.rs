@@ -34,7 +34,7 @@ impl Gateway {
         // A client may spend hours checking the files that it has, so a silent one is not ended. It
         // only loses its lease. What it asks for after that is either still there, or an error.
         let lease = LapsingLease::new(self.roster.lease(&state), self.settings.limits.idle);
-        let contents = state.contents()?;
+        let (contents, mark) = (state.contents()?, self.roster.ledger.last_mark().await?);
         let known: HashMap<_, _> = (contents.segments())
             .map(|(catalog, segment)| (segment.id, (catalog.layout.clone(), segment.clone())))
             .collect();
@@ -54,6 +54,7 @@ impl Gateway {
         Ok(Shipment {
             contents: contents
                 .map_segments(|_, of| Segment { holders: Holders::new(), ..of.clone() }),
+            mark,
             segments: wanted.map_ok(read).try_buffer_unordered(READS_AT_ONCE).boxed(),
         })
     }

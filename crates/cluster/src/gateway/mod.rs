@@ -42,7 +42,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Change, Entry, Ledger, State, Version};
+use skyweave_ledger::{Change, Entry, Ledger, Mark, State, Version};
 use skyweave_protocol::{
     Acknowledgement, CatalogSummary, Chart, Connect, Handover, Heading, Health, Ingest, Metrics,
     Moment, Outline, Ping, Prepared, Priority, Receipt, Remainder, Reply, Route, Rows, Run,
@@ -265,6 +265,10 @@ impl Service for Gateway {
         wanted: BoxStream<'static, Result<SegmentId>>,
     ) -> Result<Shipment> {
         self.ship(wanted).await
+    }
+
+    async fn has_had(self: Arc<Self>, mark: Mark) -> Result<bool> {
+        self.roster.ledger.has_had(mark).await
     }
 
     async fn restore(self: Arc<Self>, shipment: Shipment) -> Result<Version> {

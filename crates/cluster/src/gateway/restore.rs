@@ -31,7 +31,7 @@ struct Columns {
 impl Gateway {
     pub(super) async fn take_shipment(
         self: &Arc<Self>,
-        Shipment { contents, segments }: Shipment,
+        Shipment { contents, segments, .. }: Shipment,
     ) -> Result<Version> {
         let state = self.latest().await?;
         if !state.awaits_restore(contents.origin)? {

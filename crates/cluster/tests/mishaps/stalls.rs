@@ -124,7 +124,7 @@ async fn a_save_whose_reader_stalls_during_the_commit_is_ended_in_doubt_and_keep
 async fn a_restore_that_stalls_is_ended() {
     let contents = Site::with_stars().await.state().await.contents().unwrap();
     let site = with_a_steward(Site::new());
-    let shipment = Shipment { contents, segments: stream::pending().boxed() };
+    let shipment = Shipment { contents, mark: None, segments: stream::pending().boxed() };
     let restoring = tokio::spawn(site.gateway().restore(shipment));
     assert!(fence_passes(&site, 3 * IDLE).await);
     assert_ended_for_stalling(restoring).await;
@@ -134,7 +134,8 @@ async fn a_restore_that_stalls_is_ended() {
 async fn a_back_up_holds_the_fence_only_while_it_copies_and_may_go_on_after_a_stall() {
     let site = with_a_steward(Site::with_stars().await);
     let (want, wanted) = mpsc::unbounded();
-    let Shipment { contents, mut segments } = site.gateway().back_up(wanted.boxed()).await.unwrap();
+    let Shipment { contents, mut segments, .. } =
+        site.gateway().back_up(wanted.boxed()).await.unwrap();
     let (began, id) = (site.state().await.calendar.now, contents.segments().next().unwrap().1.id);
     let mut copy = async || {
         want.unbounded_send(Ok(id)).unwrap();

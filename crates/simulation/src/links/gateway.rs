@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_client::{Courier, Session};
 use skyweave_cluster::{Gateway, Workers};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Change, Version};
+use skyweave_ledger::{Change, Mark, Version};
 use skyweave_protocol::{
     Acknowledgement, Brief, CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics,
     Moment, Outline, Peer, Ping, Prepared, Receipt, Remainder, Reply, Route, Rows, Run, Running,
@@ -203,6 +203,10 @@ impl Service for Link {
         _: BoxStream<'static, Result<SegmentId>>,
     ) -> Result<Shipment> {
         unreachable!("no simulated client backs up")
+    }
+
+    async fn has_had(self: Arc<Self>, mark: Mark) -> Result<bool> {
+        self.call(move |gateway| gateway.has_had(mark)).await
     }
 
     async fn restore(self: Arc<Self>, _: Shipment) -> Result<Version> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Change, Version};
+use skyweave_ledger::{Change, Mark, Version};
 use skyweave_protocol::{
     Acknowledgement, CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics, Moment,
     Outline, Ping, Prepared, Receipt, Remainder, Reply, Route, Rows, Run, Running, Sequel, Service,
@@ -129,6 +129,10 @@ impl Service for RemoteGateway {
     ) -> Result<Shipment> {
         let wanted = send_series(wanted.map_ok(|id| (id, Vec::new())));
         receive_shipment(Arc::new(Mutex::new(self.ask_with(Request::BackUp, wanted).await?))).await
+    }
+
+    async fn has_had(self: Arc<Self>, mark: Mark) -> Result<bool> {
+        self.ask(Request::HasHad(mark), Vec::new()).await?.note().await
     }
 
     async fn restore(self: Arc<Self>, shipment: Shipment) -> Result<Version> {

@@ -13,7 +13,7 @@ use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
-use skyweave_ledger::{Change, Digest, Origin};
+use skyweave_ledger::{Change, Contents, Digest, Mark, Origin};
 use skyweave_protocol::{
     Era, Handover, Heading, Ingest, Moment, Outline, Priority, Run, Save, Shipment, trailer,
 };
@@ -30,10 +30,15 @@ use crate::parcel::pack;
 enum Request {
     Ping,
     Ingest(Ingest, Heading, #[serde(deserialize_with = "trailer")] Option<Era>),
-    Receipt { catalog: String, key: String },
+    Receipt {
+        catalog: String,
+        key: String,
+    },
     Catalogs,
     Health,
-    Metrics { with_nodes: bool },
+    Metrics {
+        with_nodes: bool,
+    },
     Prepare(Run, Vec<Heading>),
     Run(Run, Vec<Heading>, RunTrailer),
     Version,
@@ -48,6 +53,8 @@ enum Request {
     HandOver(Handover),
     Rehearse(Change),
     Reading(u64),
+    /// An earlier build lacks this, so it is only for a gateway whose shipment had a mark.
+    HasHad(Mark),
 }
 
 /// The fields of a [`Run`] that earlier builds lack.
@@ -114,17 +121,25 @@ fn receive_series<Note: DeserializeOwned + Send + 'static>(
     stream::try_unfold(inbox, next).boxed()
 }
 
+/// The note of a shipment's first parcel.
+#[derive(Serialize, Deserialize)]
+struct Shipped(Contents, #[serde(deserialize_with = "trailer")] Option<Mark>);
+
 /// Sends the contents, and then the series of segments.
-fn send_shipment(Shipment { contents, segments }: Shipment) -> Outbox {
-    single(&contents, &[])
+fn send_shipment(Shipment { contents, mark, segments }: Shipment) -> Outbox {
+    single(&Shipped(contents, mark), &[])
         .chain(send_series(segments.map_ok(|(id, rows)| (id, vec![rows]))))
         .boxed()
 }
 
 async fn receive_shipment(inbox: Arc<Mutex<Inbox>>) -> Result<Shipment> {
-    let contents = inbox.lock().await.note().await?;
+    let Shipped(contents, mark) = inbox.lock().await.note().await?;
     let each = |(id, batches): (_, Vec<_>)| stream::iter(batches).map(move |rows| Ok((id, rows)));
-    Ok(Shipment { contents, segments: receive_series(inbox).map_ok(each).try_flatten().boxed() })
+    Ok(Shipment {
+        contents,
+        mark,
+        segments: receive_series(inbox).map_ok(each).try_flatten().boxed(),
+    })
 }
 
 #[cfg(test)]

@@ -130,6 +130,7 @@ fn rights_for(request: &Request) -> &'static [Right] {
         | Request::Change(..)
         | Request::Join(_)
         | Request::BackUp
+        | Request::HasHad(_)
         | Request::Restore => &[Right::Admin],
     }
 }
@@ -201,6 +202,7 @@ impl Port {
                 let wanted = receive_series(inbox).map_ok(|(id, _)| id);
                 send_shipment(gateway.back_up(wanted.boxed()).await?)
             }
+            Request::HasHad(mark) => single(&gateway.has_had(mark).await?, &[]),
             Request::Restore => {
                 single(&gateway.restore(receive_shipment(inbox).await?).await?, &[])
             }
