@@ -210,6 +210,28 @@ def test_each_upload_is_read_from_its_own_part_or_refused(anonymous):
     assert ask("a,param:p;b,param:q;b,param:r", "p", "q", "r").status_code == 400
 
 
+def test_an_upload_is_not_confused_with_a_catalog_of_the_same_name(anonymous):
+    def ask(adql):
+        given = BOTH | {"UPLOAD": "optical,param:t", "QUERY": adql}
+        files = {"t": ("t.csv", "id\n-1\n")}
+        return anonymous.session().post(f"{anonymous.http}/tap/sync", given, files=files).text
+
+    same = "optical.id = TAP_UPLOAD.optical.id"
+    for rest in [
+        f"TAP_UPLOAD.optical JOIN optical ON {same}",
+        "TAP_UPLOAD.optical, optical",
+        f"TAP_UPLOAD.optical WHERE EXISTS (SELECT 1 FROM optical WHERE {same})",
+        f"optical WHERE EXISTS (SELECT 1 FROM TAP_UPLOAD.optical WHERE {same})",
+    ]:
+        assert "two tables are called" in ask(f"SELECT count(*) AS n FROM {rest}")
+    for rest in [
+        "TAP_UPLOAD.optical AS mine JOIN optical ON optical.id = mine.id",
+        "TAP_UPLOAD.optical JOIN optical AS o ON o.id = TAP_UPLOAD.optical.id",
+        "TAP_UPLOAD.optical WHERE id IN (SELECT id FROM optical)",
+    ]:
+        assert ask(f"SELECT count(*) AS n FROM {rest}").split() == ["n", "0"]
+
+
 def test_a_jobs_second_table_does_not_replace_the_file_of_its_first(anonymous):
     session, given = anonymous.session(), BOTH | {"UPLOAD": "a,param:file"}
     job = session.post(f"{anonymous.http}/tap/async", given, files=[part("file", 1)]).url

@@ -105,6 +105,18 @@ impl Relation {
     fn is_called(&self, name: &Ident) -> bool {
         self.name.as_ref() == Some(&name.value)
     }
+
+    /// DataFusion takes `stars` and `TAP_UPLOAD.stars` for one table, wherever it looks for a column.
+    fn check_apart_from<'a>(&self, mut others: impl Iterator<Item = &'a Self>) -> Result<()> {
+        let parts = |it: &Self| it.full_name.as_ref().map(|name| name.0.len());
+        let is_namesake = |other: &Self| other.name == self.name && parts(other) != parts(self);
+        match &self.name {
+            Some(name) if others.any(is_namesake) => {
+                Err(invalid!("two tables are called '{name:.80}'; give one another name with AS"))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 /// The tables that the names in one clause can see.
@@ -309,6 +321,7 @@ impl Speller<'_> {
         for tables in &mut select.from {
             from.append(self.joined(tables)?);
         }
+        from.relations.iter().try_for_each(|it| it.check_apart_from(from.relations.iter()))?;
         let columns = self.within(from.clone(), |speller| {
             speller.clause(&mut select.selection)?;
             speller.clause(&mut select.named_window)?;
@@ -555,6 +568,7 @@ impl Speller<'_> {
         for (depth, scope) in self.scopes.iter().enumerate().rev() {
             for place in 0..(parts.len() - 1).min(2) {
                 if let Some(relation) = scope.relation(&parts[place]) {
+                    relation.check_apart_from(self.scopes.iter().flat_map(|it| &it.relations))?;
                     let column = &mut parts[place + 1];
                     if !relation.own_spellings.meant_by(column).is_empty() {
                         column.quote_style = None;
