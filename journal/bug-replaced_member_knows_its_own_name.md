@@ -23,3 +23,5 @@ A member with an empty folder starts up to 2 s later if another is silent. Nothi
 
 **What it cannot see.** The members go by the addresses that they are given. If one of them was out of reach while the new machine joined, and still has the old address, it can vote with an old machine that has never been restarted.
 So the documents say to give the new address to every member. A member of an earlier build checks nothing, and neither does one whose own address is on loopback, for callers that give no name.
+
+**Independent check.** A tester ran five members in network namespaces, with host names as Debian sets them up. An old machine that booted again could not vote: not on this build, not on 5aa71dc, and not during a cold start. Nor could one that had never stopped, once the new machine had reached every member. But on 91df4ac the tester lost a batch, in two runs of two, when the old machine had never stopped and the new one could not reach the leader. Every member had the new address. The leader never used it, for its connections to the old machine stayed open, and a later cut made two quorums. Without the first cut the script passed. That [has been mended](bug-leader_keeps_the_old_machine.md). A sound cluster came back after each of 88 rounds of kills, pauses, wipes, replacements, cuts and cold starts, and none of 1,531 batches was lost. Four upgrades from 5aa71dc and two from the build before, one member at a time, went through. So did first and cold starts with round trips of 220 ms. As the cost above says, a member that restarts stays out while it and the leader can open connections only one way, and an empty one waits while any member cannot call it. The build before joined in those cases.

@@ -128,6 +128,7 @@ async fn serve(member: &LedgerMember, sockets: &Path, password: &str) -> Result<
         tokio::spawn(port.clone().serve(listener));
         found.push((port, sockets.join(name)));
     }
+    tokio::spawn(async move { introductions.follow_host_names().await });
     let sockets = sockets.to_owned();
     let aliases = adopt_aliases(member.clone(), credentials.for_etcd);
     tokio::spawn(async move {

@@ -8,22 +8,25 @@
 //! **introduction**, in which the caller gives its name and password. The member that is called then
 //! calls back, at the address that it has for that name, and asks whether the password is known
 //! there. Once it has found a new process at that address, it ends its connections to the one before.
+//! It does so too when the host name comes to lead elsewhere, for it may never hear from the new one.
 //!
 //! An introduction is an HTTP request, so that an earlier build's etcd answers "not found" and carries
 //! on. Such a build introduces itself to nobody, and is let in only while a member still runs one.
 
 use std::collections::HashMap;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use skyweave_error::{Error, Result};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::{client, server};
 use uuid::Uuid;
 
@@ -37,6 +40,9 @@ pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// An earlier build that is turned away would call again at once, and each call has us ask everyone.
 const PAUSE_BEFORE_REFUSING: Duration = Duration::from_secs(1);
+const LOOK_UP_EVERY: Duration = Duration::from_millis(500);
+/// By then every member that runs has looked its host names up again.
+const TIME_TO_NOTICE_A_MOVE: Duration = Duration::from_secs(2);
 
 const INTRODUCTION: &str = "HEAD /skyweave/";
 /// The password of the member that was called follows this.
@@ -45,6 +51,8 @@ const REFUSAL: &str = "HTTP/1.1 403 Forbidden\r\n\r\n";
 const NOT_FOUND: &str = "HTTP/1.1 404 ";
 /// This stands for the password of an earlier build, which has none.
 const NO_PASSWORD: &str = "";
+/// And this for that of a process which has yet to be found.
+const UNKNOWN: &str = "unknown";
 
 /// One start of a member, and which process it has last found at the address of each of the others.
 pub(super) struct Introductions {
@@ -88,11 +96,7 @@ impl Introductions {
         credentials: &Credentials,
     ) -> Result<Self> {
         let me = member.me()?.clone();
-        let peer = |other: &Member| Peer {
-            address: other.peer_address.clone(),
-            password: watch::Sender::default(),
-            warning: Warning::default(),
-        };
+        let peer = |other: &Member| Peer::at(&other.peer_address);
         Ok(Self {
             is_called_directly: me.loopback_port().is_some(),
             me,
@@ -106,6 +110,16 @@ impl Introductions {
 
     pub(super) fn password(&self) -> &str {
         &self.password
+    }
+
+    /// Keeps looking up the others' host names. etcd would not, as long as its connections work.
+    pub(super) async fn follow_host_names(&self) {
+        let mut following = Vec::new();
+        for (_, peer) in self.others().filter(|(_, peer)| has_host_name(&peer.address)) {
+            let look_up = || async { lookup_host(&peer.address).await.ok().map(Vec::from_iter) };
+            following.push(peer.follow(look_up));
+        }
+        join_all(following).await;
     }
 
     /// Succeeds if this member's address leads to it, as far as its own machine can tell.
@@ -167,7 +181,9 @@ impl Introductions {
     ///
     /// Just one member that still has the old address could go on to lead with the old machine's
     /// help. So a machine that `is_new` also waits for the rest, and fails if any of them refuses.
+    /// One that is silent may be running all the same, and is given time to look the name up again.
     pub(super) async fn be_recognised(&self, is_new: bool) -> Result<()> {
+        let began = Instant::now();
         let mut replies: FuturesUnordered<_> =
             self.others().map(async |(name, peer)| (name, self.visit(peer).await)).collect();
         let quorum = self.peers.len() / 2 + 1;
@@ -180,6 +196,10 @@ impl Introductions {
                 Some(Reply::Refusal) => refusers.push(name.as_str()),
                 None => {}
             }
+        }
+        let are_some_silent = welcomes + refusers.len() < self.others().count();
+        if is_new && are_some_silent && has_host_name(&self.me.peer_address) {
+            sleep_until(began + TIME_TO_NOTICE_A_MOVE).await;
         }
         refusers.sort_unstable();
         match (welcomes >= quorum, refusers.is_empty()) {
@@ -275,7 +295,34 @@ impl Introductions {
     }
 }
 
+fn has_host_name(address: &str) -> bool {
+    address.parse::<SocketAddr>().is_err()
+}
+
 impl Peer {
+    fn at(address: &str) -> Self {
+        let password = watch::Sender::new(UNKNOWN.into());
+        Self { address: address.into(), password, warning: Warning::default() }
+    }
+
+    /// Forgets the process whenever the name has stopped leading to one of its machine's addresses.
+    /// A look-up that fails says nothing, so the ledger goes on while the name servers are down.
+    async fn follow<Answer: Future<Output = Option<Vec<SocketAddr>>>>(
+        &self,
+        mut look_up: impl FnMut() -> Answer,
+    ) {
+        let mut before = Vec::new();
+        loop {
+            if let Some(now) = look_up().await {
+                if !before.iter().all(|address| now.contains(address)) {
+                    self.password.send_replace(UNKNOWN.into());
+                }
+                before = now;
+            }
+            sleep(LOOK_UP_EVERY).await;
+        }
+    }
+
     /// Notes that the process with this `password` was at the address, when it was called after
     /// `before`. That may be old news, if another process has been found there in the meantime.
     fn found(&self, password: String, before: watch::Receiver<String>) -> io::Result<Tie> {
@@ -291,7 +338,7 @@ impl Peer {
 }
 
 impl Tie {
-    /// Returns once another process has been found at the member's address.
+    /// Returns once the member's address leads to another process, or may do so.
     pub(super) async fn until_replaced(mut self) {
         let _ = self.latest.wait_for(|latest| *latest != self.password).await;
     }
@@ -310,5 +357,27 @@ impl Warning {
 
     fn reset(&self) {
         self.0.store(false, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_connection_ends_when_its_host_name_moves_and_not_when_a_look_up_fails() {
+        let peer = Peer::at("ledger5:2380");
+        let tie = peer.found(new_password(), peer.password.subscribe()).unwrap();
+        let (answers, asked) =
+            ([Some(vec![1]), None, Some(vec![2, 1]), Some(vec![2])], Cell::new(0));
+        let look_up = || {
+            let answer = answers.get(asked.replace(asked.get() + 1)).expect("the tie has held");
+            let address = |last: &u8| SocketAddr::from(([192, 0, 2, *last], 2380));
+            std::future::ready(answer.as_ref().map(|of| of.iter().map(address).collect()))
+        };
+        tokio::select! { biased; () = tie.until_replaced() => {}, () = peer.follow(look_up) => {} }
+        assert_eq!(asked.get(), answers.len());
     }
 }
