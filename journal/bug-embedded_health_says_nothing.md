@@ -8,6 +8,10 @@
 
 **Fix.** For an embedded store, the command reads and checks every file first (`examine_embedded`, in `crates/cluster/src/embedded.rs`).
 
-**Test.** `the_health_of_a_store_tells_a_sound_one_from_a_damaged_one`, in `crates/cli/tests/commands/storing.rs`. The script passes.
+A store that `skyweave serve` serves is read through in the background, as a node's disk is.
 
-**Cost.** The command takes as long as reading the store does.
+**Tests.** `test_a_sound_store_is_healthy_once_its_server_has_read_it_through`, in `tests/web/test_health.py`, and `the_health_of_a_store_tells_a_sound_one_from_a_damaged_one`, in `crates/cli/tests/commands/storing.rs`. The script passes.
+
+**Cost.** The command takes as long as reading the store does. `skyweave serve` reads its store at 200 MB/s when it starts, and keeps checking it at 8 MB/s.
+
+**Independent check.** A sound store passed and a damaged one failed, and 40 checks beside a writer all passed. But a served store was still never healthy. The check in the background was added for that.

@@ -25,6 +25,6 @@ Going back to the old machine and its disk now takes a `join`.
 
 **Independent check.** The script passes. Two machines that both claimed the name of a silent node, as copies of one image would, still failed the whole roll call.
 Now neither is believed, and only a `join` of one of them is refused. `two_machines_that_claim_the_name_of_a_silent_node_stop_no_gateway` was seen to fail before that.
-By reading: an old machine that boots with an empty disk while its replacement is down takes the name back, which costs as much as a wipe of that node.
+By reading: an old machine that boots with an empty disk while its replacement is down takes the name back, which [was later shown, and mended](bug-old_machine_takes_its_name_back.md).
 
 In a later check, `a_machine_that_boots_after_it_was_replaced_is_ignored` failed with the fix taken out.

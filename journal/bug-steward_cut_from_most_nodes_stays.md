@@ -12,4 +12,4 @@
 
 **Cost.** The costs of the first fix now also apply whenever more than half of all nodes are down.
 
-**Independent check.** A steward that reached three nodes of ten gave way, and a wiped node's copies were back in 5 s. But one that reached five stayed, and 29 segments were still endangered after a minute, in both of two tries, though a sound gateway stood by. One that was cut off from only two nodes, in two racks, left one segment so. With no cut, healing took 3 s. No row was lost.
+**Independent check.** A steward that reached three nodes of ten gave way, and a wiped node's copies were back in 5 s. But one that reached five stayed, and 29 segments were still endangered after a minute, in both of two tries, though a sound gateway stood by. One that was cut off from only two nodes, in two racks, left one segment so. With no cut, healing took 3 s. No row was lost. That [has been mended](bug-steward_cut_from_half_stays.md).

@@ -133,6 +133,17 @@ def test_a_node_that_the_cluster_cannot_do_without_is_not_drained(tmp_path, opti
         assert reason in cluster.operate("drain", "node-0", check=False).stderr
 
 
+def test_two_drains_at_once_do_not_take_a_rack_that_is_needed(tmp_path):
+    with running(tmp_path, "--nodes=10") as (cluster, _), ThreadPoolExecutor(2) as pool:
+        rack = cluster.processes(role="node", rack="rack-0")
+        for _ in range(20):
+            drains = pool.map(lambda of: cluster.operate("drain", of["name"], check=False), rack)
+            assert any("4 racks cannot" in drain.stderr for drain in list(drains))
+            assert "serving" in [node(cluster, each["name"])["status"] for each in rack]
+            for each in rack:
+                cluster.operate("join", each["address"])
+
+
 def test_cells_that_fill_up_are_divided_and_spread(tmp_path):
     with running(tmp_path, "--nodes=10", "--rows-per-cell=2000") as (cluster, sky), in_use(sky):
         sky.ingest("crowd", crowds(5, 200_000, spread_arcsec=900))

@@ -40,22 +40,26 @@ pub async fn open_embedded(
     folder: &Path,
     tiling: TilingPolicy,
 ) -> Result<(Arc<Gateway>, Arc<StoreLock>)> {
-    open_embedded_with(folder, tiling, Limits::EMBEDDED).await
+    open(folder, tiling, Limits::EMBEDDED).await.map(|(gateway, lock, _)| (gateway, lock))
 }
 
 /// As [`open_embedded`], for a store whose users must share it as they would a gateway.
+/// Its files are checked in the background, as a node's are, so that `health` can vouch for them.
 pub async fn open_embedded_with(
     folder: &Path,
     tiling: TilingPolicy,
     limits: Limits,
 ) -> Result<(Arc<Gateway>, Arc<StoreLock>)> {
-    open(folder, tiling, limits).await.map(|(gateway, lock, _)| (gateway, lock))
+    let (gateway, lock, (node, _)) = open(folder, tiling, limits).await?;
+    tokio::spawn(async move { node.keep_scrubbing().await });
+    Ok((gateway, lock))
 }
 
 /// The health of the store in `folder`. Nothing checks its files in the background, so this reads them all.
 pub async fn examine_embedded(folder: &Path) -> Result<Health> {
     require_embedded(folder)?;
-    let (gateway, _lock, store) = open(folder, TilingPolicy::default(), Limits::EMBEDDED).await?;
+    let (gateway, _lock, (_, store)) =
+        open(folder, TilingPolicy::default(), Limits::EMBEDDED).await?;
     let scrub = |store: Arc<Store>| on_disk(folder, move |_| Ok(store.scrub()));
     while scrub(store.clone()).await? > 0 {}
     // The gateway may find further files, but other processes have only just written those.
@@ -69,7 +73,7 @@ async fn open(
     folder: &Path,
     tiling: TilingPolicy,
     limits: Limits,
-) -> Result<(Arc<Gateway>, Arc<StoreLock>, Arc<Store>)> {
+) -> Result<(Arc<Gateway>, Arc<StoreLock>, (Arc<StorageNode>, Arc<Store>))> {
     let folder = std::path::absolute(folder).map_err(|cause| Error::writing(folder, &cause))?;
     let segments = folder.join(SEGMENTS_FOLDER);
     // The anchor comes first, so the ledger's first look at it shows that all the parts are of one store.
@@ -115,8 +119,9 @@ async fn open(
         direct: None,
     };
     let scratch = Scratch::new(&folder, Gateway::SCRATCH_MEMORY_BYTES);
+    let only = node.clone();
     let gateway =
-        Gateway::new(ledger, Arc::new(move |_| Ok(node.clone())), scratch, workers, settings);
+        Gateway::new(ledger, Arc::new(move |_| Ok(only.clone())), scratch, workers, settings);
     let (its_lock, version) = (lock.clone(), state.version());
     gateway.belong_to(on_disk(&folder, move |_| Ok(its_lock.opening(version, is_alone))).await?);
     if is_alone {
@@ -127,7 +132,7 @@ async fn open(
         }
         lock.share().await?;
     }
-    Ok((gateway, lock, store))
+    Ok((gateway, lock, (node, store)))
 }
 
 /// Does `work` at `path` on a thread of its own, so that whoever opens the store can give up. It may

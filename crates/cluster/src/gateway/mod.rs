@@ -255,7 +255,16 @@ impl Service for Gateway {
         let Moment { version: as_of, era } = as_of;
         self.check_fenced(as_of, era).await?;
         self.check_change(self.latest().await?, &change, as_of)?;
-        let (version, _) = self.roster.propose(&Entry::Change(change.clone(), as_of)).await?;
+        let (version, after) = self.roster.propose(&Entry::Change(change.clone(), as_of)).await?;
+        // Another drain may have passed the same check at the same time.
+        if let Change::Drain(name) = &change
+            && let Err(refusal) = self.check_racks(&after)
+        {
+            let undone =
+                self.roster.record(&Entry::Change(Change::Serve(name.clone()), version)).await;
+            undone.map_err(|error| Error::OutcomeUnknown(error.to_string()))?;
+            return Err(invalid!("{refusal}"));
+        }
         tracing::info!(?change, version = version.0, "changed");
         Ok(version)
     }

@@ -147,7 +147,7 @@ impl StorageNode {
         self.workers.as_chore(sweep).await
     }
 
-    pub(super) async fn keep_scrubbing(&self) {
+    pub(crate) async fn keep_scrubbing(&self) {
         loop {
             let store = self.store.clone();
             let step = move || Ok((store.scrub(), store.usage().unchecked_bytes > 0));

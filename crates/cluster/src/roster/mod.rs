@@ -56,6 +56,8 @@ pub(crate) struct Roster {
     highest_position: Mutex<Position>,
     /// Whether enough nodes have said so since this process was last out of touch.
     has_heard_enough: AtomicBool,
+    /// The silent nodes for want of which this process, as the steward, could not finish its repairs.
+    out_of_reach: Mutex<BTreeSet<NodeId>>,
     last_followed: Mutex<Option<Instant>>,
     /// When the last greeting began that a node answered.
     last_answered: Mutex<Option<Instant>>,
@@ -75,6 +77,7 @@ impl Roster {
             sightings,
             highest_position,
             has_heard_enough: AtomicBool::default(),
+            out_of_reach: Mutex::default(),
             last_followed,
             last_answered,
             last_return,
@@ -233,8 +236,9 @@ impl Roster {
         Ok(self.note_starts(state, &answering).await)
     }
 
-    /// Whether `member` answers to the name of a node that the ledger has elsewhere, and that still
-    /// answers there or has taken its place. That is how a machine looks that boots after it was replaced.
+    /// Whether `member` answers to the name of a node that the ledger has elsewhere, and is not that
+    /// node after a move: it has another disk, or the node still answers. That is how a machine looks
+    /// that boots after it was replaced, wiped or not. Only a person's `join` lets such a one in.
     fn is_stray(&self, members: &Members, member: &Member) -> bool {
         let namesake = members.iter().find(|(_, known)| known.name == member.name);
         let Some((node, known)) = namesake.filter(|(_, known)| known.address != member.address)
@@ -244,8 +248,9 @@ impl Roster {
         let sightings = self.sightings.lock();
         let greeting = sightings.get(&known.address).and_then(|last| last.answer.as_ref().ok());
         let has_left = members.status(node) == Status::Left;
+        let still_answers = greeting.is_some_and(|greeting| greeting.name == known.name);
         members.has_replaced(node, member.disk)
-            || (!has_left && greeting.is_some_and(|greeting| greeting.name == known.name))
+            || (!has_left && (member.disk != known.disk || still_answers))
     }
 
     /// The cluster's name, which is chosen now if it has none.

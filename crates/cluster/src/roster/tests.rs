@@ -105,6 +105,20 @@ async fn a_machine_that_boots_after_it_was_replaced_is_ignored() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_wiped_machine_takes_its_name_back_only_by_a_join() {
+    let machines = Machines::founded().await;
+    machines.at.lock().remove("a");
+    machines.install("a", "new");
+    machines.join("new").await.unwrap();
+
+    machines.install("a", "a");
+    machines.at.lock().remove("new");
+    assert_eq!(machines.address_of_the_first().await, "new", "while its replacement restarts");
+    machines.join("a").await.unwrap();
+    assert_eq!(machines.address_of_the_first().await, "a");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_at_the_address_of_one_that_has_left_is_greeted() {
     let machines = Machines::founded().await;
     let (roster, beat) = (machines.new_roster(), Beat { seconds: 1, ..Beat::default() });
@@ -124,7 +138,9 @@ async fn a_node_at_the_address_of_one_that_has_left_is_greeted() {
 #[tokio::test(start_paused = true)]
 async fn two_machines_that_claim_the_name_of_a_silent_node_stop_no_gateway() {
     let machines = Machines::founded().await;
-    machines.at.lock().remove("a");
+    let copied = machines.at.lock().remove("a").unwrap();
+    machines.at.lock().extend(["b", "c"].map(|address| (address.into(), copied.clone())));
+    assert_eq!(machines.address_of_the_first().await, "a", "with copies of its disk");
     machines.install("a", "b");
     machines.install("a", "c");
     assert_eq!(machines.address_of_the_first().await, "a");
@@ -189,6 +205,19 @@ async fn a_steward_that_reaches_few_nodes_gives_way_but_only_to_one_that_reaches
     assert_eq!(term_after(30).await, (2, "second".into()));
     let _sound = machines.stand_by("sound", &[]).await;
     assert_eq!(term_after(30).await, (3, "sound".into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_process_is_badly_placed_while_the_last_copies_of_a_segment_are_out_of_its_reach() {
+    let machines = Machines::founded().await;
+    let (roster, silent) = (machines.new_roster(), machines.at.lock().remove("d").unwrap());
+    roster.call_roll().await.unwrap();
+    assert!(roster.is_well_placed());
+    roster.note_out_of_reach([NodeId(3)].into());
+    assert!(!roster.is_well_placed());
+    machines.at.lock().insert("d".into(), silent);
+    roster.call_roll().await.unwrap();
+    assert!(roster.is_well_placed());
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
 
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Members, Status};
+use skyweave_ledger::{Members, NodeId, Status};
 
 use super::Roster;
 
@@ -37,11 +37,31 @@ impl Roster {
     }
 
     /// Whether enough nodes to be witnesses answered their last greeting, and half of all the nodes too.
-    pub(crate) fn reaches_most_nodes(&self) -> bool {
+    pub(super) fn reaches_most_nodes(&self) -> bool {
         self.are_answering(|members, names| are_enough(members, names) && are_half(members, names))
     }
 
-    fn are_answering(&self, rule: fn(&Members, &BTreeSet<&str>) -> bool) -> bool {
+    /// Remembers that only these silent `nodes` have some segments, until one of them answers or leaves.
+    pub(crate) fn note_out_of_reach(&self, nodes: BTreeSet<NodeId>) {
+        *self.out_of_reach.lock() = nodes;
+    }
+
+    /// Whether this process reaches enough nodes to make a good steward, as far as it knows.
+    pub(crate) fn is_well_placed(&self) -> bool {
+        let awaited = self.out_of_reach.lock().clone();
+        let is_any_back = |members: &Members, answering: &BTreeSet<&str>| {
+            awaited.iter().any(|&node| {
+                members.status(node) == Status::Left || answering.contains(&*members.get(node).name)
+            })
+        };
+        if !awaited.is_empty() && !self.are_answering(is_any_back) {
+            return false;
+        }
+        self.out_of_reach.lock().clear();
+        self.reaches_most_nodes()
+    }
+
+    fn are_answering(&self, rule: impl Fn(&Members, &BTreeSet<&str>) -> bool) -> bool {
         let (members, sightings) = (self.ledger.known().members, self.sightings());
         let greetings = sightings.values().filter_map(|sighting| sighting.answer.as_ref().ok());
         rule(&members, &greetings.map(|greeting| &*greeting.name).collect())

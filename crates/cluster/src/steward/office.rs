@@ -4,9 +4,9 @@
 //! claims the next term. A claim that comes too soon costs only the old steward's unfinished work,
 //! for from then on its entries are void.
 //!
-//! A process that reaches few nodes may be the one that is cut off. So it beats seldom enough for
-//! another to claim the office, and is itself slower still to claim it. If the nodes are really
-//! down, no process is better placed, and the steward stays.
+//! A process that reaches few nodes, or no copy of some segment, may be the one that is cut off. So it
+//! beats seldom enough for another to claim the office, and is itself slower still to claim it. If the
+//! nodes are really down, each process soon finds that it is no better placed, and the steward stays.
 
 use std::time::Duration;
 
@@ -20,8 +20,8 @@ const BEATS_PER_LEASE: u64 = 6;
 
 const BEATS_MISSED_BEFORE_A_CLAIM: u64 = 3;
 
-/// How many beats in a row a steward leaves out while it reaches few nodes, and how many a process
-/// that reaches few must have missed before it claims the office.
+/// How many beats in a row a steward leaves out while it may be cut off, and how many a process
+/// that may be cut off must have missed before it claims the office.
 const BEATS_LEFT_OUT_WHEN_CUT_OFF: u64 = 5;
 const BEATS_MISSED_WHEN_CUT_OFF: u64 = 10;
 
@@ -40,7 +40,7 @@ impl Steward {
             seen = term;
             let missed = silent_seconds / self.beat_seconds();
             let is_vacant = missed >= BEATS_MISSED_WHEN_CUT_OFF
-                || (missed >= BEATS_MISSED_BEFORE_A_CLAIM && self.roster.reaches_most_nodes());
+                || (missed >= BEATS_MISSED_BEFORE_A_CLAIM && self.roster.is_well_placed());
             if (is_vacant || seen.steward.is_none()) && self.claim(&seen).await.is_ok() {
                 let term = seen.number + 1;
                 tracing::info!(term, "became the steward");
@@ -73,8 +73,7 @@ impl Steward {
             match self.roster.latest().await {
                 Ok(state) if state.term.number != term => return,
                 Ok(_)
-                    if left_out < BEATS_LEFT_OUT_WHEN_CUT_OFF
-                        && !self.roster.reaches_most_nodes() =>
+                    if left_out < BEATS_LEFT_OUT_WHEN_CUT_OFF && !self.roster.is_well_placed() =>
                 {
                     left_out += 1;
                 }

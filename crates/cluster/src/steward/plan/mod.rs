@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 pub(super) use self::rearrange::{Mood, rearrange};
 pub(super) use self::recut::{Rewrite, Rewrites, Urgency, is_untidy, recut};
-pub(super) use self::repair::{Mend, repair};
+pub(super) use self::repair::{Mend, out_of_reach, repair};
 use super::Upkeep;
 use crate::census::Census;
 

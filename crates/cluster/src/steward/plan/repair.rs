@@ -3,7 +3,7 @@
 //! One comparison covers a lost disk, a stand-in, a drain and a move alike: where a segment should
 //! be, against where it is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use skyweave_ledger::{Holder, Holders, NodeId, Nodes, Placement, Segment, Status, Version};
 use skyweave_sky::Cell;
@@ -68,6 +68,21 @@ pub(in crate::steward) fn repair<'a>(scene: &'a Scene) -> Vec<Mend> {
     mends.sort_by_key(|mend| !mend.is_endangered);
     spread(scene, &mut mends);
     mends
+}
+
+/// The nodes that have long been silent, and that hold segments of which no other copy answers.
+pub(in crate::steward) fn out_of_reach(scene: &Scene) -> BTreeSet<NodeId> {
+    let members = &scene.state.members;
+    let is_gone = |node: &NodeId| {
+        members.status(*node) != Status::Left
+            && !scene.is_expected(*node, scene.upkeep.repair_after)
+    };
+    if !members.iter().any(|(node, _)| is_gone(&node)) {
+        return BTreeSet::new();
+    }
+    let segments = scene.state.catalogs.segments().map(|(_, segment)| segment);
+    let unreachable = segments.filter(|segment| scene.census.sources(members, segment).is_empty());
+    unreachable.flat_map(|segment| members.having(&segment.holders)).filter(is_gone).collect()
 }
 
 /// The disks of the nodes of `cell`, if all of those serve and answer and are safe. Otherwise none.

@@ -141,6 +141,19 @@ fn a_long_outage_is_mended_between_all_the_others_and_the_most_endangered_first(
 }
 
 #[test]
+fn only_nodes_that_have_long_kept_the_last_copies_are_out_of_reach() {
+    let mut scene = stocked();
+    let (_, segment) = scene.state.catalogs.segments().next().unwrap();
+    let (id, [wiped, one, other]) = (segment.id, [0, 1, 2].map(|copy| segment.holders[copy].node));
+    scene.silence(&[one.0, other.0], 200);
+    assert!(out_of_reach(&scene).is_empty());
+    scene.census.of_mut(wiped).lacking.insert(id);
+    assert_eq!(out_of_reach(&scene), [one, other].into());
+    scene.silence(&[one.0, other.0], 10);
+    assert!(out_of_reach(&scene).is_empty());
+}
+
+#[test]
 fn segments_that_can_share_a_file_are_copied_together() {
     let mut scene = stocked();
     (0..3).for_each(|_| scene.commit((0..192).map(cell), 1000));
