@@ -232,6 +232,14 @@ def test_an_upload_is_not_confused_with_a_catalog_of_the_same_name(anonymous):
         assert ask(f"SELECT count(*) AS n FROM {rest}").split() == ["n", "0"]
 
 
+@pytest.mark.parametrize("star", ["mine.*", "MINE.*", "TAP_UPLOAD.mine.*"])
+def test_all_of_an_uploads_columns_are_selected_by_its_short_name_too(anonymous, star):
+    given = BOTH | {"UPLOAD": "mine,param:t", "QUERY": f"SELECT {star} FROM TAP_UPLOAD.mine"}
+    files = {"t": ("t.csv", "id,n\n1,2\n")}
+    answer = anonymous.session().post(f"{anonymous.http}/tap/sync", given, files=files)
+    assert answer.text.split() == ["id,n", "1,2"]
+
+
 def test_a_jobs_second_table_does_not_replace_the_file_of_its_first(anonymous):
     session, given = anonymous.session(), BOTH | {"UPLOAD": "a,param:file"}
     job = session.post(f"{anonymous.http}/tap/async", given, files=[part("file", 1)]).url

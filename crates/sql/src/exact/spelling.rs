@@ -391,6 +391,12 @@ impl Speller<'_> {
                         continue;
                     };
                     name.value = relation.name.clone().unwrap_or_default();
+                    // DataFusion does not find `TAP_UPLOAD.stars` by `stars.*`.
+                    if let Some(whole) =
+                        relation.full_name.as_ref().filter(|it| it.0.len() > table.0.len())
+                    {
+                        table.clone_from(whole);
+                    }
                     (relation.columns.clone(), options)
                 }
                 SelectItem::ExprWithAlias { alias, .. } => {
