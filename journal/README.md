@@ -18,18 +18,15 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the README's [known issues](../README.md#known-issues).
 
-- [A place that has the back-up of a store's copy accepts the store's too, if the store has forgotten the catalog in which they differ](bug-a_store_backs_up_after_its_copy.md)
 - [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
 - [Some CSV files whose header starts with `#` lose their first row](bug-commented_header_looks_like_a_comment.md)
+- [Two kinds of CSV with no text in their ids are refused](bug-csv_ids_that_are_empty.md)
 - [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
-- [A sender's first batch after a restore can undo a drop, if it is held up for long enough](bug-late_batch_outwaits_a_restore.md)
 - [With one member of the ledger gone, a loss of power leaves the cluster down until a person acts](bug-lost_machine_stops_a_cold_start.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
+- [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
-- [Two rare sort keys beside a GROUP BY are refused or misread](bug-rare_sort_keys_beside_groups.md)
-- [A relation of DuckDB that hides a stream is acknowledged with no rows if it is sent again](bug-relation_over_a_stream_is_sent_empty.md)
-- [A replaced machine of the ledger can still vote, if its own `/etc/hosts` gives it the member's name](bug-replaced_member_knows_its_own_name.md)
-- [A result gives other rows if the store that is served to it is replaced by an older copy of its folder](bug-result_outlives_an_older_copy.md)
+- [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
 
 ### Fixed, and checked independently
 
@@ -54,6 +51,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A TAP query with an upload from astroquery never returned](bug-astroquery_tap_upload_hangs.md)
 - [A back-up after `expire` destroyed the one before it](bug-back_up_overwrites_the_last.md)
 - [A command outlasts its timeout if its terminal is paused, or its standard error is a full pipe](bug-blocked_output_outlasts_the_timeout.md)
+- [A gateway that was paused in the middle of a commit could still adopt another ledger](bug-busy_gateway_outlives_its_ledger.md)
 - [`parallax ^ 2` dropped the fraction and flipped a bit](bug-caret_of_a_float_is_no_power.md)
 - [A CASE or a coalesce in the list of an IN was taken for a constant](bug-case_in_a_list_is_taken_for_a_constant.md)
 - [Some hundreds of wide, empty catalogs killed every gateway, and again at each restart](bug-catalogs_kill_gateways_for_good.md)
@@ -88,11 +86,14 @@ These are the README's [known issues](../README.md#known-issues).
 - [An ECSV with a null inner array could not be read back](bug-ecsv_null_inner_array.md)
 - [Text from an ECSV file was stored with the quotes of its JSON](bug-ecsv_of_object_strings_keeps_json_quotes.md)
 - [One flipped bit in a checkpoint's position hid batches from an embedded store, which then deleted them](bug-embedded_checkpoint_position_is_unchecked.md)
+- [`skyweave health` called every embedded store unhealthy, and saw no damage in one](bug-embedded_health_says_nothing.md)
 - [An embedded store acknowledged a commit that a loss of power could still undo](bug-embedded_receipt_for_an_unsynced_commit.md)
 - [Opening an embedded store with the wrong ledger deleted all its rows](bug-embedded_store_deletes_a_strangers_segments.md)
+- [A CSV of no rows was refused by a catalog whose ids are text](bug-empty_csv_refused_by_text_ids.md)
 - [A query that listed millions of empty names took three times the memory that it was charged](bug-empty_names_fill_a_gateway.md)
 - [A stream with an empty slice of text in it was refused](bug-empty_slice_of_text_refused.md)
 - [A gateway died of a segmentation fault when it ended an idle user's threads](bug-ending_a_users_threads_kills_the_gateway.md)
+- [A program could crash as it ended, just after its ingest of a dataset had been refused](bug-exit_after_a_refused_dataset_crashes.md)
 - [EXTRACT(DAY ...) of a difference of times was 0 once it had become an interval](bug-extract_from_a_shifted_difference.md)
 - [A field of a null struct was read as 0](bug-field_of_a_null_struct.md)
 - [A file that was overwritten while it was read gave a mix of old and new rows](bug-file_overwritten_while_read_is_mixed.md)
@@ -139,9 +140,11 @@ These are the README's [known issues](../README.md#known-issues).
 - [Parquet files that were joined end to end gave the rows of one](bug-joined_parquet_files_lose_rows.md)
 - [Of VOTables that were joined end to end, only the first was read](bug-joined_votables_give_only_the_first.md)
 - [TAP and xMatch wrote infinities and NaNs as null in JSON](bug-json_writes_infinity_as_null.md)
+- [A default of -1.0 made lag round unsigned ids](bug-lag_rounds_unsigned_ids.md)
 - [Wide matches and large saves timed out while a rack and a machine were cut off from the other nodes](bug-large_saves_are_slow_beside_a_cut.md)
 - [A merge that was recorded late named a segment that no disk had, and the sound originals were then deleted](bug-late_merge_destroys_acknowledged_batches.md)
 - [A batch's match with a later catalog changed when that catalog was dropped and loaded again](bug-later_catalog_changes_a_result.md)
+- [A gateway said that there was no such catalog, a moment after that catalog had been acknowledged](bug-later_catalog_is_not_found.md)
 - [A member with an old disk could die of a message from a leader that had already stepped down](bug-leaders_last_words_kill_an_old_disk.md)
 - [The ledger of a copy of an embedded store had the original's later batches deleted](bug-ledger_of_a_copy_deletes_later_batches.md)
 - [A mutual match with an uploaded field on the left killed the gateway too](bug-left_upload_for_a_mutual_match.md)
@@ -169,6 +172,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A header of 1 MB with nested anchors took 2.1 GB to read](bug-nested_yaml_anchors_fill_memory.md)
 - [Inside a list or a struct, -0.0 and 0.0 made two groups, and so did two NaNs](bug-nested_zeros_and_nans_differ.md)
 - [A new gateway refused queries and `health` while fewer than half the racks were back](bug-no_health_while_few_nodes_are_back.md)
+- [A query that met a busy node was given up after 3 s, as if its data were unreachable](bug-nodes_overload_passes_for_a_fault.md)
 - [A small file of null arrays took gigabytes to read](bug-null_arrays_fill_memory.md)
 - [A message of 304 bytes aborted the gateway or node that read it](bug-null_column_aborts_servers.md)
 - [A batch with a null structure was a `Conflict` when it was sent again to a newer build](bug-null_structure_is_a_false_conflict.md)
@@ -186,16 +190,20 @@ These are the README's [known issues](../README.md#known-issues).
 - [One damaged disk of five stopped the ledger's cold start for ever](bug-one_damaged_disk_stops_a_cold_start.md)
 - [One flipped bit in a running member of the ledger hid a batch, which was then swept](bug-one_flipped_bit_loses_a_batch.md)
 - [One sender's idle batches shut out everybody's visits, even once it was revoked](bug-one_sender_shuts_out_visits.md)
+- [A process that had a store open did not notice that it had been replaced, and acknowledged a batch that the store lacked](bug-open_store_misses_its_replacement.md)
 - [Opening an embedded store heeded neither `--timeout` nor Ctrl-C, and `verify` ran past its timeout](bug-opening_a_store_ignores_timeout_and_ctrl_c.md)
 - [A call heeded neither its timeout nor Ctrl-C while it opened its files](bug-opening_files_ignores_timeout_and_ctrl_c.md)
 - [An ORDER BY could not name a table's column if an alias had that name](bug-order_by_a_hidden_column_refused.md)
+- [An ORDER BY of a place was refused for a value computed from groups](bug-order_by_position_of_a_grouped_value.md)
 - [ORDER BY sorted by a subquery's column, and not by the selected column of that name](bug-order_by_takes_a_subquerys_column.md)
 - [An ORDER BY took a subquery that has no AS for the table's column of the same name](bug-order_takes_a_subquery_for_a_column.md)
 - [An ORDER BY sorted by a key that is a subquery, in place of the query's own aggregate](bug-order_takes_a_subquery_for_an_aggregate.md)
+- [An outage in the middle of a result that was being ingested was called `InvalidInput`](bug-outage_in_a_result_is_invalid_input.md)
 - [A subquery could not use an outer column whose type had been widened](bug-outer_column_of_a_settled_type_refused.md)
 - [A subquery could not use a column that the outer query's join shares](bug-outer_shared_column_refused.md)
 - [FITS, VOTable and ECSV output dropped the mark of another frame](bug-output_drops_other_frame.md)
 - [The footers of all a folder's Parquet files were held at once](bug-parquet_footers_fill_memory.md)
+- [A part of a load that a drop had overtaken waited for a slow gateway until its timeout](bug-part_beside_a_drop_waits_for_a_slow_gateway.md)
 - [The parts of a load timed out at gateways that hardly ran, though others were sound](bug-parts_wait_for_a_gateway_that_hardly_runs.md)
 - [Anyone who had ever been a sender could fill a node's memory](bug-pass_fills_node_memory.md)
 - [A pattern panicked beside a file whose name was not UTF-8](bug-pattern_panics_on_latin1_name.md)
@@ -216,11 +224,14 @@ These are the README's [known issues](../README.md#known-issues).
 - [A quotient, a mean or a median of decimals lost digits](bug-quotients_of_decimals_lose_digits.md)
 - [A named RA with no twin went with the declination of another pair](bug-ra_alone_takes_another_pairs_dec.md)
 - [A RANGE frame that ends in n PRECEDING gave equal keys different frames](bug-range_frame_splits_null_keys.md)
+- [A few rare statements got another order, or another default of lag](bug-rare_sql_forms_answered_wrongly.md)
 - [A few honest statements in which two things have one name were refused](bug-rare_sql_forms_refused.md)
 - [One read-only disk failed calls that other machines could have answered](bug-read_only_disk_fails_calls.md)
 - [A member of the ledger on a read-only disk could stop a cold start, and kept the others busy](bug-read_only_member_stops_a_cold_start.md)
 - [Ten messages with a polygon in them stopped a gateway's visits for half a minute](bug-reading_a_polygon_stops_visits.md)
 - [A replaced machine of the ledger booted again, and voted](bug-replaced_member_boots_again.md)
+- [A replaced machine of the ledger could still vote, if its own `/etc/hosts` gave it the member's name](bug-replaced_member_knows_its_own_name.md)
+- [One node that kept restarting could stop a bulk load or a restore](bug-restarting_node_stops_a_load.md)
 - [A late part of a retracted load was accepted after a restore](bug-restore_forgets_retracted_loads.md)
 - [`restore` said "restored" to a target whose rows were gone](bug-restore_says_restored_and_does_nothing.md)
 - [Restoring a few megabytes of a catalog with very many columns took gigabytes](bug-restoring_a_wide_catalog_takes_gigabytes.md)
@@ -238,6 +249,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [Batches that were scattered over the sky made a segment in every cell, until a gateway or a node ran out of memory](bug-scattered_batches_fill_memory.md)
 - [A pack that was written to during its scrub counted as checked](bug-scrub_passes_a_file_that_changed_under_it.md)
 - [Every user of a node's machine could read its segments](bug-segments_readable_by_everyone.md)
+- [A sort key that was also selected had its subquery taken for something else](bug-selected_sort_key_loses_its_subquery.md)
 - [A sender could make the copies of a segment differ, so that other batches lost and repeated pairs for good](bug-sender_corrupts_other_batches.md)
 - [A dishonest sender could make the pairs of its own batch false](bug-sender_makes_its_own_pairs_false.md)
 - [A gateway and a node that shared a machine of 4 GiB could together outgrow it](bug-servers_on_one_machine_outgrow_it.md)
@@ -256,12 +268,15 @@ These are the README's [known issues](../README.md#known-issues).
 - [The place of a shared column in a * depended on the tables' names](bug-star_moves_a_shared_column.md)
 - [`cluster start` could return before the cluster was healthy again](bug-start_returns_before_the_disk_is_checked.md)
 - [A slow but steady reader was ended as if it were idle](bug-steady_reader_is_ended.md)
+- [A steward that reached three nodes of ten stayed in office](bug-steward_cut_from_most_nodes_stays.md)
 - [Over HTTP/1.0, a gateway that was stopped in mid-answer gave a short table that looked whole](bug-stopped_gateway_cuts_csv_short_silently.md)
 - [A store of 5aa71dc is later refused to its owner, if root was the first to open it with this build](bug-store_first_opened_by_root_is_refused.md)
 - [One connection with no credentials could take a node or a gateway past 4 GiB](bug-stranger_fills_memory.md)
 - [One TLS handshake with no credentials killed a member of the ledger](bug-stranger_kills_ledger.md)
 - [A query waited for a node whose reads hung, as long as that node stored batches](bug-stuck_reads_hold_queries.md)
+- [Two rare uses of a subquery beside a GROUP BY were refused](bug-subquery_beside_groups_refused.md)
 - [A sum of decimals wrapped round silently](bug-sum_of_decimals_wraps_round.md)
+- [Queries of TAP_SCHEMA took gigabytes when columns had long descriptions](bug-tap_schema_fills_memory.md)
 - [TAP read the wrong file when two parts had like names](bug-tap_takes_the_wrong_upload.md)
 - [Text that was compared with a decimal was rounded to the decimal's places](bug-text_is_rounded_to_a_decimals_places.md)
 - [With three of the ledger's disks lost, it waited for ever though two current copies ran](bug-three_lost_disks_end_the_ledger.md)
@@ -269,6 +284,8 @@ These are the README's [known issues](../README.md#known-issues).
 - [Some times in a list or a NumPy array were changed on their way in](bug-times_in_memory_are_changed.md)
 - [Frames of one byte filled a server's memory, with no credentials](bug-tiny_frames_fill_memory.md)
 - [`to_pandas` raised on some nested types](bug-to_pandas_raises_on_nested_types.md)
+- [A TAP job's TSV result, uploaded again, became one column](bug-tsv_result_uploaded_as_one_column.md)
+- [Two relations of one DuckDB connection raised DuckDB's own error](bug-two_duckdb_relations_refused.md)
 - [Of two nested subqueries that read alike and had no names, one was left out](bug-two_like_subqueries_count_once.md)
 - [Two Rust tests could hang or fail by chance](bug-two_rust_tests_fail_by_chance.md)
 - [Two stores could make their first back-ups in one place, and then neither could be restored](bug-two_stores_back_up_to_one_place.md)
@@ -280,9 +297,12 @@ These are the README's [known issues](../README.md#known-issues).
 - [A loss of power just after etcd's snapshot could make all five members count as damaged](bug-unsynced_snapshot_name_stops_the_ledger.md)
 - [A USING in a subquery took a column out of another query's *](bug-using_in_a_subquery_drops_a_column.md)
 - [`verify` failed right answers on a region's edge, and passed files that it could not read](bug-verify_misjudges.md)
+- [`skyweave verify` rejected our own CSV when an id was `NA`](bug-verify_rejects_an_id_of_na.md)
 - [A commit counted staged copies that their nodes had since lost, so a batch could be acknowledged with no copy left](bug-visit_acknowledged_with_no_copy_left.md)
 - [The units of a VOParquet file were ignored](bug-voparquet_units_ignored.md)
 - [A VOTable that reported an error or a truncation was stored as whole](bug-votable_error_or_truncation_ignored.md)
+- [A condition on one side's column also filtered the other side](bug-where_for_one_side_filters_the_other.md)
+- [A condition on a struct's field also filtered the other side](bug-where_on_a_struct_filters_both_sides.md)
 - [Wide rows were turned into XML all at once, so a test of memory failed when it was run alone](bug-wide_rows_are_encoded_all_at_once.md)
 - [Wide rows that were fetched together killed nodes](bug-wide_rows_fetched_together_kill_nodes.md)
 - [Checking a question about a very wide table kept a gateway from everybody else](bug-wide_tables_block_a_gateway.md)
@@ -291,31 +311,42 @@ These are the README's [known issues](../README.md#known-issues).
 
 ### Fixed or looked into, and not yet checked independently
 
-- [A gateway that was paused in the middle of a commit could still adopt another ledger](bug-busy_gateway_outlives_its_ledger.md)
+- [A place that had the back-up of a store's copy accepted the store's too, if the store had forgotten the catalog in which they differed](bug-a_store_backs_up_after_its_copy.md)
+- [A gateway whose log nobody read hung every query, while `health` passed](bug-blocked_log_hangs_queries.md)
+- [Periods of different frequencies were mixed if they were categories](bug-categories_of_periods_are_mixed.md)
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
-- [A CSV of no rows was refused by a catalog whose ids are text](bug-empty_csv_refused_by_text_ids.md)
-- [A program could crash as it ended, just after its ingest of a dataset had been refused](bug-exit_after_a_refused_dataset_crashes.md)
+- [A CSV whose lines end in CR alone was taken for a table of no rows](bug-csv_with_cr_has_no_rows.md)
+- [A pyarrow dataset lost its files' units, masks and scales of time](bug-dataset_loses_its_notes.md)
+- [astropy's file was refused if a description ended in a dash](bug-description_ending_in_a_dash.md)
+- [A column of empty lists was refused if its items were an empty slice of text](bug-empty_lists_over_a_slice_refused.md)
 - [On a fast machine, the audit's flood might have met no refusal](bug-fast_machine_serves_the_whole_flood.md)
-- [A default of -1.0 made lag round unsigned ids](bug-lag_rounds_unsigned_ids.md)
-- [A gateway said that there was no such catalog, a moment after that catalog had been acknowledged](bug-later_catalog_is_not_found.md)
+- [A table of FITS-plus lost its frame when an image was put before it](bug-fits_plus_frame_goes_by_number.md)
+- [A huge default of lag cut its column's quotients to four places](bug-lag_default_makes_four_places.md)
+- [A sender's first batch after a restore could undo a drop, if it was held up for long enough](bug-late_batch_outwaits_a_restore.md)
+- [A member that had been given a replaced machine's new address still voted with the old one](bug-leader_keeps_the_old_machine.md)
+- [A masked radial velocity erased the proper motion of a coordinate in FK5 or galactic](bug-masked_speed_loses_proper_motion.md)
 - [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
-- [A process that had a store open did not notice that it had been replaced, and acknowledged a batch that the store lacked](bug-open_store_misses_its_replacement.md)
-- [An ORDER BY of a place was refused for a value computed from groups](bug-order_by_position_of_a_grouped_value.md)
-- [An outage in the middle of a result that was being ingested was called `InvalidInput`](bug-outage_in_a_result_is_invalid_input.md)
-- [A part of a load that a drop had overtaken waited for a slow gateway until its timeout](bug-part_beside_a_drop_waits_for_a_slow_gateway.md)
-- [A few rare statements got another order, or another default of lag](bug-rare_sql_forms_answered_wrongly.md)
+- [A NaN among the texts of an ECSV file became the text `NaN`](bug-nan_among_texts_becomes_a_text.md)
+- [A negated column of a USING was called ambiguous in a GROUP BY](bug-negated_shared_column_refused.md)
+- [A node's old machine, wiped and left on, took its name back when the new one restarted](bug-old_machine_takes_its_name_back.md)
+- [An interval in a Parquet file lost its months](bug-parquet_interval_loses_months.md)
+- [Two rare sort keys beside a GROUP BY were refused or misread](bug-rare_sort_keys_beside_groups.md)
+- [A relation of DuckDB that hid a stream was acknowledged with no rows when it was sent again](bug-relation_over_a_stream_is_sent_empty.md)
 - [A result that was held while an older back-up was restored gave other rows](bug-result_outlives_a_restore.md)
-- [A sort key that was also selected had its subquery taken for something else](bug-selected_sort_key_loses_its_subquery.md)
+- [A result gave other rows if the store that was served to it was replaced by an older copy of its folder](bug-result_outlives_an_older_copy.md)
+- [Positions in radians were stored as degrees if a pyarrow scanner had renamed them](bug-scanner_renames_radians.md)
 - [Drops did not fence a sender that had stayed connected while an older back-up was restored](bug-sender_outlives_a_restore.md)
-- [A steward that reached three nodes of ten stayed in office](bug-steward_cut_from_most_nodes_stays.md)
-- [Two rare uses of a subquery beside a GROUP BY were refused](bug-subquery_beside_groups_refused.md)
-- [Queries of TAP_SCHEMA took gigabytes when columns had long descriptions](bug-tap_schema_fills_memory.md)
+- [A condition on `right.mag` also filtered a left table with a struct called `right`](bug-side_taken_for_a_struct.md)
+- [A sort key was refused if a part of it was a group's key with a subquery](bug-sort_beside_group_key_with_subquery.md)
+- [`SELECT t.* FROM TAP_UPLOAD.t` was refused](bug-star_of_an_upload_refused.md)
+- [A steward that was cut off from the last copies of some segments stayed in office](bug-steward_cut_from_half_stays.md)
+- [A process whose embedded store was swapped for another could delete or spoil that other](bug-swapped_store_is_harmed.md)
 - [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](bug-the_audit_of_thirty_machines.md)
-- [A TAP job's TSV result, uploaded again, became one column](bug-tsv_result_uploaded_as_one_column.md)
-- [Two relations of one DuckDB connection raised DuckDB's own error](bug-two_duckdb_relations_refused.md)
-- [`skyweave verify` rejected our own CSV when an id was `NA`](bug-verify_rejects_an_id_of_na.md)
-- [A condition on one side's column also filtered the other side](bug-where_for_one_side_filters_the_other.md)
-- [A condition on a struct's field also filtered the other side](bug-where_on_a_struct_filters_both_sides.md)
+- [Two drains at once could leave a cluster with too few racks](bug-two_drains_pass_the_rack_check.md)
+- [An upload's format was guessed wrongly](bug-upload_in_the_wrong_format.md)
+- [After the `margin` setting was raised, each row of an upload was copied into every cell nearby](bug-upload_margin_multiplies_rows.md)
+- [A TAP upload with the name of a catalog was confused with it](bug-upload_named_like_a_catalog.md)
+- [`skyweave verify --at` could call a right answer wrong](bug-verify_at_uses_newer_columns.md)
 
 ## The decisions
 

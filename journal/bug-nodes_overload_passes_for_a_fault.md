@@ -13,3 +13,5 @@ It was shown by its test, and not on a cluster of real processes.
 **Test.** `a_query_that_finds_a_nodes_queue_full_is_refused_as_overloaded`, in `cluster/tests/mishaps/cut_links.rs`.
 
 **Cost.** None.
+
+**Independent check.** A tester showed the bug on real processes, with 900 matches at once on three nodes, a timeout of 25 s, and the gateways' limits raised so that the nodes' queues filled. The build before the fix gave up 263 of them as unreachable, 156 within 5 s. With the fix none was given up in less than 20 s, and every refusal began with `overloaded:`. The 32 answers that came in time were right, and so was the next one after the flood. Batches and back-ups that meet a busy node were not tried.

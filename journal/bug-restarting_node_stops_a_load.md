@@ -14,3 +14,5 @@ so a stand-in takes its copies (`cluster/src/gateway/commit.rs`).
 **Test.** `a_node_that_keeps_restarting_does_not_stop_a_load`, in `cluster/tests/mishaps/loads.rs`.
 
 **Cost.** Those copies are made on a stand-in, and moved back later. A cluster that has no node to spare still refuses the batch after three renewals.
+
+**Independent check.** A tester sent 143 batches of 20,000 rows through a gateway to seven nodes, with a slow link to the ledger, while one or two nodes restarted once to three times a second, at times on empty disks. There were 61 renewals, and no batch was refused. After each of five rounds a rack and one more node were wiped, and every row was still there. The build before the fix refused none either, so this shows that the fix did no harm, and not that it was needed.
