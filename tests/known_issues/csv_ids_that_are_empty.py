@@ -1,4 +1,4 @@
-"""`verify` rejects an id that is the empty text, and an empty first part makes a load's ids numbers."""
+"""`verify` rejects an empty id, and an empty first part makes the ids of a load numbers."""
 
 import subprocess
 
