@@ -11,3 +11,5 @@
 **Test.** `test_a_default_far_beyond_any_id_gives_doubles`, in `tests/test_defaults.py`, was seen to fail first.
 
 **Cost.** `lag(id, 1, 1e30)` rounds a long id, as `lag(id, 1, 1.5)` does.
+
+**Independent check.** With defaults of `1e20` and `-1e30`, `id / lag(id, ...)` had all the places of a double again. With `1e19` the answer was as before the fix.

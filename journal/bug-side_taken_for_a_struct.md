@@ -11,3 +11,5 @@
 **Test.** `test_a_side_is_not_taken_for_a_struct_of_the_same_name`, in `tests/test_conditions.py`, was seen to fail first.
 
 **Cost.** None.
+
+**Independent check.** Fifteen conditions were tried on four pairs of tables, with a struct called `right`, `left` or `Right`, or none. A term that names one side filtered only that side, also in quotes, under `NOT` and beside an `AND`. But in `right.mag < left.mag`, which only the left fits, `right.mag` was silently the left's struct. A term that names both sides is now refused there too, and is in the test.

@@ -14,3 +14,5 @@
 **Test.** `test_a_jobs_result_keeps_its_columns_as_an_upload_or_is_refused`, in `tests/web/test_tap.py`, was seen to fail first. The second case has `a_tab_that_only_pads_a_comma_separates_no_columns`, beside its code.
 
 **Cost.** None. A TSV of one column that a client sends has no tab, so it cannot be told from a CSV and is still read as one. If its values have commas and its name has none, the refusal now says to put them in quotes.
+
+**Independent check.** The results of 48 jobs in CSV, TSV and VOTable were uploaded again, and all came back the same. They had one column or several, no rows, nulls, and commas, tabs, quotes or line ends in their values. The build before refused four of them. Of 16 small files with odd separators and line ends, two were read differently than before: one with CR alone, and one with a comma and a tab in its header but only a tab in its row. Both are now refused.

@@ -12,3 +12,5 @@ But in a store whose cells had split under the usual margin, and which was then 
 **Test.** `test_an_upload_gets_no_margin_that_is_far_wider_than_the_cells`, in `tests/embedded/test_changed_margin.py`, was seen to fail first.
 
 **Cost.** A match with an upload on its right, or a mutual one with an upload on its left, now looks through the list of split cells for the smallest. That time was not measured.
+
+**Independent check.** 360 matches with an upload on the left, the right or both sides had exactly the pairs of a k-d tree. They asked for all, nearest and mutual pairs, or were SQL joins, at radii from 2" to 200". The cells were finely split around RA 0 and the pole, and the store was opened with margins of 1", 900" and the usual one. Memory was not measured.

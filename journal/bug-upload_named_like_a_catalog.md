@@ -11,3 +11,5 @@
 **Test.** `test_an_upload_is_not_confused_with_a_catalog_of_the_same_name`, in `tests/web/test_tap.py`, was seen to fail first.
 
 **Cost.** A few statements that were answered rightly, such as a count of the two tables' cross join, now need an `AS` too.
+
+**Independent check.** 52 statements were sent to a TAP server, most with an upload named like a catalog. Joins of the two without an `AS` were refused, also in brackets, in quotes, in another case and through a `WITH`. Unions and subqueries with bare names were right. But once the upload had an `AS`, a leftover `TAP_UPLOAD.stars.ra` silently meant the catalog's column, so a match gave every pair. Two subqueries that had been right, such as `k IN (SELECT stars.id FROM stars)`, now need an `AS`. Such a leftover is now refused too (`check_is_in`), and is in the test.

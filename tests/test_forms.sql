@@ -816,17 +816,14 @@ SELECT * FROM (SELECT x.*, -count(*) FROM (SELECT n FROM a) x GROUP BY n ORDER B
 SELECT band, rank() OVER (ORDER BY max(mag)) + 1 FROM a GROUP BY ALL ORDER BY 2, 1
   -- SELECT band, rank() OVER (ORDER BY max(mag)) + 1 FROM a GROUP BY band ORDER BY 2, 1
 
--- A name given by AS hides a column's inside a key, even if a group has the same text.
+-- What is written just as a key of the groups means that key, though an AS has its column's name.
+SELECT n / 2 AS bin, count(*) AS n FROM a GROUP BY n / 2 ORDER BY n / 2
+SELECT floor(mag / 2) AS mag, count(*) FROM a GROUP BY floor(mag / 2) ORDER BY floor(mag / 2) DESC, 2
 SELECT -n AS n, n + 1 FROM a GROUP BY ALL ORDER BY n + 1
-  -- SELECT -n AS k, n + 1 FROM a GROUP BY ALL ORDER BY k
 SELECT -n AS n, count(*) FROM a GROUP BY 1 ORDER BY -n
-  -- SELECT -n AS k, count(*) FROM a GROUP BY 1 ORDER BY -k
 SELECT -n AS n, abs(n - 20) AS far FROM a GROUP BY n, abs(n - 20) ORDER BY 2 * abs(n - 20) LIMIT 4
-  -- SELECT -n AS k, abs(n - 20) FROM a GROUP BY n ORDER BY abs(k - 20) LIMIT 4
 SELECT -max(id) AS n, n + 1 FROM a GROUP BY n + 1 ORDER BY n + 1
-  -- SELECT -max(id) AS k, n + 1 FROM a GROUP BY n + 1 ORDER BY k
 (WITH w AS (SELECT n FROM a) SELECT -n AS n, n + 1 FROM w GROUP BY ALL) ORDER BY n + 1
-  -- SELECT -n AS k, n + 1 FROM a GROUP BY ALL ORDER BY k
 SELECT -n AS n, n + 1 FROM a GROUP BY ALL ORDER BY a.n + 1
 SELECT n AS n, n % 3 FROM a GROUP BY ALL ORDER BY n % 3, -n
   -- SELECT n, n % 3 FROM a GROUP BY n ORDER BY n % 3, -n

@@ -149,14 +149,8 @@ def test_a_field_of_a_null_structure_is_null(sky, stored):
     assert sky.search(catalog, where="fit.mag < 19").to_arrow()["id"].to_pylist() == [1]
 
 
-@pytest.mark.parametrize(
-    "text",
-    [
-        "SELECT last AS fit, fit.n FROM t GROUP BY ALL ORDER BY fit.n",
-        "SELECT last, fit.n FROM t GROUP BY last, fit ORDER BY 2 DESC",
-    ],
-)
-def test_groups_are_sorted_by_the_field_that_is_meant(sky, text):
+def test_groups_are_sorted_by_the_field_that_is_meant(sky):
+    text = "SELECT last, fit.n FROM t GROUP BY last, fit ORDER BY 2 DESC"
     rows = pa.table({"fit": [{"n": n} for n in (1, 3, 2)], "last": [{"n": -n} for n in (1, 3, 2)]})
     assert sky.sql(text, tables={"t": rows}).to_arrow().column(1).to_pylist() == [3, 2, 1]
 

@@ -225,6 +225,11 @@ def test_an_upload_is_not_confused_with_a_catalog_of_the_same_name(anonymous):
     ]:
         assert "two tables are called" in ask(f"SELECT count(*) AS n FROM {rest}")
     for rest in [
+        f"TAP_UPLOAD.optical AS mine JOIN optical ON {same}",
+        f"TAP_UPLOAD.optical AS mine WHERE EXISTS (SELECT 1 FROM optical WHERE {same})",
+    ]:
+        assert "is not in TAP_UPLOAD" in ask(f"SELECT count(*) AS n FROM {rest}")
+    for rest in [
         "TAP_UPLOAD.optical AS mine JOIN optical ON optical.id = mine.id",
         "TAP_UPLOAD.optical JOIN optical AS o ON o.id = TAP_UPLOAD.optical.id",
         "TAP_UPLOAD.optical WHERE id IN (SELECT id FROM optical)",

@@ -93,7 +93,8 @@ impl Filter {
                     if fitting.iter().any(|(side, _)| names_side(&term, *side)) {
                         fitting.retain(|(side, _)| names_side(&term, *side));
                     }
-                    if fitting.is_empty() {
+                    let named = sides.clone().filter(|(side, _)| names_side(&term, *side));
+                    if fitting.is_empty() || named.count() > 1 {
                         let columns = sides
                             .map(|(side, layout)| format!("{side}: {}", layout.column_names()));
                         return Err(invalid!(

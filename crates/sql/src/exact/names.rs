@@ -10,10 +10,10 @@ use std::ops::ControlFlow::Continue;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::Result;
 use datafusion::logical_expr::{
     Cast, ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-    Signature, TryCast, Volatility, lit,
+    Signature, TryCast, Volatility,
 };
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr as Sql, Function, FunctionArg, FunctionArgumentList, FunctionArguments,
@@ -115,11 +115,6 @@ pub(super) fn named_as_subquery(value: Sql) -> Sql {
     call(NAMED, [value, Sql::value(Value::Null)])
 }
 
-/// The same selected `column`, under a name that no table's column has.
-pub(super) fn named_as_selected(column: Expr) -> Expr {
-    Named::function().call(vec![column, lit("(selected).")])
-}
-
 pub(crate) fn call(name: &str, arguments: impl IntoIterator<Item = Sql>) -> Sql {
     Sql::Function(Function {
         name: Ident::new(name).into(),
@@ -162,9 +157,6 @@ impl ScalarUDFImpl for Named {
             }
             [Expr::TryCast(TryCast { expr, field })] => {
                 format!("TRY_CAST({} AS {})", expr.schema_name(), field.data_type())
-            }
-            [column, Expr::Literal(ScalarValue::Utf8(Some(mark)), _)] => {
-                format!("{mark}{}", column.schema_name())
             }
             [subquery, _] => format!("{OF_SUBQUERY}{}", subquery.schema_name()),
             _ => arguments.iter().map(|value| format!("({})", value.schema_name())).collect(),

@@ -106,6 +106,21 @@ impl Relation {
         self.name.as_ref() == Some(&name.value)
     }
 
+    /// DataFusion would take `TAP_UPLOAD.stars.ra` for a column of the catalog `stars`.
+    fn check_is_in(&self, schema: &[Ident]) -> Result<()> {
+        let has_schema = self.full_name.as_ref().is_some_and(|name| name.0.len() > 1);
+        match (schema, &self.name) {
+            ([schema], Some(name))
+                if !has_schema && schema.value.eq_ignore_ascii_case("TAP_UPLOAD") =>
+            {
+                Err(invalid!(
+                    "'{name:.80}' is not in TAP_UPLOAD here; call an upload by the name that AS gives it"
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// DataFusion takes `stars` and `TAP_UPLOAD.stars` for one table, wherever it looks for a column.
     fn check_apart_from<'a>(&self, mut others: impl Iterator<Item = &'a Self>) -> Result<()> {
         let parts = |it: &Self| it.full_name.as_ref().map(|name| name.0.len());
@@ -581,6 +596,7 @@ impl Speller<'_> {
                     }
                     let found = relation.columns.meant_by(column);
                     if !found.is_empty() {
+                        relation.check_is_in(&parts[..place])?;
                         parts[place].value = relation.name.clone().unwrap_or_default();
                         return self.spell(&mut parts[place + 1], &found);
                     }
