@@ -17,3 +17,5 @@ and also show that the copy is still accepted once it has forgotten that catalog
 **Cost.** A store's manifest has one more field, `mark`. Earlier builds ignore it, so the number of the format has not changed. The protocol has the same at the very end of one message, and one more call, which is made only to a gateway that has sent a mark.
 So old and new builds still work together. But a place is guarded only once a new build has backed up there, and only for a store that has been written to by a build that records writers, as `5aa71dc` did not.
 A copy is now refused if it was made before an expiry that the newest back-up shows, and if that expiry forgot a catalog, even though its history is otherwise the same. It needs a place of its own.
+
+**Independent check.** A tester made 265 back-ups of two served stores and a cluster, to places that `5aa71dc` had begun, beside drops, expiry and kills. None was refused, and the last of each restored exactly. Fresh mirrors were accepted, served or not. A store and its copy that had parted in a forgotten catalog were told apart in both orders.

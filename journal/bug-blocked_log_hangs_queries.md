@@ -12,3 +12,5 @@ Once a line is overdue, nobody waits until it has been written. A megabyte of li
 **Test.** `test_a_gateway_goes_on_answering_and_its_log_catches_up`, in `tests/cluster/test_unread_log.py`. The script now has all of its 3,000 queries answered.
 
 **Cost.** Each server has one more thread, and each line is handed to it and back. Lines can be lost while the log is held up. etcd writes its own log, and that is unchanged.
+
+**Independent check.** With its debug log going to a pipe that nobody read, `skyweave serve` answered 1,500 queries, took a batch, and ended on SIGTERM. It also went on answering once the pipe was closed.

@@ -15,3 +15,5 @@ A store that `skyweave serve` serves is read through in the background, as a nod
 **Cost.** The command takes as long as reading the store does. `skyweave serve` reads its store at 200 MB/s when it starts, and keeps checking it at 8 MB/s.
 
 **Independent check.** A sound store passed and a damaged one failed, and 40 checks beside a writer all passed. But a served store was still never healthy. The check in the background was added for that.
+
+**Independent check.** `health --check` passed all 159 times on a sound store that two servers were writing to while they were killed and restarted. It failed for a file that was cut short, emptied, deleted or had one bit flipped.

@@ -27,3 +27,5 @@ But an attempt is guarded only if both ends are new. `builds_with_and_without_er
 A store's `lock` file, which was empty, now has one line. Neither `health` nor `restore` names an era, so a connection's first batch now asks for the version even if it follows one of those.
 
 A cluster whose ledger and nodes are all put back to older copies of their disks keeps its name, and so its era. That is no way to go back that the documents offer: restore a back-up instead.
+
+**Independent check.** A tester looked for senders that are now wrongly refused. Two senders stayed connected to one server, to two servers on one store, and to a cluster, all upgraded from `5aa71dc`, while servers and gateways were killed 97 times. All 6,540 batches were acknowledged without an error, and each was stored once. A sender also went on with older copies that were behind, level and ahead. A batch that is held up on its way was not tried again.

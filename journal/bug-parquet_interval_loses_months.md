@@ -11,3 +11,5 @@
 **Test.** `test_an_interval_of_parquet_is_not_read_without_its_months`, in `tests/files/test_ways_in.py`, was seen to fail without the fix.
 
 **Cost.** A column of intervals is read twice.
+
+**Independent check.** Thirteen files and folders that DuckDB wrote were tried. Months were refused in plain columns, lists, maps, a last row and a second file, and days were read rightly. An interval of 700 hours is still stored as a negative one, as it was in commit `5aa71dc`, because its milliseconds overflow. Such intervals are now refused too, and are in the test.

@@ -20,3 +20,5 @@ retractions, drops, expiries and merges. After each it checks every kept version
 Each catalog keeps a running sum for each of its versions, so a query looks up one number for each catalog, however many batches there are. The sums take about 32 bytes of memory for each batch until its version expires,
 and count towards the limit on the records of all batches. They are made again whenever a checkpoint is read.
 With a catalog of a million batches, on a busy machine and in a lightly optimised build, a digest took 1.4 microseconds, and reading a checkpoint took 1.9 s instead of 0.5 s.
+
+**Independent check.** A tester read held results again 2,096 times beside retractions, drops, expiry and restarts. None changed, and none was refused unless its version had expired. Results of a lost version were refused by copies that were behind, level and ahead. Two cases got through. The digest leaves out the columns' types, so a copy with the same bits in another type gave its own values. And a receipt whose pairs are read later carries no digest, so it gave a restored store's pairs once its key had the same version there. Both [have been mended](bug-receipt_outlives_a_restore.md).

@@ -16,3 +16,5 @@ The scripts now harm none of their 1,000 and 150 copies.
 **Cost.** One more open file for each store, and two more system calls for each use of the ledger. A store whose folder of segments is replaced while it is open must be opened again.
 
 **What it rests on.** The folder is reached through Linux's `/proc`. Without that there is only the check, which leaves the race as it was. SQLite still finds its journal by path, just after checking that its own file has not moved.
+
+**Independent check.** A tester exchanged a store with its copy 474 times while it was being opened or written. Both could be read each time, and no acknowledged batch was lost. Stores also worked through links, after a change of directory or of user, and in eight forked children that opened them again. Five kinds of read-only file or folder behaved as with `5aa71dc`, and 300 openings leaked no open file.

@@ -121,11 +121,18 @@ class Sky:
     ) -> Receipt:
         # Like a result, a receipt goes on working once this has been closed.
         sky = Sky(native, self._place, self._progress, self._timeout)
+        digest = fields.pop("digest")
 
         def read(right: str) -> pa.Table:
             pairing = Pairing(right, fields["unread"][right], "all", 1, "matched")
             question = Question(catalog, pairing, None, [], [], fields["version"], fields["key"])
-            return sky._ask(f"{catalog} x {right}", question, [], False, timeout, None).to_arrow()
+            pairs = sky._ask(f"{catalog} x {right}", question, [], False, timeout, None)
+            if digest is not None and pairs._answer.digest() not in (digest, None):
+                raise NotFound(
+                    "this receipt is of another store, or of another copy of this one, which had "
+                    "other rows; send the batch again"
+                )
+            return pairs.to_arrow()
 
         if fields["unread"]:
             fields["matches"] = UnreadMatches(fields["unread"], read)

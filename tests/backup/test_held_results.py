@@ -3,6 +3,7 @@
 import math
 from contextlib import ExitStack, closing
 
+import pyarrow as pa
 import pytest
 from adbc_driver_flightsql import dbapi
 
@@ -37,6 +38,32 @@ def test_a_result_outlives_a_restore_only_if_the_back_up_has_its_version(
             with pytest.raises(skyweave.NotFound, match=why):
                 read()
         assert sorted(query(notebook).to_arrow()["id"].to_pylist()) == [1, 3]
+
+
+def test_a_result_is_refused_by_a_copy_that_has_the_same_bits_in_another_type(tmp_path):
+    with restored_behind_a_relay(tmp_path, by_copying=True) as (relay, notebook, copy, address):
+        for sky, unit in (notebook, "s"), (copy, "ms"):
+            sky.ingest("night", pa.table(STAR | {"t": pa.array([9], pa.timestamp(unit))}), key="k")
+        held = notebook.sql("SELECT CAST(t AS VARCHAR) AS t FROM night")
+        relay.redirect(address)
+        with pytest.raises(skyweave.NotFound, match="another copy of this store"):
+            held.to_arrow()
+
+
+def test_a_receipt_does_not_read_its_pairs_from_a_store_that_has_other_rows(tmp_path):
+    def pile(count):
+        return {"id": list(range(count)), "ra": [10.0] * count, "dec": [20.0] * count}
+
+    with restored_behind_a_relay(tmp_path) as (relay, notebook, restored, address):
+        receipts = []
+        for sky, count in (notebook, 4000), (restored, 1):
+            sky.ingest("pile", pile(count))
+            receipts.append(sky.ingest("night", pile(3500), key="visit", radius={"pile": 1}))
+        assert receipts[0].unread
+        assert receipts[0].version == receipts[1].version
+        relay.redirect(address)
+        with pytest.raises(skyweave.Error, match="receipt is of another store"):
+            receipts[0].matches["pile"]
 
 
 def test_a_flight_sql_ticket_is_refused_by_a_copy_that_has_gone_its_own_way(tmp_path):

@@ -428,7 +428,7 @@ def test_an_interval_of_parquet_is_not_read_without_its_months(select, tmp_path)
 
     later = select(written("INTERVAL 2 DAY"), "TIMESTAMP '2021-01-01 12:00:00' + span AS x")
     assert later.to_arrow()["x"].to_pylist() == [NOON + timedelta(days=2)]
-    for span in ["INTERVAL '1 year 2 days'", "[NULL, INTERVAL 1 MONTH]"]:
+    for span in ["INTERVAL '1 year 2 days'", "[NULL, INTERVAL 1 MONTH]", "INTERVAL 700 HOUR"]:
         with pytest.raises(InvalidInput, match="intervals of months"):
             select(written(span)).to_arrow()
 

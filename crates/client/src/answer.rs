@@ -140,6 +140,11 @@ impl Answer {
         self.version
     }
 
+    /// Stands for all that the catalogs held at that version. An earlier build's gateway gives none.
+    pub fn digest(&self) -> Option<Digest> {
+        self.digest
+    }
+
     /// The answer's columns.
     pub fn schema(&self) -> SchemaRef {
         self.schema.clone()

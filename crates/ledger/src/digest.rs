@@ -15,9 +15,9 @@ use crate::{Batch, Catalog, State, Version};
 
 /// Stands for all that the catalogs held at one version.
 ///
-/// Clients keep this across an upgrade, so the way in which it is computed must never change.
+/// Clients keep this across an upgrade, so a change in how it is computed refuses their results.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Digest(u64);
+pub struct Digest(pub u64);
 
 /// A catalog's sum of hashes, as of each version that changed it. So no query goes through its batches.
 #[derive(Clone, Debug, Default)]
@@ -84,7 +84,11 @@ impl State {
 fn hash_heading(Catalog { name, layout, .. }: &Catalog) -> u64 {
     let roles = [layout.id, layout.ra, layout.dec].map(|column| (column as u64).to_le_bytes());
     let names = layout.schema.fields().iter().map(|field| field.name()).chain([name]);
-    names.fold(xxh3_64(roles.as_flattened()), |hash, name| xxh3_64_with_seed(name.as_bytes(), hash))
+    // The same bits mean other values in another type. A nested type is spelled out by its leaves.
+    let kinds = layout.schema.flattened_fields().into_iter().map(|field| field.data_type());
+    let kinds = Vec::from_iter(kinds.filter(|kind| !kind.is_nested()).map(ToString::to_string));
+    let words = names.chain(&kinds);
+    words.fold(xxh3_64(roles.as_flattened()), |hash, word| xxh3_64_with_seed(word.as_bytes(), hash))
 }
 
 fn hash_batch(key: &str, Batch { version, fingerprint, .. }: &Batch) -> u64 {

@@ -8,7 +8,7 @@ use arrow::datatypes::SchemaRef;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Version, schema_bytes};
+use skyweave_ledger::{Digest, Version, schema_bytes};
 use skyweave_query::{Query, Source};
 use skyweave_sky::Radius;
 use skyweave_store::batch_bytes;
@@ -39,6 +39,9 @@ pub struct Receipt {
     /// has one from an earlier build.
     #[serde(deserialize_with = "crate::trailer")]
     pub era: Option<Era>,
+    /// That of its version, if it has matches. Pairs that are read later must come from the same.
+    #[serde(deserialize_with = "crate::trailer")]
+    pub digest: Option<Digest>,
 }
 
 /// A batch's pairs with one catalog.

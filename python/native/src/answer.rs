@@ -21,6 +21,10 @@ impl Answer {
         self.0.version().0
     }
 
+    fn digest(&self) -> Option<u64> {
+        self.0.digest().map(|digest| digest.0)
+    }
+
     fn schema<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         self.0.schema().to_pyarrow(python)
     }

@@ -265,6 +265,7 @@ fn receipt_fields(python: Python<'_>, receipt: Receipt) -> PyResult<Bound<'_, Py
     fields.set_item("parts_awaited", receipt.parts_awaited)?;
     fields.set_item("matches", matches)?;
     fields.set_item("unread", unread)?;
+    fields.set_item("digest", receipt.digest.map(|digest| digest.0))?;
     fields.set_item("expired", receipt.has_expired)?;
     fields.set_item("timings", timings)?;
     Ok(fields)

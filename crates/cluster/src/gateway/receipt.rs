@@ -49,7 +49,8 @@ impl Gateway {
         Arrival { mut stopwatch, wait, place }: Arrival,
     ) -> Result<Acknowledgement> {
         let (receipt, plans) = receipt_of(ingest, &stored).map_err(although_stored)?;
-        let receipt = Receipt { era: self.era(&stored.state), ..receipt };
+        let receipt =
+            Receipt { era: self.era(&stored.state), ..with_digest(receipt, &stored.state) };
         let ticket = self.desk.issue_for_receipt();
         let pairs = |(number, plan)| {
             let settled = settled.get(number).copied().unwrap_or_default();
@@ -104,7 +105,12 @@ fn although_stored(error: Error) -> Error {
 pub(super) fn look_up(state: &State, catalog: &str, key: &str) -> Result<Option<Receipt>> {
     let Some(catalog) = state.catalogs.get(catalog) else { return Ok(None) };
     let Some(batch) = catalog.batches.get(key) else { return Ok(None) };
-    Ok(Some(receipt_for(state, catalog, key, batch, &batch.matches)?.0))
+    Ok(Some(with_digest(receipt_for(state, catalog, key, batch, &batch.matches)?.0, state)))
+}
+
+fn with_digest(receipt: Receipt, state: &State) -> Receipt {
+    let digest = (!receipt.matches.is_empty()).then(|| state.digest_at(receipt.version));
+    Receipt { digest, ..receipt }
 }
 
 /// The receipt for an ingest that has been stored, and a plan for each of its matches.
@@ -170,7 +176,7 @@ fn receipt_for(
 }
 
 fn bare(key: &str, version: Version, rows: u64) -> Receipt {
-    let (parts_awaited, matches, has_expired, era) = Default::default();
+    let (parts_awaited, matches, has_expired, era, digest) = Default::default();
     let (key, timings) = (key.to_owned(), Timings::default());
-    Receipt { key, version, rows, parts_awaited, matches, has_expired, timings, era }
+    Receipt { key, version, rows, parts_awaited, matches, has_expired, timings, era, digest }
 }

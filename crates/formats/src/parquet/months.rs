@@ -1,11 +1,11 @@
-//! Finds the intervals that would lose their months.
+//! Finds the intervals that would lose their months, or turn negative.
 //!
 //! An `INTERVAL` of Parquet has months, days and milliseconds. The decoder gives either the first or
-//! the other two, and drops the rest without a word.
+//! the other two, and drops the rest without a word. It also takes their top bit for a sign.
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayData, IntervalYearMonthArray};
+use arrow::array::{ArrayData, IntervalDayTimeArray, IntervalYearMonthArray};
 use arrow::datatypes::{DataType, IntervalUnit};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use skyweave_error::Result;
@@ -21,8 +21,8 @@ use crate::source::Selection;
 
 const MONTHS: DataType = DataType::Interval(IntervalUnit::YearMonth);
 
-const HAS_MONTHS: &str = "has intervals of months or years, which cannot be read from Parquet; \
-    write them as text or in days or, in Python, pass the table itself";
+const HAS_MONTHS: &str = "has intervals of months or years, or of over 596 hours, which cannot be \
+    read from Parquet; write them as text or in days or, in Python, pass the table itself";
 
 /// Marks as refused each of a file's `columns` that is read without the months that it has.
 pub(super) fn refuse_lost_months(
@@ -40,26 +40,32 @@ pub(super) fn refuse_lost_months(
     if places.is_empty() {
         return Ok(());
     }
-    let options = ArrowReaderOptions::new().with_schema(schema.clone());
-    let footer =
-        guarded(file, || ArrowReaderMetadata::try_new(footer.metadata().clone(), options))?;
-    let stored = FileColumns::new(file, schema.clone(), Column::all_stored(&schema));
-    let readings = columns::readings(&[stored], &Selection::of(&schema, places)?)?;
-    for batch in decode::read(vec![Arc::new(Part::of(file.clone(), footer))], readings) {
-        let batch = batch?;
-        for column in &mut *columns {
-            let values = batch.column_by_name(column.field.name());
-            if values.is_some_and(|values| has_months(&values.to_data())) {
-                column.recipe = Recipe::Refused(HAS_MONTHS.into());
+    for schema in [schema, usual.clone()] {
+        let options = ArrowReaderOptions::new().with_schema(schema.clone());
+        let footer =
+            guarded(file, || ArrowReaderMetadata::try_new(footer.metadata().clone(), options))?;
+        let stored = FileColumns::new(file, schema.clone(), Column::all_stored(&schema));
+        let readings = columns::readings(&[stored], &Selection::of(&schema, places.clone())?)?;
+        for batch in decode::read(vec![Arc::new(Part::of(file.clone(), footer))], readings) {
+            let batch = batch?;
+            for column in &mut *columns {
+                let values = batch.column_by_name(column.field.name());
+                if values.is_some_and(|values| is_misread(&values.to_data())) {
+                    column.recipe = Recipe::Refused(HAS_MONTHS.into());
+                }
             }
         }
     }
     Ok(())
 }
 
-fn has_months(values: &ArrayData) -> bool {
-    if *values.data_type() != MONTHS {
-        return values.child_data().iter().any(has_months);
+fn is_misread(values: &ArrayData) -> bool {
+    match values.data_type() {
+        &MONTHS => IntervalYearMonthArray::from(values.clone()).iter().flatten().any(|of| of != 0),
+        DataType::Interval(IntervalUnit::DayTime) => {
+            let spans = IntervalDayTimeArray::from(values.clone());
+            spans.iter().flatten().any(|span| span.milliseconds < 0)
+        }
+        _ => values.child_data().iter().any(is_misread),
     }
-    IntervalYearMonthArray::from(values.clone()).iter().flatten().any(|months| months != 0)
 }

@@ -120,7 +120,17 @@ async fn acknowledge_early(
     let (key, version) = (ingest.key.clone(), Version(gateway.clone().version().await?.0 + 1));
     tokio::spawn(gateway.ingest(ingest, rows));
     let (rows, parts_awaited, matches, has_expired, timings, era) = Default::default();
-    let receipt = Receipt { key, version, rows, parts_awaited, matches, has_expired, timings, era };
+    let receipt = Receipt {
+        key,
+        version,
+        rows,
+        parts_awaited,
+        matches,
+        has_expired,
+        timings,
+        era,
+        digest: None,
+    };
     Ok(Acknowledgement::alone(receipt))
 }
 
