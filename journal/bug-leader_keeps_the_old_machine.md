@@ -15,4 +15,4 @@ A look-up that fails closes nothing. A new machine that finds a member silent wa
 **Cost.** Each member makes eight look-ups a second, if the members are named by host names. A name that gives another address each time keeps closing its member's connections.
 
 **What it rests on.** Every member's resolver must give the new address before the new machine is started. One that answers from an old cache, or not at all, while the new machine cannot reach that member either, leaves the old connection open.
-Stopping the old machine first makes that harmless.
+Stopping the old machine first makes that harmless. It is [a known issue](bug-member_keeps_an_old_address.md).

@@ -10,7 +10,7 @@
 
 - Every call between members begins with the caller's name, and a password that is new at each start. The member that is called calls back at the address that it has for that name, and refuses the caller unless the password is known there.
 - Once a member has found a new process at an address, it closes all its connections to the one before. So an old machine that never stopped is cut off too.
-- A member that returns takes no copy of the ledger until a quorum of the others have found it at its address. One with an empty folder also waits while any running member has not. Otherwise members that disagree about the address could each vote with a different machine.
+- A member that returns takes no copy of the ledger until a quorum of the others have found it at its address. One with an empty folder also waits while any member that answers it has not. Otherwise members that disagree about the address could each vote with a different machine.
 - A caller of an earlier build gives no name. It is let in only while one of the members, called at its address, runs such a build too. So an upgrade can go one member at a time, and an old machine that missed it is refused afterwards.
 
 The check of a member's own address stays. It covers a case that the others cannot see: the old machine has learnt of the change, and the member that it calls has not.
