@@ -11,3 +11,5 @@
 **Test.** `test_nor_may_periods_that_are_categories` and `test_a_union_of_periods_has_plain_counts_if_their_frequencies_differ`, in `tests/test_units.py`, were seen to fail without the fix.
 
 **Cost.** None. A catalog that was begun earlier with such a column has no frequency, and never gets one.
+
+**Independent check.** Categories of periods, and those of `cut` and `qcut`, were ingested from frames, empty frames and datasets. None was refused, and the frames' values and nulls came back. Mixing frequencies was not tried.

@@ -11,3 +11,5 @@
 **Test.** `lines_that_end_in_cr_alone_are_not_taken_for_one_header`, in `formats/src/csv/memory.rs`, and a case of `malformed_text_is_refused_with_its_line`, were seen to fail without the fix.
 
 **Cost.** None.
+
+**Independent check.** Fourteen files with CR, CRLF, mixed ends, quotes and comments were ingested. All that had lines ending in CR alone were refused, and the sound ones were read rightly. Uploads were not tried.

@@ -11,3 +11,5 @@
 **Test.** `test_a_dataset_is_refused_if_its_own_schema_loses_what_its_files_declare` and `test_a_dataset_does_not_read_every_files_times_on_the_scale_of_the_first`, in `tests/files/test_ways_in.py`, were seen to fail without the fix.
 
 **Cost.** A dataset whose own schema leaves out a unit used to be stored without it, and is now refused.
+
+**Independent check.** Eight kinds of astropy file were read as datasets, filtered datasets, unions and scanners, with and without a bare schema. No unit, mask or frame was lost unless a column was renamed, and UTC mixed with TAI was refused. With a bare schema, a time in UTC is stored as its two columns `jd1` and `jd2`. A scanner that would lose a mask or a frame by renaming [has since been refused](bug-scanner_rename_loses_mask_and_frame.md). The two columns of the time remain.

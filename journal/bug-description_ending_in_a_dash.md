@@ -11,3 +11,5 @@
 **Test.** `test_a_description_may_end_in_a_dash`, in `tests/files/test_ways_in.py`, was seen to fail without the fix.
 
 **Cost.** In such a header, a quoted text that has the same characters gains that space too.
+
+**Independent check.** Seven awkward descriptions were read from Parquet with their radians converted. The ECSV files were refused, because they also had a column named `q -, r`, whose name gains the space too. No value was misread. That refusal remains.

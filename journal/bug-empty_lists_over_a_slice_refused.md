@@ -11,3 +11,5 @@
 **Test.** `test_the_items_of_empty_lists_may_be_such_a_slice`, in `tests/test_streams.py`, was seen to fail without the fix.
 
 **Cost.** None.
+
+**Independent check.** Eleven column types, most of them with empty items, were sent with empty slices between their batches, as tables and as streams. All rows arrived, except that a list of fixed length 0 was refused as a type that cannot be stored. That refusal remains.

@@ -11,3 +11,5 @@
 **Test.** `test_such_a_table_keeps_its_frame_when_an_image_is_put_before_it`, in `tests/files/test_frames.py`, was seen to fail without the fix.
 
 **Cost.** If a table in FK4 has been removed from such a file, the remaining tables that have the same names for their positions are still refused. `Table.read` reads them.
+
+**Independent check.** STILTS wrote a file with one table in ICRS and one in FK4. It was refused, also after an image was put before both.

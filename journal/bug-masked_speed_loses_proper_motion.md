@@ -11,3 +11,5 @@
 **Test.** `test_an_unknown_distance_or_speed_does_not_spoil_the_rest_of_a_coordinate`, in `tests/files/test_ways_in.py`, now has masks, and was seen to fail without the fix.
 
 **Cost.** Sending such a table again, under a key that an earlier build stored it with, is a `Conflict`, for it now has more values.
+
+**Independent check.** The distance, the speed, one proper motion and the RA were masked in turn, in ICRS, FK5 and FK4. A masked distance or speed spoiled nothing else, a masked proper motion left the position whole, and a masked RA was refused.

@@ -11,3 +11,5 @@
 **Test.** `test_a_nan_among_such_objects_is_null`, in `tests/files/test_ways_in.py`, was seen to fail without the fix.
 
 **Cost.** Sending such a file again, under a key that an earlier build stored it with, is a `Conflict`.
+
+**Independent check.** Six columns of objects were sent from memory and as ECSV. A NaN became null, and the text `NaN` stayed. A NaN of numpy's `float32` among texts is still refused in memory. That refusal remains.

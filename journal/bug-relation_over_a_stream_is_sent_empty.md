@@ -13,3 +13,5 @@ This replaces the rule that a lazy frame which has had rows must have some again
 **Test.** `test_a_query_that_hides_a_stream_is_not_stored_without_its_rows`, the DuckDB case of `test_nor_does_what_it_left_of_any_other_table_that_is_read_once`, and `test_a_query_of_a_file_may_rightly_have_no_rows_the_second_time`, in `tests/test_streams.py`, were seen to fail without the fix. DuckDB 1.5 was tried by hand.
 
 **Cost.** Each relation is planned once more. A query over a pyarrow dataset looks just like one over a stream, so it too must be made anew if its rows have changed or its first reading was cut short. Before DuckDB 2, that holds for a query over any Arrow table. A new query over a stream that has already been read cannot be recognised, for it is another object.
+
+**Independent check.** About 100 relations of DuckDB 2.0 and 20 lazy frames of Polars, of many sources, plans and column types, were each ingested twice. Nearly all that hid a stream were refused the second time. Four were not: two with `USING SAMPLE` and one under `disable_optimizer` were acknowledged with no rows, and a `POSITIONAL JOIN` with nulls. The fix also refuses relations after `SET explain_output='all'`, and the second reading of an `avg` over a large unchanged dataset. A new relation sent straight after a refused one more often finds its connection still busy. The [four plans](bug-stream_hidden_by_plan.md) and [the setting](bug-explain_output_refuses_relations.md) have since been mended. The `avg` is still refused, and [the busy connection](bug-refused_relation_holds_connection.md) is open.

@@ -11,3 +11,5 @@
 **Test.** `test_radians_that_a_scanner_has_renamed_are_not_taken_for_degrees`, in `tests/files/test_ways_in.py`, was seen to fail without the fix.
 
 **Cost.** A table whose radians were converted into new columns, and then dropped, is refused too. The message gives the remedy. pyarrow's `rename_columns` drops all the notes before Skyweave sees the table, so that cannot be noticed.
+
+**Independent check.** Renamed radians were refused if astropy's notes declared them, and converted if the field itself did. A scanner that renames a masked column still stores its hidden values as real ones, and one that renames a coordinate in FK4 still stores it as ICRS. Renamed degrees are refused if an unrelated column in radians is left out. [The mask and the frame](bug-scanner_rename_loses_mask_and_frame.md) have since been mended. The refusal of renamed degrees remains.

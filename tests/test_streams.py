@@ -293,3 +293,37 @@ def test_a_slow_call_draws_a_bar_on_a_terminal_or_if_asked(
     )
     assert (f"ingest {name} [" in screen.text) == is_drawn
     assert screen.text.endswith(" \r") == is_drawn
+
+
+@pytest.mark.parametrize("plans", ["all", "optimized_only"])
+def test_a_relation_is_read_whichever_plans_duckdb_is_set_to_explain(sky, name, plans):
+    with duckdb.connect() as connection:
+        connection.execute(f"SET explain_output = '{plans}'")
+        assert sky.ingest(name, connection.from_arrow(STARS)).rows == STARS.num_rows
+        hiding = connection.from_arrow(polars_stream(STARS))
+        sky.ingest(f"{name}_first", hiding)
+        with pytest.raises(skyweave.InvalidInput, match="make a new one"):
+            sky.ingest(f"{name}_second", hiding)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "FROM source USING SAMPLE 10",
+        "FROM source USING SAMPLE 50 PERCENT (bernoulli)",
+        "FROM stars POSITIONAL JOIN (SELECT ra AS x FROM source)",
+        "PRAGMA disable_optimizer; FROM source",
+    ],
+)
+def test_a_plan_without_estimates_hides_no_stream_and_refuses_no_table(sky, name, statement):
+    def send_twice(catalog, source):
+        with duckdb.connect() as connection:
+            connection.register("stars", STARS).register("source", source)
+            relation = connection.sql(statement)
+            assert sky.ingest(f"{catalog}_first", relation).rows
+            sky.ingest(catalog, relation)
+
+    with pytest.raises(skyweave.InvalidInput, match="make a new one"):
+        send_twice(name, polars_stream(STARS))
+    assert not exists(sky, name)
+    send_twice(f"{name}_table", STARS)

@@ -4,6 +4,7 @@ A dataset has one schema: that of its first file, or one that it was given. It r
 if that file had the same units, frames and masks.
 """
 
+import re
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -27,7 +28,38 @@ def stream_of_dataset(dataset: Any) -> pa.RecordBatchReader:
 
 def stream_of_scanner(scanner: Any) -> pa.RecordBatchReader:
     """Its rows. It does not tell its files until it reads them, so they are compared only then."""
+    _check_nothing_is_lost_by_renaming(scanner.dataset_schema, scanner.projected_schema)
     return pa.RecordBatchReader.from_batches(scanner.projected_schema, _checked_batches(scanner))
+
+
+def _check_nothing_is_lost_by_renaming(whole: pa.Schema, read: pa.Schema) -> None:
+    """Masks and frames find their columns by name, and a new column may be any that is gone."""
+    new = [name for name in read.names if name not in whole.names]
+    if not new:
+        return
+    lost = [
+        f"'{name}' has a mask"
+        for name, kind, *_ in sorted(_meaning_of(whole) - _meaning_of(read))
+        if kind == "mask"
+    ]
+    # A coordinate's stored columns are called `c.ra` and so on.
+    if any("." in name and name not in read.names for name in whole.names):
+        lost += [f"a coordinate has a frame, {frame}," for frame in _foreign_frames(whole)]
+    if lost:
+        raise InvalidInput(
+            f"{lost[0]} that the scanner leaves out, and '{new[0]}' may be such a column under a "
+            "new name; keep the columns' names, or pass the path of the files"
+        )
+
+
+def _foreign_frames(schema: pa.Schema) -> list[str]:
+    """Those in astropy's notes that are not read as ICRS."""
+    notes = (schema.metadata or {}).get(b"table_meta_yaml", b"").decode(errors="replace")
+    coordinates = notes.partition("__serialized_columns__")[2]
+    # FK5 is read as ICRS only at the equinox J2000. At any other, the notes are given no meaning.
+    is_understood = any(entry[1] == "unit" for entry in _meaning_of(schema))
+    usual = {"icrs", "fk5"} if is_understood else {"icrs"}
+    return sorted({*re.findall(r"^ +frame: (\w+)$", coordinates, re.MULTILINE)} - usual)
 
 
 def _files(dataset: Any) -> Iterator[Any]:
@@ -84,9 +116,13 @@ class _Agreement:
             )
 
     def _meaning(self, schema: pa.Schema) -> _Meaning:
-        masked = (name.removesuffix(".mask") for name in schema.names if name.endswith(".mask"))
-        entries: _Meaning = {(name, "mask") for name in masked}
-        for name, labels in _native.Table.of_memory(schema, [], (None,) * 3).meaning().items():
-            pairs = zip(("unit", "frame"), labels, strict=True)
-            entries |= {(name, kind, label) for kind, label in pairs if label is not None}
-        return {entry for entry in entries if entry[0] in self._read}
+        return {entry for entry in _meaning_of(schema) if entry[0] in self._read}
+
+
+def _meaning_of(schema: pa.Schema) -> _Meaning:
+    masked = (name.removesuffix(".mask") for name in schema.names if name.endswith(".mask"))
+    entries: _Meaning = {(name, "mask") for name in masked}
+    for name, labels in _native.Table.of_memory(schema, [], (None,) * 3).meaning().items():
+        pairs = zip(("unit", "frame"), labels, strict=True)
+        entries |= {(name, kind, label) for kind, label in pairs if label is not None}
+    return entries

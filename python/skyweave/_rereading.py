@@ -7,7 +7,7 @@ whether it could. If so, each later reading must give the same rows as the first
 
 import json
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any
 
@@ -46,7 +46,7 @@ class _Reading:
             raise self._refusal("an earlier call did not finish reading it")
 
     def finish(self, digest: int) -> None:
-        """Takes the sum of the hashes of its rows, which does not depend on their order."""
+        """Takes a number that stands for its rows, and does not depend on their order."""
         if self._is_first:
             _first_digests[id(self._query)] = digest
         elif _first_digests[id(self._query)] != digest:
@@ -76,28 +76,56 @@ def collected(argument: str, frame: Any) -> Any:
 def stream_of_relation(argument: str, relation: Any) -> pa.RecordBatchReader:
     """The rows of a relation of DuckDB. If they are not those of its first reading, it fails."""
     # An earlier reading that was left unfinished may still hold the connection, and so the plan.
-    if id(relation) not in _first_digests and not _may_hide_a_stream(relation):
+    is_unfinished = _first_digests.get(id(relation), 0) is None
+    watched = _digested if is_unfinished else _watcher_of(relation)
+    if watched is None:
         return pa.RecordBatchReader.from_stream(relation)
     reading = _Reading(argument, relation)
     rows = pa.RecordBatchReader.from_stream(relation)
-    return pa.RecordBatchReader.from_batches(rows.schema, _digested(rows, reading))
+    return pa.RecordBatchReader.from_batches(rows.schema, watched(rows, reading))
 
 
-def _may_hide_a_stream(relation: Any) -> bool:
-    """Whether it reads Arrow of an unknown length, which DuckDB's plan guesses to be one row."""
+def _watcher_of(relation: Any) -> Callable[..., Iterator[pa.RecordBatch]] | None:
+    """How to compare its readings, or None if it reads no Arrow of an unknown length.
+
+    DuckDB guesses such a length to be one row, and gives none where it has made no estimate.
+    """
     import duckdb
 
     if duckdb.__version__.startswith(("0.", "1.")):
         # These only draw the plan. To refuse `format` they would print the relation, and read it.
-        return "ARROW_SCAN" in relation.explain()
-    steps = json.loads(relation.explain(format="json"))
+        return _digested if "ARROW_SCAN" in relation.explain() else None
+    steps = _last_plan(relation.explain(format="json"))
+    lengths, is_sampled = set(), False
     while steps:
         step = steps.pop()
-        rows = step["extra_info"].get("Estimated Cardinality", "1")
-        if "ARROW_SCAN" in step["name"] and rows == "1":
-            return True
+        if "ARROW_SCAN" in step["name"]:
+            lengths.add(step["extra_info"].get("Estimated Cardinality", "1"))
+        is_sampled |= "SAMPLE" in step["name"]
         steps += step["children"]
-    return False
+    if "1" in lengths:
+        return _digested
+    if "0" in lengths:
+        return _outlined if is_sampled else _digested
+    return None
+
+
+def _last_plan(plans: str) -> list[Any]:
+    """The setting `explain_output` can ask for several. The last is nearest to what is run."""
+    while True:
+        plan, end = json.JSONDecoder().raw_decode(plans := plans.strip())
+        if not (plans := plans[end:]):
+            return plan
+
+
+def _outlined(rows: pa.RecordBatchReader, reading: _Reading) -> Iterator[pa.RecordBatch]:
+    """A sample rightly has other rows each time, so this compares which columns have any value."""
+    filled = 0
+    for batch in rows:
+        for place, values in enumerate(batch.columns):
+            filled |= (values.null_count < len(values)) << place
+        yield batch
+    reading.finish(filled)
 
 
 def _digested(rows: pa.RecordBatchReader, reading: _Reading) -> Iterator[pa.RecordBatch]:

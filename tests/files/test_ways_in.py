@@ -399,6 +399,22 @@ def test_radians_that_a_scanner_has_renamed_are_not_taken_for_degrees(load, tmp_
     assert load(renamed(tmp_path / "deg.parquet")).to_arrow()["ra"].to_pylist() == [1.0]
 
 
+@pytest.mark.parametrize("lost", ["mask", "frame"])
+def test_a_scanner_does_not_lose_a_mask_or_a_frame_by_renaming(load, tmp_path, lost):
+    def scanner(**columns):
+        fields = {new: ds.field(old) for new, old in columns.items()}
+        return ds.dataset(tmp_path).scanner(columns={"id": ds.field("id")} | fields)
+
+    place = SkyCoord([1] * u.deg, [3] * u.deg, frame="fk4" if lost == "frame" else "icrs")
+    mag = MaskedColumn([-99.0], mask=lost == "mask")
+    Table({"id": [1], "c": place, "mag": mag}).write(tmp_path / "a.parquet")
+    with pytest.raises(InvalidInput, match=f"has a {lost}"):
+        load(scanner(ra="c.ra", dec="c.dec", g="mag"))
+    if lost == "mask":
+        kept = scanner(ra="c.ra", dec="c.dec", mag="mag", **{"mag.mask": "mag.mask"})
+        assert load(kept).to_arrow()["mag"].to_pylist() == [None]
+
+
 @pytest.mark.parametrize("lost", ["unit", "mask"])
 def test_a_dataset_is_refused_if_its_own_schema_loses_what_its_files_declare(load, tmp_path, lost):
     table = Table(PLACES | {"n": MaskedColumn([7] * 4, mask=lost == "mask")})
