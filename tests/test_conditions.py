@@ -125,3 +125,14 @@ def test_a_name_that_means_another_column_in_the_answer_is_refused(sky, stored):
     assert ids("left.source_id = 1") == ids("left.mag < 20") == ids("right_id = 1") == [1]
     assert ids("left.id = 1") == ids("left.left_mag < 20") == ids({"left": "left_mag < 20"}) == [2]
     assert ids("left_id = 1", places | {"left_id": [1, 2]}, "left_id") == [1]
+
+
+def test_nothing_is_lost_behind_a_comment_that_ends_in_a_carriage_return(sky, stored):
+    name = stored({"id": [1, 2], "ra": [1.0, 2.0], "dec": [0.0, 0.0]})
+    for ask in [
+        lambda end: sky.sql(f"SELECT id FROM {name} -- only one{end}WHERE id = 1"),
+        lambda end: sky.search(name, where=f"id > 0 -- only one{end}AND id = 1"),
+    ]:
+        assert ask("\r\n").count() == 1
+        with pytest.raises(skyweave.InvalidInput, match="carriage return"):
+            ask("\r").count()

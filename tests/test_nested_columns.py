@@ -231,3 +231,12 @@ def test_an_order_may_name_a_column_though_a_field_is_selected_under_its_name(sk
     table = {"id": [2, 1], "fit": [{"id": 5}, {"id": 6}]}
     found = sky.sql("SELECT fit.id AS id FROM t ORDER BY t.id", tables={"t": table})
     assert found.to_arrow().to_pydict() == {"id": [6, 5]}
+
+
+def test_a_field_is_not_taken_for_a_column_of_a_table_that_has_its_structs_name(sky):
+    tables = {"o": pa.table({"fit": [{"id": 1}]}), "fit": {"id": [2]}}
+    assert (
+        sky.sql("SELECT o.fit.id AS n FROM o, fit f", tables=tables).to_arrow()["n"][0].as_py() == 1
+    )
+    with pytest.raises(InvalidInput, match="both a struct and a table"):
+        sky.sql("SELECT o.fit.id FROM o, fit", tables=tables).to_arrow()

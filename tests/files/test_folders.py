@@ -55,6 +55,18 @@ def test_hive_partitions_in_a_bucket_become_columns(load, bucket, tmp_path):
         assert load(place).to_arrow().to_pydict() == PARTITIONED.to_pydict()
 
 
+def test_a_key_with_brackets_means_itself_if_it_exists(select, bucket):
+    for key in ["t[1].csv", "t1.csv", "t3.csv", "run[2]/a.csv", "run2/a.csv"]:
+        bucket.put_object(Key=f"brackets/{key}", Body=f"k\n{key}\n".encode())
+    for key, meant in [
+        ("t[1].csv", "t[1].csv"),
+        ("run[2]/a.csv", "run[2]/a.csv"),
+        ("run[2]/*.csv", "run[2]/a.csv"),
+        ("t[3].csv", "t3.csv"),
+    ]:
+        assert select(f"s3://vault/brackets/{key}").to_arrow()["k"].to_pylist() == [meant]
+
+
 def test_a_statement_can_read_a_partition_column(sky, tmp_path):
     partition(tmp_path)
     found = sky.sql("SELECT night FROM t ORDER BY 1", tables={"t": tmp_path}).to_arrow()

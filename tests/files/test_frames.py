@@ -66,6 +66,17 @@ def test_the_usual_coosys_of_the_archives_is_read_as_it_is(sky, tmp_path, system
     assert sky.match(path, STAR, 1).count() == 1
 
 
+def test_a_frame_that_is_defined_after_the_rows_is_not_passed_over(sky, tmp_path):
+    def with_late(system):
+        path = votable(tmp_path, "")
+        path.write_text(path.read_text().replace("</TABLE>", f"</TABLE>{system}"))
+        return path
+
+    assert sky.match(with_late('<COOSYS ID="old" system="ICRS"/>'), STAR, 1).count() == 1
+    with pytest.raises(InvalidInput, match="COOSYS before the TABLE"):
+        sky.match(with_late(B1950), STAR, 1).count()
+
+
 def test_the_fits_that_stilts_makes_of_a_votable_keeps_its_frame(sky, tmp_path):
     path = tmp_path / "a.fits"
     stilts("tcopy", votable(tmp_path, B1950), path, "ofmt=fits-plus")

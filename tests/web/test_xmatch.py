@@ -67,6 +67,11 @@ def test_stilts_gets_the_best_row_of_an_upload_for_each_of_a_catalog(anonymous):
     assert pairs == matched(anonymous, "optical", MINE, find="nearest")
 
 
+def test_a_catalog_is_not_given_another_position(site):
+    assert post(site, colRA2="ra", colDec2="DEJ2000").ok
+    assert "position that it was stored with" in post(site, colRA2="ra", colDec2="mag").text
+
+
 def test_an_upload_needs_no_ids_whatever_its_columns_are_called(site):
     text = "name,alpha,delta\n,0,90\nlost,,\n"
     options = {"colRA1": "alpha", "colDec1": "delta", "distMaxArcsec": 5, "RESPONSEFORMAT": "json"}

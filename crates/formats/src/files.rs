@@ -5,6 +5,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use skyweave_error::{Error, Result, invalid};
 
@@ -175,11 +176,26 @@ fn may_hold_rows(path: &Path, size_bytes: u64) -> bool {
     Format::of(path).is_ok() || (size_bytes > 0 && !is_not_data)
 }
 
+/// Where `key` becomes a pattern. As on a disk, a name in brackets that exists means itself.
+fn first_wildcard(bucket: &Arc<Bucket>, key: &str) -> Result<Option<usize>> {
+    let mut start = 0;
+    while let Some(place) = key[start..].find(WILDCARDS).map(|place| start + place) {
+        start = key[place..].find('/').map_or(key.len(), |end| place + end);
+        let name = &key[..start];
+        let exists =
+            || Ok::<_, Error>(bucket.object(name)?.is_some() || !bucket.list(name)?.is_empty());
+        if name.contains(['*', '?']) || !exists()? {
+            return Ok(Some(place));
+        }
+    }
+    Ok(None)
+}
+
 fn in_bucket(address: &str) -> Result<Vec<InputFile>> {
     let (name, key) = address.split_once('/').unwrap_or((address, ""));
     let bucket = Bucket::named(name)?;
     let file = |key: &str, object| InputFile::in_bucket(format!("s3://{name}/{key}"), object);
-    let wildcard = key.find(WILDCARDS);
+    let wildcard = first_wildcard(&bucket, key)?;
     // Some buckets may be read but not listed.
     if wildcard.is_none()
         && Format::of(Path::new(key)).is_ok()

@@ -5,7 +5,7 @@
 //! anything is parsed, each word but a few keywords is quoted, which leaves it a mere name.
 
 use datafusion::sql::sqlparser::dialect::GenericDialect;
-use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer, Whitespace};
 use skyweave_error::{Result, invalid};
 
 use crate::Condition;
@@ -84,11 +84,26 @@ pub(crate) fn restrict(sql: &str) -> Result<String> {
     Ok(restricted.join(" "))
 }
 
+/// Only a line feed ends a `--` comment, so all that follows a lone carriage return would be lost.
+pub fn check_comment_ends(token: &Token) -> Result<()> {
+    match token {
+        Token::Whitespace(Whitespace::SingleLineComment { comment, .. })
+            if comment.trim_end().contains('\r') =>
+        {
+            Err(invalid!(
+                "a comment's line ends in a carriage return alone; end it with a line feed"
+            ))
+        }
+        _ => Ok(()),
+    }
+}
+
 fn tokens(sql: &str) -> Result<Vec<Token>> {
     let tokens = Tokenizer::new(&GenericDialect, sql).tokenize();
     let mut tokens = tokens.map_err(|cause| {
         invalid!("cannot read the condition ({cause}); write SQL like 'mag < 20'")
     })?;
+    tokens.iter().try_for_each(check_comment_ends)?;
     tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
     Ok(tokens)
 }

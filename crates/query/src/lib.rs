@@ -39,6 +39,7 @@ pub use coercion::{
 pub use effort::Efforts;
 pub use failure::{broke, carry, explain, needs_more_memory};
 pub use functions::{Positions, SkyFunction};
+pub use grammar::check_comment_ends;
 pub use moments::aggregates;
 pub use numbers::{NumberFunction, WIDE_KEY, as_written, comparable, exactly};
 pub use pace::execute_paced;

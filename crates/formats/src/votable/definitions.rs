@@ -52,6 +52,17 @@ impl Definitions {
         Ok(xml.tag())
     }
 
+    /// Whether any of `columns` refers to a frame here that cannot be taken for ICRS.
+    pub(super) fn has_other_frame_for(&self, columns: &[Column]) -> bool {
+        columns.iter().any(|column| self.frame_of(column).is_some_and(Option::is_some))
+    }
+
+    fn frame_of(&self, column: &Column) -> Option<&Option<OtherFrame>> {
+        let find =
+            |id: &String| self.frames.get(id).or_else(|| self.frames.get(self.links.get(id)?));
+        [&column.reference, &column.id].into_iter().flatten().find_map(find)
+    }
+
     /// Gives a table's columns the nulls and the frames that they refer to.
     pub(super) fn apply(&self, columns: &mut [Column]) -> Result<()> {
         let mut is_any_frame_used = false;
@@ -62,11 +73,7 @@ impl Definitions {
                 })?;
                 null.as_ref().inspect(|word| column.set_null(word));
             }
-            let frame_of =
-                |id: &String| self.frames.get(id).or_else(|| self.frames.get(self.links.get(id)?));
-            if let Some(frame) =
-                [&column.reference, &column.id].into_iter().flatten().find_map(frame_of)
-            {
+            if let Some(frame) = self.frame_of(column) {
                 is_any_frame_used = true;
                 frame.as_ref().inspect(|frame| frame.mark(&mut column.field));
             }

@@ -123,8 +123,14 @@ impl<R: Read> Reader<R> {
     }
 
     fn finish(&mut self) -> Result<()> {
-        if find_table(&mut self.xml, &mut Definitions::default())? || self.xml.has_more_tables()? {
+        let mut later = Definitions::default();
+        if find_table(&mut self.xml, &mut later)? || self.xml.has_more_tables()? {
             return Err(flawed("has more than one TABLE; save the one that you want by itself"));
+        }
+        if later.has_other_frame_for(&self.columns) {
+            return Err(flawed(
+                "defines its columns' frame after its rows; put the COOSYS before the TABLE",
+            ));
         }
         match self.promised_rows {
             Some(promised) if promised != self.rows => Err(flawed(format_args!(

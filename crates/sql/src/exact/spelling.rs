@@ -584,6 +584,19 @@ impl Speller<'_> {
         clause.visit(&mut visitor).break_value().map_or(Ok(()), Err)
     }
 
+    /// DataFusion would take `o.fit.id`, a struct's field, for the `id` of a table that is called `fit`.
+    fn check_field_is_no_column(&self, path: &[Ident]) -> Result<()> {
+        let [column, field, ..] = path else { return Ok(()) };
+        let mut namesakes = self.scopes.iter().filter_map(|scope| scope.relation(column));
+        if namesakes.any(|table| !table.columns.meant_by(field).is_empty()) {
+            return Err(invalid!(
+                "'{:.80}' is both a struct and a table; give the table another name with AS",
+                column.value
+            ));
+        }
+        Ok(())
+    }
+
     /// Spells `column`, `table.column` or `schema.table.column`. A struct's fields may follow.
     fn path(&self, parts: &mut [Ident]) -> Result<()> {
         for (depth, scope) in self.scopes.iter().enumerate().rev() {
@@ -597,6 +610,7 @@ impl Speller<'_> {
                     let found = relation.columns.meant_by(column);
                     if !found.is_empty() {
                         relation.check_is_in(&parts[..place])?;
+                        self.check_field_is_no_column(&parts[place + 1..])?;
                         parts[place].value = relation.name.clone().unwrap_or_default();
                         return self.spell(&mut parts[place + 1], &found);
                     }

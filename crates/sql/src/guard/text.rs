@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_query::Language;
+use skyweave_query::{Language, check_comment_ends};
 
 use super::allowed::check_forms;
 use super::dialect::{Metered, is_bare};
@@ -106,6 +106,7 @@ pub fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
 
 fn tokenize(text: &str, language: Language) -> Result<Vec<TokenWithSpan>> {
     let mut tokens = tokens(text)?;
+    tokens.iter().try_for_each(|it| check_comment_ends(&it.token))?;
     // The parser would take `1_000` for 1, with `_000` for its name.
     for pair in tokens.windows(2) {
         if let (Token::Number(digits, _), Token::Word(word)) = (&pair[0].token, &pair[1].token)

@@ -42,6 +42,16 @@ impl Table {
         let Some(file) = given.file(&table)? else {
             let name = catalog_name(&given.require::<String>(&table)?)?.to_owned();
             let layout = caller.layout(&name).await?;
+            // Clients name a position for every table, so a name that is no column's means nothing.
+            for (parameter, own) in [(&ra, layout.ra), (&dec, layout.dec)] {
+                let named = given.get::<String>(parameter)?;
+                if named.and_then(|of| layout.schema.index_of(&of).ok()).is_some_and(|of| of != own)
+                {
+                    return Err(invalid!(
+                        "'{name}' is matched by the position that it was stored with; leave {parameter} out, or upload its rows"
+                    ));
+                }
+            }
             return Ok(Self {
                 source: Source::Catalog(name),
                 id: Some(layout.schema.field(layout.id).name().clone()),
