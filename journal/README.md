@@ -19,13 +19,18 @@ A fix that has no such paragraph has been checked only by its author and its tes
 These are the README's [known issues](../README.md#known-issues).
 
 - [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
+- [A column of astropy's that is called `08` or `09` is refused, or loses its unit](bug-column_called_08.md)
 - [Some CSV files whose header starts with `#` lose their first row](bug-commented_header_looks_like_a_comment.md)
+- [A drain that was confirmed can be undone, if it was asked for twice beside another](bug-confirmed_drain_is_undone.md)
 - [Two kinds of CSV with no text in their ids are refused](bug-csv_ids_that_are_empty.md)
 - [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
 - [With one member of the ledger gone, a loss of power leaves the cluster down until a person acts](bug-lost_machine_stops_a_cold_start.md)
+- [A replaced machine of the ledger that never stopped can vote with a member that has not heard of the change](bug-member_keeps_an_old_address.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
+- [A refused relation of DuckDB can keep its connection busy for a moment](bug-refused_relation_holds_connection.md)
+- [A column that a join shares can be the second table's in a HAVING, or be called ambiguous](bug-shared_column_in_rare_places.md)
 - [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
 
 ### Fixed, and checked independently
@@ -37,6 +42,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A long list that a statement named many times took a gateway past 4 GiB](bug-a_list_is_copied_into_every_clause.md)
 - [A file with another pack's bytes passed every checksum](bug-a_pack_with_anothers_bytes_passes.md)
 - [A bulk load that was refused after a long upload was not tried again](bug-a_refused_load_gives_up_at_once.md)
+- [A place that had the back-up of a store's copy accepted the store's too, if the store had forgotten the catalog in which they differed](bug-a_store_backs_up_after_its_copy.md)
 - [A window in SQL went on for some seconds after its call had ended](bug-a_window_outlives_its_call.md)
 - [A node that took the address of a drained one was taken for dead](bug-address_of_a_drained_node_is_never_greeted.md)
 - [Two aggregates that differed only in their subqueries were refused](bug-aggregates_with_different_subqueries_refused.md)
@@ -50,11 +56,13 @@ These are the README's [known issues](../README.md#known-issues).
 - [An astropy table that declared FK4 was taken for ICRS](bug-astropy_table_in_fk4_taken_for_icrs.md)
 - [A TAP query with an upload from astroquery never returned](bug-astroquery_tap_upload_hangs.md)
 - [A back-up after `expire` destroyed the one before it](bug-back_up_overwrites_the_last.md)
+- [A gateway whose log nobody read hung every query, while `health` passed](bug-blocked_log_hangs_queries.md)
 - [A command outlasts its timeout if its terminal is paused, or its standard error is a full pipe](bug-blocked_output_outlasts_the_timeout.md)
 - [A gateway that was paused in the middle of a commit could still adopt another ledger](bug-busy_gateway_outlives_its_ledger.md)
 - [`parallax ^ 2` dropped the fraction and flipped a bit](bug-caret_of_a_float_is_no_power.md)
 - [A CASE or a coalesce in the list of an IN was taken for a constant](bug-case_in_a_list_is_taken_for_a_constant.md)
 - [Some hundreds of wide, empty catalogs killed every gateway, and again at each restart](bug-catalogs_kill_gateways_for_good.md)
+- [Periods of different frequencies were mixed if they were categories](bug-categories_of_periods_are_mixed.md)
 - [128 INTERSECTs of VALUES spun a core until the timeout](bug-chain_of_values_never_ends.md)
 - [After the `margin` setting was changed, each row of a catalog was copied into dozens of cells](bug-changed_margin_multiplies_rows.md)
 - [A child that was forked during its parent's first query hung in its own](bug-child_forked_in_the_first_query_hangs.md)
@@ -70,15 +78,18 @@ These are the README's [known issues](../README.md#known-issues).
 - [Several gateways together could bury a slow ledger in copies of their requests](bug-copies_of_requests_bury_a_slow_ledger.md)
 - [One reader's costly condition kept a node's core from everybody else for minutes](bug-costly_condition_blocks_other_users.md)
 - [A statement was told that it was too large when other queries held the memory](bug-crowded_statement_is_refused_for_good.md)
+- [A CSV whose lines end in CR alone was taken for a table of no rows](bug-csv_with_cr_has_no_rows.md)
 - [A CSV was refused if a column of floats happened to be whole or empty](bug-csv_with_whole_or_empty_column_refused.md)
 - [Ctrl-C in an ingest without a key threw away the key that had been made](bug-ctrl_c_hides_the_key.md)
 - [A gateway that was cut off from the nodes gave a partial answer, though the others could give it all](bug-cut_off_gateway_marks_sky_missing.md)
 - [Cutting a large table read as much of it back from the disk as there were cores](bug-cutting_reads_back_every_run_at_once.md)
+- [A pyarrow dataset lost its files' units, masks and scales of time](bug-dataset_loses_its_notes.md)
 - [Beside a date, text lost its time of day, and a number counted days since 1970](bug-date_against_text_or_a_number.md)
 - [In a CASE or a UNION with a date, text lost its time of day, and a number became a day of 1970](bug-date_and_text_in_one_column.md)
 - [A constant that was cast to DECIMAL gained or lost digits](bug-decimal_constant_passes_through_a_double.md)
 - [Where a decimal met a float, the float was forced into a decimal of 15 places](bug-decimals_against_doubles.md)
 - [The default of lag or lead was changed to fit its column, without a word](bug-default_of_lag_is_cast_silently.md)
+- [astropy's file was refused if a description ended in a dash](bug-description_ending_in_a_dash.md)
 - [A column that was a dict was stored by its keys](bug-dict_of_dicts_stores_the_keys.md)
 - [Some DISTINCT aggregates failed beside others](bug-distinct_aggregates_fail_in_company.md)
 - [The pattern `survey/**` left out the files that lay directly in `survey`](bug-double_star_pattern_drops_files.md)
@@ -90,6 +101,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [An embedded store acknowledged a commit that a loss of power could still undo](bug-embedded_receipt_for_an_unsynced_commit.md)
 - [Opening an embedded store with the wrong ledger deleted all its rows](bug-embedded_store_deletes_a_strangers_segments.md)
 - [A CSV of no rows was refused by a catalog whose ids are text](bug-empty_csv_refused_by_text_ids.md)
+- [A column of empty lists was refused if its items were an empty slice of text](bug-empty_lists_over_a_slice_refused.md)
 - [A query that listed millions of empty names took three times the memory that it was charged](bug-empty_names_fill_a_gateway.md)
 - [A stream with an empty slice of text in it was refused](bug-empty_slice_of_text_refused.md)
 - [A gateway died of a segmentation fault when it ended an idle user's threads](bug-ending_a_users_threads_kills_the_gateway.md)
@@ -100,6 +112,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A pyarrow dataset with a filter was refused](bug-filtered_dataset_refused.md)
 - [Only the first table of a FITS file was read](bug-fits_further_tables_dropped.md)
 - [astropy misread or refused some FITS files that we wrote](bug-fits_output_misread_by_astropy.md)
+- [A table of FITS-plus lost its frame when an image was put before it](bug-fits_plus_frame_goes_by_number.md)
 - [A FITS file of STILTS or TOPCAT in FK4 was taken for ICRS](bug-fits_plus_loses_its_frame.md)
 - [The records of `fits.getdata` lost their nulls and units](bug-fits_record_array_loses_nulls_and_units.md)
 - [A coordinate in FK5 with a distance of 0 was stored at (0, 0)](bug-fk5_coordinate_of_zero_distance_moves.md)
@@ -140,11 +153,14 @@ These are the README's [known issues](../README.md#known-issues).
 - [Parquet files that were joined end to end gave the rows of one](bug-joined_parquet_files_lose_rows.md)
 - [Of VOTables that were joined end to end, only the first was read](bug-joined_votables_give_only_the_first.md)
 - [TAP and xMatch wrote infinities and NaNs as null in JSON](bug-json_writes_infinity_as_null.md)
+- [A huge default of lag cut its column's quotients to four places](bug-lag_default_makes_four_places.md)
 - [A default of -1.0 made lag round unsigned ids](bug-lag_rounds_unsigned_ids.md)
 - [Wide matches and large saves timed out while a rack and a machine were cut off from the other nodes](bug-large_saves_are_slow_beside_a_cut.md)
+- [A sender's first batch after a restore could undo a drop, if it was held up for long enough](bug-late_batch_outwaits_a_restore.md)
 - [A merge that was recorded late named a segment that no disk had, and the sound originals were then deleted](bug-late_merge_destroys_acknowledged_batches.md)
 - [A batch's match with a later catalog changed when that catalog was dropped and loaded again](bug-later_catalog_changes_a_result.md)
 - [A gateway said that there was no such catalog, a moment after that catalog had been acknowledged](bug-later_catalog_is_not_found.md)
+- [A member that had been given a replaced machine's new address still voted with the old one](bug-leader_keeps_the_old_machine.md)
 - [A member with an old disk could die of a message from a leader that had already stepped down](bug-leaders_last_words_kill_an_old_disk.md)
 - [The ledger of a copy of an embedded store had the original's later batches deleted](bug-ledger_of_a_copy_deletes_later_batches.md)
 - [A mutual match with an uploaded field on the left killed the gateway too](bug-left_upload_for_a_mutual_match.md)
@@ -158,6 +174,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [Stores with tens of thousands of batches used up their process's memory mappings](bug-mapped_packs_use_up_the_process.md)
 - [A server that waited for a page of a mapped file called its disk sound](bug-mapped_pages_are_not_watched.md)
 - [A byte-order mark at the start of `revoked` left its first name admitted](bug-marked_list_admits_the_revoked.md)
+- [A masked radial velocity erased the proper motion of a coordinate in FK5 or galactic](bug-masked_speed_loses_proper_motion.md)
 - [A member of the ledger was now and then killed as it started](bug-member_dies_as_it_starts.md)
 - [A mirror that had only been read was refused after its next copying](bug-merged_mirror_is_refused.md)
 - [The originals of a load's merged parts were deleted though nobody had looked for the merged segment](bug-merged_parts_of_a_load_are_swept_unseen.md)
@@ -165,10 +182,12 @@ These are the README's [known issues](../README.md#known-issues).
 - [min and max of structs were wrong if a field was null](bug-min_of_structs_depends_on_row_order.md)
 - [A reader's list of missing ranges took a gateway past 4 GiB](bug-missing_ranges_fill_memory.md)
 - [A bare name in a subquery meant the outer table's column if the subquery's table had it in another case](bug-name_in_another_case_takes_outer_column.md)
+- [A NaN among the texts of an ECSV file became the text `NaN`](bug-nan_among_texts_becomes_a_text.md)
 - [A NaN was a number in an astropy table and its Parquet file, but null in its other files](bug-nan_differs_between_table_and_file.md)
 - [A decimal of 32 or 64 bits was cast to an integer when it met one](bug-narrow_decimals_become_integers.md)
 - [Reading a very wide catalog that was in thousands of small segments took gigabytes](bug-nearest_opens_every_column_of_every_batch.md)
 - [A nearest match with a large k kept a node busy for minutes, or took it past 4 GiB](bug-nearest_with_a_large_k.md)
+- [A negated column of a USING was called ambiguous in a GROUP BY](bug-negated_shared_column_refused.md)
 - [A header of 1 MB with nested anchors took 2.1 GB to read](bug-nested_yaml_anchors_fill_memory.md)
 - [Inside a list or a struct, -0.0 and 0.0 made two groups, and so did two NaNs](bug-nested_zeros_and_nans_differ.md)
 - [A new gateway refused queries and `health` while fewer than half the racks were back](bug-no_health_while_few_nodes_are_back.md)
@@ -182,6 +201,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A sender that outlived its cluster cut visits by the old chart, and the new cluster stored them](bug-old_chart_corrupts_a_new_cluster.md)
 - [An old copy of the ledger was believed if a gateway started before the nodes](bug-old_ledger_passes_if_nodes_start_late.md)
 - [A machine that booted again after it had been replaced stopped every gateway](bug-old_machine_returns_and_stops_gateways.md)
+- [A node's old machine, wiped and left on, took its name back when the new one restarted](bug-old_machine_takes_its_name_back.md)
 - [A restored cluster committed its predecessor's vouchers, for rows that none of its disks had](bug-old_vouchers_break_a_restored_cluster.md)
 - [An older build took a store with signed packs for one that had lost its files](bug-older_build_misreads_signed_packs.md)
 - [One segment that could not be merged held up its whole cell, and in the end its catalog](bug-one_bad_segment_holds_up_its_cell.md)
@@ -203,6 +223,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A subquery could not use a column that the outer query's join shares](bug-outer_shared_column_refused.md)
 - [FITS, VOTable and ECSV output dropped the mark of another frame](bug-output_drops_other_frame.md)
 - [The footers of all a folder's Parquet files were held at once](bug-parquet_footers_fill_memory.md)
+- [An interval in a Parquet file lost its months](bug-parquet_interval_loses_months.md)
 - [A part of a load that a drop had overtaken waited for a slow gateway until its timeout](bug-part_beside_a_drop_waits_for_a_slow_gateway.md)
 - [The parts of a load timed out at gateways that hardly ran, though others were sound](bug-parts_wait_for_a_gateway_that_hardly_runs.md)
 - [Anyone who had ever been a sender could fill a node's memory](bug-pass_fills_node_memory.md)
@@ -224,11 +245,13 @@ These are the README's [known issues](../README.md#known-issues).
 - [A quotient, a mean or a median of decimals lost digits](bug-quotients_of_decimals_lose_digits.md)
 - [A named RA with no twin went with the declination of another pair](bug-ra_alone_takes_another_pairs_dec.md)
 - [A RANGE frame that ends in n PRECEDING gave equal keys different frames](bug-range_frame_splits_null_keys.md)
+- [A rare sort key beside a GROUP BY was refused, and another disagreed with the reference](bug-rare_sort_keys_beside_groups.md)
 - [A few rare statements got another order, or another default of lag](bug-rare_sql_forms_answered_wrongly.md)
 - [A few honest statements in which two things have one name were refused](bug-rare_sql_forms_refused.md)
 - [One read-only disk failed calls that other machines could have answered](bug-read_only_disk_fails_calls.md)
 - [A member of the ledger on a read-only disk could stop a cold start, and kept the others busy](bug-read_only_member_stops_a_cold_start.md)
 - [Ten messages with a polygon in them stopped a gateway's visits for half a minute](bug-reading_a_polygon_stops_visits.md)
+- [A relation of DuckDB that hid a stream was acknowledged with no rows when it was sent again](bug-relation_over_a_stream_is_sent_empty.md)
 - [A replaced machine of the ledger booted again, and voted](bug-replaced_member_boots_again.md)
 - [A replaced machine of the ledger could still vote, if its own `/etc/hosts` gave it the member's name](bug-replaced_member_knows_its_own_name.md)
 - [One node that kept restarting could stop a bulk load or a restore](bug-restarting_node_stops_a_load.md)
@@ -236,6 +259,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [`restore` said "restored" to a target whose rows were gone](bug-restore_says_restored_and_does_nothing.md)
 - [Restoring a few megabytes of a catalog with very many columns took gigabytes](bug-restoring_a_wide_catalog_takes_gigabytes.md)
 - [A restore into an embedded store read up to 768 MiB ahead of its disk](bug-restoring_reads_far_ahead.md)
+- [A result gave other rows if the store that was served to it was replaced by an older copy of its folder](bug-result_outlives_an_older_copy.md)
 - [A retraction that lost a race with a drop was acknowledged with the drop's version](bug-retraction_given_a_drops_version.md)
 - [A retraction ended as `OutcomeUnknown`, with nearly all of its timeout left](bug-retraction_is_left_in_doubt.md)
 - [A retraction said that there was no such batch, and left its rows, if the load had just become whole](bug-retraction_misses_a_load_that_becomes_whole.md)
@@ -246,6 +270,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A save waited a whole minute for one node whose disk stood still](bug-save_waits_for_one_stuck_disk.md)
 - [Large saves timed out while some nodes could reach the gateways, but not the other nodes](bug-saves_fail_when_nodes_cannot_reach_each_other.md)
 - [While some nodes could not call the others, saves took longer the more of them there were](bug-saves_queue_behind_fetches_that_must_fail.md)
+- [Positions in radians were stored as degrees if a pyarrow scanner had renamed them](bug-scanner_renames_radians.md)
 - [Batches that were scattered over the sky made a segment in every cell, until a gateway or a node ran out of memory](bug-scattered_batches_fill_memory.md)
 - [A pack that was written to during its scrub counted as checked](bug-scrub_passes_a_file_that_changed_under_it.md)
 - [Every user of a node's machine could read its segments](bug-segments_readable_by_everyone.md)
@@ -256,18 +281,21 @@ These are the README's [known issues](../README.md#known-issues).
 - [A file with two coordinates in FK5 J2000 was refused](bug-shared_equinox_refused.md)
 - [690 bytes of SQL took a gateway past 4 GiB while they were planned](bug-short_statement_kills_gateway.md)
 - [A short timeout could decide the outcome of some tests](bug-short_timeouts_decide_some_tests.md)
+- [A condition on `right.mag` also filtered a left table with a struct called `right`](bug-side_taken_for_a_struct.md)
 - [Slow readers could take a gateway of many cores past 4 GiB](bug-slow_readers_eat_the_last_half_gibibyte.md)
 - [A few users' slowly read statements took a gateway past 4 GiB](bug-slow_readers_kill_gateway.md)
 - [A table in small batches, each with a large dictionary, killed the gateway](bug-small_batches_keep_their_messages.md)
 - [Catalogs of four batches each got round both limits on small segments, and others were refused for their debt](bug-small_catalogs_pass_between_the_limits.md)
 - [Small Parquet files took gigabytes of memory](bug-small_parquet_files_fill_memory.md)
 - [A hand-made schema of a few kilobytes decoded to gigabytes](bug-small_schemas_fill_memory.md)
+- [A sort key was refused if a part of it was a group's key with a subquery](bug-sort_beside_group_key_with_subquery.md)
 - [One user's sorts and windows, which cannot pause, held up everybody's statements on a gateway](bug-sort_holds_up_other_users.md)
 - [A node that was started on another node's disk could delete packs there](bug-staging_settled_on_a_strangers_disk.md)
 - [Connections that sent one byte took all of a server's files, for ever](bug-stalled_handshakes_never_end.md)
 - [The place of a shared column in a * depended on the tables' names](bug-star_moves_a_shared_column.md)
 - [`cluster start` could return before the cluster was healthy again](bug-start_returns_before_the_disk_is_checked.md)
 - [A slow but steady reader was ended as if it were idle](bug-steady_reader_is_ended.md)
+- [A steward that was cut off from the last copies of some segments stayed in office](bug-steward_cut_from_half_stays.md)
 - [A steward that reached three nodes of ten stayed in office](bug-steward_cut_from_most_nodes_stays.md)
 - [Over HTTP/1.0, a gateway that was stopped in mid-answer gave a short table that looked whole](bug-stopped_gateway_cuts_csv_short_silently.md)
 - [A store of 5aa71dc is later refused to its owner, if root was the first to open it with this build](bug-store_first_opened_by_root_is_refused.md)
@@ -276,6 +304,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A query waited for a node whose reads hung, as long as that node stored batches](bug-stuck_reads_hold_queries.md)
 - [Two rare uses of a subquery beside a GROUP BY were refused](bug-subquery_beside_groups_refused.md)
 - [A sum of decimals wrapped round silently](bug-sum_of_decimals_wraps_round.md)
+- [A process whose embedded store was swapped for another could delete or spoil that other](bug-swapped_store_is_harmed.md)
 - [Queries of TAP_SCHEMA took gigabytes when columns had long descriptions](bug-tap_schema_fills_memory.md)
 - [TAP read the wrong file when two parts had like names](bug-tap_takes_the_wrong_upload.md)
 - [Text that was compared with a decimal was rounded to the decimal's places](bug-text_is_rounded_to_a_decimals_places.md)
@@ -285,6 +314,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [Frames of one byte filled a server's memory, with no credentials](bug-tiny_frames_fill_memory.md)
 - [`to_pandas` raised on some nested types](bug-to_pandas_raises_on_nested_types.md)
 - [A TAP job's TSV result, uploaded again, became one column](bug-tsv_result_uploaded_as_one_column.md)
+- [Two drains at once could leave a cluster with too few racks](bug-two_drains_pass_the_rack_check.md)
 - [Two relations of one DuckDB connection raised DuckDB's own error](bug-two_duckdb_relations_refused.md)
 - [Of two nested subqueries that read alike and had no names, one was left out](bug-two_like_subqueries_count_once.md)
 - [Two Rust tests could hang or fail by chance](bug-two_rust_tests_fail_by_chance.md)
@@ -295,6 +325,9 @@ These are the README's [known issues](../README.md#known-issues).
 - [The pairs of a very large receipt could not always be read afterwards](bug-unread_pairs_cannot_be_read.md)
 - [The null of an unsigned FITS column from astropy was read as a number](bug-unsigned_fits_null_becomes_a_value.md)
 - [A loss of power just after etcd's snapshot could make all five members count as damaged](bug-unsynced_snapshot_name_stops_the_ledger.md)
+- [An upload's format was guessed wrongly](bug-upload_in_the_wrong_format.md)
+- [After the `margin` setting was raised, each row of an upload was copied into every cell nearby](bug-upload_margin_multiplies_rows.md)
+- [A TAP upload with the name of a catalog was confused with it](bug-upload_named_like_a_catalog.md)
 - [A USING in a subquery took a column out of another query's *](bug-using_in_a_subquery_drops_a_column.md)
 - [`verify` failed right answers on a region's edge, and passed files that it could not read](bug-verify_misjudges.md)
 - [`skyweave verify` rejected our own CSV when an id was `NA`](bug-verify_rejects_an_id_of_na.md)
@@ -311,42 +344,23 @@ These are the README's [known issues](../README.md#known-issues).
 
 ### Fixed or looked into, and not yet checked independently
 
-- [A place that had the back-up of a store's copy accepted the store's too, if the store had forgotten the catalog in which they differed](bug-a_store_backs_up_after_its_copy.md)
-- [A gateway whose log nobody read hung every query, while `health` passed](bug-blocked_log_hangs_queries.md)
-- [Periods of different frequencies were mixed if they were categories](bug-categories_of_periods_are_mixed.md)
+- [A comment that ended in a carriage return swallowed the rest of a statement](bug-comment_swallows_the_next_line.md)
+- [A VOTable's frame was ignored if it was defined after the rows](bug-coosys_after_its_table.md)
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
-- [A CSV whose lines end in CR alone was taken for a table of no rows](bug-csv_with_cr_has_no_rows.md)
-- [A pyarrow dataset lost its files' units, masks and scales of time](bug-dataset_loses_its_notes.md)
-- [astropy's file was refused if a description ended in a dash](bug-description_ending_in_a_dash.md)
-- [A column of empty lists was refused if its items were an empty slice of text](bug-empty_lists_over_a_slice_refused.md)
+- [Every relation of DuckDB was refused after `SET explain_output='all'`](bug-explain_output_refuses_relations.md)
 - [On a fast machine, the audit's flood might have met no refusal](bug-fast_machine_serves_the_whole_flood.md)
-- [A table of FITS-plus lost its frame when an image was put before it](bug-fits_plus_frame_goes_by_number.md)
-- [A huge default of lag cut its column's quotients to four places](bug-lag_default_makes_four_places.md)
-- [A sender's first batch after a restore could undo a drop, if it was held up for long enough](bug-late_batch_outwaits_a_restore.md)
-- [A member that had been given a replaced machine's new address still voted with the old one](bug-leader_keeps_the_old_machine.md)
-- [A masked radial velocity erased the proper motion of a coordinate in FK5 or galactic](bug-masked_speed_loses_proper_motion.md)
+- [A struct's field was taken for a column of a table that had the struct's name](bug-field_taken_for_a_tables_column.md)
 - [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
-- [A NaN among the texts of an ECSV file became the text `NaN`](bug-nan_among_texts_becomes_a_text.md)
-- [A negated column of a USING was called ambiguous in a GROUP BY](bug-negated_shared_column_refused.md)
-- [A node's old machine, wiped and left on, took its name back when the new one restarted](bug-old_machine_takes_its_name_back.md)
-- [An interval in a Parquet file lost its months](bug-parquet_interval_loses_months.md)
-- [Two rare sort keys beside a GROUP BY were refused or misread](bug-rare_sort_keys_beside_groups.md)
-- [A relation of DuckDB that hid a stream was acknowledged with no rows when it was sent again](bug-relation_over_a_stream_is_sent_empty.md)
+- [A receipt that read its pairs later could give those of a restored store](bug-receipt_outlives_a_restore.md)
 - [A result that was held while an older back-up was restored gave other rows](bug-result_outlives_a_restore.md)
-- [A result gave other rows if the store that was served to it was replaced by an older copy of its folder](bug-result_outlives_an_older_copy.md)
-- [Positions in radians were stored as degrees if a pyarrow scanner had renamed them](bug-scanner_renames_radians.md)
+- [An S3 key with brackets read another object](bug-s3_key_with_brackets.md)
+- [A scanner that renamed a column lost its mask or its frame](bug-scanner_rename_loses_mask_and_frame.md)
 - [Drops did not fence a sender that had stayed connected while an older back-up was restored](bug-sender_outlives_a_restore.md)
-- [A condition on `right.mag` also filtered a left table with a struct called `right`](bug-side_taken_for_a_struct.md)
-- [A sort key was refused if a part of it was a group's key with a subquery](bug-sort_beside_group_key_with_subquery.md)
 - [`SELECT t.* FROM TAP_UPLOAD.t` was refused](bug-star_of_an_upload_refused.md)
-- [A steward that was cut off from the last copies of some segments stayed in office](bug-steward_cut_from_half_stays.md)
-- [A process whose embedded store was swapped for another could delete or spoil that other](bug-swapped_store_is_harmed.md)
+- [A relation that sampled a stream was acknowledged with no rows when it was sent again](bug-stream_hidden_by_plan.md)
 - [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](bug-the_audit_of_thirty_machines.md)
-- [Two drains at once could leave a cluster with too few racks](bug-two_drains_pass_the_rack_check.md)
-- [An upload's format was guessed wrongly](bug-upload_in_the_wrong_format.md)
-- [After the `margin` setting was raised, each row of an upload was copied into every cell nearby](bug-upload_margin_multiplies_rows.md)
-- [A TAP upload with the name of a catalog was confused with it](bug-upload_named_like_a_catalog.md)
 - [`skyweave verify --at` could call a right answer wrong](bug-verify_at_uses_newer_columns.md)
+- [xMatch ignored the position that was named for a catalog](bug-xmatch_ignores_named_positions.md)
 
 ## The decisions
 

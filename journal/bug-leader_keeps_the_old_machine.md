@@ -16,3 +16,5 @@ A look-up that fails closes nothing. A new machine that finds a member silent wa
 
 **What it rests on.** Every member's resolver must give the new address before the new machine is started. One that answers from an old cache, or not at all, while the new machine cannot reach that member either, leaves the old connection open.
 Stopping the old machine first makes that harmless. It is [a known issue](bug-member_keeps_an_old_address.md).
+
+**Independent check.** On `7777dbd` the script that first showed the bug now passes. Two variations gave no second leader and lost none of 244 confirmed writes: the leader and the old machine cut off together during the replacement, and new connections dropped between the new machine and the leader. With the members' names taken out of their hosts files for 10 s, writes went on. With the names flapping to wrong addresses for 20 s, the longest pause was 2.1 s, and none of 129 writes was lost. Each was run once, and no real name server was used.

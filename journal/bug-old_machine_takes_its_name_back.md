@@ -12,3 +12,5 @@ and never greeted the new addresses again. 42 of 384 segments stayed unreachable
 **Test.** `a_wiped_machine_takes_its_name_back_only_by_a_join`, in `cluster/src/roster/tests.rs`.
 
 **Cost.** A node that has both a new disk and a new address is no longer taken in without a `join`, even if the gateways' list of nodes has that address.
+
+**Independent check.** On `7777dbd` the script that first showed the bug was run once, unchanged. The cluster ended healthy, with all 40,000 rows. No variation was tried.

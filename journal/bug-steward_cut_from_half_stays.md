@@ -14,3 +14,5 @@ Each holds one half of the rule. Only the script, which needs root, has played t
 
 **Cost.** While some segment has no copy that answers, which takes more faults than are promised, the office passes once to each gateway. The cluster's clock then runs at a sixth of its speed, so garbage and old versions stay longer, and drains end later.
 While any node has long been silent, each idle round goes through the segments once more.
+
+**Independent check.** On `7777dbd` the steward was cut off from two of ten nodes, and in another run from four; on `f6cf2d5`, from five. Each time the other gateway took over, and the cluster was healthy within 10 s. Links that come and go were not tried.

@@ -63,3 +63,8 @@ with assertions of the same SQL, which lacked only a change to the refusal for l
 | 157 | DuckDB refused them, or they took too long. |
 
 None of the 105,000 had a wrong answer. One change to SQL came while they ran, and is not in those builds: [the refusal of a number as the default for a date](bug-number_as_a_default_date.md).
+
+## A fourth long run
+
+It was played on a release build of 7777dbd, in the new worlds 6001 to 6041. Of 102,500 statements, 101,559 had DuckDB's answer, which had rows in 55,751 of them. The checker excused 791 refusals, and DuckDB gave no answer to 150. None differed.
+Yet testers found [wrong](bug-rare_sort_keys_beside_groups.md) [answers](bug-shared_column_in_rare_places.md) in the same SQL, in forms that these statements never have.
