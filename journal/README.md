@@ -30,7 +30,10 @@ These are the README's [known issues](../README.md#known-issues).
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A refused relation of DuckDB can keep its connection busy for a moment](bug-refused_relation_holds_connection.md)
+- [A pyarrow scanner can still lose a mask or a frame](bug-scanner_renames_onto_a_column.md)
 - [A column that a join shares can be the second table's in a HAVING, or be called ambiguous](bug-shared_column_in_rare_places.md)
+- [A catalog's name means an upload of the same name, once the catalog has an AS](bug-short_name_means_the_upload.md)
+- [An ORDER BY that computes with an aggregate can sort by the group instead](bug-sort_by_an_aggregate_takes_the_group.md)
 - [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
 
 ### Fixed, and checked independently
