@@ -17,6 +17,7 @@ use crate::check::touch;
 
 pub(crate) const FIELD_RADIUS_ARCSEC: f64 = 2.0;
 pub(crate) const FIELD_CONE_DEG: f64 = 5.0;
+pub(crate) const CONE_DEG: f64 = 0.2;
 
 /// Of every twenty queries, this many are of each kind.
 const MIX: [(Kind, usize); 4] =
@@ -32,7 +33,7 @@ pub(crate) const FAMOUS_FIELDS: [(&str, (f64, f64)); 5] = [
 pub(crate) const BAADES_WINDOW_DEG: (f64, f64) = (270.9, -30.0);
 
 /// The size of an upload, at a detection scale of 1.
-const UPLOAD_ROWS: f64 = 10_000.0;
+pub(crate) const UPLOAD_ROWS: f64 = 10_000.0;
 
 /// A match is small if it has at most this many left rows. Every cone and upload is small.
 const MOST_ROWS_OF_A_SMALL_MATCH: u64 = 1_000_000;
@@ -72,9 +73,7 @@ pub(crate) fn questions(
     let rows_in = |cone| sky.patch(Catalog::Optical, cone).candidates();
     let rows_loaded = survey.patch.map_or(u64::MAX, rows_in);
     let count = (per_second * night.duration.as_secs_f64()) as usize;
-    let mix = MIX.iter().flat_map(|&(kind, times)| std::iter::repeat_n(kind, times));
-    let mut kinds: Vec<_> = mix.cycle().take(count).collect();
-    kinds.shuffle(draws);
+    let kinds = shuffled_kinds(count, draws);
     let question = |(index, kind)| {
         let send_offset = Duration::from_secs_f64((index as f64 + 0.5) / per_second);
         let sent = &visits[..visits.partition_point(|visit| visit.send_offset <= send_offset)];
@@ -89,7 +88,7 @@ pub(crate) fn questions(
         let radius_deg = match kind {
             Kind::Field => FIELD_CONE_DEG,
             Kind::Tonight | Kind::Upload => latest.field.radius_deg(),
-            Kind::Cone => 0.2,
+            Kind::Cone => CONE_DEG,
         };
         let (cone, mut targets) = (Cone::new(ra_deg, dec_deg, radius_deg)?, any.clone());
         targets.field = cone;
@@ -106,6 +105,14 @@ pub(crate) fn questions(
         Ok(Question { kind, send_offset, cone, is_small, targets })
     };
     kinds.into_iter().enumerate().map(question).collect()
+}
+
+/// The kinds of so many queries, in their usual shares.
+pub(crate) fn shuffled_kinds(count: usize, draws: &mut ChaCha8Rng) -> Vec<Kind> {
+    let mix = MIX.iter().flat_map(|&(kind, times)| std::iter::repeat_n(kind, times));
+    let mut kinds: Vec<_> = mix.cycle().take(count).collect();
+    kinds.shuffle(draws);
+    kinds
 }
 
 impl Question {

@@ -17,6 +17,12 @@ pub struct Costs {
     pub cpu_seconds: f64,
     /// Their `skyweave_network_bytes_total`.
     pub network_bytes: f64,
+    /// The calls that they were sent.
+    #[serde(default)]
+    pub calls: f64,
+    /// The times that they waited for a disk to keep a file or a folder.
+    #[serde(default)]
+    pub syncs: f64,
     /// The catalog rows that moved between nodes.
     pub rows_fetched: f64,
     /// The copies that were stored on another node than their own.
@@ -85,6 +91,8 @@ impl Costs {
             processes_counted: lasted.len(),
             cpu_seconds: growth("process_cpu_seconds_total"),
             network_bytes: growth("skyweave_network_bytes_total"),
+            calls: growth("skyweave_calls_total"),
+            syncs: growth("skyweave_syncs_total"),
             rows_fetched: growth("skyweave_rows_fetched_total"),
             stand_ins: growth("skyweave_stand_ins_total"),
             failovers: growth("skyweave_failovers_total"),

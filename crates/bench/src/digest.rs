@@ -114,7 +114,7 @@ pub(crate) fn rows(batch: &RecordBatch) -> Result<impl Iterator<Item = (i64, f64
     Ok(ids.iter().zip(ra).zip(dec).map(|((&id, &ra_deg), &dec_deg)| (id, ra_deg, dec_deg)))
 }
 
-fn column<'a, Type: ArrowPrimitiveType>(
+pub(crate) fn column<'a, Type: ArrowPrimitiveType>(
     batch: &'a RecordBatch,
     name: &str,
 ) -> Result<&'a [Type::Native]> {

@@ -3,6 +3,8 @@
 //! A [`Bench`] loads a synthetic sky and writes a [`Script`]. Playing that gives a [`Record`]. The
 //! records of all the senders are given to [`check`], on any machine, and make one [`Report`].
 //! A [`Trial`] is the record of something that was timed alone, and is checked with them.
+//!
+//! A [`Pipeline`] is the load of a real camera, a broker or a deep field, on fields of its own.
 
 mod astronomers;
 mod bench;
@@ -12,6 +14,7 @@ mod costs;
 mod crowd;
 mod digest;
 mod load;
+mod pipeline;
 mod play;
 mod record;
 mod report;
@@ -28,6 +31,7 @@ pub use costs::{Costs, Memory};
 pub use crowd::Haul;
 pub use digest::{Claim, Digest};
 pub use load::Loaded;
+pub use pipeline::{Connections, Outcome, Pipeline, Plan, Sender};
 pub use play::unix_time;
 pub use record::{Checked, QueryRecord, Reading, Record, VisitRecord};
 pub use report::Report;

@@ -21,7 +21,7 @@ const BATCHES_AT_ONCE: u32 = 8;
 #[derive(Clone, Debug)]
 pub struct Loaded {
     /// The catalog.
-    pub catalog: &'static str,
+    pub catalog: String,
     /// How many rows this machine sent.
     pub rows: u64,
     /// How long that took.
@@ -88,7 +88,7 @@ impl Bench {
                 (rows, parts_awaited) = (rows + sent, awaited);
             }
         }
-        Ok(Loaded { catalog: name(catalog), rows, took: began.elapsed(), parts_awaited })
+        Ok(Loaded { catalog: name(catalog).into(), rows, took: began.elapsed(), parts_awaited })
     }
 
     /// Gives its rows, and how many pieces are still awaited.
@@ -121,7 +121,7 @@ impl Bench {
             Ok(self.sky.ingest(batch_of(&visit, visit.detections()), self.call())?.rows)
         })?;
         let rows = rows.iter().sum();
-        Ok(Loaded { catalog: DETECTIONS, rows, took: began.elapsed(), parts_awaited: 0 })
+        Ok(Loaded { catalog: DETECTIONS.into(), rows, took: began.elapsed(), parts_awaited: 0 })
     }
 }
 

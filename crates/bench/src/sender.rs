@@ -15,7 +15,7 @@ use crate::record::{QueryRecord, VisitRecord};
 use crate::script::Script;
 
 /// An astronomer only counts an answer that is larger than this.
-const MOST_ROWS_DOWNLOADED: u64 = 2_000_000;
+pub(crate) const MOST_ROWS_DOWNLOADED: u64 = 2_000_000;
 
 pub(crate) struct Sender<'a> {
     bench: &'a Bench,

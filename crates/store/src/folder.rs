@@ -77,7 +77,7 @@ impl Disk for Folder {
     }
 
     fn sync_folder(&self) -> io::Result<()> {
-        writing(|| File::open(self.way_in())?.sync_all())
+        syncing(|| File::open(self.way_in())?.sync_all())
     }
 
     /// One call does it, however many files there are. It is not watched, for it also waits for all
@@ -167,8 +167,13 @@ impl DiskFile for File {
     }
 
     fn sync(&self) -> io::Result<()> {
-        writing(|| self.sync_data())
+        syncing(|| self.sync_data())
     }
+}
+
+fn syncing(sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    metrics::counter!("skyweave_syncs_total").increment(1);
+    writing(sync)
 }
 
 fn stamp(file: Metadata) -> Stamp {

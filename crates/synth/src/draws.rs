@@ -1,5 +1,7 @@
 //! Random numbers that are addressed rather than run through, so a row needs no earlier row.
 
+const STEP: u64 = 0x9e37_79b9_7f4a_7c15;
+
 /// What a stream is for. Streams for different purposes are unrelated.
 #[derive(Clone, Copy)]
 pub(crate) enum Purpose {
@@ -9,6 +11,9 @@ pub(crate) enum Purpose {
     Infrared,
     Schedule,
     Detections,
+    Fields,
+    Exposures,
+    Measurements,
 }
 
 /// A SplitMix64 stream. It is spelled out here so that no library's release can change the sky.
@@ -21,8 +26,13 @@ impl Draws {
         Self(words.into_iter().fold(seed, |state, word| Self(state).bits() ^ word))
     }
 
+    /// The bits that would come after so many others.
+    pub(crate) fn ahead(&self, steps: u64) -> u64 {
+        Self(self.0.wrapping_add(steps.wrapping_mul(STEP))).bits()
+    }
+
     fn bits(&mut self) -> u64 {
-        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        self.0 = self.0.wrapping_add(STEP);
         let mixed = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
         mixed ^ (mixed >> 31)

@@ -20,7 +20,9 @@
 //! ```
 
 mod draws;
+mod field;
 mod galaxy;
+mod measurements;
 mod night;
 mod row;
 mod selection;
@@ -29,6 +31,8 @@ mod sphere;
 mod tiles;
 mod visit;
 
+pub use field::{DETECTORS, Field, Spot};
+pub use measurements::Measurement;
 pub use night::Night;
 pub use row::schema;
 pub use selection::{BATCH_ROWS, Selection};

@@ -13,7 +13,7 @@ use crate::sphere::{Cone, Position};
 use crate::visit::{Pointing, Visit};
 
 /// Ten square degrees.
-const FIELD_RADIUS_DEG: f64 = 1.784;
+pub(crate) const FIELD_RADIUS_DEG: f64 = 1.784;
 /// These two keep a detection's id within its bits.
 const MOST_VISITS: u32 = 1_000_000;
 const MOST_DETECTION_SCALE: f64 = 10.0;

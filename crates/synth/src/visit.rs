@@ -11,7 +11,7 @@ use crate::sky::{Catalog, Sky};
 use crate::sphere::Cone;
 
 const REAL_SHARE: f64 = 0.9;
-const DETECTION_SIGMA_ARCSEC: f64 = 0.1;
+pub(crate) const DETECTION_SIGMA_ARCSEC: f64 = 0.1;
 
 /// Why the telescope is where it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,7 +75,7 @@ pub fn ids_of_night(number: u16) -> Range<i64> {
 }
 
 /// Each of `0..count` once, from a random start, in an order whose every prefix is evenly spread.
-fn shuffled(count: u64, draws: &mut Draws) -> impl Iterator<Item = u64> + use<> {
+pub(crate) fn shuffled(count: u64, draws: &mut Draws) -> impl Iterator<Item = u64> + use<> {
     // Steps of the golden ratio spread best, and one with no factor of the count never repeats.
     let mut stride = (count as f64 * 0.618_033_988_749_895) as u64;
     while greatest_common_divisor(stride, count) != 1 {

@@ -183,6 +183,7 @@ impl Connection {
     ) -> hyper::Result<()> {
         self.place.admit_member();
         let serve = service_fn(|mut call: Request<Incoming>| {
+            count_call();
             call.extensions_mut().insert(Caller::Member(role));
             calls.routes.clone().oneshot(call)
         });
@@ -255,6 +256,7 @@ impl Connection {
         responder: SendResponse<Bytes>,
         calls: &Calls,
     ) -> Reader {
+        count_call();
         let revocation = self.door.clone().revocation(outsider.credentials.clone());
         let (mut head, frames) = call.into_parts();
         let (body, reader) = outsider.meter.watch(frames, revocation);
@@ -280,6 +282,10 @@ impl Door {
             }
         }
     }
+}
+
+fn count_call() {
+    metrics::counter!("skyweave_calls_total").increment(1);
 }
 
 async fn read_mark(socket: &mut TcpStream) -> io::Result<Priority> {

@@ -15,6 +15,7 @@ use skyweave_error::{Error, Result, invalid};
 
 pub(crate) use self::block::touch;
 use self::sweep::{Left, Sweep, Wanted};
+pub(crate) use self::truth::Truth;
 use crate::bench::Survey;
 use crate::digest::Claim;
 use crate::record::{Checked, Record};

@@ -8,14 +8,14 @@ use crate::digest::{Claim, Digest};
 const MOST_BORDERLINE: usize = 20;
 
 #[derive(Clone, Default)]
-pub(super) struct Truth {
-    pub(super) certain: Digest,
+pub(crate) struct Truth {
+    pub(crate) certain: Digest,
     /// The pairs so near the radius that rounding may put each in or leave it out.
-    pub(super) borderline: Vec<Digest>,
+    pub(crate) borderline: Vec<Digest>,
 }
 
 impl Truth {
-    pub(super) fn add_pair(&mut self, pair: Digest, beyond_radius_arcsec: f64) {
+    pub(crate) fn add_pair(&mut self, pair: Digest, beyond_radius_arcsec: f64) {
         if beyond_radius_arcsec < -TOLERANCE_ARCSEC {
             self.certain += pair;
         } else if beyond_radius_arcsec <= TOLERANCE_ARCSEC {
@@ -23,13 +23,13 @@ impl Truth {
         }
     }
 
-    pub(super) fn merge(&mut self, other: &Self) {
+    pub(crate) fn merge(&mut self, other: &Self) {
         self.certain += other.certain;
         self.borderline.extend(&other.borderline);
     }
 
     /// What is wrong with a claim, if anything.
-    pub(super) fn fault(&self, claim: &Claim) -> Option<String> {
+    pub(crate) fn fault(&self, claim: &Claim) -> Option<String> {
         let (Claim::Count(rows) | Claim::Rows(Digest { rows, .. })) = *claim;
         let fewest = self.certain.rows;
         if !(fewest..=fewest + self.borderline.len() as u64).contains(&rows) {

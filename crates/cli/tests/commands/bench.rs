@@ -74,3 +74,14 @@ fn a_join_and_fields_are_checked_from_their_files() {
     folder.write("join.json", &join.to_string());
     assert_eq!(folder.run_after("", "bench check join.json").code, Some(1));
 }
+
+#[test]
+fn a_camera_is_played_and_checked_once_for_each_seed() {
+    let folder = Folder::new();
+    let camera = "bench camera --store sky --scale 0.01 --detection-scale 0.003 --seconds 0.2 \
+                  --columns 5 --ids-only --timeout 600";
+    let played = folder.succeed(camera).out;
+    assert!(played.contains("slowest detector: 2,") && played.contains("\ncorrect: "), "{played}");
+    folder.fail(camera, 5, &["another seed"]);
+    folder.fail(&camera.replace("--columns 5", "--columns 2"), 2, &["3 to 1000 columns"]);
+}

@@ -5,7 +5,7 @@ use std::{env, thread};
 
 use skyweave_bench::unix_time;
 use skyweave_client::{Call, Sky};
-use skyweave_error::Result;
+use skyweave_error::{Result, invalid};
 use skyweave_launcher::local_cluster::{LocalCluster, Shape};
 
 use super::users::Users;
@@ -17,7 +17,7 @@ use crate::terminal;
 #[command(next_help_heading = "Local cluster (under TMPDIR, with TLS; removed afterwards)")]
 pub(super) struct LocalOptions {
     /// Start a cluster of this many storage nodes
-    #[arg(long, value_name = "N", conflicts_with_all = ["store", "url", "sender"])]
+    #[arg(long, value_name = "N", conflicts_with_all = ["store", "url"])]
     local_nodes: Option<usize>,
     /// How many racks to spread them over
     #[arg(long, value_name = "N", default_value_t = 5, requires = "local_nodes")]
@@ -30,7 +30,7 @@ pub(super) struct LocalOptions {
     pin: bool,
     /// This long into the night, kill the rack of the ledger's leader, which has a gateway too
     #[arg(long, value_name = "SECONDS", value_parser = values::seconds, requires = "local_nodes")]
-    pub(super) kill_rack_at: Option<Duration>,
+    kill_rack_at: Option<Duration>,
 }
 
 /// A running cluster, which ends with its folder.
@@ -41,6 +41,13 @@ pub(super) struct Local {
 }
 
 impl LocalOptions {
+    pub(super) fn check_fault_is_within(&self, night: Duration) -> Result<()> {
+        if self.kill_rack_at.is_some_and(|at| at >= night) {
+            return Err(invalid!("the rack would die after the night; give an earlier time"));
+        }
+        Ok(())
+    }
+
     /// Starts the cluster, if one is asked for.
     pub(super) fn start(&self) -> Result<Option<Local>> {
         let Self { local_nodes: Some(nodes), racks, pin, kill_rack_at } = *self else {

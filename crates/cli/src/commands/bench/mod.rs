@@ -4,6 +4,7 @@ mod crowd;
 mod load;
 mod local;
 mod night;
+mod pipeline;
 mod report;
 mod trial;
 mod users;
@@ -11,7 +12,7 @@ mod users;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use skyweave_bench::{Loaded, Survey};
+use skyweave_bench::{Loaded, Sender, Survey};
 use skyweave_client::{Part, Sky};
 use skyweave_error::Result;
 use skyweave_synth::Cone;
@@ -26,6 +27,12 @@ const USUAL_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) enum Bench {
     Load(load::Load),
     Night(night::Night),
+    /// Send a camera's visits, each as 189 wide batches at once, and check every answer
+    Camera(pipeline::Options),
+    /// Send a broker's alerts, to be matched with 22 catalogs, and check every answer
+    Broker(pipeline::Options),
+    /// Send visits of a field that has had 2,300, for their light curves, and check every answer
+    DeepField(pipeline::Options),
     Crowd(crowd::Crowd),
     /// Time saving all of optical with infrared at 1", and read samples of the table back
     Join(trial::Options),
@@ -44,6 +51,9 @@ impl Bench {
         match self {
             Self::Load(command) => command.run().map(|()| ExitCode::SUCCESS),
             Self::Night(command) => command.run(),
+            Self::Camera(options) => options.run(Sender::Camera),
+            Self::Broker(options) => options.run(Sender::Broker),
+            Self::DeepField(options) => options.run(Sender::DeepField),
             Self::Crowd(command) => command.run().map(|()| ExitCode::SUCCESS),
             Self::Join(options) => options.join(),
             Self::Fields(command) => command.run(),

@@ -72,7 +72,7 @@ pub(crate) struct Night {
     secrets: Option<PathBuf>,
     /// Be sender I, from 0, of N, and send every Nth visit and query. This implies --unchecked
     #[arg(long, value_name = "I/N", value_parser = values::part)]
-    #[arg(requires_all = ["start_at", "json"])]
+    #[arg(requires_all = ["start_at", "json"], conflicts_with = "local_nodes")]
     sender: Option<Part>,
     /// Begin at this time, which must leave enough to generate the visits
     #[arg(long, value_name = "UNIX_SECONDS", value_parser = values::seconds)]
@@ -97,9 +97,7 @@ pub(crate) struct Night {
 
 impl Night {
     pub(super) fn run(self) -> Result<ExitCode> {
-        if self.local.kill_rack_at.is_some_and(|at| at >= self.seconds) {
-            return Err(invalid!("the rack would die after the night; give an earlier time"));
-        }
+        self.local.check_fault_is_within(self.seconds)?;
         if self.every.is_some_and(|every| every < self.seconds) {
             return Err(invalid!("the nights would overlap; give a longer --every"));
         }

@@ -1,0 +1,210 @@
+//! Checking every claim against the reference. Fields share no sky, so each is checked alone.
+
+use rayon::prelude::*;
+use skyweave_error::Result;
+use skyweave_reference::{self as reference, Find, Source, TOLERANCE_ARCSEC, separation_arcsec};
+use skyweave_synth::{Measurement, Spot};
+
+use super::calls::Answered;
+use super::plan::{Part, Plan};
+use super::playing::Played;
+use super::questions::{INFRARED, OPTICAL, Question, Subject};
+use super::shape::{DETECTIONS, Wanted};
+use super::tables::spots_of;
+use crate::astronomers::{CONE_DEG, FIELD_RADIUS_ARCSEC, Kind};
+use crate::bench::VISIT_RADIUS_ARCSEC;
+use crate::check::Truth;
+use crate::digest::{Claim, Digest};
+
+/// A batch that was stored. The earlier ones have no answer, and come before every version.
+#[derive(Clone, Copy)]
+struct Stored<'a> {
+    part: &'a Part,
+    version: u64,
+    answered: Option<&'a Answered>,
+}
+
+/// One field, and what was stored in it.
+struct FieldCheck<'a> {
+    plan: &'a Plan,
+    field: usize,
+    /// The earlier batches come first.
+    batches: Vec<Stored<'a>>,
+    /// The rows of all those batches in turn, and the batch of each.
+    detections: Vec<Spot>,
+    owners: Vec<usize>,
+    /// The rows of each reference catalog.
+    references: Vec<Vec<Spot>>,
+}
+
+impl Plan {
+    /// Everything that was wrong.
+    pub(super) fn check(&self, played: &Played) -> Result<Vec<String>> {
+        let earlier = self.earlier.iter().map(|part| Stored { part, version: 0, answered: None });
+        let sent = self.parts.iter().zip(&played.parts).filter_map(|(part, answered)| {
+            Some(Stored { part, version: answered.version?, answered: Some(answered) })
+        });
+        let stored: Vec<_> = earlier.chain(sent).collect();
+
+        let mut all_rows = Truth::default();
+        for spot in stored.iter().flat_map(|batch| &batch.part.spots) {
+            all_rows.certain += digest_of(spot);
+        }
+        let fault = played.stored.clone().map_or_else(Some, |it| all_rows.fault(&Claim::Rows(it)));
+        let mut mistakes = Vec::from_iter(fault.map(|fault| format!("what is stored: {fault}")));
+
+        for field in 0..self.fields.len() {
+            let batches =
+                stored.iter().filter(|batch| batch.part.field == field).copied().collect();
+            let check = FieldCheck::new(self, field, batches)?;
+            check.receipts(&mut mistakes);
+            let asked = self.questions.iter().zip(&played.questions);
+            let asked: Vec<_> = asked.filter(|(question, _)| question.field == field).collect();
+            check.answers(&asked, &mut mistakes)?;
+        }
+        Ok(mistakes)
+    }
+}
+
+impl<'a> FieldCheck<'a> {
+    fn new(plan: &'a Plan, field: usize, batches: Vec<Stored<'a>>) -> Result<Self> {
+        let rows = batches.iter().enumerate();
+        let rows =
+            rows.flat_map(|(at, batch)| batch.part.spots.iter().map(move |spot| (*spot, at)));
+        let (detections, owners) = rows.unzip();
+        let mut references = Vec::new();
+        for reference in &plan.references {
+            const PIECES: u32 = 64;
+            let rows = reference.rows_in(plan.fields[field].surroundings());
+            let piece = |index| rows.part(index, PIECES)?.map(|batch| spots_of(&batch)).collect();
+            let pieces: Vec<Vec<_>> =
+                (0..PIECES).into_par_iter().map(piece).collect::<Result<_>>()?;
+            references.push(pieces.into_iter().flatten().flatten().collect());
+        }
+        Ok(Self { plan, field, batches, detections, owners, references })
+    }
+
+    fn rows_of(&self, table: u64) -> &[Spot] {
+        if table == DETECTIONS { &self.detections } else { &self.references[table as usize - 1] }
+    }
+
+    fn receipts(&self, mistakes: &mut Vec<String>) {
+        let first_row = self.owners.partition_point(|&at| self.batches[at].answered.is_none());
+        let truths = self.plan.wanted.iter().map(|wanted| self.pairs_by_batch(first_row, wanted));
+        let truths: Vec<_> = truths.collect();
+        for (at, batch) in self.batches.iter().enumerate() {
+            let Some(answered) = batch.answered else { continue };
+            let faults = answered.claims.iter().zip(&truths).map(|(claim, of)| of[at].fault(claim));
+            let faults =
+                faults.zip(1..).filter_map(|(fault, n)| Some(format!("table {n}, {}", fault?)));
+            let faults = faults.chain(answered.mistake.clone());
+            mistakes.extend(faults.map(|fault| format!("{}: {fault}", batch.part.key)));
+        }
+    }
+
+    /// What each batch is owed of `wanted`. The detections before `first_row` are left out.
+    fn pairs_by_batch(&self, first_row: usize, wanted: &Wanted) -> Vec<Truth> {
+        let mut truths = vec![Truth::default(); self.batches.len()];
+        let (left, right) = (&self.detections[first_row..], self.rows_of(wanted.table));
+        for (left_row, right_row, sep_arcsec) in pairs(left, right, wanted) {
+            let (left, right) = (left[left_row], right[right_row]);
+            let at = self.owners[first_row + left_row];
+            let batch = &self.batches[at];
+            // A batch is matched with those before it, and has each pair of its own rows once.
+            let counts = wanted.table != DETECTIONS
+                || (self.batches[self.owners[right_row]].version < batch.version)
+                || (self.owners[right_row] == at && left.id < right.id);
+            let mjd = Measurement::mjd_of_exposure(Spot::exposure_of(right.id));
+            if counts && wanted.first_mjd(batch.part).is_none_or(|first| mjd >= first) {
+                let pair = Digest::of_pair(left.id, right.id, sep_arcsec);
+                truths[at].add_pair(pair, sep_arcsec - wanted.radius_arcsec);
+            }
+        }
+        truths
+    }
+
+    fn answers(&self, asked: &[(&Question, &Answered)], mistakes: &mut Vec<String>) -> Result<()> {
+        let is_asked = |kind| asked.iter().any(|(of, _)| of.subject == Subject::Astronomer(kind));
+        let with_optical = Wanted::ids(OPTICAL, VISIT_RADIUS_ARCSEC);
+        let tonight = is_asked(Kind::Tonight).then(|| self.pairs_by_batch(0, &with_optical));
+        let field = is_asked(Kind::Field).then(|| {
+            self.all_pairs(self.rows_of(OPTICAL), &Wanted::ids(INFRARED, FIELD_RADIUS_ARCSEC))
+        });
+        let upload = is_asked(Kind::Upload)
+            .then(|| self.all_pairs(&self.plan.targets_in(self.field), &with_optical));
+        let middle = self.plan.middle_of(self.field)?.centre_deg();
+        let cone = is_asked(Kind::Cone)
+            .then(|| rows_within(self.rows_of(OPTICAL).iter(), middle, CONE_DEG * 3600.0));
+
+        let check = |(question, answered): &(&Question, &Answered)| {
+            let version = answered.version?;
+            let is_shown = |at: usize| self.batches[at].version <= version;
+            let truth = match question.subject {
+                Subject::LightCurve(Spot { ra_deg, dec_deg, .. }) => {
+                    let shown =
+                        self.detections.iter().zip(&self.owners).filter(|row| is_shown(*row.1));
+                    rows_within(shown.map(|row| row.0), (ra_deg, dec_deg), VISIT_RADIUS_ARCSEC)
+                }
+                Subject::Astronomer(Kind::Tonight) => {
+                    let mut sum = Truth::default();
+                    let shown =
+                        tonight.iter().flatten().enumerate().filter(|(at, _)| is_shown(*at));
+                    shown.for_each(|(_, truth)| sum.merge(truth));
+                    sum
+                }
+                Subject::Astronomer(Kind::Field) => field.clone()?,
+                Subject::Astronomer(Kind::Upload) => upload.clone()?,
+                Subject::Astronomer(Kind::Cone) => cone.clone()?,
+            };
+            let fault = answered.claims.iter().find_map(|claim| truth.fault(claim));
+            let fault = fault.or(answered.mistake.clone())?;
+            Some(format!("{:?} at version {version}: {fault}", question.subject))
+        };
+        mistakes.par_extend(asked.par_iter().filter_map(check));
+        Ok(())
+    }
+
+    fn all_pairs(&self, left: &[Spot], wanted: &Wanted) -> Truth {
+        let (mut truth, right) = (Truth::default(), self.rows_of(wanted.table));
+        for (left_row, right_row, sep_arcsec) in pairs(left, right, wanted) {
+            let pair = Digest::of_pair(left[left_row].id, right[right_row].id, sep_arcsec);
+            truth.add_pair(pair, sep_arcsec - wanted.radius_arcsec);
+        }
+        truth
+    }
+}
+
+/// The left row, the right row and the separation of each pair, borderline ones included.
+fn pairs(
+    left: &[Spot],
+    right: &[Spot],
+    wanted: &Wanted,
+) -> impl Iterator<Item = (usize, usize, f64)> + use<> {
+    let sources = |spots: &[Spot]| -> Vec<_> {
+        spots.par_iter().map(|spot| Source::new(spot.id, spot.ra_deg, spot.dec_deg)).collect()
+    };
+    let (left, right) = (sources(left), sources(right));
+    let question = reference::Question {
+        find: wanted.nearest.map_or(Find::All, |count| Find::Nearest(count.get().into())),
+        ..reference::Question::between(&left, &right, wanted.radius_arcsec + TOLERANCE_ARCSEC)
+    };
+    question.answer().into_iter().filter_map(|row| Some((row.left, row.right?, row.sep_arcsec?)))
+}
+
+fn rows_within<'a>(
+    rows: impl Iterator<Item = &'a Spot>,
+    centre_deg: (f64, f64),
+    radius_arcsec: f64,
+) -> Truth {
+    let mut truth = Truth::default();
+    // Rows that are too far in declination alone need no trigonometry.
+    for spot in rows.filter(|spot| (spot.dec_deg - centre_deg.1).abs() * 3599.0 <= radius_arcsec) {
+        let sep_arcsec = separation_arcsec(centre_deg, (spot.ra_deg, spot.dec_deg));
+        truth.add_pair(digest_of(spot), sep_arcsec - radius_arcsec);
+    }
+    truth
+}
+
+fn digest_of(spot: &Spot) -> Digest {
+    Digest::of_row(spot.id, spot.ra_deg, spot.dec_deg)
+}

@@ -1,0 +1,66 @@
+//! Storing what a load needs before it starts: the sky under its fields, and the earlier visits.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use skyweave_client::{Batch, Call, Sky, Table};
+use skyweave_error::{Error, Result};
+
+use super::plan::{Part, Plan};
+use super::shape::{DETECTIONS, Reference};
+use super::tables::{input_of, spots_of, table_of};
+use crate::load::Loaded;
+use crate::threads::several_at_once;
+
+/// A dense field is stored in pieces of about this many values, which a gateway holds in memory.
+const VALUES_PER_PIECE: u64 = 30_000_000;
+const PIECES_AT_ONCE: usize = 6;
+
+impl Plan {
+    /// Loads the reference catalogs and the earlier visits, and tells of each catalog.
+    pub fn load(&self, sky: &Sky, tell: impl Fn(Loaded)) -> Result<()> {
+        let detections = self.pipeline.catalog(DETECTIONS);
+        // A key that is sent again stores nothing, and so would be timed as a very quick batch.
+        if sky.catalogs(Call::default())?.iter().any(|catalog| catalog.name == detections) {
+            return Err(Error::Conflict(format!(
+                "this store has '{detections}' already; give another seed, or use an empty store"
+            )));
+        }
+        let timed = |table, load: &dyn Fn() -> Result<Vec<u64>>| {
+            let (catalog, began) = (self.pipeline.catalog(table), Instant::now());
+            let rows = load()?.iter().sum();
+            tell(Loaded { catalog, rows, took: began.elapsed(), parts_awaited: 0 });
+            Ok(())
+        };
+        for reference in &self.references {
+            timed(reference.table, &|| self.load_reference(sky, reference))?;
+        }
+        let store = |part| Ok(sky.ingest(self.batch_of(part)?, Call::default())?.rows);
+        timed(DETECTIONS, &|| several_at_once(PIECES_AT_ONCE, &self.earlier, store))
+    }
+
+    fn load_reference(&self, sky: &Sky, reference: &Reference) -> Result<Vec<u64>> {
+        let Reference { table, measurements, .. } = *reference;
+        let pieces = self.fields.iter().enumerate().flat_map(|(number, field)| {
+            let rows = Arc::new(reference.rows_in(field.surroundings()));
+            let values = rows.candidates() * (3 + measurements as u64);
+            let count = values.div_ceil(VALUES_PER_PIECE).max(1) as u32;
+            (0..count)
+                .map(move |index| (format!("field-{number}/{index}"), rows.clone(), index, count))
+        });
+        several_at_once(PIECES_AT_ONCE, pieces, |(key, rows, index, count)| {
+            let widen = |narrow| table_of(&spots_of(&narrow)?, table, measurements);
+            let batches = rows.part(index, count)?.map(widen).collect::<Result<_>>()?;
+            let rows = Table::from_batches(table_of(&[], table, measurements)?.schema(), batches);
+            let batch = Batch { key: Some(key), ..Batch::new(&self.pipeline.catalog(table), rows) };
+            Ok(sky.ingest(batch, Call::default())?.rows)
+        })
+    }
+
+    /// A part with all its columns, which asks for no matches.
+    pub(super) fn batch_of(&self, part: &Part) -> Result<Batch> {
+        let rows = input_of(table_of(&part.spots, DETECTIONS, self.pipeline.measurements())?);
+        let catalog = self.pipeline.catalog(DETECTIONS);
+        Ok(Batch { key: Some(part.key.clone()), ..Batch::new(&catalog, rows) })
+    }
+}
