@@ -93,6 +93,7 @@ def bucket(monkeypatch):
     server.start()
     settings = {
         "AWS_ENDPOINT_URL": "http://{}:{}".format(*server.get_host_and_port()),
+        "AWS_METADATA_ENDPOINT": "http://{}:{}".format(*server.get_host_and_port()),
         "AWS_ALLOW_HTTP": "true",
         "AWS_DEFAULT_REGION": "us-east-1",
         "AWS_ACCESS_KEY_ID": "test",

@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use object_store::aws::AmazonS3Builder;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use skyweave_error::{Error, Result, invalid};
@@ -38,7 +37,7 @@ impl Place {
             None if !name.is_empty() => Medium::Folder(name.into()),
             Some(("s3", path)) => {
                 let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-                let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build();
+                let bucket = skyweave_s3::settings(bucket)?.build();
                 let bucket = bucket.map_err(|cause| invalid!("cannot use {name} ({cause})"))?;
                 Medium::Bucket(Arc::new(PrefixStore::new(bucket, prefix)))
             }

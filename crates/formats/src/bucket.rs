@@ -1,4 +1,4 @@
-//! Objects in S3, for callers that block. The `AWS_` variables say how to reach them.
+//! Objects in S3, for callers that block. The `AWS_` variables and the user's profile say how to reach them.
 
 use std::io::{self, Cursor, Read};
 use std::ops::Range;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3ConfigKey};
 use object_store::path::Path as Key;
 use object_store::{ClientConfigKey, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use skyweave_error::{Error, Result, invalid};
@@ -31,7 +31,7 @@ impl Bucket {
     pub(crate) fn named(name: &str) -> Result<Arc<Self>> {
         // A connection would die with the runtime of the call that made it.
         let idle = AmazonS3ConfigKey::Client(ClientConfigKey::PoolMaxIdlePerHost);
-        let store = AmazonS3Builder::from_env().with_bucket_name(name).with_config(idle, "0");
+        let store = skyweave_s3::settings(name)?.with_config(idle, "0");
         let store = store.build().map_err(|cause| invalid!("cannot use s3://{name} ({cause})"))?;
         Ok(Arc::new(Self { name: name.to_owned(), store }))
     }

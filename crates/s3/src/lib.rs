@@ -1,0 +1,87 @@
+//! Decides as whom a bucket is reached, for tables and for back-ups alike.
+//!
+//! `object_store` reads the `AWS_` variables but not the profiles of AWS's own tools, and it falls
+//! back on the machine's role whenever it finds no credentials. So the choice is made here, in the
+//! order that those tools use, and what was named but cannot be used is refused.
+
+mod profile;
+
+use std::sync::Arc;
+
+use object_store::StaticCredentialProvider;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
+use skyweave_error::{Result, invalid};
+
+use crate::profile::Profile;
+
+/// The settings for the bucket called `name`, from the `AWS_` variables and the user's profile.
+pub fn settings(name: &str) -> Result<AmazonS3Builder> {
+    let mut settings = AmazonS3Builder::from_env().with_bucket_name(name);
+    let is_unsigned =
+        settings.get_config_value(&AmazonS3ConfigKey::SkipSignature).is_some_and(|value| {
+            ["1", "true", "on", "yes", "y"].contains(&value.to_lowercase().as_str())
+        });
+    // The variables then say all, whatever state the files of profiles are in.
+    if is_unsigned || variable("AWS_ACCESS_KEY_ID").is_some() {
+        return Ok(settings);
+    }
+    let profile = Profile::chosen()?;
+    if let Some(region) = profile.get("region")
+        && settings.get_config_value(&AmazonS3ConfigKey::Region).is_none()
+    {
+        settings = settings.with_region(region);
+    }
+    if let Some(endpoint) = profile.get("endpoint_url")
+        && settings.get_config_value(&AmazonS3ConfigKey::Endpoint).is_none()
+    {
+        settings = settings.with_endpoint(endpoint);
+    }
+    Ok(match credential(&profile)? {
+        Some(keys) => settings.with_credentials(Arc::new(StaticCredentialProvider::new(keys))),
+        None => settings,
+    })
+}
+
+/// Variables that name an identity, each with another that it is of no use without.
+const HALVES: [(&str, &str); 5] = [
+    ("AWS_SECRET_ACCESS_KEY", "AWS_ACCESS_KEY_ID"),
+    ("AWS_SESSION_TOKEN", "AWS_ACCESS_KEY_ID"),
+    ("AWS_ROLE_ARN", "AWS_WEB_IDENTITY_TOKEN_FILE"),
+    ("AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_ROLE_ARN"),
+    ("AWS_CONTAINER_CREDENTIALS_FULL_URI", "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE"),
+];
+
+/// The keys to sign with, unless the role of the machine, its container or its pod is meant.
+fn credential(profile: &Profile) -> Result<Option<AwsCredential>> {
+    if profile.is_named {
+        return profile.credential()?.map(Some).ok_or_else(|| profile.has_no_keys());
+    }
+    let is_half =
+        |(given, needed): &(&str, &str)| variable(given).is_some() && variable(needed).is_none();
+    if let Some((given, needed)) = HALVES.into_iter().find(is_half) {
+        return Err(invalid!("{given} is set but {needed} is not; set both or neither"));
+    } else if variable("AWS_ROLE_ARN").is_some() {
+        return Ok(None);
+    } else if let Some(keys) = profile.credential()? {
+        return Ok(Some(keys));
+    } else if variable("AWS_SHARED_CREDENTIALS_FILE").is_some() {
+        return Err(profile.has_no_keys());
+    }
+    let is_in_container = ["RELATIVE", "FULL"]
+        .iter()
+        .any(|kind| variable(&format!("AWS_CONTAINER_CREDENTIALS_{kind}_URI")).is_some());
+    let is_forbidden = variable("AWS_EC2_METADATA_DISABLED");
+    if is_forbidden.is_some_and(|value| value.eq_ignore_ascii_case("true")) && !is_in_container {
+        return Err(invalid!(
+            "there are no credentials for S3; set AWS_PROFILE, or AWS_ACCESS_KEY_ID and \
+             AWS_SECRET_ACCESS_KEY, or AWS_SKIP_SIGNATURE=true for a public bucket"
+        ));
+    }
+    Ok(None)
+}
+
+/// A variable of the environment, unless it is empty.
+fn variable(name: &str) -> Option<String> {
+    let value = std::env::var_os(name).filter(|value| !value.is_empty())?;
+    Some(value.to_string_lossy().into_owned())
+}

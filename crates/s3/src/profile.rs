@@ -1,0 +1,129 @@
+//! A profile, as AWS's own tools keep it in `~/.aws/credentials` and `~/.aws/config`.
+
+use std::collections::HashMap;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use object_store::aws::AwsCredential;
+use skyweave_error::{Error, Result, invalid};
+
+use crate::variable;
+
+/// The settings with which a profile gets its credentials from a program or a service.
+const INDIRECT: [&str; 6] = [
+    "role_arn",
+    "credential_process",
+    "sso_session",
+    "sso_start_url",
+    "web_identity_token_file",
+    "login_session",
+];
+
+pub(crate) struct Profile {
+    name: String,
+    /// Whether the user asked for it. Otherwise it is the default, which need not exist.
+    pub(crate) is_named: bool,
+    files: [PathBuf; 2],
+    settings: HashMap<String, String>,
+}
+
+impl Profile {
+    /// The one that `AWS_PROFILE` names, or else the default.
+    pub(crate) fn chosen() -> Result<Self> {
+        let named = variable("AWS_PROFILE").or_else(|| variable("AWS_DEFAULT_PROFILE"));
+        let (is_named, name) = (named.is_some(), named.unwrap_or_else(|| "default".into()));
+        let home = env::home_dir().unwrap_or_else(|| "/".into());
+        let path = |key: &str, usual: &str| {
+            let given = variable(key).unwrap_or_else(|| format!("~/.aws/{usual}"));
+            given.strip_prefix("~/").map_or_else(|| PathBuf::from(&given), |rest| home.join(rest))
+        };
+        let files =
+            [path("AWS_CONFIG_FILE", "config"), path("AWS_SHARED_CREDENTIALS_FILE", "credentials")];
+        let is_in_config = |title: &str| match title.strip_prefix("profile ") {
+            Some(title) => title.trim().trim_matches('"') == name,
+            None => title == "default" && name == title,
+        };
+        let mut settings = section(&read(&files[0])?, is_in_config);
+        let credentials = section(&read(&files[1])?, |title| title == name);
+        // A token goes only with the key that it was given for.
+        if credentials.contains_key("aws_access_key_id") {
+            settings.remove("aws_session_token");
+        }
+        settings.extend(credentials);
+        Ok(Self { name, is_named, files, settings })
+    }
+
+    pub(crate) fn get(&self, key: &str) -> Option<&str> {
+        self.settings.get(key).map(String::as_str)
+    }
+
+    /// Its keys, unless it says nothing of an identity.
+    pub(crate) fn credential(&self) -> Result<Option<AwsCredential>> {
+        let name = &self.name;
+        if let Some(key) = INDIRECT.into_iter().find(|key| self.get(key).is_some()) {
+            return Err(invalid!(
+                "the AWS profile `{name}` gets its credentials by `{key}`, which Skyweave cannot \
+                 follow; first run: eval \"$(aws configure export-credentials --profile {name} \
+                 --format env)\""
+            ));
+        }
+        let [key_id, secret_key, token] =
+            ["aws_access_key_id", "aws_secret_access_key", "aws_session_token"]
+                .map(|key| self.settings.get(key).cloned());
+        match (key_id, secret_key) {
+            (Some(key_id), Some(secret_key)) => {
+                Ok(Some(AwsCredential { key_id, secret_key, token }))
+            }
+            (None, None) => Ok(None),
+            _ => Err(self.has_no_keys()),
+        }
+    }
+
+    pub(crate) fn has_no_keys(&self) -> Error {
+        let [config, credentials] = self.files.each_ref().map(|path| path.display());
+        invalid!(
+            "neither {credentials} nor {config} gives the AWS profile `{}` an aws_access_key_id and \
+             an aws_secret_access_key; add them, or name another profile with AWS_PROFILE",
+            self.name
+        )
+    }
+}
+
+/// The text of a file, which is empty if there is no such file.
+fn read(path: &Path) -> Result<String> {
+    match fs::read_to_string(path) {
+        Err(cause) if matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(String::new())
+        }
+        text => text.map_err(|cause| {
+            invalid!(
+                "cannot read the AWS profiles in {} ({cause}); check its permissions, or set \
+                 AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
+                path.display()
+            )
+        }),
+    }
+}
+
+/// The settings under the titles that are wanted. A line that is indented further than the setting
+/// above it is a part of that one, as the options under `s3 =` are, and is passed over.
+fn section(text: &str, is_wanted: impl Fn(&str) -> bool) -> HashMap<String, String> {
+    let (mut settings, mut is_inside, mut depth) = (HashMap::new(), false, usize::MAX);
+    for line in text.trim_start_matches('\u{feff}').lines() {
+        let (indent, line) = (line.len() - line.trim_start().len(), line.trim());
+        if let Some((title, _)) = line.strip_prefix('[').and_then(|rest| rest.split_once(']')) {
+            (is_inside, depth) = (is_wanted(title.trim()), usize::MAX);
+        } else if is_inside
+            && indent <= depth
+            && !line.starts_with(['#', ';'])
+            && let Some((key, value)) = line.split_once(['=', ':'])
+        {
+            depth = indent;
+            if !value.trim().is_empty() {
+                settings.insert(key.trim().to_lowercase(), value.trim().to_owned());
+            }
+        }
+    }
+    settings
+}
