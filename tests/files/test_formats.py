@@ -9,6 +9,7 @@ import pytest
 from astropy.io import fits, votable
 from astropy.table import Table
 
+from skyweave import InvalidInput
 from tests.files.samples import (
     DESCRIPTION,
     STARS,
@@ -129,9 +130,22 @@ def test_what_astropy_masks_in_an_unsigned_fits_column_is_null(load, tmp_path):
     assert load(tmp_path / "a.fits").to_arrow().to_pydict() == expected
 
 
+@pytest.mark.parametrize("names", [["a", None, "π Men"], [["a"], None, ["b", "Å"]]])
+def test_text_outside_ascii_is_refused_by_fits_and_kept_by_a_votable(load, tmp_path, names):
+    stars = load(pa.table(POSITIONS | {"star": names}))
+    with pytest.raises(InvalidInput, match=r"only in ASCII, and `star` has .*[πÅ].*VOTable"):
+        stars.write(tmp_path / "a.fits")
+    assert not list(tmp_path.iterdir())
+    stars.write(tmp_path / "a.vot")
+    assert not read_by_astropy(tmp_path / "a.vot")["star"][2].isascii()
+    sign = ord(names[2][-1][0] if isinstance(names[2], list) else names[2][0])
+    kept = f"cmd=select 'star.indexOf({sign}) >= 0'"
+    assert "rows: 1" in stilts("tpipe", tmp_path / "a.vot", kept, "omode=count")
+
+
 @pytest.mark.parametrize("name", OURS)
 def test_the_extremes_of_each_integer_are_kept_apart_from_null(load, tmp_path, name):
-    columns = {"star": pa.array(["π Men", None, "b"])}
+    columns = {"star": pa.array(["pi Men" if ".fits" in name else "π Men", None, "b"])}
     for kind in ("int8", "uint8", "int16", "uint16", "int32", "uint32"):
         low, high = np.iinfo(kind).min, np.iinfo(kind).max
         columns[kind] = pa.array([low, 1, high], kind)

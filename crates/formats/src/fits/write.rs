@@ -167,6 +167,17 @@ impl<'schema> Column<'schema> {
             let lengths = (0..array.len()).map(|row| values.row(row).len() / element.bytes());
             self.longest = lengths.fold(self.longest, usize::max);
             self.elements += values.bytes.len() / element.bytes();
+            // astropy would take other bytes for UTF-8, but STILTS replaces each of them.
+            if element.is_text() && !values.bytes.is_ascii() {
+                let mut texts = (0..array.len()).map(|row| values.row(row));
+                let example = texts.find(|text| !text.is_ascii()).unwrap_or_default();
+                return Err(invalid!(
+                    "FITS can hold text only in ASCII, and `{}` has '{:.40}', which TOPCAT and \
+                     STILTS would garble; write a VOTable or Parquet, or leave that column out",
+                    self.field.name(),
+                    String::from_utf8_lossy(example)
+                ));
+            }
         }
         Ok(())
     }
