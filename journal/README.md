@@ -18,12 +18,9 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the README's [known issues](../README.md#known-issues).
 
-- [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
 - [A column of astropy's that is called `08` or `09` is refused, or loses its unit](bug-column_called_08.md)
-- [Some CSV files whose header starts with `#` lose their first row](bug-commented_header_looks_like_a_comment.md)
 - [A drain that was confirmed can be undone, if it was asked for twice beside another](bug-confirmed_drain_is_undone.md)
 - [Two kinds of CSV with no text in their ids are refused](bug-csv_ids_that_are_empty.md)
-- [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
 - [With one member of the ledger gone, a loss of power leaves the cluster down until a person acts](bug-lost_machine_stops_a_cold_start.md)
 - [A replaced machine of the ledger that never stopped can vote with a member that has not heard of the change](bug-member_keeps_an_old_address.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
@@ -347,12 +344,15 @@ These are the README's [known issues](../README.md#known-issues).
 
 ### Fixed or looked into, and not yet checked independently
 
+- [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
 - [A comment that ended in a carriage return swallowed the rest of a statement](bug-comment_swallows_the_next_line.md)
+- [Some CSV files whose header starts with `#` lost their first row](bug-commented_header_looks_like_a_comment.md)
 - [A VOTable's frame was ignored if it was defined after the rows](bug-coosys_after_its_table.md)
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
 - [Every relation of DuckDB was refused after `SET explain_output='all'`](bug-explain_output_refuses_relations.md)
 - [On a fast machine, the audit's flood might have met no refusal](bug-fast_machine_serves_the_whole_flood.md)
 - [A struct's field was taken for a column of a table that had the struct's name](bug-field_taken_for_a_tables_column.md)
+- [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
 - [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
 - [A receipt that read its pairs later could give those of a restored store](bug-receipt_outlives_a_restore.md)
 - [A result that was held while an older back-up was restored gave other rows](bug-result_outlives_a_restore.md)
@@ -431,6 +431,10 @@ These are the README's [known issues](../README.md#known-issues).
 - [More wrong answers in SQL](0062-more-wrong-answers-in-sql.md)
 - [Limits on what arrives](0063-limits-on-what-arrives.md)
 - [A search from outside](0064-a-search-from-outside.md)
+- [Lines that are not rows](0095-lines-that-are-not-rows.md)
+- [Missing numbers and padded ones in text files](0096-missing-and-padded-numbers.md)
+- [As whom a bucket is reached](0097-whose-credentials.md)
+- [Text outside ASCII in FITS](0098-text-outside-ascii-in-fits.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)

@@ -2,9 +2,9 @@
 
 **Found by** a developer, in what remained of another bug.
 
-**This is open, and no fix is possible.** It is what remains of [a bug that was fixed](bug-polars_to_arrow_gives_addresses.md) for tables and streams.
+**This can have no fix, and is [a limit](../docs/files.md#what-no-reader-can-notice).** It is what remains of [a bug that was fixed](bug-polars_to_arrow_gives_addresses.md) for tables and streams.
 
-**How it shows.** In `addresses_in_a_file_are_stored`, the caller writes the `to_arrow()` of a Polars table with a column of Python objects to a Parquet file.
+**How it shows.** The caller writes the `to_arrow()` of a Polars table with a column of Python objects to a Parquet file.
 Skyweave stores the eight meaningless bytes that the file has for each value.
 
 **Cause.** The values were lost before the file was written. Polars' own `write_parquet`, `write_ipc` and `write_csv` refuse such a column.
@@ -13,8 +13,6 @@ Skyweave stores the eight meaningless bytes that the file has for each value.
 are known by leading to objects. A file is usually read by another process, in which they lead nowhere. To refuse every column of eight bytes would refuse honest ones.
 
 **What to do.** Pass the Polars table itself, or convert the column before you write it.
-
-**Its test** is [`addresses_in_a_file_are_stored.py`](../tests/known_issues/addresses_in_a_file_are_stored.py), which is expected to fail.
 
 **Independent check.** A stream, one whose first 5,000 values were null, and a lazy Polars table were all refused, and 2,000 random values of eight bytes passed in each of three types.
 Addresses that the caller has put inside a struct, or has encoded as a dictionary, are not looked for, and are stored even from memory.

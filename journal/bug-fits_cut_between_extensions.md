@@ -2,9 +2,9 @@
 
 **Found by** an independent check of another fix.
 
-**This is open**, for files that have no `NEXTEND`.
+**This can have no fix, and is [a limit](../docs/files.md#what-no-reader-can-notice)**, for files that have no `NEXTEND`.
 
-**How it shows.** In `fits_cut_between_extensions`, a file of two tables is cut where the second begins. Three rows of six are
+**How it shows.** A file of two tables is cut where the second begins. Three rows of six are
 stored, without a word.
 
 **Cause.** FITS has no mark for the end of a file, and need not say how many extensions it has.
@@ -16,12 +16,10 @@ was seen to fail first.
 **Cost.** A whole file with a stale `NEXTEND` is refused too, as when one table was saved with the primary header of many. It cannot be
 told from a cut one. The message says to correct the keyword or to pass `Table.read(path)`.
 
-**Why the rest cannot be fixed.** The script shows that the cut file has the very bytes of a sound file of one table, so no reader can
+**Why the rest cannot be fixed.** A script showed that the cut file has the very bytes of a sound file of one table, so no reader can
 accept the one and refuse the other. `CHECKSUM` and `DATASUM` do not help, because each covers only its own extension.
 
-**Until then.** Gzip such files before they are copied, give them `NEXTEND`, or compare the receipt's rows with what you expect.
-
-**Its test** is [`fits_cut_between_extensions.py`](../tests/known_issues/fits_cut_between_extensions.py), which is expected to fail.
+**What to do.** Gzip such files before they are copied, give them `NEXTEND`, or compare the receipt's rows with what you expect.
 
 **Independent check.** The argument holds. The script was run again, and the cut file is byte for byte the file that astropy writes for the first table alone. So a reader that
 refused it would have to refuse every ordinary FITS table, and nothing outside the file, such as its name or its time, tells the two apart.

@@ -34,6 +34,7 @@ impl Input {
     /// A HATS catalog gives any names that are left out, and loses the columns of its filing.
     pub fn new(table: Table, names: ColumnNames) -> Result<Self> {
         let Self { table, names } = Self::without_filing(table, names)?;
+        let table = table.with_ids_in(names.id.as_deref())?;
         Ok(Self { table: table.with_degrees_in(&names.positions(&table.schema()))?, names })
     }
 

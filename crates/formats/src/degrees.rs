@@ -69,6 +69,12 @@ impl Source for InDegrees {
         self.source.is_repeatable()
     }
 
+    fn as_parsed_earlier(&self) -> Option<Arc<dyn Source>> {
+        let columns = (0..self.factors.len()).filter(|&column| self.factors[column].is_some());
+        let earlier = Self::new(self.source.as_parsed_earlier()?, &Vec::from_iter(columns));
+        Some(Arc::new(earlier.ok()?))
+    }
+
     fn with_blanks(&self) -> Option<Arc<dyn Source>> {
         let (source, factors) = (self.source.with_blanks()?, self.factors.clone());
         Some(Arc::new(Self { source, schema: self.schema(), factors }))

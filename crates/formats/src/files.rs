@@ -10,7 +10,7 @@ use std::sync::Arc;
 use skyweave_error::{Error, Result, invalid};
 
 use crate::bucket::{Bucket, Object};
-use crate::format::{EXTENSIONS, Format, extension};
+use crate::format::{EXTENSIONS, Format, extension, is_gzipped};
 use crate::hats::{CATALOG_PROPERTIES, describes_copies};
 use crate::input::{InputFile, look_at, unreadable};
 use crate::partitions::{Partition, partition_of};
@@ -53,7 +53,24 @@ pub(crate) fn find(path: &Path) -> Result<(Format, Vec<InputFile>)> {
     if let Some(other) = files.iter().find(|file| Format::of(&file.path) != Ok(format)) {
         return Err(invalid!("{first} and {other} have different formats; move one of them away"));
     }
+    check_none_is_unpacked(&files)?;
     Ok((format, files))
+}
+
+/// Refuses `a.csv.gz` beside `a.csv`. Their rows would count twice, and neither can be passed over,
+/// because one may have been edited. The `files` are sorted.
+fn check_none_is_unpacked(files: &[InputFile]) -> Result<()> {
+    for packed in files.iter().filter(|file| is_gzipped(&file.path)) {
+        let unpacked = packed.path.with_extension("");
+        if files.binary_search_by(|file| file.path.cmp(&unpacked)).is_ok() {
+            return Err(invalid!(
+                "{} seems to be unpacked from {packed}, so its rows would be read twice; move one \
+                 of them away, or name only one kind with a pattern such as '**/*.gz'",
+                unpacked.display()
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// A walk over a disk. It follows links, but finds each file once however many names lead to it.

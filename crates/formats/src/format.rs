@@ -52,7 +52,7 @@ impl Format {
         Ok(match self {
             Self::Parquet => Arc::new(parquet::Files::open(files)?),
             // The Gaia archive gives its ECSV files the names of CSV.
-            Self::Csv if csv::Sheet::open(files[0].clone())?.declared.is_none() => {
+            Self::Csv if csv::Sheet::open(files[0].clone())?.layout.declared.is_none() => {
                 Arc::new(csv::Files::open(files)?)
             }
             Self::Csv | Self::Ecsv => Arc::new(Sequential::<ecsv::Part>::open(files)?),

@@ -1,4 +1,4 @@
-//! One file of a table, on a disk or in a bucket, which must not change once it has been found.
+//! One file of a table, on a disk, in a bucket or in memory, which must not change once it has been found.
 
 use std::fmt;
 use std::fs::{File, Metadata};
@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use bytes::Bytes;
 use flate2::read::MultiGzDecoder;
 use skyweave_error::{Error, Result, invalid};
 
@@ -37,6 +38,7 @@ enum Place {
         found: Metadata,
     },
     Bucket(Object),
+    Memory(Bytes),
 }
 
 /// What a file holds, from its start.
@@ -53,6 +55,11 @@ impl InputFile {
 
     pub(crate) fn in_bucket(address: String, object: Object) -> Self {
         Self::new(address.into(), Place::Bucket(object))
+    }
+
+    /// Bytes that can be read only from start to end, and that messages call `name`.
+    pub(crate) fn in_memory(name: &str, bytes: Bytes) -> Self {
+        Self::new(name.into(), Place::Memory(bytes))
     }
 
     fn new(path: PathBuf, place: Place) -> Self {
@@ -108,6 +115,8 @@ impl InputFile {
         let rest_bytes = self.size_bytes().checked_sub(offset).ok_or_else(|| self.cut_short())?;
         if let Place::Bucket(object) = &self.place {
             return Ok(Box::new(WhileWanted(self.clone(), object.reader(offset))));
+        } else if let Place::Memory(bytes) = &self.place {
+            return Ok(Box::new(io::Cursor::new(bytes.slice(offset as usize..))));
         }
         let mut file = self.open_parts([])?;
         file.seek(SeekFrom::Start(offset)).map_err(|cause| self.unreadable(&cause))?;
@@ -133,6 +142,7 @@ impl InputFile {
                 })?;
                 Ok(copy)
             }
+            Place::Memory(_) => Err(Error::internal("bytes in memory are not a file")),
         }
     }
 
@@ -161,6 +171,7 @@ impl InputFile {
         match &self.place {
             Place::Disk { found, .. } => found.len(),
             Place::Bucket(object) => object.size_bytes(),
+            Place::Memory(bytes) => bytes.len() as u64,
         }
     }
 

@@ -59,6 +59,13 @@ pub(crate) fn in_order<T: Send + 'static>(
     InOrder { waiting: Some(jobs.fuse().peekable()), started: VecDeque::new(), width: None }
 }
 
+/// The same results, with all the work done on the caller's thread.
+pub(crate) fn one_by_one<T>(jobs: impl Iterator<Item = Job<T>>) -> impl Iterator<Item = Result<T>> {
+    let mut has_failed = false;
+    let results = jobs.flat_map(|job| job.results);
+    results.take_while(move |result| !std::mem::replace(&mut has_failed, result.is_err()))
+}
+
 struct InOrder<T, Jobs: Iterator> {
     /// Gone after an error.
     waiting: Option<Peekable<Fuse<Jobs>>>,

@@ -36,11 +36,12 @@ pub(crate) struct PartitionTypes<'a>(HashMap<&'a str, Fit>);
 
 impl<'a> PartitionTypes<'a> {
     pub(crate) fn of(files: impl Iterator<Item = &'a InputFile>) -> Self {
+        let is_word = |value: &str| is_placeholder(value) && value.parse::<f64>().is_err();
         let mut fits = HashMap::new();
         for (name, value) in files.flat_map(|file| &file.partition) {
             let fit = fits.entry(name.as_str()).or_insert(Fit::ANY);
             match value.as_deref() {
-                Some(value) if value.is_empty() || is_placeholder(value) => *fit = Fit::ONLY_TEXT,
+                Some(value) if value.is_empty() || is_word(value) => *fit = Fit::ONLY_TEXT,
                 Some(value) => fit.admit(value),
                 None => {}
             }
@@ -53,7 +54,7 @@ impl<'a> PartitionTypes<'a> {
         let stored = columns.len();
         for (name, value) in &file.partition {
             if !columns[..stored].iter().any(|column| column.field.name() == name) {
-                let data_type = self.0.get(name.as_str()).map(|fit| fit.data_type());
+                let data_type = self.0.get(name.as_str()).map(|fit| fit.literal_type());
                 let field = Field::new(name, data_type.unwrap_or(DataType::Utf8), true);
                 let value: ArrayRef = Arc::new(StringArray::from(vec![value.as_deref()]));
                 columns.push(Column { field, recipe: Recipe::Constant(value) });

@@ -33,6 +33,11 @@ pub(crate) trait SequentialFile: Sized + Send + Sync + 'static {
 
     fn rows(&self) -> Option<u64>;
 
+    /// The same table as earlier releases parsed it, if that may differ.
+    fn as_parsed_earlier(&self) -> Option<Self> {
+        None
+    }
+
     /// The work of decoding some of this file's own columns.
     fn jobs(self: Arc<Self>, selection: Selection) -> Result<Jobs>;
 }
@@ -47,11 +52,23 @@ impl<Part: SequentialFile> Sequential<Part> {
     pub(crate) fn open(files: Vec<InputFile>) -> Result<Self> {
         let jobs = files.into_iter().map(|file| Job::once(0, || Part::open(file)));
         let parts = in_order(jobs).collect::<Result<Vec<_>>>()?;
-        let parts: Vec<_> = parts.into_iter().flatten().map(Arc::new).collect();
+        Self::of(parts.into_iter().flatten().map(Arc::new).collect())
+    }
+
+    pub(crate) fn of(parts: Vec<Arc<Part>>) -> Result<Self> {
         let of_part =
             |part: &Arc<Part>| FileColumns::new(part.file(), part.schema(), part.columns());
         let mut columns: Vec<_> = parts.iter().map(of_part).collect();
         Ok(Self { schema: columns::share(&mut columns)?, parts, columns })
+    }
+
+    pub(crate) fn jobs(&self, selection: &Selection) -> Result<Jobs> {
+        let readings = columns::readings(&self.columns, selection)?;
+        Ok(Box::new(zip(self.parts.clone(), readings).flat_map(|(part, reading)| {
+            part.jobs(reading.stored().clone())
+                .unwrap_or_else(|error| Box::new([Job::failed(error)].into_iter()))
+                .map(move |job| reading.finish(job))
+        })))
     }
 
     fn count(part: &Arc<Part>) -> Option<u64> {
@@ -71,13 +88,12 @@ impl<Part: SequentialFile> Source for Sequential<Part> {
     }
 
     fn read(&self, selection: Selection) -> Result<Batches> {
-        let readings = columns::readings(&self.columns, &selection)?;
-        let jobs = zip(self.parts.clone(), readings).flat_map(|(part, reading)| {
-            part.jobs(reading.stored().clone())
-                .unwrap_or_else(|error| Box::new([Job::failed(error)].into_iter()))
-                .map(move |job| reading.finish(job))
-        });
-        Ok(Box::new(in_order(jobs)))
+        Ok(Box::new(in_order(self.jobs(&selection)?)))
+    }
+
+    fn as_parsed_earlier(&self) -> Option<Arc<dyn Source>> {
+        let parts = self.parts.iter().map(|part| part.as_parsed_earlier().map(Arc::new));
+        Some(Arc::new(Self::of(parts.collect::<Option<_>>()?).ok()?))
     }
 
     fn files(&self) -> &[FileColumns] {

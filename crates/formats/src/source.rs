@@ -39,6 +39,16 @@ pub(crate) trait Source: Send + Sync {
         None
     }
 
+    /// Whether this column was guessed to hold numbers, and so has lost some leading zeros.
+    fn drops_zeros_of(&self, _name: &str) -> bool {
+        false
+    }
+
+    /// The same text files as earlier releases parsed them, if that may differ.
+    fn as_parsed_earlier(&self) -> Option<Arc<dyn Source>> {
+        None
+    }
+
     /// The same rows with their NaNs and empty strings as values, if this makes nulls of those.
     fn with_blanks(&self) -> Option<Arc<dyn Source>> {
         None

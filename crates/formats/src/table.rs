@@ -121,10 +121,17 @@ impl Table {
         }))
     }
 
-    /// The same table as earlier releases read it, if it comes from astropy and that differs. They
-    /// kept its NaNs and empty strings as values, and heeded astropy's notes only in a file.
+    /// The same table as earlier releases read it, if that differs. They kept the NaNs and empty
+    /// strings of astropy as values, heeded its notes only in a file, and knew fewer ways in which
+    /// text files write a comment or a missing number.
     pub fn as_read_earlier(&self) -> Option<Self> {
-        self.without_notes().or_else(|| self.with_blanks())
+        self.without_notes().or_else(|| self.with_blanks()).or_else(|| self.as_parsed_earlier())
+    }
+
+    fn as_parsed_earlier(&self) -> Option<Self> {
+        let source = self.source.as_parsed_earlier()?;
+        let selection = Selection::of(&source.schema(), self.selection.columns.clone()).ok()?;
+        Some(Self { source, selection, ..self.clone() })
     }
 
     fn without_notes(&self) -> Option<Self> {
@@ -189,6 +196,14 @@ impl Table {
         };
         let selection = Selection::of(&source.schema(), self.selection.columns.clone())?;
         Ok(Self { source, selection, ..self.clone() })
+    }
+
+    /// The same table, but if it is CSV, any leading zeros of the ids in this column are kept.
+    pub fn with_ids_in(self, name: Option<&str>) -> Result<Self> {
+        match name.filter(|name| self.source.drops_zeros_of(name)) {
+            Some(name) => self.with_text_in(&[name]),
+            None => Ok(self),
+        }
     }
 
     /// Refuses an `output` that would replace one of this table's files, under any name or link, or

@@ -1,111 +1,63 @@
-//! CSV or TSV that is already in memory, such as an upload, read on the caller's thread alone.
+//! A text table that is already in memory, such as an upload, read on the caller's thread alone.
 
-use std::borrow::Cow;
-use std::iter::zip;
-use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use skyweave_batch::fixed_bytes;
 use skyweave_error::{Result, invalid};
 
-use super::records::{Records, whole_records_bytes};
-use super::values::{Column, Fit};
-use crate::batch::{Batches, assemble};
+use super::blocks::{Limits, Sheet};
+use super::read::Files;
+use crate::batch::Batches;
+use crate::ecsv;
+use crate::input::InputFile;
+use crate::parallel::one_by_one;
+use crate::sequential::{Sequential, SequentialFile};
+use crate::source::{Selection, Source};
 
-/// This bounds a batch, and so a line.
-const BLOCK_BYTES: usize = 1 << 20;
-const MOST_COLUMNS: usize = 10_000;
+/// These bound a batch, and so a line.
+const LIMITS: Limits = Limits { block_bytes: 1 << 19, record_bytes: 1 << 20, columns: 10_000 };
 
-/// The columns of `text`, whose first line names them, and its rows. This reads it all once, to
-/// find the types. Beside the text itself, memory is bounded.
+/// The columns and the rows of `text`, which is CSV, TSV or ECSV, just as a file of it would have
+/// them. Unless it is ECSV, this reads it all once to find the types. Beside the text itself,
+/// memory is bounded.
 ///
-/// If the `delimiter` is not known, the first line tells whether it is a comma or a tab.
+/// If the `delimiter` is not known, the line of names tells it.
 pub fn read_csv(
     text: impl AsRef<[u8]> + Send + 'static,
     delimiter: Option<u8>,
 ) -> Result<(SchemaRef, Batches)> {
-    let (mut columns, mut blocks) = (Vec::<(String, Fit)>::new(), Vec::new());
-    let mut start = if text.as_ref().starts_with("\u{feff}".as_bytes()) { 3 } else { 0 };
-    let delimiter = delimiter.unwrap_or_else(|| find_delimiter(&text.as_ref()[start..]));
-    while start < text.as_ref().len() {
-        let block = block_at(text.as_ref(), start, delimiter)?;
-        let (skipped, mut rows) = (usize::from(columns.is_empty()), 0);
-        parse(text.as_ref(), block.clone(), delimiter, skipped > 0, |fields| {
-            if columns.is_empty() && fields.len() <= MOST_COLUMNS {
-                columns.extend(fields.iter().map(|name| (name.to_string(), Fit::ANY)));
-            } else if fields.len() == columns.len() {
-                zip(&mut columns, fields).for_each(|((_, fit), field)| fit.admit(field));
-                rows += 1;
-            } else if columns.len() == 1 && delimiter == b',' {
-                return Err("has a comma, but there is only one column; put the value in quotes");
-            } else {
-                return Err("has too many fields or too few; give one for each column");
-            }
-            Ok(())
-        })?;
-        start = block.end;
-        blocks.push((block, skipped, rows));
+    let file = InputFile::in_memory("the table", Bytes::from_owner(text));
+    let sheet =
+        Sheet::within(LIMITS, file, |text| delimiter.unwrap_or_else(|| find_delimiter(text)))?;
+    let all = |schema: &SchemaRef| Selection::of(schema, (0..schema.fields().len()).collect());
+    if sheet.layout.declared.is_none() {
+        let files = Files::survey(vec![sheet], |jobs| Box::new(one_by_one(jobs)))?;
+        let jobs = files.jobs(&all(&files.schema())?)?;
+        return Ok((files.schema(), Box::new(one_by_one(jobs))));
     }
-    let fields = columns.into_iter().map(|(name, fit)| Field::new(name, fit.data_type(), true));
-    let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
-    let shared = schema.clone();
-    let decode = move |(block, mut skipped, rows): (_, usize, _)| {
-        let mut columns: Vec<_> =
-            shared.fields().iter().map(|field| Column::new(field.data_type(), rows)).collect();
-        parse(text.as_ref(), block, delimiter, skipped > 0, |fields| {
-            if std::mem::take(&mut skipped) > 0 {
-                return Ok(());
-            }
-            let push = |(column, field): (&mut Column, &Cow<str>)| column.push(field);
-            zip(&mut columns, fields).try_for_each(push).ok_or("has changed")
-        })?;
-        assemble(&shared, columns.into_iter().map(Column::finish).collect(), rows)
-    };
-    Ok((schema, Box::new(blocks.into_iter().map(decode))))
+    let part = ecsv::Part::of(sheet)?;
+    // A null array is nothing in the text, but takes its whole size in memory.
+    let stored = part.schema();
+    let sizes = stored.fields().iter().map(|field| fixed_bytes(field.data_type()));
+    if sizes.fold(0, usize::saturating_add) > LIMITS.record_bytes {
+        return Err(invalid!("a row of the table is over 1 MiB; leave out its large arrays"));
+    }
+    let table = Sequential::of(vec![Arc::new(part)])?;
+    let jobs = table.jobs(&all(&table.schema())?)?;
+    Ok((table.schema(), Box::new(one_by_one(jobs))))
 }
 
-/// A tab if tabs separate the names in the first line, which may then have commas of their own, as
+/// A tab if tabs separate the names that `text` starts with, which may then have commas of their own, as
 /// `atan2(y, x)` has. A tab does not separate names if it is in quotes, or if no more than spaces
 /// stand between it and a comma.
-fn find_delimiter(text: &[u8]) -> u8 {
-    let head = text[..text.len().min(BLOCK_BYTES)].trim_ascii_start();
-    let line = head.split(|&byte| byte == b'\n').next().unwrap_or_default();
+fn find_delimiter(text: &str) -> u8 {
+    let line = text.lines().next().unwrap_or_default().as_bytes();
     let unquoted = line.trim_ascii_end().split(|&byte| byte == b'"').step_by(2).flatten();
     let unquoted = Vec::from_iter(unquoted.copied().filter(|&byte| byte != b' '));
     let is_padding = |pair: &[u8]| matches!(pair, b",\t" | b"\t,");
     if unquoted.contains(&b'\t') && !unquoted.windows(2).any(is_padding) { b'\t' } else { b',' }
-}
-
-fn block_at(text: &[u8], start: usize, delimiter: u8) -> Result<Range<usize>> {
-    let Some(window) = text.get(start..start + BLOCK_BYTES) else { return Ok(start..text.len()) };
-    let bytes = whole_records_bytes(window, delimiter)
-        .ok_or_else(|| invalid!("a line of the CSV is over 1 MiB; look for an unclosed quote"))?;
-    Ok(start..start + bytes)
-}
-
-fn parse(
-    text: &[u8],
-    block: Range<usize>,
-    delimiter: u8,
-    mut has_header: bool,
-    mut visit: impl FnMut(&[Cow<str>]) -> Result<(), &'static str>,
-) -> Result<()> {
-    let flawed = |position: usize, flaw| {
-        let line = 1 + memchr::memchr_iter(b'\n', &text[..block.start + position]).count();
-        invalid!("line {line} of the CSV {flaw}")
-    };
-    let lines = str::from_utf8(&text[block.clone()])
-        .map_err(|cause| flawed(cause.valid_up_to(), "is not UTF-8 text; send it as that"))?;
-    let (mut records, mut fields) = (Records::new(lines, delimiter), Vec::new());
-    records.reads_null_words = !has_header;
-    while records.next_into(&mut fields).map_err(|flaw| flawed(records.record_start, flaw))? {
-        if std::mem::take(&mut has_header) {
-            records.check_line_ends().map_err(|flaw| flawed(records.record_start, flaw))?;
-        }
-        visit(&fields).map_err(|flaw| flawed(records.record_start, flaw))?;
-        records.reads_null_words = true;
-    }
-    Ok(())
 }
 
 #[cfg(test)]

@@ -1,12 +1,14 @@
 //! CSV files, read twice so that no value is changed: once for the types, and once for the rows.
 //!
-//! Spaces around a field, blank lines, a byte-order mark and `#` lines before the header are
-//! ignored. An empty field is null, and so is the word `null` without quotes.
+//! Spaces around a field, blank lines, a byte-order mark, comments and rules are ignored. An empty
+//! field is null, and so is the word `null` without quotes. Files and uploads share all this code.
 
 mod blocks;
+mod layout;
 mod memory;
 mod read;
 mod records;
+mod survey;
 mod values;
 mod write;
 

@@ -1,101 +1,186 @@
-//! The two passes over CSV files: a survey of every field's type, then the rows.
+//! A table of CSV files, whose types are found by a survey before its rows are read.
 
 use std::iter::zip;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use skyweave_error::{Result, invalid};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use skyweave_error::{Error, Result, invalid};
 
 use super::blocks::{Block, Sheet};
-use super::values::{Column, Fit};
+use super::layout::flawed;
+use super::survey::{Rows, Survey};
+use super::values::{Column, Fit, is_label};
 use crate::batch::{Batches, assemble};
 use crate::columns::{self, FileColumns};
 use crate::input::InputFile;
 use crate::parallel::{Job, in_order};
 use crate::recipe;
+use crate::sequential::Jobs;
 use crate::source::{Selection, Source};
 
 pub(crate) struct Files {
     schema: SchemaRef,
-    /// The columns that are in the files themselves.
-    stored: SchemaRef,
+    /// The types of the columns that are in the files themselves, in the first file's order.
+    types: Vec<DataType>,
+    /// The types that earlier releases found, if they read the files in another way.
+    earlier_types: Option<Vec<DataType>>,
+    /// The columns in which some whole number has leading zeros.
+    padded: Vec<String>,
+    /// Why the rows cannot be read. That waits until they are asked for, because an earlier release
+    /// may have stored them, and they must then still get their receipt.
+    refusal: Option<Error>,
     parts: Vec<Arc<Part>>,
     columns: Vec<FileColumns>,
-    /// The rows of each block of each file.
-    rows: Vec<Vec<usize>>,
 }
 
 /// One file of a table.
+#[derive(Clone)]
 struct Part {
-    sheet: Sheet,
+    sheet: Arc<Sheet>,
     /// Where each of the first file's columns is in this file.
     positions: Vec<usize>,
+    blocks: Vec<Rows>,
+    /// Whether a line that starts with `#` is a row, if it has a field for each column.
+    keeps_hashed: bool,
+    keeps_nan: bool,
 }
+
+type SurveyJobs = Box<dyn Iterator<Item = Job<(usize, Survey)>>>;
+type Surveys = Box<dyn Iterator<Item = Result<(usize, Survey)>>>;
 
 impl Files {
     pub(crate) fn open(files: Vec<InputFile>) -> Result<Self> {
         let sheets = files.into_iter().map(Sheet::open).collect::<Result<Vec<_>>>()?;
-        let (first, names) = (sheets[0].file.clone(), sheets[0].names.clone());
-        let part = |sheet: Sheet| {
-            if sheet.declared.is_some() {
+        Self::survey(sheets, |jobs| Box::new(in_order(jobs)))
+    }
+
+    /// Reads all of the `sheets`, of which there is at least one, by having `run` do the jobs.
+    pub(super) fn survey(sheets: Vec<Sheet>, run: fn(SurveyJobs) -> Surveys) -> Result<Self> {
+        let sheets: Vec<_> = sheets.into_iter().map(Arc::new).collect();
+        let (first, names) = (&sheets[0].file, &sheets[0].layout.names);
+        let part = |sheet: &Arc<Sheet>| {
+            if sheet.layout.declared.is_some() {
                 return Err(invalid!(
                     "{first} is plain CSV but {} is ECSV; move one of them away",
                     sheet.file
                 ));
             }
-            let positions = columns::positions((&first, &names), (&sheet.file, &sheet.names))?;
-            Ok(Arc::new(Part { sheet, positions }))
+            let positions = columns::positions((first, names), (&sheet.file, &sheet.layout.names))?;
+            let (sheet, blocks) = (sheet.clone(), Vec::new());
+            Ok(Part { sheet, positions, blocks, keeps_hashed: false, keeps_nan: false })
         };
-        let parts = sheets.into_iter().map(part).collect::<Result<Vec<_>>>()?;
+        let mut parts = sheets.iter().map(part).collect::<Result<Vec<_>>>()?;
 
-        let jobs = parts.iter().enumerate().flat_map(|(index, part)| {
-            part.sheet.blocks().map(move |block| match (block, part.clone()) {
-                (Ok(block), part) => {
-                    Job::once(block.text.len(), move || Ok((index, part.survey(&block)?)))
+        let jobs = sheets.clone().into_iter().enumerate().flat_map(|(index, sheet)| {
+            sheet.blocks().map(move |block| match (block, sheet.clone()) {
+                (Ok(block), sheet) => {
+                    Job::once(block.text.len(), move || Ok((index, Survey::of(&sheet, &block)?)))
                 }
                 (Err(error), _) => Job::failed(error),
             })
         });
-        let (mut rows, mut fits) = (vec![Vec::new(); parts.len()], vec![Fit::ANY; names.len()]);
-        for surveyed in in_order(jobs) {
-            let (index, (block_rows, block_fits)) = surveyed?;
-            zip(&mut fits, block_fits).for_each(|(fit, block_fit)| fit.merge(block_fit));
-            rows[index].push(block_rows);
+        let mut surveys: Vec<_> = parts.iter().map(|_| Survey::default()).collect();
+        for surveyed in run(Box::new(jobs)) {
+            let (index, survey) = surveyed?;
+            surveys[index].extend(survey);
         }
-        let fields = zip(names, fits).map(|(name, fit)| Field::new(name, fit.data_type(), true));
-        Self::new(fields.collect(), parts, rows)
+
+        let mut plain = vec![Fit::ANY; names.len()];
+        zip(&parts, &surveys).for_each(|(part, survey)| part.merge(&survey.plain, &mut plain));
+        let (mut fits, mut earlier_fits) = (plain.clone(), plain.clone());
+        let (mut refusal, mut drops_lines) = (None, false);
+        for (part, survey) in zip(&mut parts, surveys) {
+            if let Some(line) = survey.repeated_header {
+                if plain.iter().any(|fit| fit.is_typed()) {
+                    return Err(flawed(&part.sheet.file, line, REPEATED_HEADER));
+                }
+                zip(&mut fits, names).for_each(|(fit, name)| fit.admit(name));
+            }
+            let first = zip(&part.positions, &plain).find(|(position, _)| **position == 0);
+            match survey.keeps_hashed(&part.sheet, first.map_or(Fit::ANY, |(_, fit)| *fit)) {
+                Ok(keeps_hashed) => part.keeps_hashed = keeps_hashed,
+                Err(error) => refusal = refusal.or(Some(error)),
+            }
+            if part.keeps_hashed {
+                part.merge(&survey.hashed, &mut fits);
+            }
+            part.merge(&survey.hashed, &mut earlier_fits);
+            drops_lines |= !part.keeps_hashed && !survey.hashed.is_empty();
+            part.blocks = survey.blocks;
+        }
+
+        let data_type = |(column, fit): (usize, &Fit)| {
+            let has_unit = |part: &Part| part.sheet.layout.unit(part.positions[column]).is_some();
+            let are_padded_numbers =
+                || parts.iter().any(has_unit) || (!is_label(&names[column]) && fit.shows_numbers());
+            if fit.is_padded() && !are_padded_numbers() { DataType::Utf8 } else { fit.data_type() }
+        };
+        let types: Vec<_> = fits.iter().enumerate().map(data_type).collect();
+        let earlier: Vec<_> = earlier_fits.iter().map(|fit| fit.literal_type()).collect();
+        let differs = drops_lines || earlier != types || fits.iter().any(|fit| fit.has_nan());
+        let padded = zip(names, &fits).filter(|(_, fit)| fit.is_padded());
+        let padded = padded.map(|(name, _)| name.clone()).collect();
+        let parts = parts.into_iter().map(Arc::new).collect();
+        Ok(Self {
+            earlier_types: differs.then_some(earlier),
+            padded,
+            refusal,
+            ..Self::new(types, parts)?
+        })
     }
 
-    fn new(fields: Vec<Field>, parts: Vec<Arc<Part>>, rows: Vec<Vec<usize>>) -> Result<Self> {
-        let stored = Arc::new(Schema::new(fields));
+    fn new(types: Vec<DataType>, parts: Vec<Arc<Part>>) -> Result<Self> {
         let of_file = |part: &Arc<Part>| {
+            let mut own_types = types.clone();
+            zip(&part.positions, &types).for_each(|(&at, of)| own_types[at] = of.clone());
+            let own = part.sheet.layout.fields(|position| own_types[position].clone());
+            let fields = part.positions.iter().map(|&position| own[position].clone());
+            let stored = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
             FileColumns::new(&part.sheet.file, stored.clone(), recipe::Column::all_stored(&stored))
         };
         let mut columns: Vec<_> = parts.iter().map(of_file).collect();
-        Ok(Self { schema: columns::share(&mut columns)?, stored, parts, columns, rows })
+        let schema = columns::share(&mut columns)?;
+        Ok(Self {
+            schema,
+            types,
+            earlier_types: None,
+            padded: Vec::new(),
+            refusal: None,
+            parts,
+            columns,
+        })
+    }
+
+    pub(super) fn jobs(&self, selection: &Selection) -> Result<Jobs> {
+        if let Some(refusal) = &self.refusal {
+            return Err(refusal.clone());
+        }
+        let readings = columns::readings(&self.columns, selection)?;
+        Ok(Box::new(zip(self.parts.clone(), readings).flat_map(|(part, reading)| {
+            part.jobs(Arc::new(reading.stored().clone())).map(move |job| reading.finish(job))
+        })))
     }
 }
 
+const REPEATED_HEADER: &str = "repeats the names of the columns, as where two files were joined;     delete it, or keep the files apart in a folder";
+
 impl Part {
-    fn survey(&self, block: &Block) -> Result<(usize, Vec<Fit>)> {
-        let (mut rows, mut fits) = (0, vec![Fit::ANY; self.positions.len()]);
-        self.sheet.parse(block, |fields, _| {
-            rows += 1;
-            zip(&mut fits, &self.positions)
-                .for_each(|(fit, &position)| fit.admit(&fields[position]));
-            Ok(())
-        })?;
-        Ok((rows, fits))
+    /// Adds what this file's `own` columns fit to what the table's do.
+    fn merge(&self, own: &[Fit], table: &mut [Fit]) {
+        for (fit, &position) in zip(table, &self.positions) {
+            fit.merge(own.get(position).copied().unwrap_or(Fit::ANY));
+        }
+    }
+
+    /// The rows of each block.
+    fn rows(&self) -> impl Iterator<Item = usize> {
+        self.blocks.iter().map(|rows| rows.plain + if self.keeps_hashed { rows.hashed } else { 0 })
     }
 
     /// A job for each block that the survey found, with the rows that it found there.
-    fn jobs(
-        self: Arc<Self>,
-        rows: Vec<usize>,
-        selection: Arc<Selection>,
-    ) -> impl Iterator<Item = Job<RecordBatch>> {
-        let mut blocks = self.sheet.blocks();
+    fn jobs(self: Arc<Self>, selection: Arc<Selection>) -> impl Iterator<Item = Job<RecordBatch>> {
+        let (mut blocks, rows) = (self.sheet.blocks(), Vec::from_iter(self.rows()));
         rows.into_iter().map(move |rows| match blocks.next() {
             Some(Ok(block)) => {
                 let bytes = block.text.len() + rows * selection.columns.len() * size_of::<f64>();
@@ -117,10 +202,13 @@ impl Part {
         let mut columns: Vec<_> = schema
             .fields()
             .iter()
-            .map(|field| Column::new(field.data_type(), surveyed_rows))
+            .map(|field| Column::new(field.data_type(), surveyed_rows, self.keeps_nan))
             .collect();
         let mut rows = 0;
-        self.sheet.parse(block, |fields, _| {
+        self.sheet.parse(block, |fields, is_hashed, _| {
+            if is_hashed && !self.keeps_hashed {
+                return Ok(());
+            }
             rows += 1;
             zip(&mut columns, selected)
                 .try_for_each(|(column, &index)| column.push(&fields[self.positions[index]]))
@@ -134,13 +222,14 @@ impl Part {
 
     fn line_of(&self, block: usize, row: u64) -> Option<u64> {
         let (mut rows, mut found) = (0, None);
-        let parsed = self.sheet.parse(&self.sheet.blocks().nth(block)?.ok()?, |_, line| {
-            if rows == row {
-                found = Some(line());
-            }
-            rows += 1;
-            Ok(())
-        });
+        let parsed =
+            self.sheet.parse(&self.sheet.blocks().nth(block)?.ok()?, |_, is_hashed, line| {
+                if !is_hashed || self.keeps_hashed {
+                    found = found.or_else(|| (rows == row).then(line));
+                    rows += 1;
+                }
+                Ok(())
+            });
         parsed.ok().and(found)
     }
 }
@@ -151,15 +240,12 @@ impl Source for Files {
     }
 
     fn rows(&self) -> Option<u64> {
-        Some(self.rows.iter().flatten().map(|&rows| rows as u64).sum())
+        let rows = self.parts.iter().flat_map(|part| part.rows()).map(|rows| rows as u64);
+        self.refusal.is_none().then(|| rows.sum())
     }
 
     fn read(&self, selection: Selection) -> Result<Batches> {
-        let readings = columns::readings(&self.columns, &selection)?;
-        let parts = zip(self.parts.clone(), self.rows.clone()).zip(readings);
-        Ok(Box::new(in_order(parts.flat_map(|((part, rows), reading)| {
-            part.jobs(rows, Arc::new(reading.stored().clone())).map(move |job| reading.finish(job))
-        }))))
+        Ok(Box::new(in_order(self.jobs(&selection)?)))
     }
 
     fn files(&self) -> &[FileColumns] {
@@ -167,18 +253,29 @@ impl Source for Files {
     }
 
     fn with_text_in(&self, names: &[&str]) -> Option<Result<Arc<dyn Source>>> {
-        let fields = self.stored.fields().iter().map(|field| {
-            let is_text = names.contains(&field.name().as_str());
-            let data_type = if is_text { &DataType::Utf8 } else { field.data_type() };
-            Field::new(field.name(), data_type.clone(), true)
+        let types = zip(&self.parts[0].sheet.layout.names, &self.types).map(|(name, found)| {
+            if names.contains(&name.as_str()) { DataType::Utf8 } else { found.clone() }
         });
-        let files = Self::new(fields.collect(), self.parts.clone(), self.rows.clone());
-        Some(files.map(|files| Arc::new(files) as _))
+        let (earlier_types, refusal) = (self.earlier_types.clone(), self.refusal.clone());
+        let files = Self::new(types.collect(), self.parts.clone());
+        Some(files.map(|files| Arc::new(Self { earlier_types, refusal, ..files }) as _))
+    }
+
+    fn drops_zeros_of(&self, name: &str) -> bool {
+        self.padded.iter().any(|padded| padded == name)
+    }
+
+    fn as_parsed_earlier(&self) -> Option<Arc<dyn Source>> {
+        let types = self.earlier_types.clone()?;
+        let literal = |part: &Arc<Part>| {
+            Arc::new(Part { keeps_hashed: true, keeps_nan: true, ..Part::clone(part) })
+        };
+        Some(Arc::new(Self::new(types, self.parts.iter().map(literal).collect()).ok()?))
     }
 
     fn locate(&self, mut row: u64) -> Option<String> {
-        for (part, rows) in zip(&self.parts, &self.rows) {
-            for (block, &rows) in rows.iter().enumerate() {
+        for part in &self.parts {
+            for (block, rows) in part.rows().enumerate() {
                 if row < rows as u64 {
                     return Some(format!(
                         "line {} of {}",

@@ -20,11 +20,21 @@ pub(super) struct Records<'text> {
     pub(super) record_start: usize,
     /// Whether one of the [`NULL_WORDS`] without quotes is given as an empty field.
     pub(super) reads_null_words: bool,
+    /// Whether that record starts with `#`. It may then be a comment, in which quotes mean nothing,
+    /// so it ends with its line, and has no fields unless they are sound.
+    pub(super) is_hashed: bool,
 }
 
 impl<'text> Records<'text> {
     pub(super) fn new(text: &'text str, delimiter: u8) -> Self {
-        Self { text, delimiter, position: 0, record_start: 0, reads_null_words: false }
+        Self {
+            text,
+            delimiter,
+            position: 0,
+            record_start: 0,
+            reads_null_words: false,
+            is_hashed: false,
+        }
     }
 
     /// Puts the next record in `fields`, or returns false at the end of the text.
@@ -35,9 +45,25 @@ impl<'text> Records<'text> {
             match self.skip_padding() {
                 None => return Ok(false),
                 Some(b'\n') => self.position += 1,
-                Some(_) => break,
+                Some(first) => {
+                    self.is_hashed = first == b'#';
+                    break;
+                }
             }
         }
+        if !self.is_hashed {
+            return self.read_fields(fields);
+        }
+        let rest = &self.text.as_bytes()[self.position..];
+        let end = memchr(b'\n', rest).map_or(self.text.len(), |found| self.position + found + 1);
+        if (Self { text: &self.text[..end], ..*self }).read_fields(fields).is_err() {
+            fields.clear();
+        }
+        self.position = end;
+        Ok(true)
+    }
+
+    fn read_fields(&mut self, fields: &mut Vec<Cow<'text, str>>) -> Result<bool, Flaw> {
         loop {
             let quoted = self.skip_padding() == Some(b'"');
             fields.push(if quoted { self.quoted()? } else { self.bare().into() });
@@ -107,6 +133,13 @@ const UNCLOSED_QUOTE: Flaw =
 const QUOTED_ROWS: Flaw = "opens a quote that takes in other rows; \
     write a lone quote as \"\"\"\", or use CSV if one value really has both tabs and line breaks";
 
+/// Whether `line` is drawn with dashes or equals signs, across the table or under each column.
+/// Two dashes are too few, for that is how astropy prints a missing value.
+pub(super) fn is_rule(line: &[u8]) -> bool {
+    line.iter().all(|byte| b"-=+|,; \t\r\n".contains(byte))
+        && line.windows(3).any(|run| run == b"---" || run == b"===")
+}
+
 fn is_padding(byte: u8) -> bool {
     matches!(byte, b' ' | b'\r')
 }
@@ -133,6 +166,11 @@ pub(super) fn whole_records_bytes(text: &[u8], delimiter: u8) -> Option<usize> {
             return whole_bytes;
         }
         position = quote + 1;
+        if text[whole_bytes.unwrap_or(0)..].iter().find(|&&byte| !is_padding(byte)) == Some(&b'#') {
+            let Some(end) = memchr(b'\n', &text[position..]) else { return whole_bytes };
+            position += end;
+            continue;
+        }
         // A quote inside a field, as in `12.5"`, is an ordinary character.
         let before = text[..quote].iter().rfind(|&&byte| byte == delimiter || !is_padding(byte));
         if before.is_none_or(|&byte| byte == delimiter || byte == b'\n') {

@@ -1,96 +1,234 @@
 //! Which types can hold a field without changing it, and the columns of those types.
 
+use std::str::FromStr;
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, BooleanBuilder, Float64Builder, Int64Builder, PrimitiveBuilder, StringBuilder,
-    UInt64Builder,
+    ArrayRef, BooleanBuilder, Float64Builder, Int64Builder, StringBuilder, UInt64Builder,
 };
-use arrow::datatypes::{ArrowPrimitiveType, DataType};
+use arrow::datatypes::DataType;
 
-/// What has been true of every field of a column so far, as a set of bits.
+/// What the fields of a column have been like so far.
 #[derive(Clone, Copy)]
-pub(crate) struct Fit(u16);
+pub(crate) struct Fit {
+    /// What is true of every value. A missing one has no say in this.
+    every: u8,
+    /// What is true of some field.
+    some: u8,
+    /// The fewest and the most digits of a whole number, and the most of one with leading zeros.
+    fewest_digits: u8,
+    most_digits: u8,
+    padded_digits: u8,
+}
 
-const SIGNED: u16 = 1;
-const UNSIGNED: u16 = 2;
-const WHOLE: u16 = 4;
-const FLOAT: u16 = 8;
-const BOOLEAN: u16 = 16;
+const SIGNED: u8 = 1;
+const UNSIGNED: u8 = 2;
+const WHOLE: u8 = 4;
+const FLOAT: u8 = 8;
+const BOOLEAN: u8 = 16;
 /// As integers, `+12` and `12` would become the same, so a column of them must keep to one style.
-const NEVER_PLUS: u16 = 32;
-const ALWAYS_PLUS: u16 = 64;
-/// A placeholder fits every type. A column has just these bits if it has nothing but placeholders.
-const PLACEHOLDER: u16 = 255;
+const NEVER_PLUS: u8 = 32;
+const ALWAYS_PLUS: u8 = 64;
 
-/// Whether `field` is a usual word for a missing value. Among numbers or booleans it is null, but in
-/// a column of text it may be a real value, and is kept.
+/// A placeholder that could be real text, such as the name `NA` or the flags `---`.
+const DOUBTFUL: u8 = 1;
+const NAN: u8 = 2;
+/// One of the [`FIRST_PLACEHOLDERS`].
+const FIRST_PLACEHOLDER: u8 = 4;
+/// A number or a placeholder that [`Fit::literal_type`] takes for text.
+const LITERAL_TEXT: u8 = 8;
+/// A minus sign or a decimal point, which a label of digits would not have.
+const NUMERIC_SIGN: u8 = 16;
+
+/// The placeholders that every release has known.
+const FIRST_PLACEHOLDERS: [&str; 9] =
+    ["null", "NULL", "Null", "None", "NA", "N/A", "n/a", "\\N", "--"];
+
+/// Words for a missing value that no table has as real text, in any case.
+const SURE_PLACEHOLDERS: [&str; 9] =
+    ["nan", "-nan", "+nan", "indef", "\\n", "#n/a", "<na>", "\\nodata", "\\ldots"];
+const DOUBTFUL_PLACEHOLDERS: [&str; 11] =
+    ["null", "none", "na", "n/a", "n.a.", "nil", "nat", "missing", "masked", "undef", "undefined"];
+
+/// Whether `field` is a usual way to write a missing value: a word such as `nan`, or a run of one
+/// mark such as `...`. Among numbers or booleans it is null, but in a column of text it may be a
+/// real value, and is kept.
 pub(crate) fn is_placeholder(field: &str) -> bool {
-    matches!(field, "null" | "NULL" | "Null" | "None" | "NA" | "N/A" | "n/a" | "\\N" | "--")
+    let is_run_of = |mark| field.chars().all(|other| other == mark || other == ' ');
+    field.chars().next().is_some_and(|mark| "-.*?~_–—−…".contains(mark) && is_run_of(mark))
+        || is_among(&SURE_PLACEHOLDERS, field)
+        || is_among(&DOUBTFUL_PLACEHOLDERS, field)
+}
+
+fn is_among(words: &[&str], field: &str) -> bool {
+    words.iter().any(|word| word.eq_ignore_ascii_case(field))
+}
+
+/// Whether a column of this name holds ids or flags, whose digits are not amounts.
+pub(super) fn is_label(name: &str) -> bool {
+    let name = name.to_lowercase();
+    let words = ["name", "designation", "source", "object", "hip", "code", "flag", "flg"];
+    name.starts_with("id") || name.ends_with("id") || words.iter().any(|word| name.contains(word))
 }
 
 impl Fit {
     /// The fit of a column with no values.
-    pub(crate) const ANY: Self = Self(u16::MAX);
-    pub(crate) const ONLY_TEXT: Self = Self(0);
+    pub(crate) const ANY: Self =
+        Self { every: u8::MAX, some: 0, fewest_digits: u8::MAX, most_digits: 0, padded_digits: 0 };
+    pub(crate) const ONLY_TEXT: Self = Self { every: 0, ..Self::ANY };
 
     pub(crate) fn admit(&mut self, field: &str) {
-        if self.0 != 0 && !field.is_empty() {
-            self.0 &= fit_of(field);
+        if self.every == 0 || field.is_empty() {
+            return;
+        }
+        let unsigned = field.strip_prefix(['-', '+']).unwrap_or(field).as_bytes();
+        let (digits, rest) = unsigned.split_at(leading_digits(unsigned));
+        match rest {
+            [] if !digits.is_empty() => self.admit_whole(field, digits),
+            // Most fields are like this, and need not be parsed to be known for finite numbers.
+            [b'.', fraction @ ..]
+                if (1..300).contains(&digits.len())
+                    && leading_digits(fraction) == fraction.len() =>
+            {
+                self.every &= FLOAT;
+                self.some |= NUMERIC_SIGN;
+            }
+            _ => self.admit_rarer(field, unsigned),
+        }
+    }
+
+    fn admit_whole(&mut self, field: &str, digits: &[u8]) {
+        let Ok(value) = field.parse::<i128>() else { return self.every = 0 };
+        let length = u8::try_from(digits.len()).unwrap_or(u8::MAX);
+        self.fewest_digits = self.fewest_digits.min(length);
+        self.most_digits = self.most_digits.max(length);
+        if let [b'0', _, ..] = digits {
+            self.padded_digits = self.padded_digits.max(length);
+        }
+        let (size, is_negative) = (value.unsigned_abs(), field.starts_with('-'));
+        let float_holds_it =
+            size.leading_zeros() + size.trailing_zeros() + f64::MANTISSA_DIGITS >= u128::BITS;
+        self.some |= bit_if(is_negative, NUMERIC_SIGN);
+        // Only a float keeps the sign of `-0`, which matters in the degrees of a declination.
+        self.every &= bit_if(float_holds_it, FLOAT)
+            | bit_if(
+                !(is_negative && value == 0),
+                WHOLE
+                    | bit_if(i64::try_from(value).is_ok(), SIGNED)
+                    | bit_if(u64::try_from(value).is_ok(), UNSIGNED)
+                    | bit_if(!field.starts_with('+'), NEVER_PLUS)
+                    | bit_if(field.starts_with('+') || value <= 0, ALWAYS_PLUS),
+            );
+    }
+
+    fn admit_rarer(&mut self, field: &str, unsigned: &[u8]) {
+        match field.parse::<f64>() {
+            Ok(value) if value.is_nan() => self.some |= NAN,
+            // `12e345` is a name. Only `inf`, spelt out, may be other than finite.
+            Ok(value) => {
+                self.every &= bit_if(value.is_finite() || unsigned[0].is_ascii_alphabetic(), FLOAT);
+            }
+            Err(_) if boolean(field).is_some() => self.every &= BOOLEAN,
+            Err(_) if is_placeholder(field) => {
+                let is_first = FIRST_PLACEHOLDERS.contains(&field);
+                self.some |= bit_if(!is_among(&SURE_PLACEHOLDERS, field), DOUBTFUL)
+                    | if is_first { FIRST_PLACEHOLDER } else { LITERAL_TEXT };
+            }
+            Err(_) => match respelt(field) {
+                Some(number) => {
+                    self.some |= LITERAL_TEXT;
+                    self.admit(&number);
+                }
+                None => self.every = 0,
+            },
         }
     }
 
     pub(super) fn merge(&mut self, other: Self) {
-        self.0 &= other.0;
+        self.every &= other.every;
+        self.some |= other.some;
+        self.fewest_digits = self.fewest_digits.min(other.fewest_digits);
+        self.most_digits = self.most_digits.max(other.most_digits);
+        self.padded_digits = self.padded_digits.max(other.padded_digits);
     }
 
-    pub(crate) fn data_type(self) -> DataType {
-        let all = |bit| self.0 & bit != 0;
-        let has_one_style = all(NEVER_PLUS) || all(ALWAYS_PLUS);
-        if self.0 == PLACEHOLDER {
-            DataType::Utf8
-        } else if all(SIGNED) && has_one_style {
-            DataType::Int64
-        } else if all(UNSIGNED) && has_one_style {
-            DataType::UInt64
-        } else if all(FLOAT) && !all(WHOLE) {
-            DataType::Float64
-        } else if all(BOOLEAN) {
-            DataType::Boolean
-        } else {
-            DataType::Utf8
+    /// The narrowest type that changes no value, if leading zeros are only padding.
+    pub(super) fn data_type(self) -> DataType {
+        match self.every {
+            u8::MAX if self.some & DOUBTFUL != 0 => DataType::Utf8,
+            u8::MAX if self.has_nan() => DataType::Float64,
+            every => narrowest(every),
         }
+    }
+
+    /// The type if `nan` is a value, leading zeros are kept, and few placeholders are known. The
+    /// names of partitions are read so, and earlier releases read all CSV so.
+    pub(crate) fn literal_type(self) -> DataType {
+        let every = if self.has_nan() { self.every & FLOAT } else { self.every };
+        let has_only_placeholders = every == u8::MAX && self.some & FIRST_PLACEHOLDER != 0;
+        let is_text = has_only_placeholders || self.is_padded() || self.some & LITERAL_TEXT != 0;
+        if is_text { DataType::Utf8 } else { narrowest(every) }
+    }
+
+    /// Whether it has values, and all are numbers or all are booleans.
+    pub(super) fn is_typed(self) -> bool {
+        self.every != 0 && self.every != u8::MAX
+    }
+
+    pub(super) fn has_text(self) -> bool {
+        self.every == 0
+    }
+
+    pub(super) fn has_nan(self) -> bool {
+        self.some & NAN != 0
+    }
+
+    /// Whether some whole number has leading zeros.
+    pub(super) fn is_padded(self) -> bool {
+        self.padded_digits > 0
+    }
+
+    /// Whether the values show leading zeros to be padding: some have a sign or a point, or have
+    /// outgrown the one width to which the others are padded. Codes of a fixed width show neither,
+    /// and `007` beside `7` must stay another value.
+    pub(super) fn shows_numbers(self) -> bool {
+        self.some & NUMERIC_SIGN != 0
+            || (self.padded_digits == self.fewest_digits && self.most_digits > self.fewest_digits)
     }
 }
 
-fn fit_of(field: &str) -> u16 {
-    let bit_if = |holds: bool, bit: u16| if holds { bit } else { 0 };
-    let digits = field.strip_prefix(['-', '+']).unwrap_or(field).as_bytes();
-    if !digits.iter().all(u8::is_ascii_digit) {
-        return match field.parse::<f64>() {
-            // `12e345` is a name. Only `inf` and `nan`, spelt out, may be other than finite.
-            Ok(value) => bit_if(value.is_finite() || digits[0].is_ascii_alphabetic(), FLOAT),
-            Err(_) if is_placeholder(field) => PLACEHOLDER,
-            Err(_) => bit_if(boolean(field).is_some(), BOOLEAN),
-        };
+/// The type for values of which all the bits of `every` are true.
+fn narrowest(every: u8) -> DataType {
+    let all = |bit| every & bit != 0;
+    let has_one_style = all(NEVER_PLUS) || all(ALWAYS_PLUS);
+    if all(SIGNED) && has_one_style {
+        DataType::Int64
+    } else if all(UNSIGNED) && has_one_style {
+        DataType::UInt64
+    } else if all(FLOAT) && !all(WHOLE) {
+        DataType::Float64
+    } else if all(BOOLEAN) {
+        DataType::Boolean
+    } else {
+        DataType::Utf8
     }
-    match (digits, field.parse::<i128>()) {
-        // As a number, `007` would lose its zeros and become the same as `7`.
-        ([b'0', _, ..], _) | (_, Err(_)) => 0,
-        // Only a float keeps this sign, which matters in the degrees of a declination.
-        _ if field == "-0" => FLOAT,
-        (_, Ok(value)) => {
-            let size = value.unsigned_abs();
-            let float_holds_it =
-                size.leading_zeros() + size.trailing_zeros() + f64::MANTISSA_DIGITS >= u128::BITS;
-            WHOLE
-                | bit_if(i64::try_from(value).is_ok(), SIGNED)
-                | bit_if(u64::try_from(value).is_ok() && !field.starts_with('-'), UNSIGNED)
-                | bit_if(float_holds_it, FLOAT)
-                | bit_if(!field.starts_with('+'), NEVER_PLUS)
-                | bit_if(field.starts_with('+') || value <= 0, ALWAYS_PLUS)
-        }
+}
+
+fn bit_if(holds: bool, bit: u8) -> u8 {
+    if holds { bit } else { 0 }
+}
+
+fn leading_digits(text: &[u8]) -> usize {
+    text.iter().position(|byte| !byte.is_ascii_digit()).unwrap_or(text.len())
+}
+
+/// The usual spelling of a number that has a typographic minus, or Fortran's `D` for its exponent.
+fn respelt(field: &str) -> Option<String> {
+    let mut number = field.replace('−', "-");
+    if number.contains('.') {
+        number = number.replace("D+", "E+").replace("D-", "E-");
     }
+    number.parse::<f64>().is_ok_and(f64::is_finite).then_some(number)
 }
 
 fn boolean(field: &str) -> Option<bool> {
@@ -105,17 +243,19 @@ fn boolean(field: &str) -> Option<bool> {
 pub(super) enum Column {
     Signed(Int64Builder),
     Unsigned(UInt64Builder),
-    Float(Float64Builder),
+    Float { values: Float64Builder, keeps_nan: bool },
     Boolean(BooleanBuilder),
     Text(StringBuilder),
 }
 
 impl Column {
-    pub(super) fn new(data_type: &DataType, rows: usize) -> Self {
+    pub(super) fn new(data_type: &DataType, rows: usize, keeps_nan: bool) -> Self {
         match data_type {
             DataType::Int64 => Self::Signed(Int64Builder::with_capacity(rows)),
             DataType::UInt64 => Self::Unsigned(UInt64Builder::with_capacity(rows)),
-            DataType::Float64 => Self::Float(Float64Builder::with_capacity(rows)),
+            DataType::Float64 => {
+                Self::Float { values: Float64Builder::with_capacity(rows), keeps_nan }
+            }
             DataType::Boolean => Self::Boolean(BooleanBuilder::with_capacity(rows)),
             _ => Self::Text(StringBuilder::with_capacity(rows, rows)),
         }
@@ -123,17 +263,17 @@ impl Column {
 
     /// Appends a field, or returns `None` if it is not of this column's type.
     pub(super) fn push(&mut self, field: &str) -> Option<()> {
-        let is_null = field.is_empty() || (!matches!(self, Self::Text(_)) && is_placeholder(field));
-        let field = (!is_null).then_some(field);
         match self {
-            Self::Signed(column) => push_number(column, field)?,
-            Self::Unsigned(column) => push_number(column, field)?,
-            Self::Float(column) => push_number(column, field)?,
-            Self::Boolean(column) => match field {
-                Some(field) => column.append_value(boolean(field)?),
-                None => column.append_null(),
+            Self::Signed(column) => column.append_option(number(field)?),
+            Self::Unsigned(column) => column.append_option(number(field)?),
+            Self::Float { values, keeps_nan } => {
+                values.append_option(number::<f64>(field)?.filter(|x| *keeps_nan || !x.is_nan()));
+            }
+            Self::Boolean(column) => match boolean(field) {
+                None if !field.is_empty() && !is_placeholder(field) => return None,
+                value => column.append_option(value),
             },
-            Self::Text(column) => column.append_option(field),
+            Self::Text(column) => column.append_option((!field.is_empty()).then_some(field)),
         }
         Some(())
     }
@@ -142,17 +282,18 @@ impl Column {
         match self {
             Self::Signed(mut column) => Arc::new(column.finish()),
             Self::Unsigned(mut column) => Arc::new(column.finish()),
-            Self::Float(mut column) => Arc::new(column.finish()),
+            Self::Float { mut values, .. } => Arc::new(values.finish()),
             Self::Boolean(mut column) => Arc::new(column.finish()),
             Self::Text(mut column) => Arc::new(column.finish()),
         }
     }
 }
 
-fn push_number<T: ArrowPrimitiveType<Native: std::str::FromStr>>(
-    column: &mut PrimitiveBuilder<T>,
-    field: Option<&str>,
-) -> Option<()> {
-    column.append_option(field.map(str::parse).transpose().ok()?);
-    Some(())
+/// The number in `field`, which may be missing, unless it holds something else.
+fn number<T: FromStr>(field: &str) -> Option<Option<T>> {
+    match field.parse() {
+        Ok(value) => Some(Some(value)),
+        Err(_) if field.is_empty() || is_placeholder(field) => Some(None),
+        Err(_) => respelt(field)?.parse().ok().map(Some),
+    }
 }

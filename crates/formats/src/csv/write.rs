@@ -7,7 +7,8 @@ use arrow::datatypes::Schema;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_store::batch_bytes;
 
-use super::records::NULL_WORDS;
+use super::layout::DELIMITERS;
+use super::records::{NULL_WORDS, is_rule};
 use crate::parallel::{Job, in_order};
 use crate::printed::{PRINTED_BYTES, Printer};
 
@@ -34,7 +35,7 @@ pub(crate) fn write(
 
 /// The line that names the columns.
 pub fn csv_header(schema: &Schema, delimiter: u8) -> Vec<u8> {
-    let mut header = Lines::new(delimiter, schema.fields().len(), 0);
+    let mut header = Lines { is_header: true, ..Lines::new(delimiter, schema.fields().len(), 0) };
     for (column, field) in schema.fields().iter().enumerate() {
         header.push(column, field.name());
     }
@@ -68,20 +69,27 @@ struct Lines {
     text: Vec<u8>,
     delimiter: u8,
     columns: usize,
+    is_header: bool,
 }
 
 impl Lines {
     fn new(delimiter: u8, columns: usize, capacity_bytes: usize) -> Self {
-        Self { text: Vec::with_capacity(capacity_bytes), delimiter, columns }
+        Self { text: Vec::with_capacity(capacity_bytes), delimiter, columns, is_header: false }
     }
 
     fn push(&mut self, column: usize, field: &str) {
-        let special = |&byte: &u8| byte == self.delimiter || matches!(byte, b'"' | b'\n' | b'\r');
+        // A single name that has any delimiter in it would be taken for several.
+        let is_lone_name = self.columns == 1 && self.is_header;
+        let special = |byte: &u8| {
+            *byte == self.delimiter
+                || matches!(byte, b'"' | b'\n' | b'\r')
+                || (is_lone_name && DELIMITERS.contains(byte))
+        };
         let needs_quotes = match field.as_bytes() {
             // Bare, this would be a blank line and not a row.
             [] => self.columns == 1,
             [b' ' | b'#', ..] | [.., b' '] => true,
-            bytes => bytes.iter().any(special) || NULL_WORDS.contains(&field),
+            bytes => bytes.iter().any(special) || NULL_WORDS.contains(&field) || is_rule(bytes),
         };
         if needs_quotes {
             self.text.push(b'"');

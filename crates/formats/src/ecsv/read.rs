@@ -4,7 +4,7 @@ use std::iter::zip;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
 use skyweave_batch::fixed_bytes;
 use skyweave_error::{Result, invalid};
 
@@ -18,33 +18,24 @@ use crate::recipe::Column;
 use crate::sequential::{Jobs, SequentialFile};
 use crate::source::Selection;
 
+#[derive(Clone)]
 pub(crate) struct Part {
-    sheet: Sheet,
+    sheet: Arc<Sheet>,
     schema: SchemaRef,
     columns: Vec<Column>,
     are_json: Vec<bool>,
+    /// Whether a line that starts with `#` is a row, if it has a field for each column.
+    keeps_hashed: bool,
 }
 
 impl SequentialFile for Part {
     fn open(file: InputFile) -> Result<Vec<Self>> {
-        let mut sheet = Sheet::open(file)?;
-        match sheet.declared.take() {
-            Some(header) if header.fields.len() == sheet.names.len() => {
-                let declared = header.fields.iter().map(|field| field.name());
-                let mut names = zip(declared, &sheet.names);
-                if let Some((declared, found)) = names.find(|(a, b)| a.trim() != b.trim()) {
-                    return Err(invalid!(
-                        "{} has `{found}` in its line of names where its ECSV header has \
-                         `{declared}`; give both the same names in the same order",
-                        sheet.file
-                    ));
-                }
-                let schema = Arc::new(Schema::new(header.fields.clone()));
-                let columns = astropy::columns(&schema, &header);
-                Ok(vec![Self { sheet, columns, schema, are_json: header.are_json }])
-            }
-            _ => Err(invalid!("{} has no ECSV header for its columns; write it again", sheet.file)),
-        }
+        Ok(vec![Self::of(Sheet::open(file)?)?])
+    }
+
+    fn as_parsed_earlier(&self) -> Option<Self> {
+        let starts_with_text = self.schema.fields().first()?.data_type() == &DataType::Utf8;
+        starts_with_text.then(|| Self { keeps_hashed: true, ..self.clone() })
     }
 
     fn file(&self) -> &InputFile {
@@ -83,6 +74,23 @@ impl SequentialFile for Part {
 }
 
 impl Part {
+    pub(crate) fn of(mut sheet: Sheet) -> Result<Self> {
+        let (file, names) = (&sheet.file, &sheet.layout.names);
+        let header = sheet.layout.declared.take().filter(|ecsv| ecsv.fields.len() == names.len());
+        let header = header
+            .ok_or_else(|| invalid!("{file} has no ECSV header for its columns; write it again"))?;
+        let declared = header.fields.iter().map(|field| field.name());
+        if let Some((declared, found)) = zip(declared, names).find(|(a, b)| a.trim() != b.trim()) {
+            return Err(invalid!(
+                "{file} has `{found}` in its line of names where its ECSV header has \
+                 `{declared}`; give both the same names in the same order"
+            ));
+        }
+        let schema = Arc::new(Schema::new(header.fields.clone()));
+        let (sheet, columns) = (Arc::new(sheet), astropy::columns(&schema, &header));
+        Ok(Self { sheet, columns, schema, are_json: header.are_json, keeps_hashed: false })
+    }
+
     fn decode(&self, block: &Block, selection: &Selection) -> Result<RecordBatch> {
         let (file, fields) = (&self.sheet.file, selection.schema.fields());
         if !block.text.ends_with(b"\n") {
@@ -93,7 +101,10 @@ impl Part {
         };
         let mut columns: Vec<_> = zip(fields, &selection.columns).map(declared).collect();
         let mut rows = 0;
-        self.sheet.parse(block, |values, line| {
+        self.sheet.parse(block, |values, is_hashed, line| {
+            if is_hashed && !self.keeps_hashed {
+                return Ok(());
+            }
             rows += 1;
             for (index, (column, &position)) in zip(&mut columns, &selection.columns).enumerate() {
                 column.push(&values[position]).ok_or_else(|| {

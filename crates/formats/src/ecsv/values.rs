@@ -8,6 +8,7 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 
+use crate::csv::is_placeholder;
 use crate::packed::Shape;
 
 /// A column that is being filled.
@@ -77,7 +78,7 @@ impl Declared {
 
 /// Where the standard has nothing, the Gaia archive writes `null`, STILTS `nan` and NumPy `NaT`.
 fn means_null(word: &str) -> bool {
-    matches!(word, "null" | "nan" | "NaN" | "NaT")
+    !word.ends_with(|last: char| last.is_ascii_digit()) && is_placeholder(word)
 }
 
 fn nest(

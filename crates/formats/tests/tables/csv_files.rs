@@ -32,9 +32,9 @@ fn a_column_gets_the_narrowest_type_that_changes_no_value() {
         ("9007199254740992|0.5", Float64, "9007199254740992.0|0.5"),
         ("007|7", Utf8, "007|7"),
         ("0|-05.25|+3|1e3", Float64, "0.0|-5.25|3.0|1000.0"),
-        ("NaN|nan|inf|-Infinity", Float64, "NaN|NaN|inf|-inf"),
+        ("inf|-Infinity", Float64, "inf|-inf"),
         ("12e345|1", Utf8, "12e345|1"),
-        ("-|1", Utf8, "-|1"),
+        ("+|1", Utf8, "+|1"),
         ("2024-01-01", Utf8, "2024-01-01"),
         ("True|false|", Boolean, "true|false|"),
     ];

@@ -17,7 +17,7 @@ use crate::{assert_refused, load, save, stars};
 fn floats_and_awkward_text_read_back_exactly() {
     let mut random = ChaCha8Rng::seed_from_u64(2);
     let floats = iter::repeat_with(|| f64::from_bits(random.random())).filter(|x| !x.is_nan());
-    let floats = [-0.0, f64::INFINITY, f64::NAN, 5e-324, 1e16].into_iter().chain(floats);
+    let floats = [-0.0, f64::INFINITY, 5e-324, 1e16].into_iter().chain(floats);
     let texts = [Some(" a"), Some("b "), Some("c,\t\"d\""), Some("e\r\nf"), Some("#é"), None];
     let columns: [ArrayRef; 2] = [
         Arc::new(Float64Array::from_iter_values(floats.take(150_000))),

@@ -1,0 +1,31 @@
+# Missing numbers and padded ones in text files
+
+## The problem
+
+One `---`, `...` or `INDEF` made a column of magnitudes text, and `g < r` then compared letters. A `nan` was a value above all others,
+and turned long ids into doubles. `009`, `1200` and `950` were text, of which the greatest was `950`.
+
+## Missing numbers
+
+A placeholder now has no say in its column's type, and is null in any column that is not text. What a column's fields have been like is
+[merged](../crates/formats/src/csv/values.rs) over all blocks and files, so it does not matter where the placeholders lie.
+
+We first meant to make every column of nothing but placeholders null. But a batch whose flags all happen to be `---`, or whose only star is called `NA`,
+would then lose real values. So such a column is null only if its words can mean nothing else, as `nan` and `INDEF` cannot.
+
+The cost is that a NaN which Skyweave writes to CSV comes back as null, as it already did from FITS, VOTable and ECSV.
+
+## Leading zeros
+
+| option | what is wrong with it |
+|---|---|
+| always numbers | The id `007` and the flags `000` change, and `007` becomes the same as `7` |
+| always text, as before | They are compared by letters |
+| text, and SQL refuses to order it | It would refuse `ORDER BY id`, and the mark would have to follow the column through every expression and into catalogs |
+| numbers where the values show it (chosen) | A type depends on the values, as every guess in CSV does |
+
+Codes of one width stay text, and sort alike either way. A sign, a point, a unit, or values that have outgrown one width of padding show numbers.
+Ids keep their zeros, whether they are found by their names or named by the caller.
+
+What remains is text that still sorts by letters: mixed padding such as `007` beside `7`, `+12` beside `9`, two padded columns of different widths compared with each other,
+and numbers beside a word that is no known placeholder, such as the limit `<20.5`.

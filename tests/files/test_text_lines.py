@@ -1,0 +1,222 @@
+"""Comments, lines of units and rules are not rows, in any text format."""
+
+import gzip
+
+import pytest
+from astropy.table import Table
+
+import skyweave
+from skyweave import InvalidInput
+
+VIZIER = """#
+#   VizieR Astronomical Server
+#Coosys\tJ2000:\teq_FK5 J2000
+
+#RESOURCE=yCat_0000
+#Column\t_RAJ2000\t(F10.6)\tRight ascension\t[ucd=pos.eq.ra]
+"""
+LINES = [
+    ["_RAJ2000", "_DEJ2000", "Name", "Dist", "logM", "n"],
+    ["deg", "deg", " ", "kpc", "[Msun]", ""],
+    ["-" * 10, "-" * 10, "-" * 4, "-" * 5, "---", "-"],
+    ["150.000000", "+20.000000", "A 1 ", "  9.5", "1.5", "1"],
+    ["030.000000", "-10.000000", "B,22", "119.1", "2.5", " "],
+    ["300.000000", "+05.000000", "C 3 ", "     ", "3.5", "3"],
+]
+COLUMNS = {
+    "_RAJ2000": [150, 30, 300],
+    "_DEJ2000": [20, -10, 5],
+    "Name": ["A 1", "B,22", "C 3"],
+    "Dist": [9.5, 119.1, None],
+    "logM": [1.5, 2.5, 3.5],
+    "n": [1, None, 3],
+}
+ECSV = """# %ECSV 1.0
+# ---
+# datatype:
+# - {name: name, datatype: string}
+# - {name: mag, datatype: float64}
+name mag
+"""
+
+
+def vizier(mark="\t", lines=LINES):
+    return VIZIER + "".join(mark.join(line) + "\n" for line in lines) + "\n#END#\n"
+
+
+def units_of(table):
+    noted = {field.name: (field.metadata or {}).get(b"unit") for field in table.schema}
+    return {name: unit.decode() for name, unit in noted.items() if unit}
+
+
+@pytest.fixture
+def read(select, tmp_path):
+    def read(name, text):
+        pack = gzip.compress if name.endswith(".gz") else bytes
+        (tmp_path / name).write_bytes(pack(text.encode()))
+        return select(tmp_path / name).to_arrow()
+
+    return read
+
+
+@pytest.mark.parametrize("name", ["asu.tsv", "asu.tsv.gz", "asu.csv"])
+@pytest.mark.parametrize("mark", "\t;|")
+@pytest.mark.parametrize("ending", ["\n", "\r\n"])
+def test_a_table_of_vizier_has_its_rows_and_its_units(read, name, mark, ending):
+    found = read(name, vizier(mark).replace("\n", ending))
+    assert found.to_pydict() == COLUMNS
+    assert units_of(found) == {
+        "_RAJ2000": "deg",
+        "_DEJ2000": "deg",
+        "Dist": "kpc",
+        "logM": "[Msun]",
+    }
+
+
+def test_a_table_of_vizier_may_have_no_units_no_rows_or_one_narrow_column(read):
+    assert read("a.tsv", vizier(lines=LINES[:3])).shape == (0, 6)
+    assert read("a.tsv", vizier(lines=[LINES[0], [" "] * 6, *LINES[2:]])).to_pydict() == COLUMNS
+    assert read("a.tsv", vizier(lines=[line[5:] for line in LINES[:4]])).to_pydict() == {"n": [1]}
+
+
+def test_a_second_table_of_vizier_is_refused(read):
+    with pytest.raises(InvalidInput, match=r"line 20 of .* a second table"):
+        read("a.tsv", vizier() * 2)
+
+
+@pytest.mark.parametrize(
+    ("between", "unit"),
+    [
+        (",mag\n", "mag"),
+        ("-,[mag]\n", "mag"),
+        ("# note\n,(ABmag)\n\n----,---\n", "ABmag"),
+        ("====,===\n", None),
+        ("--------\n", None),
+        ('# in magnitudes, "roughly\n', None),
+    ],
+)
+def test_units_and_rules_under_the_names_are_not_rows(read, between, unit):
+    found = read("a.csv", f"--------\nname,v\n{between}vega,0.5\ndeneb,1.5\n--------\n")
+    assert found.to_pydict() == {"name": ["vega", "deneb"], "v": [0.5, 1.5]}
+    assert units_of(found).get("v") == unit
+
+
+def test_a_first_row_of_words_or_of_missing_values_stays_a_row(read):
+    assert read("a.csv", "a,b\n--,--\n1,2\n").to_pydict() == {"a": [None, 1], "b": [None, 2]}
+    assert read("a.csv", "key,unit\nra,deg\nv,mag\n")["unit"].to_pylist() == ["deg", "mag"]
+    assert read("a.csv", "name,class\nvega,K\nx,5\n")["class"].to_pylist() == ["K", "5"]
+
+
+def test_the_files_of_a_folder_must_agree_on_their_units(select, tmp_path):
+    (tmp_path / "a.tsv").write_text(vizier())
+    (tmp_path / "b.tsv").write_text(vizier(lines=[line[::-1] for line in LINES]))
+    assert select(tmp_path, "count(*) AS n, max(Dist) AS d").to_arrow().to_pylist() == [
+        {"n": 6, "d": 119.1}
+    ]
+    (tmp_path / "b.tsv").write_text(vizier().replace("kpc", "pc"))
+    with pytest.raises(InvalidInput, match=r"`Dist` is kpc in .* but pc in"):
+        select(tmp_path)
+
+
+@pytest.mark.parametrize("comment", ["#altair|9", "# altair|9", "#a note", '# 5|"wide'])
+@pytest.mark.parametrize(
+    ("name", "head", "mark", "form"),
+    [
+        ("a.ecsv", ECSV, " ", "ecsv"),
+        ("a.csv.gz", ECSV, " ", "ecsv"),
+        ("a.tsv", "name\tmag\n", "\t", "tab"),
+    ],
+)
+def test_a_commented_line_is_left_out_as_astropy_does(read, name, head, mark, form, comment):
+    text = head + f"vega|0.5\n{comment}\ndeneb|1.5\n# end\n".replace("|", mark)
+    assert list(Table.read(text, format=f"ascii.{form}")["name"]) == ["vega", "deneb"]
+    assert read(name, text).to_pydict() == {"name": ["vega", "deneb"], "mag": [0.5, 1.5]}
+
+
+def test_in_a_csv_a_hash_starts_a_name_but_comments_out_a_number(read):
+    assert read("a.csv", "a,b\n1,5\n#2,x\n# 3,7\n#N/A,8\n").to_pydict() == {
+        "a": [1, None],
+        "b": [5, 8],
+    }
+    assert read("a.csv", "a,b\nvega,5\n#2,6\n# end\n")["a"].to_pylist() == ["vega", "#2"]
+    assert read("a.tsv", "a\tb\n#1\t5\n#2\t6\n")["a"].to_pylist() == ["#1", "#2"]
+    with pytest.raises(InvalidInput, match=r"line 3 of .* may be a comment or a row"):
+        read("a.csv", "a,b\nvega,5\n# deneb,6\n")
+
+
+def test_comments_with_quotes_do_not_upset_the_blocks_of_a_large_file(read):
+    rows = "".join(f'{n},"a\n#b"\n#{n},"open\n#{n},c\n' for n in range(200_000))
+    found = read("a.csv", f"n,note\n{rows}")
+    assert sorted(found["n"].to_pylist()) == list(range(200_000))
+    assert found["note"].unique().to_pylist() == ["a\n#b"]
+
+
+def test_a_bad_row_is_named_by_its_line_whatever_was_left_out(load, tmp_path):
+    (tmp_path / "a.csv").write_text("id,ra,dec\n,deg,deg\n1,1,1\n#2,2,2\n3,3,99\n")
+    with pytest.raises(InvalidInput, match="line 5 of"):
+        load(tmp_path / "a.csv")
+
+
+def test_a_header_among_the_rows_is_refused(read):
+    with pytest.raises(InvalidInput, match=r"line 3 of .* repeats the names"):
+        read("a.csv", "name,v\nvega,0.5\n" * 2)
+    assert read("a.csv", "a\na\nb\n").to_pydict() == {"a": ["a", "b"]}
+
+
+def test_decimal_commas_are_refused(read):
+    with pytest.raises(InvalidInput, match=r"line 2 of .* `0,5`.* decimal comma"):
+        read("a.csv", "name;v\nvega;0,5\n")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "# name\nvega\nsirius\n",
+        "# star name\nvega\nsirius\n",
+        "# star name, kind (MK)\nvega,A0V\nsirius,A1V\n",
+    ],
+)
+def test_a_table_of_text_under_what_may_be_its_header_is_refused(read, text):
+    with pytest.raises(InvalidInput, match=r"line 2 of .* may be a row"):
+        read("a.csv", text)
+    assert len(read("a.csv", text[1:])) == 2
+
+
+@pytest.mark.parametrize("text", ["name\nvega\n", "source_id\nx\n", "v\n1.5\n", "star\n----\nx\n"])
+def test_a_comment_may_stand_above_a_line_that_is_plainly_the_header(read, text):
+    assert read("a.csv", f"# targets\n{text}").shape == (1, 1)
+
+
+@pytest.mark.parametrize("name", ["a.csv", "a.tsv", "a.ecsv"])
+@pytest.mark.parametrize(
+    "columns",
+    [{"a|b": ["x|y", "# z"]}, {"a": ["---", "x"], "b": ["---", "y"]}, {"a": ["x", "==="]}],
+)
+def test_what_is_written_is_not_read_as_a_rule_or_a_comment(select, tmp_path, name, columns):
+    select(columns).write(tmp_path / name)
+    assert select(tmp_path / name).to_arrow().to_pydict() == columns
+
+
+@pytest.mark.parametrize("name", ["a.csv", "a.fits"])
+def test_a_file_beside_its_gzip_is_refused(select, tmp_path, name):
+    for written in name, f"{name}.gz":
+        select({"n": [1]}).write(tmp_path / written)
+    with pytest.raises(InvalidInput, match=rf"{name} seems to be unpacked from .*{name}\.gz"):
+        select(tmp_path)
+    assert select(tmp_path / "*.gz").count() == 1
+    (tmp_path / name).rename(tmp_path / f"other_{name}")
+    assert select(tmp_path).count() == 2
+
+
+@pytest.mark.parametrize("first", ["#b", "# b"])
+def test_a_comment_that_an_earlier_release_stored_still_gets_its_receipt(
+    sky, name, tmp_path, first
+):
+    stored = {"id": ["1", first], "ra": [1.5, 2.5], "dec": [1.5, 2.5]}
+    receipt = sky.ingest(name, stored, key="visit")
+    (path := tmp_path / "a.csv").write_text(f"id,ra,dec\n1,1.5,1.5\n{first},2.5,2.5\n")
+    assert sky.ingest(name, path, key="visit") == receipt
+    path.write_text(path.read_text().replace("2.5", "3.5"))
+    with pytest.raises((skyweave.Conflict, InvalidInput)):
+        sky.ingest(name, path, key="visit")
+    assert sky.search(name).count() == 2
