@@ -27,6 +27,28 @@ def test_the_batches_of_a_stream_may_respell_a_unit_but_not_change_it(sky, name)
     assert sky.ingest(name, stream("Jy / sr", "Jy.sr**-1")).rows == 2
 
 
+def test_a_stream_whose_schema_has_no_unit_takes_none(sky, name):
+    with pytest.raises(InvalidInput, match=r"`flux` in 'Jy'.* no unit"):
+        sky.ingest(name, stream("", "Jy", "mJy"))
+
+
+@pytest.mark.parametrize("is_load", [False, True])
+def test_a_column_that_began_without_a_unit_never_holds_two(sky, name, is_load):
+    def send(number, unit):
+        where = {"key": "load", "part": (number, 3)} if is_load else {"key": str(number)}
+        return sky.ingest(name, fluxes(unit), **where)
+
+    send(0, "")
+    with pytest.raises(InvalidInput, match=r"'flux' is in 'm?Jy'"):
+        send(1, "Jy")
+        send(2, "mJy")
+
+
+def test_a_repeat_gets_its_receipt_though_it_now_names_a_unit(sky, name):
+    first = sky.ingest(name, fluxes(""), key="a")
+    assert sky.ingest(name, fluxes("Jy"), key="a").version == first.version
+
+
 def test_the_parts_of_a_load_may_respell_a_unit_but_not_change_it(sky, name):
     sky.ingest(name, fluxes("Jy / sr"), key="load", part=(0, 2))
     with pytest.raises(InvalidInput, match="'flux' is in 'mJy / sr'"):

@@ -11,7 +11,9 @@ use skyweave_ledger::{Fingerprint, Layout};
 use skyweave_sky::{Position, Radius};
 
 use crate::heading::columns_by_name;
-use crate::layout::{FROM_SEXAGESIMAL, check_fits, check_values_fit, new_layout, not_degrees};
+use crate::layout::{
+    FROM_SEXAGESIMAL, check_fits, check_units_are_known, check_values_fit, new_layout, not_degrees,
+};
 use crate::types::stored_type;
 use crate::{
     ColumnNames, Run, check_rows, check_unpacked, convertible, fingerprint, sort, unpacked_bytes,
@@ -27,6 +29,8 @@ pub enum Purpose<'a> {
     Create(Radius),
     /// To add to the catalog that has this layout.
     Append(&'a Arc<Layout>),
+    /// To be compared with a batch that was stored with this layout.
+    Repeat(&'a Arc<Layout>),
     /// To be matched with this margin, and not stored. If it has no ids, its rows are numbered.
     Upload(Radius),
 }
@@ -87,6 +91,11 @@ impl Intake {
             Purpose::Create(margin) => Arc::new(new_layout(given, names, margin, false)?),
             Purpose::Upload(margin) => Arc::new(new_layout(given, names, margin, true)?),
             Purpose::Append(layout) => {
+                check_fits(given, names, layout)?;
+                check_units_are_known(given, layout)?;
+                layout.clone()
+            }
+            Purpose::Repeat(layout) => {
                 check_fits(given, names, layout)?;
                 layout.clone()
             }

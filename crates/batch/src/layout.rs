@@ -12,7 +12,7 @@ use skyweave_sky::Radius;
 use crate::frames::check_frame;
 use crate::names::Role;
 use crate::types::{id_type, stored_type};
-use crate::units::{clashing_units, is_degrees, unit_of};
+use crate::units::{clashing_units, is_degrees, unit_of, unrecorded_unit};
 use crate::{ColumnNames, check_heading, columns_by_name};
 
 /// The column that stands in for the ids of an upload that has none.
@@ -89,6 +89,22 @@ pub(crate) fn check_fits(given: &Schema, names: &ColumnNames, layout: &Layout) -
         if let Some([new, known]) = clashing_units(field, stored) {
             return Err(invalid!(
                 "column '{name}' is in '{new}', but the catalog's is in '{known}'; convert it, or use a new catalog"
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Refuses a unit for a column that has none in the catalog. Positions are in degrees either way.
+pub(crate) fn check_units_are_known(given: &Schema, layout: &Layout) -> Result<()> {
+    let given_columns = columns_by_name(given);
+    for (column, stored) in layout.schema.fields().iter().enumerate() {
+        let field = given_columns.get(stored.name().as_str()).map(|&column| given.field(column));
+        let unit = field.and_then(|field| unrecorded_unit(field, stored));
+        if let Some(unit) = unit.filter(|_| column != layout.ra && column != layout.dec) {
+            return Err(invalid!(
+                "column '{}' is in '{unit}', but the catalog's has no unit; convert it to the unit of the catalog's values and send it without one, or use a new catalog",
+                stored.name()
             ));
         }
     }

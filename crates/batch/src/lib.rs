@@ -37,5 +37,5 @@ pub use recut::{Recipe, Recut};
 pub use run::Run;
 pub use saved::{conform, saved_layout};
 pub use types::stored_type;
-pub use units::{clashing_units, degrees_per_unit, unit_of};
+pub use units::{clashing_units, degrees_per_unit, unit_of, unrecorded_unit};
 pub use unpacked::{check_unpacked, fixed_bytes, unpacked_bytes};

@@ -15,12 +15,22 @@ const BESIDE_DEGREES: &str = "angle angular arc dec decimal east fk5 icrs in j20
 
 /// The units of two columns, if both have one and their values cannot stand together.
 pub fn clashing_units<'a>(ours: &'a Field, theirs: &'a Field) -> Option<[&'a str; 2]> {
-    let unit = |field| frequency_of(field).or(unit_of(field));
-    let (ours, theirs) = (unit(ours)?, unit(theirs)?);
+    let (ours, theirs) = (measure_of(ours)?, measure_of(theirs)?);
     let is_same = ours == theirs
         || (is_degrees(ours) && is_degrees(theirs))
         || factors(ours).is_some_and(|ours| Some(ours) == factors(theirs));
     (!is_same).then_some([ours, theirs])
+}
+
+/// The unit of `given`, if the column `known` that it is to join has none.
+///
+/// To drop that unit would let the next values come in any other.
+pub fn unrecorded_unit<'a>(given: &'a Field, known: &Field) -> Option<&'a str> {
+    measure_of(given).filter(|_| measure_of(known).is_none())
+}
+
+fn measure_of(field: &Field) -> Option<&str> {
+    frequency_of(field).or(unit_of(field))
 }
 
 /// A period of pandas is a count of days, months or the like, so its frequency is its unit.

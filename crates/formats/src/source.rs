@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, RecordBatchReader};
 use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
-use skyweave_batch::clashing_units;
+use skyweave_batch::{clashing_units, unrecorded_unit};
 use skyweave_error::{Error, Result, invalid};
 
 use crate::batch::{Batches, assemble};
@@ -82,6 +82,13 @@ impl Selection {
                 return Err(invalid!(
                     "a batch has the column `{}` in '{new}', but its table has it in '{known}'; \
                      convert it, so that every batch has the same unit",
+                    found.name()
+                ));
+            }
+            if let Some(unit) = unrecorded_unit(found, declared) {
+                return Err(invalid!(
+                    "a batch has the column `{}` in '{unit}', but its table gives it no unit; \
+                     put the unit in the table's schema too",
                     found.name()
                 ));
             }

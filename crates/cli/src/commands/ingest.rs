@@ -71,7 +71,7 @@ impl Ingest {
             listed => listed.map_err(unsent)?,
         };
         let purpose = match catalogs.iter().find(|catalog| catalog.name == self.catalog) {
-            Some(catalog) => Purpose::Append(&catalog.layout),
+            Some(catalog) => Purpose::Repeat(&catalog.layout),
             None => Purpose::Create(Radius::USUAL_MARGIN),
         };
         let file = InputFile::new(&self.path, input, purpose)?;

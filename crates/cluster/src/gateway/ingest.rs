@@ -119,7 +119,8 @@ impl Gateway {
             let (known, load) = state.catalogs.layout_to_use(catalog, key)?.unzip();
             let create =
                 || Purpose::Create(state.tiling.fitting_margin(self.settings.tiling.margin));
-            let purpose = known.map_or_else(create, Purpose::Append);
+            let join = if earlier.is_some() { Purpose::Repeat } else { Purpose::Append };
+            let purpose = known.map_or_else(create, join);
             let is_new = state.catalogs.get(catalog).is_none();
             match Intake::new(&heading.schema, &heading.names, purpose) {
                 Err(_) if earlier.is_some() => Err(conflict(catalog, key)),
