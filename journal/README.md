@@ -435,6 +435,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [Missing numbers and padded ones in text files](0096-missing-and-padded-numbers.md)
 - [As whom a bucket is reached](0097-whose-credentials.md)
 - [Text outside ASCII in FITS](0098-text-outside-ascii-in-fits.md)
+- [Receipts and answers that said what was not so](0100-receipts-that-said-what-was-not-so.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)

@@ -14,3 +14,5 @@ raised `NotFound`. After it was loaded again with another column, the result gav
 **Cost.** Such a match has the columns of that first catalog, even if the name has another by now. It has no pairs with either.
 
 **Independent check.** Five kinds of match stayed the same through a retraction, drops and new loads. But the fix had caused a refusal if the name had first been that of a saved result (`later_catalog_was_first_a_saved_result`). Saved results are now passed over, and `test_a_later_catalog_is_not_hidden_by_a_saved_result_that_had_its_name` was seen to fail without that.
+
+**Since then** such a match has become `NotFound`, and this fix and its tests are gone: see [0100](0100-receipts-that-said-what-was-not-so.md).

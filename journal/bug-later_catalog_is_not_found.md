@@ -13,3 +13,5 @@
 **Cost.** One more round trip to the ledger for such a query.
 
 **Independent check.** 150 catalogs were made through one gateway, some in parts and some dropped and made again. Each was at once matched with an earlier batch through another gateway: by a count, by reading the rows, by a save, or by sending the batch's key again. Every call succeeded, and none had a pair.
+
+**Since then** such a match has become `NotFound`, and this fix and its tests are gone: see [0100](0100-receipts-that-said-what-was-not-so.md).

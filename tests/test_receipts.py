@@ -184,24 +184,75 @@ def test_a_key_that_has_committed_is_never_called_unavailable(sky, name):
         sky.ingest(name, crowds(1), key="visit", timeout=1e-6)
 
 
-def test_a_batch_matched_with_a_later_catalog_reads_the_same_whatever_becomes_of_that(sky, name):
-    later = f"{name}_later"
-    place = {"id": [1], "ra": [10.0], "dec": [5.0]}
-    sky.ingest(name, place | {"mag": [18.5], "flux": [777.0]}, key="first")
-    sky.ingest(later, place | {"mag": [1.0]})
-    result = sky.match(name, later, 1, batch="first", keep="left", columns=["mag", "flux"])
-    rows = result.to_arrow().to_pylist()
-    assert [(row["left_flux"], row["right_mag"]) for row in rows] == [(777.0, None)]
-    sky.drop(later)
-    assert result.to_arrow().to_pylist() == rows
-    sky.ingest(later, place | {"flux": [2.0]})
-    assert result.to_arrow().to_pylist() == rows
-
-
-def test_a_later_catalog_is_not_hidden_by_a_saved_result_that_had_its_name(sky, stars, name):
+@pytest.mark.parametrize("was_saved", [False, True], ids=["new", "after a saved result"])
+def test_a_catalog_that_came_later_is_not_found_by_any_way_of_asking(
+    sky, stars, name, tmp_path, was_saved
+):
     later, first = f"{name}_later", sky.ingest(name, VISIT, key="first")
-    sky.search(stars).save(later)
-    sky.drop(later)
-    sky.ingest(later, STARS)
-    again = sky.ingest(name, VISIT, key="first", match=later, radius=2)
-    assert (again.version, len(again.matches[later])) == (first.version, 0)
+    if was_saved:
+        sky.search(stars).save(later)
+        sky.drop(later)
+    sky.ingest(later, VISIT)
+    at = first.version
+    for ask in [
+        lambda: sky.match(name, later, 1, batch="first"),
+        lambda: sky.match(name, later, 1, batch="first", keep="unmatched"),
+        lambda: sky.match(name, later, 1, batch="first", at=at, keep="left"),
+        lambda: sky.ingest(name, VISIT, key="first", match=[stars, later], radius=1),
+        lambda: sky.match(name, later, 1, at=at),
+        lambda: sky.match(VISIT, later, 1, at=at),
+        lambda: sky.search(later, at=at),
+        lambda: sky.sql(f"SELECT count(*) FROM {later}", at=at),
+        lambda: sky.export(later, tmp_path / "later.parquet", at=at),
+        lambda: sky.export(later, tmp_path / "later", at=at),
+    ]:
+        with pytest.raises(skyweave.NotFound, match=later):
+            ask()
+    assert sky.ingest(name, VISIT, key="first") == first
+
+
+def test_a_batch_is_matched_with_the_catalog_of_its_time_though_another_has_the_name(
+    sky, stored, name
+):
+    release = stored(STARS)
+    send = {"key": "visit", "match": release, "radius": 2}
+    sky.ingest(name, VISIT, **send)
+    sky.drop(release)
+    sky.ingest(release, VISIT)
+    expected = brute_force.match(VISIT, STARS, 2)
+    assert_same(sky.ingest(name, VISIT, **send).matches[release], expected)
+    assert_same(sky.match(name, release, 2, batch="visit").to_arrow(), expected)
+
+
+def test_the_receipt_of_a_retracted_batch_says_so_however_it_is_got(sky, stars, name):
+    send = {"key": "visit", "match": stars, "radius": 2}
+    first = sky.ingest(name, VISIT, **send)
+    assert (first.retracted, first.retracted_at) == (False, None)
+    assert "retracted" not in repr(first) + first._repr_html_()
+    version = sky.retract(name, "visit")
+    for again in (sky.ingest(name, VISIT, **send), sky.receipt(name, "visit")):
+        assert (again, again.retracted, again.retracted_at) == (first, True, version)
+        assert id_pairs(again.matches[stars]) == id_pairs(first.matches[stars])
+        for shown in (repr(again), again._repr_html_()):
+            assert f"retracted at version {version}" in shown
+    assert sky.search(name).count() == 0
+    assert not sky.ingest(name, VISIT, key="anew").retracted
+
+
+def test_each_part_of_a_retracted_load_is_told_so(sky, name):
+    def send(index):
+        return sky.ingest(name, VISIT.slice(150 * index, 150), key="load", part=(index, 2))
+
+    assert [send(index).retracted for index in (0, 1)] == [False, False]
+    version = sky.retract(name, "load")
+    assert [send(index).retracted_at for index in (0, 1)] == [version, version]
+
+
+def test_a_receipt_says_retracted_after_its_version_has_expired(tmp_path):
+    with skyweave.open(tmp_path) as sky:
+        sky.ingest("night", VISIT, key="visit")
+        sky.retract("night", "visit")
+        sky.expire(before=sky.ingest("night", STARS).version)
+    with skyweave.open(tmp_path) as sky:
+        for again in (sky.ingest("night", VISIT, key="visit"), sky.receipt("night", "visit")):
+            assert (again.expired, again.retracted_at) == (True, 2)

@@ -31,6 +31,9 @@ class Receipt:
             them to a file without holding them all, use `Sky.match` with `batch=key`.
         expired: Whether its version has expired, so that `matches` is empty.
         timings: The seconds that each phase took.
+        retracted: Whether the batch has been retracted since. Its rows are then not in the
+            catalog, and sending it again has not brought them back. A new key does.
+        retracted_at: The first version without the batch, if it has been retracted.
     """
 
     key: str
@@ -41,6 +44,8 @@ class Receipt:
     unread: dict[str, float] = field(compare=False)
     expired: bool = field(compare=False)
     timings: dict[str, float] = field(compare=False)
+    retracted: bool = field(default=False, compare=False)
+    retracted_at: int | None = field(default=None, compare=False)
 
     def __repr__(self) -> str:
         matches = "".join(
@@ -50,7 +55,7 @@ class Receipt:
         awaited = f", {_counted(self.parts_awaited, 'part')} awaited" if self.parts_awaited else ""
         return (
             f"<Receipt {self.key!r}: {_counted(self.rows, 'row')} at version {self.version}"
-            f"{matches}{awaited}>"
+            f"{matches}{awaited}{self._retraction()}>"
         )
 
     def _repr_html_(self) -> str:
@@ -58,9 +63,12 @@ class Receipt:
         pairs = ((name, "unread" if count is None else count) for name, count in self._counts())
         return _html.card(
             f"Receipt for {self.key}",
-            f"{self.rows:,} rows at version {self.version}{awaited}",
+            f"{self.rows:,} rows at version {self.version}{awaited}{self._retraction()}",
             _html.table(("matched with", "pairs"), pairs),
         )
+
+    def _retraction(self) -> str:
+        return f", retracted at version {self.retracted_at}" if self.retracted else ""
 
     def _counts(self) -> list[tuple[str, int | None]]:
         return [

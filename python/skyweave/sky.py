@@ -71,7 +71,8 @@ class Sky:
             catalog: The catalog to add to, which its first batch creates.
             table: The rows. All their columns are kept.
             key: The same key with the same values in the same order returns the same receipt,
-                and adds nothing. If none is given, one is made. If the call is then interrupted,
+                and adds nothing. That holds after a retraction too, and the receipt then says
+                `retracted`. If none is given, a new one is made. If the call is then interrupted,
                 as by Ctrl-C, the traceback names it, and the exception has it as `key`.
             match: The catalogs whose pairs with these rows go in the receipt. With `catalog`
                 itself, those include the pairs inside the batch, once each.
@@ -187,7 +188,8 @@ class Sky:
                 table has its own `right_mag`, write `right.mag` or `left.right_mag`.
             id, ra, dec: The columns of a left table, and with `right_` those of a right one.
             batch: The key of one batch of the left catalog. Only its rows are matched, and at its
-                own version, so the pairs are those of its receipt.
+                own version, so the pairs are those of its receipt. A catalog that was created
+                after the batch is `NotFound`.
             at: The version to ask; by default the latest.
             allow_partial: Leave out what depends on unreachable data, and list it in `missing`.
 

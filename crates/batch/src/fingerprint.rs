@@ -53,6 +53,11 @@ fn range<T: ArrowPrimitiveType<Native: TryInto<i64>>>(ids: &ArrayRef) -> Option<
     Some(ids.map(|&id| Ids::only(id)).fold(Ids::NONE, Ids::spanning))
 }
 
+/// A hash of rows that is blind to their order. Those of a table's chunks add up to the table's.
+pub fn hash_in_any_order(columns: &[ArrayRef]) -> u64 {
+    hash_from(columns, vec![0; columns.first().map_or(0, |column| column.len())], 0)
+}
+
 pub(crate) fn hash_rows(columns: &[ArrayRef], first_place: u64) -> u64 {
     let rows = columns.first().map_or(0, |column| column.len());
     hash_from(columns, (first_place..).take(rows).collect(), 0)

@@ -26,7 +26,7 @@ mod unpacked;
 pub use audit::Audit;
 pub use beneath::convertible;
 pub use cut::{Cut, Cuts, LARGEST_SEGMENT_BYTES, Sharing};
-pub use fingerprint::stored_fingerprint;
+pub use fingerprint::{hash_in_any_order, stored_fingerprint};
 pub use frames::{OTHER_FRAME, check_frame};
 pub use heading::{check_heading, columns_by_name, heading_bytes};
 pub use intake::{Chunk, Intake, Purpose};

@@ -16,7 +16,7 @@ Exit codes:
   2  invalid input or usage: nothing was applied
   3  not found: no such store, catalog or version
   4  denied: you lack the right to do this
-  5  conflict: the key was used with other data
+  5  conflict: the key was used with other data or retracted, or the rows are stored already
   6  unavailable: it timed out or the disk is full, and nothing was applied
   7  outcome unknown: the ingest may have committed, so send the same key again
   8  cancelled: the query was ended by `skyweave cancel`";

@@ -32,6 +32,7 @@ mod doubt;
 mod export;
 mod gateways;
 mod input;
+mod once;
 mod opening;
 mod pulse;
 mod receipt;

@@ -116,6 +116,16 @@ impl Sky {
         let may_be_resent = key.is_some();
         let key = key.unwrap_or(spare_key);
         let ingest = Ingest { matches, part, ..Ingest::new(catalog, key) };
+        self.send_and_conclude(ingest, may_be_resent, input, call)
+    }
+
+    pub(crate) fn send_and_conclude(
+        &self,
+        ingest: Ingest,
+        may_be_resent: bool,
+        input: Input,
+        call: Call,
+    ) -> Result<Receipt> {
         let (session, doubt) = (&self.0.session, Doubt::default());
         let sent = self.send_or_repeat(&ingest, may_be_resent, &doubt, input, call);
         self.0

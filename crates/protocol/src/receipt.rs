@@ -33,6 +33,9 @@ pub struct Receipt {
     pub matches: Vec<Matches>,
     /// Whether its version has expired, so that it has no matches any more.
     pub has_expired: bool,
+    /// The first version without the batch, if it has been retracted. Its key stays used, so
+    /// sending it again has not brought its rows back.
+    pub retracted: Option<Version>,
     /// Where the time went, on the gateway and on the direct route.
     pub timings: Timings,
     /// The era in which the batch was acknowledged. A receipt that is looked up has none, and nor

@@ -146,14 +146,17 @@ pub struct Ingest {
     /// The rows are only to be compared with those that have the key. If none has it, that is a
     /// `Conflict` too, and they are not stored.
     pub must_repeat: bool,
+    /// The key was made from the rows. It is a `Conflict` if the catalog had those rows by `as_of`,
+    /// under this key or any other, and has not retracted them.
+    pub must_be_new: bool,
 }
 
 impl Ingest {
     /// A whole batch that is matched with nothing, from a sender who knows of no version yet.
     pub fn new(catalog: impl Into<String>, key: impl Into<String>) -> Self {
         let (catalog, key) = (catalog.into(), key.into());
-        let (matches, part, as_of, era, waited) = Default::default();
-        Self { catalog, key, matches, part, as_of, era, waited, must_repeat: false }
+        let (matches, part, as_of, era, waited, must_repeat, must_be_new) = Default::default();
+        Self { catalog, key, matches, part, as_of, era, waited, must_repeat, must_be_new }
     }
 }
 

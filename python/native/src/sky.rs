@@ -267,6 +267,8 @@ fn receipt_fields(python: Python<'_>, receipt: Receipt) -> PyResult<Bound<'_, Py
     fields.set_item("unread", unread)?;
     fields.set_item("digest", receipt.digest.map(|digest| digest.0))?;
     fields.set_item("expired", receipt.has_expired)?;
+    fields.set_item("retracted", receipt.retracted.is_some())?;
+    fields.set_item("retracted_at", receipt.retracted.map(|version| version.0))?;
     fields.set_item("timings", timings)?;
     Ok(fields)
 }

@@ -17,6 +17,10 @@ use crate::{signals, terminal};
 const EXAMPLES: &str = "\
 The receipt goes to standard output as one line of JSON. Its timings are in seconds.
 
+Without --key, the key is made from the rows, and rows that the catalog has already are refused,
+whatever their files are called. A batch that was retracted is not stored again: its receipt is
+printed, and the command fails. In both cases, a new --key stores the rows.
+
 Examples:
   skyweave ingest optical data/optical --store sky
   skyweave ingest detections visit-0042.parquet --store sky --key visit-42 \\
@@ -84,7 +88,7 @@ impl Ingest {
         signals::defer();
         let whole = Batch::new(&self.catalog, file.input.clone());
         let batch = Batch { key: self.key, matches, part: self.part, ..whole };
-        let receipt = sky.ingest(batch, watch.call_with_bar("storing"));
+        let receipt = sky.ingest_once(batch, watch.call_with_bar("storing"));
         let receipt = receipt.map_err(|error| file.blame(error))?;
 
         let deliver = |matches: &Matches| {
@@ -114,7 +118,15 @@ impl Ingest {
         ));
         let (rows, catalog, version) =
             (terminal::rows(receipt.rows), self.catalog, receipt.version);
-        counts.and(printed).map_err(|error| {
+        let delivered = counts.and(printed);
+        if let Some(retraction) = receipt.retracted {
+            return Err(Error::Conflict(format!(
+                "these rows are not in '{catalog}', for batch '{}' was retracted at version \
+                 {retraction}; to store them again, give a new --key",
+                receipt.key
+            )));
+        }
+        delivered.map_err(|error| {
             // Any other kind of error would claim that nothing was applied.
             let key = &receipt.key;
             Error::OutcomeUnknown(format!("the rows are stored, but {error}, with --key {key}"))
@@ -178,6 +190,8 @@ fn to_json(catalog: &str, receipt: &Receipt, counts: &[u64]) -> Value {
         "parts_awaited": receipt.parts_awaited,
         "matches": pairs.collect::<Map<_, _>>(),
         "expired": receipt.has_expired,
+        "retracted": receipt.retracted.is_some(),
+        "retracted_at": receipt.retracted.map(|version| version.0),
         "timings": timings.collect::<Map<_, _>>(),
     })
 }

@@ -5,6 +5,7 @@
 mod bench;
 mod failures;
 mod matching;
+mod reruns;
 mod signals;
 mod sql;
 mod storing;

@@ -41,7 +41,7 @@ fn a_file_is_joined_with_a_catalog_as_match_would() {
 fn an_older_version_is_written_to_a_file() {
     let folder = Folder::new();
     let version = folder.succeed("ingest stars left.csv --store sky").json()["version"].take();
-    folder.succeed("ingest stars left.csv --store sky");
+    folder.succeed("ingest stars left.csv --store sky --key again");
     let select = "sql 'SELECT id FROM stars ORDER BY mag DESC' --store sky";
     folder.succeed(&format!("{select} --at {version} -o old.csv"));
     assert_eq!(folder.read("old.csv"), FAINTEST_FIRST);

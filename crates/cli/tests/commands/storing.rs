@@ -33,17 +33,6 @@ fn a_receipt_whose_matches_have_expired_says_so() {
 }
 
 #[test]
-fn a_retracted_key_that_is_sent_again_is_not_said_to_be_stored() {
-    let folder = Folder::new();
-    folder.succeed("ingest left left.csv --store sky");
-    let ingest = "ingest left left.csv --store sky --key k";
-    assert!(folder.succeed(ingest).errors.contains("stored 4 rows"));
-    folder.succeed("retract left k --store sky");
-    let again = folder.succeed(ingest).errors;
-    assert!(again.contains("added nothing") && again.contains("at version 2"), "{again}");
-}
-
-#[test]
 fn a_load_appears_only_with_its_last_part() {
     let folder = Folder::new();
     let part =
@@ -58,7 +47,7 @@ fn a_load_appears_only_with_its_last_part() {
 fn a_search_selects_rows_columns_and_a_version() {
     let folder = Folder::new();
     let version = folder.succeed("ingest left left.csv --store sky").json()["version"].clone();
-    folder.succeed("ingest left left.csv --store sky");
+    folder.succeed("ingest left left.csv --store sky --key again");
     let search = "search left --store sky --cone 10,-30,1 --where 'mag > 19' --columns mag,id";
     assert_eq!(folder.succeed(search).rows(), ["21.5,3", "21.5,3"]);
     assert_eq!(folder.succeed(&format!("{search} --at {version}")).out, "mag,id\n21.5,3\n");
@@ -101,7 +90,7 @@ fn an_answer_about_files_alone_is_saved_in_the_store_that_is_named_and_needs_one
 #[test]
 fn catalogs_are_listed_as_a_table_or_as_json() {
     let folder = Folder::with_store();
-    folder.succeed("ingest left left.csv --store sky");
+    folder.succeed("ingest left left.csv --store sky --key again");
     let table = folder.succeed("catalogs --store sky").out;
     let lines: Vec<Vec<_>> = table.lines().map(|line| line.split_whitespace().collect()).collect();
     assert_eq!(lines[0], ["NAME", "ROWS", "BATCHES", "CELLS", "MARGINS", "COLUMNS"]);
@@ -118,15 +107,16 @@ fn catalogs_are_listed_as_a_table_or_as_json() {
 fn a_dropped_catalog_is_not_exported_with_the_roles_of_its_successor() {
     let folder = Folder::new();
     folder.write("rows.csv", "star,tile,ra,dec\n1,7,10.0,20.0\n");
-    let ingest =
-        |name, id| folder.succeed(&format!("ingest {name} rows.csv --id {id} --store sky"));
-    ingest("stars", "star");
-    ingest("others", "star");
-    ingest("stars", "star");
+    let ingest = |name, id, key| {
+        folder.succeed(&format!("ingest {name} rows.csv --id {id} --key {key} --store sky"))
+    };
+    ingest("stars", "star", "a");
+    ingest("others", "star", "a");
+    ingest("stars", "star", "b");
     folder.succeed("export stars before --at 1 --store sky");
     folder.succeed("drop stars --store sky");
-    ingest("stars", "tile");
-    ingest("stars", "tile");
+    ingest("stars", "tile", "a");
+    ingest("stars", "tile", "b");
     folder.fail("export stars after --at 3 --store sky", 3, &["has been dropped", "to a file"]);
     folder.succeed("export stars after.csv --at 3 --store sky");
     folder.succeed("export stars successor --at 5 --store sky");

@@ -84,7 +84,7 @@ impl Courier {
         row_count: u64,
     ) -> Option<Staged> {
         let has_fitting_size = (self.least_rows..=MOST_ROWS_OF_A_VISIT).contains(&row_count);
-        if ingest.part.is_some() || ingest.must_repeat || !has_fitting_size {
+        if ingest.part.is_some() || ingest.must_repeat || ingest.must_be_new || !has_fitting_size {
             return None;
         }
         let catalog = &ingest.catalog;

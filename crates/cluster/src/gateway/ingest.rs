@@ -10,6 +10,8 @@ use skyweave_sky::Radius;
 
 use super::Gateway;
 use super::commit::{Stored, commit_of};
+use super::receipt::catalog_for_batch;
+use super::reruns;
 use super::sorting::{Incoming, Sorted};
 use super::staging::Staging;
 use crate::turns::Asker;
@@ -49,6 +51,7 @@ impl Gateway {
         self.enrol().await?;
         self.check_fenced(ingest.as_of, ingest.era).await?;
         let Admitted { state, intake, earlier } = self.admit_batch(ingest, &rows.heading).await?;
+        reruns::check_key(&state, ingest)?;
         let target = match state.catalogs.get(&ingest.catalog) {
             Some(catalog) if catalog.layout == intake.layout => Target::Existing(catalog.created),
             _ => Target::Like(intake.layout.clone()),
@@ -66,7 +69,11 @@ impl Gateway {
         stopwatch.lap("admit");
         if let Some((version, fingerprint)) = earlier {
             let sent = self.fingerprint(incoming).await?;
-            if sent != fingerprint && !self.is_stored_as(ingest, fingerprint, sent).await? {
+            self.check_rows_are_new(ingest, sent).await?;
+            // A key that was made from the rows vouches for them, in whatever order they come.
+            let is_same =
+                sent == fingerprint || (ingest.must_be_new && sent.rows == fingerprint.rows);
+            if !is_same && !self.is_stored_as(ingest, fingerprint, sent).await? {
                 return Err(conflict(&ingest.catalog, &ingest.key));
             }
             stopwatch.lap("check");
@@ -78,6 +85,7 @@ impl Gateway {
             return Err(conflict(&ingest.catalog, &ingest.key));
         }
         let sorted = self.sort(incoming, &self.scratch).await?;
+        self.check_rows_are_new(ingest, sorted.fingerprint).await?;
         stopwatch.lap("sort");
         // A slow sender may have taken any time.
         let state = self.roster.ledger.known();
@@ -106,13 +114,12 @@ impl Gateway {
             state.catalogs.check_name(catalog, false)?;
             let earlier = state.catalogs.earlier(catalog, key, *part)?;
             for (name, _) in matches.iter().filter(|(name, _)| name != catalog) {
-                let at = |version| state.catalogs.at(name, version);
                 match earlier {
                     None => state.catalogs.check_matchable(name, *as_of)?,
                     // What it was matched with may be forgotten, and `NotFound` would deny the batch.
                     Some((version, _)) if version < state.calendar.horizon => {}
                     Some((then, _)) => {
-                        at(then).or_else(|_| at(state.version()))?.check_has_positions()?
+                        catalog_for_batch(&state, name, key, then)?.check_has_positions()?
                     }
                 }
             }

@@ -19,6 +19,7 @@ mod receipt;
 mod records;
 mod renewal;
 mod repeats;
+mod reruns;
 mod restore;
 mod routing;
 mod save;

@@ -196,10 +196,6 @@ impl Gateway {
     async fn pin_query(&self, query: &Query) -> Result<(State, Version)> {
         let (state, version) = self.pin(query.at).await?;
         let Some(key) = &query.batch else { return Ok((state, version)) };
-        // A batch may be matched with a later catalog, of which this gateway may not have heard yet.
-        let is_unknown = |source: &Source| matches!(source, Source::Catalog(name) if catalog_for_batch(&state, name, version).is_err());
-        let state =
-            if query.sources().any(is_unknown) { self.roster.latest().await? } else { state };
         let Source::Catalog(name) = &query.left else {
             return Err(invalid!("a table has no batches; name a catalog, or leave the batch out"));
         };
@@ -349,15 +345,15 @@ pub(super) fn snapshot(
     })
 }
 
-/// The catalog that `query` means by `name`. One that names a batch sees what its receipt would.
+/// The catalog that `query` means by `name`.
 fn catalog_in<'a>(
     query: &Query,
     name: &str,
     state: &'a State,
     version: Version,
 ) -> Result<&'a Catalog> {
-    match query.batch {
-        Some(_) => catalog_for_batch(state, name, version),
+    match &query.batch {
+        Some(key) => catalog_for_batch(state, name, key, version),
         None => state.catalogs.at(name, version),
     }
 }

@@ -134,19 +134,19 @@ fn receipt_of(ingest: &Ingest, stored: &Stored) -> Result<(Receipt, Vec<Plan>)> 
     }
 }
 
-/// The catalog that `name` means to the batch of `version`. A key that is sent again may name one
-/// that came later. That had no rows at the time, so the batch has no pairs with it.
-/// It is the first such catalog, whatever has become of it, so every reading has the same columns.
+/// The catalog called `name` as the batch with `key` is matched with it: at the batch's own version.
 pub(super) fn catalog_for_batch<'a>(
     state: &'a State,
     name: &str,
+    key: &str,
     version: Version,
 ) -> Result<&'a Catalog> {
-    let is_later = |catalog: &&Catalog| {
-        catalog.name == name && catalog.created > version && !catalog.layout.is_saved()
-    };
-    let first_later = || state.catalogs.kept().find(is_later);
-    state.catalogs.at(name, version).or_else(|absence| first_later().ok_or(absence))
+    state.catalogs.at(name, version).map_err(|_| {
+        Error::NotFound(format!(
+            "batch '{key}' is stored at version {version}, and there was no catalog '{name}' then; \
+             check the name or, if that catalog came later, search for the batch's rows and match those"
+        ))
+    })
 }
 
 fn receipt_for(
@@ -159,12 +159,13 @@ fn receipt_for(
     let (version, mut plans) = (batch.version, Vec::new());
     let mut receipt = bare(key, version, batch.fingerprint.rows);
     receipt.has_expired = version < state.calendar.horizon;
+    receipt.retracted = catalog.retracted.get(&version).copied();
     if receipt.has_expired || matches.is_empty() {
         return Ok((receipt, plans));
     }
     let left = catalog.only(batch);
     for &(ref name, radius) in matches {
-        let right = catalog_for_batch(state, name, version)?;
+        let right = catalog_for_batch(state, name, key, version)?;
         let sides = [catalog, right].map(|of| (&of.name[..], &of.layout));
         let task = Arc::new(Task::of_receipt(sides[0], sides[1], radius, version)?);
         let schema = task.schema().clone();
@@ -176,7 +177,18 @@ fn receipt_for(
 }
 
 fn bare(key: &str, version: Version, rows: u64) -> Receipt {
-    let (parts_awaited, matches, has_expired, era, digest) = Default::default();
+    let (parts_awaited, matches, has_expired, retracted, era, digest) = Default::default();
     let (key, timings) = (key.to_owned(), Timings::default());
-    Receipt { key, version, rows, parts_awaited, matches, has_expired, timings, era, digest }
+    Receipt {
+        key,
+        version,
+        rows,
+        parts_awaited,
+        matches,
+        has_expired,
+        retracted,
+        timings,
+        era,
+        digest,
+    }
 }

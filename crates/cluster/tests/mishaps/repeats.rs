@@ -7,9 +7,7 @@ use arrow::datatypes::{DataType, Field};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Part, Version};
-use skyweave_protocol::{Heading, Ingest, Rows, Run, Service, Want};
-use skyweave_query::{Query, Source};
-use skyweave_sky::Radius;
+use skyweave_protocol::{Heading, Ingest, Rows, Service};
 
 use crate::site::Site;
 
@@ -84,22 +82,4 @@ async fn other_rows_are_not_given_a_batchs_receipt_because_a_later_catalog_has_t
     let ingest = Ingest { as_of, ..Ingest::new("stars", "batch") };
     let sent = site.gateway().ingest(ingest, rows).await.map(|of| of.receipt.version);
     assert!(matches!(sent, Err(Error::Conflict(_))), "{sent:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_batch_is_matched_with_a_later_catalog_that_its_gateway_has_not_heard_of() {
-    let site = Site::with_stars().await;
-    let state = site.state().await;
-    let mut later = state.catalogs.get("stars").unwrap().clone();
-    later.name = "later".into();
-    // A gateway that follows the ledger trusts what it knows for a moment.
-    tokio::spawn(site.gateway().keep_watch());
-    tokio::time::sleep(std::time::Duration::from_millis(1234)).await;
-    site.create_empty(&later).await;
-
-    let [left, right] = ["stars", "later"].map(|name| Source::Catalog(name.into()));
-    let pairs = Query::all_pairs(left, right, Radius::USUAL_MARGIN);
-    let query = Query { batch: Some("first".into()), at: Some(state.version()), ..pairs };
-    let replies = site.gateway().run(Run::new(query, Want::Count), Vec::new()).await.unwrap();
-    assert_eq!(replies.try_fold(0, async |rows, reply| Ok(rows + reply.rows)).await, Ok(0));
 }

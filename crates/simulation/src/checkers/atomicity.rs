@@ -57,6 +57,9 @@ pub(crate) fn on_result(
     let is_ours = |of: &Arc<Parcel>| Arc::ptr_eq(of, parcel);
     let is_stored =
         batch_at(history.state.version()).is_some_and(|of| of.parcels.iter().any(is_ours));
+    let is_retracted = |receipt: &Receipt, version| {
+        batch_at(version).is_some_and(|of| of.version == receipt.version && of.is_retracted)
+    };
     let has_rival = |other: &Sending| {
         other.parcel.key == *key && other.parcel.part == parcel.part && !is_ours(&other.parcel)
     };
@@ -68,6 +71,12 @@ pub(crate) fn on_result(
             batch.version == receipt.version
                 && batch.parcels.iter().any(is_ours)
                 && batch.rows().count() as u64 == receipt.rows
+                && match receipt.retracted {
+                    Some(at) => {
+                        is_retracted(receipt, at) && !is_retracted(receipt, Version(at.0 - 1))
+                    }
+                    None => !is_retracted(receipt, asked_at),
+                }
         }),
         Err(Error::Conflict(_)) => history.sendings.values().any(has_rival),
         Err(Error::Unavailable(_)) => !is_stored,

@@ -127,6 +127,7 @@ async fn acknowledge_early(
         parts_awaited,
         matches,
         has_expired,
+        retracted: None,
         timings,
         era,
         digest: None,

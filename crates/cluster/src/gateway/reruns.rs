@@ -1,0 +1,55 @@
+//! Refusing rows that a catalog has already, for a sender who gave them no key of its own.
+//!
+//! Such a sender makes the key from the rows, whatever their order. So the ledger stores only one
+//! of any number of such runs, even if they race, and the checks here only have to say so. They
+//! also find rows that came in the same order under some other key.
+
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{Batch, Catalog, Fingerprint, State};
+use skyweave_protocol::Ingest;
+
+use super::Gateway;
+
+/// Refuses a run whose key was used before it began, which takes no look at its rows.
+pub(super) fn check_key(state: &State, ingest: &Ingest) -> Result<()> {
+    let Some(catalog) = state.catalogs.get(&ingest.catalog).filter(|_| ingest.must_be_new) else {
+        return Ok(());
+    };
+    // A later version may be the work of this very run, in an attempt whose answer was lost.
+    let earlier = catalog.batches.get(&ingest.key).filter(|batch| batch.version <= ingest.as_of);
+    earlier.map_or(Ok(()), |batch| check_retracted(catalog, &ingest.key, batch))
+}
+
+impl Gateway {
+    /// Refuses a run whose rows have the fingerprint of a batch with another key.
+    pub(super) async fn check_rows_are_new(
+        &self,
+        ingest: &Ingest,
+        sent: Fingerprint,
+    ) -> Result<()> {
+        if !ingest.must_be_new {
+            return Ok(());
+        }
+        let (state, Ingest { catalog, key, .. }) = (self.latest().await?, ingest.clone());
+        let search = move || {
+            let Some(catalog) = state.catalogs.get(&catalog) else { return Ok(()) };
+            let is_twin =
+                |(other, batch): &(&String, &Batch)| batch.fingerprint == sent && **other != key;
+            let mut twins = catalog.batches.iter().filter(is_twin);
+            twins.try_for_each(|(other, batch)| check_retracted(catalog, other, batch))
+        };
+        self.workers.blocking(search).await
+    }
+}
+
+/// Succeeds if `batch`, which has the rows that are being sent, is no longer in `catalog`.
+fn check_retracted(catalog: &Catalog, key: &str, batch: &Batch) -> Result<()> {
+    if catalog.retracted.contains_key(&batch.version) {
+        return Ok(());
+    }
+    Err(Error::Conflict(format!(
+        "nothing was added, for catalog '{}' has had these rows since version {}, with the key '{key}'; \
+         to store them a second time, give them a new key",
+        catalog.name, batch.version
+    )))
+}
