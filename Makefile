@@ -18,7 +18,7 @@ CHECKED := $(foreach check,debug-assertions overflow-checks,\
 # Asking for examples turns on the features that the tests' dependencies need, as `cargo test` will.
 COMPILE := cargo build $(CARGO_FLAGS) --lib --bins --examples
 
-.PHONY: build test simulate audit lint fuzz references demo cluster-demo clean tools
+.PHONY: build wheel test simulate audit lint fuzz references demo cluster-demo clean tools
 .PHONY: test-tools test-builds test-installs
 
 # Two targets may install the same thing, so only `test` says which can run side by side.
@@ -31,6 +31,16 @@ build: tools .venv/installed
 	install $(RELEASE)/lib_native.so python/skyweave/_native.abi3.so
 	install $(RELEASE)/skyweave .venv/bin/skyweave
 	@$(MAKE) --silent .venv/bin/etcd || echo "Skyweave is built. Everything but a cluster works without etcd."
+
+# The wheel in dist/ has the package and the command. On Linux it is linked by zig against glibc 2.17,
+# so that it runs on systems much older than the one that built it.
+WHEEL_TOOLS := $(TARGET)/wheel-tools
+wheel: tools
+	python3 -m venv $(WHEEL_TOOLS)
+	$(WHEEL_TOOLS)/bin/pip install --quiet --disable-pip-version-check maturin==1.17.3 ziglang==0.15.2
+	rm -rf dist
+	. $(WHEEL_TOOLS)/bin/activate && maturin build --release --out dist \
+		$(if $(filter Linux,$(shell uname)),--zig --compatibility manylinux2014)
 
 # Fault tests have time limits, so the machine must not be full by accident. Each worker has one
 # cluster at a time. The audit's nights come afterwards, and have the cores and the disk to themselves.
@@ -87,7 +97,7 @@ cluster-demo: build
 	$(PYTHON) examples/lost_rack.py
 
 clean:
-	rm -rf .venv target python/skyweave/_native.abi3.so .pytest_cache .ruff_cache
+	rm -rf .venv dist target python/skyweave/_native.abi3.so .mypy_cache .pytest_cache .ruff_cache
 
 tools:
 	@scripts/set-up.sh

@@ -23,6 +23,14 @@ Exit codes:
 
 pub(crate) const WRONG_ANSWER: u8 = 1;
 
+/// What a Rust program ends with when its `main` panics.
+pub(crate) const PANIC: u8 = 101;
+
+/// The standard library lets an exit code be compared, but not read.
+pub(crate) fn number_of(code: ExitCode) -> u8 {
+    (0..=u8::MAX).find(|&number| ExitCode::from(number) == code).unwrap_or(PANIC)
+}
+
 /// Tells the user of `error`, unless it is only that they have stopped reading.
 pub(crate) fn report(error: Error) -> ExitCode {
     if skyweave_formats::is_closed_pipe(&error) {

@@ -2,3 +2,4 @@
 
 pub mod ledger_member;
 pub mod local_cluster;
+pub mod program;

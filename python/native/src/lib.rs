@@ -1,4 +1,4 @@
-//! `skyweave._native`: the Rust client, as the Python package calls it.
+//! `skyweave._native`: the Rust client, as the Python package calls it, and the command.
 //!
 //! The package checks and converts arguments, so only plain values and Arrow data arrive here.
 //! Nothing waits while it holds the GIL.
@@ -6,19 +6,21 @@
 mod answer;
 mod batch;
 mod call;
+mod command;
 mod grid;
 mod region;
 mod sky;
 mod table;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: skyweave_cli::Allocator = skyweave_cli::ALLOCATOR;
 
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
     use crate::{
         answer::{Answer, Rows},
+        command::run_command,
         grid::cells_of_grid,
         region::{Region, arcsec_up_to_degrees},
         sky::Sky,

@@ -3,7 +3,7 @@
 use std::env;
 use std::process::{Command, ExitCode};
 
-use skyweave_error::{Error, Result, invalid};
+use skyweave_error::{Result, invalid};
 use skyweave_launcher::ledger_member::{LedgerMember, front};
 
 fn main() -> ExitCode {
@@ -21,7 +21,7 @@ fn run() -> Result<()> {
     let member: LedgerMember = serde_json::from_str(&argument(1)).map_err(|cause| {
         invalid!("the argument must describe a ledger member in JSON ({cause})")
     })?;
-    let mut front = Command::new(env::current_exe().map_err(Error::internal)?);
+    let mut front = Command::new(skyweave_launcher::program::path()?);
     front.arg("front");
     match member.run(front)? {}
 }

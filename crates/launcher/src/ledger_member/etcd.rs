@@ -86,7 +86,7 @@ fn locate(given: Option<&Path>, remedy: &str) -> Result<PathBuf> {
             .canonicalize()
             .map_err(|_| invalid!("there is no etcd at {}; {remedy}", path.display()));
     }
-    let beside = env::current_exe().ok().map(|program| program.with_file_name("etcd"));
+    let beside = crate::program::path().ok().map(|program| program.with_file_name("etcd"));
     let search_path = env::var_os("PATH").unwrap_or_default();
     let on_path = env::split_paths(&search_path).map(|folder| folder.join("etcd"));
     let found = beside.into_iter().chain(on_path).find(|path| path.is_file());

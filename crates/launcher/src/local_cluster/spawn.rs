@@ -1,6 +1,5 @@
 //! Starting one process in the background, with the command line that an operator would give it.
 
-use std::env;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
@@ -27,7 +26,7 @@ impl LocalCluster {
 
     fn command(&self, process: &Process) -> Result<Command> {
         let Process { name, role, rack, address, second_address } = process;
-        let program = env::current_exe().map_err(Error::internal)?;
+        let program = crate::program::path()?;
         let mut command = Command::new(&program);
         if self.shape().is_pinned {
             command = self

@@ -1,7 +1,7 @@
 //! `skyweave bench crowd`: a user who crowds a night, in a process of their own.
 
+use std::io;
 use std::process::{Child, Command, Stdio};
-use std::{env, io};
 
 use skyweave_bench::Haul;
 use skyweave_error::{Error, Result};
@@ -52,7 +52,7 @@ impl Crowder {
         flood: Option<usize>,
     ) -> Result<Self> {
         let user = if flood.is_some() { "flooder" } else { "joiner" };
-        let mut program = Command::new(env::current_exe().map_err(Error::internal)?);
+        let mut program = Command::new(skyweave_launcher::program::path()?);
         program.args(["bench", "crowd", "--url", &users.url]).args(survey.as_flags());
         program.args(flood.map(|at_once| format!("--flood={at_once}")));
         program.env("SKYWEAVE_TOKEN", users.token(user)?);

@@ -1,6 +1,5 @@
 //! `skyweave ledger`: a process that becomes one member of the ledger's etcd.
 
-use std::env;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{self, Command, Stdio};
@@ -75,7 +74,7 @@ impl Ledger {
         let Self { name, listen, peer_listen, members, found, etcd, server, .. } = self;
         let (dir, tls) = (server.dir, LedgerSecrets::load(&server.secrets)?.into());
         prepare_process(LevelFilter::INFO)?;
-        let program = env::current_exe().map_err(Error::internal)?;
+        let program = skyweave_launcher::program::path()?;
         let (mut front, mut guard) = (Command::new(&program), Command::new(&program));
         front.arg("ledger-front");
         guard.arg("ledger-guard").arg(&dir).arg(process::id().to_string());
