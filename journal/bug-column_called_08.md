@@ -1,13 +1,11 @@
-# A column of astropy's that is called `08` or `09` is refused, or loses its unit
-
-**This is open.**
+# A column of astropy's that was called `08` or `09` was refused, or lost its unit
 
 **Found by** two independent testers of the clients.
 
-**How it shows.** An ECSV with such a column is refused. In astropy's Parquet, the column loses its unit without a word, and is refused if it is masked.
+**How it showed.** An ECSV with such a column was refused. In astropy's Parquet, the column lost its unit without a word, and was refused if it was masked.
 
-**Cause.** It seems that astropy writes these names without quotes, since they are no numbers in YAML 1.1, and that our parser of YAML 1.2 reads them as 8 and 9. That was not traced.
+**Cause.** astropy writes YAML 1.1, in which `08` is no number, so it writes the name without quotes. Our parser reads YAML 1.2, which made 8 of it, and we printed that number to get the name back. The same was true of `-08` and `0o17`, and of a unit or a description.
 
-**What was tried.** Nothing, for it was found too late. Reading a name as the text that was written is left to try.
+**Fix.** Every whole number in a header is kept as the text that was written (`load`, in `crates/formats/src/ecsv/header.rs`). Nothing that we read from a header is a whole number, and fractions were kept as text already. Listing the spellings on which the two versions differ was the other choice, and would have been one more list to get wrong.
 
-**Its test** is [`column_called_08.py`](../tests/known_issues/column_called_08.py), which is expected to fail.
+**Test.** `test_a_column_whose_name_looks_like_a_number_keeps_it`, in `tests/files/test_ways_in.py`, was seen to fail without the fix.

@@ -11,3 +11,5 @@
 **Test.** `test_a_scanner_does_not_lose_a_mask_or_a_frame_by_renaming`, in `tests/files/test_ways_in.py`, was seen to fail without the fix.
 
 **Cost.** A scanner does not say where a new column comes from, so one that renames an innocent column and drops a masked one is refused too. Only the scanner itself is checked, and not a table or a reader that was made from it.
+
+**Since then** this fix and its test have been replaced by [a rule that does not guess from names](bug-scanner_renames_onto_a_column.md).

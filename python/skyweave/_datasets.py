@@ -28,28 +28,30 @@ def stream_of_dataset(dataset: Any) -> pa.RecordBatchReader:
 
 def stream_of_scanner(scanner: Any) -> pa.RecordBatchReader:
     """Its rows. It does not tell its files until it reads them, so they are compared only then."""
-    _check_nothing_is_lost_by_renaming(scanner.dataset_schema, scanner.projected_schema)
+    if noted := next(_notes_that_change_values(scanner.dataset_schema), None):
+        raise InvalidInput(
+            f"in the scanner's files {noted}, and a scanner does not say whether it gives that "
+            "column under a new name; pass the path of the files, or the dataset itself, which "
+            "may have a filter"
+        )
     return pa.RecordBatchReader.from_batches(scanner.projected_schema, _checked_batches(scanner))
 
 
-def _check_nothing_is_lost_by_renaming(whole: pa.Schema, read: pa.Schema) -> None:
-    """Masks and frames find their columns by name, and a new column may be any that is gone."""
-    new = [name for name in read.names if name not in whole.names]
-    if not new:
+def _notes_that_change_values(schema: pa.Schema) -> Iterator[str]:
+    """Those of astropy's notes without which a column's stored values mean something else.
+
+    A note finds its column by name. Any column of a scanner may be made from any of its files'
+    columns, whatever it is called, and pyarrow does not tell from which.
+    """
+    if b"table_meta_yaml" not in (schema.metadata or {}):
         return
-    lost = [
-        f"'{name}' has a mask"
-        for name, kind, *_ in sorted(_meaning_of(whole) - _meaning_of(read))
-        if kind == "mask"
-    ]
-    # A coordinate's stored columns are called `c.ra` and so on.
-    if any("." in name and name not in read.names for name in whole.names):
-        lost += [f"a coordinate has a frame, {frame}," for frame in _foreign_frames(whole)]
-    if lost:
-        raise InvalidInput(
-            f"{lost[0]} that the scanner leaves out, and '{new[0]}' may be such a column under a "
-            "new name; keep the columns' names, or pass the path of the files"
-        )
+    for name, kind, *label in sorted(_meaning_of(schema)):
+        if kind != "unit":
+            yield f"'{name}' has a {kind}" + "".join(f" ({each})" for each in label)
+    yield from (f"a coordinate has a frame ({frame})" for frame in _foreign_frames(schema))
+    for name, degrees in sorted(_native.noted_angles(schema).items()):
+        if (degrees or 0) > 1:
+            yield f"'{name}' is in radians or hours"
 
 
 def _foreign_frames(schema: pa.Schema) -> list[str]:

@@ -399,20 +399,50 @@ def test_radians_that_a_scanner_has_renamed_are_not_taken_for_degrees(load, tmp_
     assert load(renamed(tmp_path / "deg.parquet")).to_arrow()["ra"].to_pylist() == [1.0]
 
 
-@pytest.mark.parametrize("lost", ["mask", "frame"])
-def test_a_scanner_does_not_lose_a_mask_or_a_frame_by_renaming(load, tmp_path, lost):
-    def scanner(**columns):
-        fields = {new: ds.field(old) for new, old in columns.items()}
-        return ds.dataset(tmp_path).scanner(columns={"id": ds.field("id")} | fields)
+@pytest.mark.parametrize(
+    ("noted", "cause"),
+    [
+        (MaskedColumn([-99.0], mask=[True]), "'x' has a mask"),
+        (SkyCoord([1] * u.deg, [3] * u.deg, frame="fk4"), r"has a frame \(fk4\)"),
+        ([1.0] * u.rad, "'x' is in radians or hours"),
+    ],
+    ids=["mask", "frame", "radians"],
+)
+def test_a_scanner_loses_no_note_whatever_it_calls_its_columns(load, tmp_path, noted, cause):
+    Table({"id": [1], "ra": [5.0], "dec": [6.0], "x": noted}).write(tmp_path / "a.parquet")
+    files = ds.dataset(tmp_path)
+    every = {name: ds.field(name) for name in files.schema.names}
+    plain, value = {name: every[name] for name in PLACES}, every[files.schema.names[3]]
+    for columns in [
+        plain | {"new": value},
+        plain | {"ra": value},
+        every | {"ra": value},
+        every | {"new": value + 1},
+    ]:
+        with pytest.raises(InvalidInput, match=f"{cause}.*pass the path"):
+            load(files.scanner(columns=columns))
 
-    place = SkyCoord([1] * u.deg, [3] * u.deg, frame="fk4" if lost == "frame" else "icrs")
-    mag = MaskedColumn([-99.0], mask=lost == "mask")
-    Table({"id": [1], "c": place, "mag": mag}).write(tmp_path / "a.parquet")
-    with pytest.raises(InvalidInput, match=f"has a {lost}"):
-        load(scanner(ra="c.ra", dec="c.dec", g="mag"))
-    if lost == "mask":
-        kept = scanner(ra="c.ra", dec="c.dec", mag="mag", **{"mag.mask": "mag.mask"})
-        assert load(kept).to_arrow()["mag"].to_pylist() == [None]
+
+def test_a_filtered_dataset_keeps_its_masks(load, tmp_path):
+    Table(PLACES | {"n": MaskedColumn([7] * 4, mask=[0, 0, 1, 0])}).write(tmp_path / "a.parquet")
+    north = ds.dataset(tmp_path).filter(ds.field("dec") > 10)
+    assert load(north).to_arrow().sort_by("id")["n"].to_pylist() == [None, 7]
+
+
+@pytest.mark.parametrize("ending", ["ecsv", "parquet", "fits"])
+def test_a_column_whose_name_looks_like_a_number_keeps_it(load, tmp_path, ending):
+    names = ["8", "08", "09", "-08", "+9", "0o17", "007", "1e3", "0x1f"]
+    table = Table(PLACES)
+    for number, name in enumerate(names):
+        table[name] = MaskedColumn([number] * 4, mask=[0, 1, 0, 0], unit="mag", description="09")
+        table[name].info.serialize_method[ending] = "data_mask"
+    table.write(tmp_path / f"a.{ending}")
+    rows = load(tmp_path / f"a.{ending}").to_arrow().sort_by("id")
+    assert rows.column_names == [*PLACES, *names]
+    for number, name in enumerate(names):
+        assert rows[name].to_pylist() == [number, None, number, number]
+        assert rows.field(name).metadata[b"unit"] == b"mag"
+        assert rows.field(name).metadata[b"description"] == b"09"
 
 
 @pytest.mark.parametrize("lost", ["unit", "mask"])

@@ -4,7 +4,8 @@ use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use skyweave_batch::OTHER_FRAME;
-use yaml_rust2::scanner::{Scanner, Token, TokenType};
+use yaml_rust2::parser::{Event, MarkedEventReceiver, Parser};
+use yaml_rust2::scanner::{Marker, Scanner, TScalarStyle, Token, TokenType};
 use yaml_rust2::{Yaml, YamlLoader};
 
 use crate::frames::OtherFrame;
@@ -51,10 +52,9 @@ pub(crate) struct Header {
 impl Header {
     /// `None` if `yaml` declares no columns. One of a type that Arrow lacks is text.
     pub(crate) fn parse(yaml: &str) -> Option<Self> {
-        let load = |yaml: &str| YamlLoader::load_from_str(&without_costly_aliases(yaml)?).ok();
+        let read = |yaml: &str| load(&without_costly_aliases(yaml)?);
         let yaml = with_marks_moved_up(yaml);
-        let documents = load(&yaml).or_else(|| load(&with_last_dashes_set_apart(&yaml)))?;
-        let header = documents.first()?;
+        let header = read(&yaml).or_else(|| read(&with_last_dashes_set_apart(&yaml)))?;
         let columns = header["datatype"].as_vec()?;
         let fields = columns.iter().map(field).collect::<Option<_>>()?;
         let is_json = |column: &Yaml| column["subtype"].as_str() == Some("json");
@@ -119,6 +119,27 @@ pub(super) fn declaration(data_type: &DataType) -> Option<String> {
         (false, true) => Some((*name).to_owned()),
         (false, false) => Some(format!("{name}[{}]", lengths.join(","))),
     }
+}
+
+/// The first document of `yaml`, with each whole number as the text that was written.
+///
+/// astropy writes YAML 1.1, in which `08` and `0o7` are text and need no quotes. The loader reads
+/// YAML 1.2, and would make 8 and 7 of them. Nothing that we read from a header is a whole number.
+fn load(yaml: &str) -> Option<Yaml> {
+    struct Verbatim(YamlLoader);
+    impl MarkedEventReceiver for Verbatim {
+        fn on_event(&mut self, mut event: Event, mark: Marker) {
+            if let Event::Scalar(text, style, ..) = &mut event
+                && Yaml::from_str(text).as_i64().is_some()
+            {
+                *style = TScalarStyle::SingleQuoted;
+            }
+            self.0.on_event(event, mark);
+        }
+    }
+    let mut loader = Verbatim(YamlLoader::default());
+    Parser::new_from_str(yaml).load(&mut loader, true).ok()?;
+    loader.0.documents().first().cloned()
 }
 
 /// The Gaia archive puts the `|` that starts a text of several lines below its key, and no further
@@ -242,7 +263,6 @@ fn maps(yaml: &Yaml) -> &[Yaml] {
 pub(crate) fn text(yaml: &Yaml) -> Option<String> {
     match yaml {
         Yaml::String(text) | Yaml::Real(text) => Some(text.clone()).filter(|text| !text.is_empty()),
-        Yaml::Integer(number) => Some(number.to_string()),
         _ => None,
     }
 }
