@@ -18,7 +18,6 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the README's [known issues](../README.md#known-issues).
 
-- [A column of astropy's that is called `08` or `09` is refused, or loses its unit](bug-column_called_08.md)
 - [A drain that was confirmed can be undone, if it was asked for twice beside another](bug-confirmed_drain_is_undone.md)
 - [Two kinds of CSV with no text in their ids are refused](bug-csv_ids_that_are_empty.md)
 - [With one member of the ledger gone, a loss of power leaves the cluster down until a person acts](bug-lost_machine_stops_a_cold_start.md)
@@ -27,7 +26,6 @@ These are the README's [known issues](../README.md#known-issues).
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A refused relation of DuckDB can keep its connection busy for a moment](bug-refused_relation_holds_connection.md)
-- [A pyarrow scanner can still lose a mask or a frame](bug-scanner_renames_onto_a_column.md)
 - [A column that a join shares can be the second table's in a HAVING, or be called ambiguous](bug-shared_column_in_rare_places.md)
 - [A catalog's name means an upload of the same name, once the catalog has an AS](bug-short_name_means_the_upload.md)
 - [An ORDER BY that computes with an aggregate can sort by the group instead](bug-sort_by_an_aggregate_takes_the_group.md)
@@ -358,6 +356,9 @@ These are the README's [known issues](../README.md#known-issues).
 - [A result that was held while an older back-up was restored gave other rows](bug-result_outlives_a_restore.md)
 - [An S3 key with brackets read another object](bug-s3_key_with_brackets.md)
 - [A scanner that renamed a column lost its mask or its frame](bug-scanner_rename_loses_mask_and_frame.md)
+- [A pyarrow scanner could still lose a mask or a frame](bug-scanner_renames_onto_a_column.md)
+- [A column of astropy's that was called `08` or `09` was refused, or lost its unit](bug-column_called_08.md)
+- [The console ran, saved and counted something other than what it showed](bug-console_runs_another_match.md)
 - [Drops did not fence a sender that had stayed connected while an older back-up was restored](bug-sender_outlives_a_restore.md)
 - [`SELECT t.* FROM TAP_UPLOAD.t` was refused](bug-star_of_an_upload_refused.md)
 - [A relation that sampled a stream was acknowledged with no rows when it was sent again](bug-stream_hidden_by_plan.md)

@@ -71,6 +71,8 @@ pub struct CatalogOverview {
 pub struct Density {
     /// The version that this is of.
     pub version: Version,
+    /// Exactly how many rows the catalog has at that version.
+    pub total_rows: u64,
     /// The order of each cell. They follow one another over the whole sky, so this says which they are.
     pub orders: Vec<u8>,
     /// About how many rows each has. A segment that is larger than a cell is taken to be evenly

@@ -62,8 +62,8 @@ export function lastAtOrBefore(starts, key) {
 
 /** Cells of mixed orders that follow one another over the whole sky, and their rows. */
 export class Cells {
-  constructor({ version, orders, rows }) {
-    Object.assign(this, { version, orders, rows });
+  constructor({ version, total_rows: totalRows, orders, rows }) {
+    Object.assign(this, { version, totalRows, orders, rows });
     this.starts = new Float64Array(orders.length + 1);
     orders.forEach(
       (order, cell) => (this.starts[cell + 1] = this.starts[cell] + keysPerCell(order)),

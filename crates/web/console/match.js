@@ -5,14 +5,13 @@ import { download } from "./download.js";
 import { byId, html, offer, svg } from "./elements.js";
 import { brief, counted, exact, rounded, wait } from "./figures.js";
 import { ask, linesOf } from "./gateway.js";
-import { angles } from "./sphere.js";
+import { QuestionForm, describe } from "./question.js";
 
 /** The browser holds a file until it is whole, and this many pairs are about half a gigabyte. */
 const MOST_PAIRS_TO_DOWNLOAD = 10e6;
 
 export class MatchPanel {
-  #form = byId("match-form");
-  #fields = this.#form.elements;
+  #form = new QuestionForm();
   #onCone;
   #work = null;
   /** What was last asked, and the gateway's last word on it. */
@@ -21,40 +20,45 @@ export class MatchPanel {
 
   constructor(onCone) {
     this.#onCone = onCone;
-    this.#form.oninput = () => this.#noteCone();
-    this.#form.onsubmit = (event) => {
+    byId("match-form").oninput = byId("match-form").onchange = () => this.#review();
+    byId("match-form").onsubmit = (event) => {
       event.preventDefault();
-      this.#attempt("The match", (signal) => this.#match(signal));
+      const question = this.#review(true);
+      if (question) this.#attempt("The match", (signal) => this.#match(question, signal));
     };
     byId("match-download").onclick = () =>
       this.#attempt("No file was saved. The download", (signal) => this.#download(signal));
     byId("match-cancel").onclick = () => this.#work?.abort();
     byId("match-all-sky").onclick = () => this.pick(null);
     new ResizeObserver(() => this.#plot()).observe(byId("histogram"));
-    this.#noteCone();
+    this.#review();
   }
 
   show({ catalogs }, [largest, second]) {
     const names = catalogs.map(({ name }) => name);
-    offer(this.#fields.left, names, largest);
-    offer(this.#fields.right, names, second ?? largest);
+    const { left, right } = this.#form.fields;
+    const before = [left.value, right.value];
+    offer(left, names, largest);
+    offer(right, names, second ?? largest);
+    if (left.value !== before[0] || right.value !== before[1]) this.#review();
   }
 
   pick(direction) {
-    const { ra, dec } = this.#fields;
-    [ra.value, dec.value] = direction
-      ? angles(direction).map((angle) => angle.toFixed(3))
-      : ["", ""];
-    this.#noteCone();
+    this.#form.pick(direction);
+    this.#review();
   }
 
-  #noteCone() {
-    const fields = [this.#fields.ra, this.#fields.dec, this.#fields.cone_deg];
-    const isCone = fields[0].value !== "" || fields[1].value !== "";
-    fields.forEach((field) => (field.required = isCone));
-    byId("match-all-sky").disabled = !isCone;
-    const [ra, dec, radiusDeg] = fields.map((field) => field.valueAsNumber);
+  /** Reads the form, and offers a download only of the match that the form now describes. */
+  #review(isSent = false) {
+    const { values, question } = this.#form.read(isSent);
+    const { ra, dec, cone_deg: radiusDeg } = values;
     this.#onCone(Number.isNaN(ra + dec + radiusDeg) ? null : { ra, dec, radiusDeg });
+    byId("match-all-sky").disabled = !this.#form.hasCone;
+    const isDone = Boolean(this.#tally?.is_whole);
+    const isSame = JSON.stringify(question) === JSON.stringify(this.#question);
+    byId("match-result").hidden = !isDone || !isSame || this.#tally.pairs > MOST_PAIRS_TO_DOWNLOAD;
+    byId("match-outdated").hidden = !isDone || isSame;
+    return question;
   }
 
   /** Aborting the request is what cancels the work: the gateway stops when its reader has gone. */
@@ -75,13 +79,13 @@ export class MatchPanel {
       this.#plot();
     }
     setBusy(false);
+    this.#review();
   }
 
-  async #match(signal) {
+  async #match(question, signal) {
     const began = performance.now();
-    const given = [...new FormData(this.#form)].filter(([, value]) => value !== "");
-    [this.#question, this.#tally] = [Object.fromEntries(given), null];
-    byId("match-result").hidden = true;
+    [this.#question, this.#tally] = [question, null];
+    this.#review();
     this.#report("Matching…");
     this.#plot();
     for await (const tally of linesOf(await ask("match", this.#question, signal))) {
@@ -103,12 +107,11 @@ export class MatchPanel {
   }
 
   #conclude(how) {
-    const [{ pairs, version }, { left, right }] = [this.#tally, this.#question];
+    const { pairs, version } = this.#tally;
     const isTooMany = pairs > MOST_PAIRS_TO_DOWNLOAD;
     const remedy = isTooMany ? " For a file of so many, use skyweave match." : "";
-    const what = html("div", {}, `${left} × ${right}, at version ${exact(version)}.${remedy}`);
-    this.#report(html("strong", {}, counted(pairs, "pair")), ` ${how}`, what);
-    byId("match-result").hidden = isTooMany;
+    const what = `${describe(this.#question)}, at version ${exact(version)}.${remedy}`;
+    this.#report(html("strong", {}, counted(pairs, "pair")), ` ${how}`, html("div", {}, what));
   }
 
   #report(...parts) {
@@ -118,7 +121,7 @@ export class MatchPanel {
   #plot() {
     const chart = byId("histogram");
     if (!this.#tally?.pairs) return drawEmpty(chart, "The separations will be plotted here");
-    const [{ bins }, radius] = [this.#tally, Number(this.#question.radius_arcsec) || 1];
+    const [{ bins }, radius] = [this.#tally, this.#question.radius_arcsec || 1];
     const [across, up] = [linear(radius, rounded), linear(Math.max(...bins), brief, 1)];
     const { x, y } = drawAxes(chart, across, up, "separation, arcsec");
     const step = radius / bins.length;

@@ -84,7 +84,7 @@ export class SkyPanel {
     this.#paint();
     const cells = this.#counted ?? this.#tiling;
     const how = this.#counted ? "counted" : "by cell";
-    if (cells) say(`${exact(chosen.rows)} rows, ${how} at version ${exact(cells.version)}`);
+    if (cells) say(`${exact(cells.totalRows)} rows, ${how} at version ${exact(cells.version)}`);
   }
 
   #paint() {

@@ -6,7 +6,7 @@ import shutil
 
 import astropy.units as u
 import numpy as np
-from selenium.webdriver import ActionChains, Chrome, ChromeOptions, ChromeService
+from selenium.webdriver import ActionChains, Chrome, ChromeOptions, ChromeService, Keys
 from selenium.webdriver.support.select import Select
 
 from tests.local_cluster import eventually
@@ -37,6 +37,7 @@ class Console:
     def visit(self, site):
         self.site = site
         self.browser.get(site.http)
+        self.run("performance.setResourceTimingBufferSize(100_000)")
 
     def open(self, site):
         self.visit(site)
@@ -114,12 +115,44 @@ class Console:
                 .getImageData(canvas.width / 2 + right, canvas.height / 2 + down, 1, 1).data])"""
         return np.array(self.run(script, self.places_of(positions, frame)))[:, :3]
 
+    def type(self, name, text):
+        self.find(f"[name={name}]").send_keys(Keys.CONTROL, "a", Keys.NULL, Keys.DELETE, text)
+
+    def paste(self, name, text):
+        """Copies `text` to the browser's clipboard, and presses Ctrl-V in the emptied field."""
+        script = """document.addEventListener("copy", (event) => {
+            event.clipboardData.setData("text/plain", arguments[0]);
+            event.preventDefault();
+        }, { once: true })"""
+        self.run(script, text)
+        self.find(f"[name={name}]").send_keys(Keys.CONTROL, "ac", Keys.NULL, Keys.DELETE)
+        if text:
+            self.find(f"[name={name}]").send_keys(Keys.CONTROL, "v")
+
+    def hold_requests(self, start):
+        """The page's requests for addresses with that `start` wait for `release_requests`."""
+        script = """const send = fetch, held = new Promise((go) => (window.release = go));
+            window.fetch = async (url, options) => {
+                if (url.startsWith(arguments[0])) await ((window.isHolding = true), held);
+                return send(url, options);
+            }"""
+        self.run(script, start)
+
+    def release_requests(self):
+        self.run("release()")
+
+    def matches_asked(self):
+        """The parameters of each match that the page has had an answer to."""
+        script = """return performance.getEntriesByType("resource").map(({ name }) => new URL(name))
+            .filter(({ pathname }) => pathname === "/console/match")
+            .map(({ searchParams }) => Object.fromEntries(searchParams))"""
+        return self.run(script)
+
     def start_match(self, left, right, find="all", **numbers):
         for name, value in {"left": left, "right": right, "find": find}.items():
             self.choose(f"[name={name}]", value)
         for name, number in numbers.items():
-            self.find(f"[name={name}]").clear()
-            self.find(f"[name={name}]").send_keys(str(number))
+            self.type(name, str(number))
         self.find("#match-run").click()
 
     def outcome(self):

@@ -93,6 +93,27 @@ def test_the_map_has_the_rows_where_they_are_in_either_frame(console, site, scra
     assert console.text("#map-source").startswith("18,000 rows")
 
 
+@pytest.mark.parametrize("page", ["cells", "counts"])
+def test_the_maps_count_is_that_of_the_version_beside_it(console, site, scratch, page):
+    def shown_at_least(version):
+        overview = site.session().get(f"{site.http}/console/overview").json()
+        return overview["version"] >= version
+
+    site.sky.ingest(scratch, all_sky(1, 100))
+    console.open(site)
+    console.show_map("survey")
+    console.hold_requests(f"console/{page}")
+    console.choose("[name=catalog]", scratch)
+    eventually(lambda: console.run("return window.isHolding"))
+    version = site.sky.ingest(scratch, all_sky(2, 50)).version
+    eventually(lambda: shown_at_least(version))
+    console.release_requests()
+    eventually(lambda: "counted" in console.text("#map-source"))
+    assert console.text("#map-source").startswith("150 rows, counted at version")
+    cells = site.session().get(f"{site.http}/console/{page}?catalog={scratch}").json()
+    assert cells["total_rows"] == 150
+
+
 def test_the_pages_healpix_is_that_of_cds(console, anonymous):
     console.open(anonymous)
     rows = all_sky(1, 2000)

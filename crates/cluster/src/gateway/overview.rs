@@ -165,5 +165,5 @@ fn density(state: &State, name: &str) -> Result<Density> {
         }
     }
     let orders = cells.iter().map(|cell| cell.order()).collect();
-    Ok(Density { version: state.version(), orders, rows })
+    Ok(Density { version: state.version(), total_rows: shown_rows(catalog), orders, rows })
 }

@@ -41,7 +41,9 @@ pub(super) async fn page(caller: Caller, asked: Parameters) -> Result<Response, 
     }
     counts.sort_unstable();
     let least_rows = LEAST_ROWS_TO_DIVIDE.max(catalog.rows / MOST_PARTS);
-    let mut density = Density { version: overview.version, orders: Vec::new(), rows: Vec::new() };
+    let total_rows = counts.iter().map(|(_, rows)| rows).sum();
+    let mut density =
+        Density { version: overview.version, total_rows, orders: Vec::new(), rows: Vec::new() };
     Cell::faces().for_each(|face| divide(face, &counts, least_rows, &mut density));
     json(&density)
 }

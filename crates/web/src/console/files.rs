@@ -21,9 +21,10 @@ pub(crate) fn files() -> Router {
     let parts = embed! {
         "image/svg+xml": "icon.svg";
         "text/css": "page.css", "panels.css";
-        "text/javascript": "chart.js", "download.js", "elements.js", "figures.js", "gateway.js",
-            "healpix.js", "layers.js", "main.js", "map.js", "match.js", "nodes.js", "overlay.js",
-            "raster.js", "sky.js", "sphere.js", "status.js", "tonight.js", "view.js";
+        "text/javascript": "angle.js", "chart.js", "download.js", "elements.js", "figures.js",
+            "gateway.js", "healpix.js", "layers.js", "main.js", "map.js", "match.js", "nodes.js",
+            "overlay.js", "question.js", "raster.js", "sky.js", "sphere.js", "status.js",
+            "tonight.js", "view.js";
     };
     let page =
         Router::new().route("/", file("text/html", include_str!("../../console/index.html")));

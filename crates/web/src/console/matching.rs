@@ -102,13 +102,14 @@ fn query(asked: &Parameters) -> Result<Query> {
         "mutual" => Find::Mutual,
         _ => return Err(invalid!("find is unknown; use all, nearest or mutual")),
     };
-    let region = match (asked.get::<f64>("ra")?, asked.get::<f64>("dec")?) {
-        (None, None) => None,
-        _ => {
-            let centre = Position::new(asked.require("ra")?, asked.require("dec")?)?;
-            Some(Region::cone(centre, Angle::up_to_degrees(asked.require("cone_deg")?))?)
-        }
-    };
+    let region =
+        match (asked.get::<f64>("ra")?, asked.get::<f64>("dec")?, asked.get::<f64>("cone_deg")?) {
+            (None, None, None) => None,
+            _ => {
+                let centre = Position::new(asked.require("ra")?, asked.require("dec")?)?;
+                Some(Region::cone(centre, Angle::up_to_degrees(asked.require("cone_deg")?))?)
+            }
+        };
     let right = Source::Catalog(asked.require("right")?);
     let radius = Radius::from_arcsec(asked.require("radius_arcsec")?)?;
     let has_every_column = asked.get("every_column")?.unwrap_or(false);
