@@ -25,6 +25,7 @@ export class MatchPanel {
       event.preventDefault();
       const question = this.#review(true);
       if (question) this.#attempt("The match", (signal) => this.#match(question, signal));
+      else this.#clear("No match was run.");
     };
     byId("match-download").onclick = () =>
       this.#attempt("No file was saved. The download", (signal) => this.#download(signal));
@@ -84,10 +85,8 @@ export class MatchPanel {
 
   async #match(question, signal) {
     const began = performance.now();
-    [this.#question, this.#tally] = [question, null];
-    this.#review();
-    this.#report("Matching…");
-    this.#plot();
+    this.#question = question;
+    this.#clear("Matching…");
     for await (const tally of linesOf(await ask("match", this.#question, signal))) {
       if (tally.error) throw new Error(tally.error);
       this.#tally = tally;
@@ -112,6 +111,13 @@ export class MatchPanel {
     const remedy = isTooMany ? " For a file of so many, use skyweave match." : "";
     const what = `${describe(this.#question)}, at version ${exact(version)}.${remedy}`;
     this.#report(html("strong", {}, counted(pairs, "pair")), ` ${how}`, html("div", {}, what));
+  }
+
+  #clear(text) {
+    this.#tally = null;
+    this.#review();
+    this.#report(text);
+    this.#plot();
   }
 
   #report(...parts) {
