@@ -10,4 +10,8 @@
 
 **Test.** `test_a_plan_without_estimates_hides_no_stream_and_refuses_no_table`, in `tests/test_streams.py`, was seen to fail without the fix. It also sends each plan twice over a plain table.
 
-**Cost.** In these plans an Arrow table cannot be told from a stream. Such a relation must be made anew if its first reading was cut short, if a column of a tiny sample is by chance empty in only one reading, or if it has no sample and its rows differ. DuckDB's own tables and files are not affected. The comparison of samples is weak: it does not notice a used stream if every column still has a value, as a `count(*)` does.
+**Cost.** In these plans an Arrow table cannot be told from a stream. Such a relation must be made anew if its first reading was cut short, if a column of a tiny sample is by chance empty in only one reading, or if it has no sample and its rows differ. DuckDB's own tables and files are not affected.
+
+**A second fix.** The comparison of samples did not notice a used stream if every column still had a value. So `SELECT count(*) FROM stream USING SAMPLE 10` gave 10 to one call and 0 to the next, with no word. A `count(*)` with no sample was already refused. The weak comparison is sound only if an empty source gives an empty answer. So it is now used only where every step of the plan is known to make no rows of its own: a scan, a sample, a filter, a projection, a sort or a limit. Any other plan, including one with a step that a later DuckDB adds, must give the same rows again. Listing the steps that do make rows was rejected, because a step left off that list would give a wrong answer, and one left off this list gives only a refusal.
+
+The test is `test_what_is_computed_from_a_used_stream_is_refused_even_if_it_has_a_value`. The cost is that an aggregate or a join over a sample of an Arrow table must be made anew for each call. A new relation over a used stream still cannot be recognised, because it is another object and DuckDB does not show what it reads.

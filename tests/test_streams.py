@@ -327,3 +327,22 @@ def test_a_plan_without_estimates_hides_no_stream_and_refuses_no_table(sky, name
         send_twice(name, polars_stream(STARS))
     assert not exists(sky, name)
     send_twice(f"{name}_table", STARS)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT count(*) AS n FROM source",
+        "SELECT count(*) AS n FROM source USING SAMPLE 10",
+        "SELECT count(*) AS n FROM source USING SAMPLE 50 PERCENT (bernoulli)",
+        "SELECT coalesce(max(ra), 0) AS n FROM source USING SAMPLE 10",
+        "SELECT ra AS n FROM (FROM source USING SAMPLE 10) UNION ALL SELECT 1",
+    ],
+)
+def test_what_is_computed_from_a_used_stream_is_refused_even_if_it_has_a_value(sky, statement):
+    with duckdb.connect() as connection:
+        relation = connection.register("source", polars_stream(STARS)).sql(statement)
+        total = sky.sql("SELECT sum(n) AS total FROM t", tables={"t": relation})
+        assert total.to_arrow()["total"][0].as_py() > 1
+        with pytest.raises(skyweave.InvalidInput, match="make a new one"):
+            sky.sql("SELECT * FROM t", tables={"t": relation}).to_arrow()

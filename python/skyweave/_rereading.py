@@ -21,6 +21,11 @@ _begun: weakref.WeakSet[object] = weakref.WeakSet()
 _first_digests: dict[int, int | None] = {}
 """What the first reading of each such query gave, by the query's id. None if it did not finish."""
 
+_MAKING_NO_ROWS = frozenset(
+    ["FILTER", "PROJECTION", "ORDER_BY", "TOP_N", "LIMIT", "STREAMING_LIMIT"]
+)
+"""Steps of DuckDB that give no rows from a used stream. A count or a join may give some."""
+
 
 def begin(argument: str, table: object) -> None:
     """Refuses a stream that can be read only once, and has been."""
@@ -96,17 +101,19 @@ def _watcher_of(relation: Any) -> Callable[..., Iterator[pa.RecordBatch]] | None
         # These only draw the plan. To refuse `format` they would print the relation, and read it.
         return _digested if "ARROW_SCAN" in relation.explain() else None
     steps = _last_plan(relation.explain(format="json"))
-    lengths, is_sampled = set(), False
+    lengths, names = set(), set()
     while steps:
         step = steps.pop()
         if "ARROW_SCAN" in step["name"]:
             lengths.add(step["extra_info"].get("Estimated Cardinality", "1"))
-        is_sampled |= "SAMPLE" in step["name"]
+        names.add(step["name"].strip())
         steps += step["children"]
     if "1" in lengths:
         return _digested
     if "0" in lengths:
-        return _outlined if is_sampled else _digested
+        samples = {name for name in names if "SAMPLE" in name}
+        others = {name for name in names - samples if "ARROW_SCAN" not in name}
+        return _outlined if samples and others <= _MAKING_NO_ROWS else _digested
     return None
 
 
