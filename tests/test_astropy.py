@@ -116,6 +116,13 @@ def test_showing_a_result_does_not_compute_it(sky):
     assert "sep_arcsec" in shown(sky.match(crowd, crowd, 10))
 
 
+def test_the_filter_of_a_density_map_keeps_the_fraction_of_a_quotient(sky, name):
+    sky.ingest(name, {"id": [1, 2], "ra": [60.0, 300.0], "dec": [30.0, -50.0], "n": [29, 25]})
+    maps = [sky.plot_density(name, where=where) for where in ["n / 5 > 5", "id = 1"]]
+    divided, chosen = (axes.collections[0].get_array().filled(0) for axes in maps)
+    assert chosen.any() and (divided == chosen).all()
+
+
 def test_the_density_map_has_rows_where_they_are_with_east_to_the_left(sky, name):
     rows = {"id": range(4), "R.A.": [60.0, 60.0, 60.0, 300.0], "Dec": [30.0, 30.0, 30.0, -50.0]}
     sky.ingest(name, rows, ra="R.A.")

@@ -136,3 +136,34 @@ def test_nothing_is_lost_behind_a_comment_that_ends_in_a_carriage_return(sky, st
         assert ask("\r\n").count() == 1
         with pytest.raises(skyweave.InvalidInput, match="carriage return"):
             ask("\r").count()
+
+
+@pytest.mark.parametrize("kind", ["float64", "int64", "int16", "uint64"])
+def test_an_answer_does_not_depend_on_whether_a_column_is_whole(sky, stored, kind):
+    numbers = {"flux": [29, 11, 90, 25], "err": [5, 4, 0, 5]}
+    numbers = {column: pa.array(values).cast(kind) for column, values in numbers.items()}
+    stars = stored({"id": [1, 2, 3, 4], "ra": [1.0] * 4, "dec": [1.0] * 4} | numbers)
+    for condition, ids in {
+        "flux / err > 5": [1, 3],
+        "err / flux > 0.19": [2, 4],
+        "(flux + 1) / 7 > 4.28571": [1, 3],
+        "floor(flux / 10) = 2": [1, 4],
+        "abs(flux) / 2 = 14.5": [1],
+        "err < 9 / 2": [2, 3],
+        "err * (1 / 2) = 2": [2],
+        "power(flux, -1) > 0.05": [2],
+        "power(flux, 20) > 1e35": [3],
+        "abs(atan2(err, flux) - 0.19739555984988078) < 1e-14": [4],
+        "abs(log(flux) - 1.3979400086720377) < 1e-14": [4],
+    }.items():
+        found = sky.search(stars, where=condition).to_arrow()["id"].to_pylist()
+        assert sorted(found) == ids, condition
+
+
+def test_a_long_id_is_not_rounded_to_divide_it(sky, stored):
+    first = 5 * 10**18
+    stars = stored({"id": [first - 1, first, first + 999], "ra": [1.0] * 3, "dec": [1.0] * 3})
+    with pytest.raises(skyweave.InvalidInput, match="id - id % 1000"):
+        sky.search(stars, where=f"floor(id / 1000) = {first // 1000}").count()
+    assert sky.search(stars, where=f"id - id % 1000 = {first}").count() == 2
+    assert sky.search(stars, where="id * 1.0 / 1000 > 1e15").count() == 3

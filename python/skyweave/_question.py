@@ -83,6 +83,8 @@ class Statement(NamedTuple):
     text: str
     uploads: list[str]
     at: int | None
+    is_filter: bool = False
+    """Whether it is built round a `where`, in which a quotient of integers keeps its fraction."""
 
     @classmethod
     def checked(cls, text: object, tables: object, at: object) -> "Statement":
@@ -102,7 +104,7 @@ class Statement(NamedTuple):
         cell = f"healpix({order}, {ra}, {dec})"
         condition = "true" if where is None else _arguments.text("where", where)
         chosen = f"FROM {name} WHERE {condition}\nGROUP BY {cell}"
-        return cls(f'SELECT {cell} AS cell, count(*) AS "rows" {chosen}', [], None)
+        return cls(f'SELECT {cell} AS cell, count(*) AS "rows" {chosen}', [], None, True)
 
 
 def version(at: object) -> int | None:

@@ -54,7 +54,7 @@ def test_a_condition_is_not_tried_on_rows_of_another_version(tmp_path):
             version = sky.ingest("night", with_column(visit, "id", range(1, 31))).version
         sky.ingest("night", VISITS[0])
     with skyweave.open(tmp_path) as sky:
-        assert sky.search("night", where="30 / id >= 1", at=version).count() == 30 * len(VISITS)
+        assert sky.search("night", where="30 % id >= 0", at=version).count() == 30 * len(VISITS)
 
 
 def test_expired_versions_are_refused_and_their_space_is_freed(tmp_path):

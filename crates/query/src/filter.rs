@@ -21,6 +21,7 @@ use skyweave_store::Lazy;
 use tokio_util::sync::CancellationToken;
 
 use crate::coercion::settle;
+use crate::fractions::keep_fraction;
 use crate::pace::Cost;
 use crate::{Condition, Output, Segments, Side, Test, exactly, explain, grammar};
 
@@ -275,7 +276,8 @@ fn executable(
         };
         whole.transform_up(step).data()
     };
-    let exact = pass(pass(test, settle)?, exactly)?;
+    let settled = pass(test, |term, schema| settle(keep_fraction(term, schema)?, schema))?;
+    let exact = pass(settled, exactly)?;
     let typed = pass(exact, |term, schema| TypeCoercionRewriter::new(schema).f_up(term).data())?;
     create_physical_expr(&typed, schema, SESSION.execution_props(), &Default::default())
 }

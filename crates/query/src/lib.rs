@@ -12,6 +12,7 @@ mod effort;
 mod failure;
 mod fields;
 mod filter;
+mod fractions;
 mod functions;
 mod grammar;
 mod ids;
@@ -38,6 +39,7 @@ pub use coercion::{
 };
 pub use effort::Efforts;
 pub use failure::{broke, carry, explain, needs_more_memory};
+pub use fractions::keep_fraction;
 pub use functions::{Positions, SkyFunction};
 pub use grammar::check_comment_ends;
 pub use moments::aggregates;

@@ -22,7 +22,7 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, NANOSECONDS_IN_DAY};
-use datafusion::common::{DFSchema, Result, ScalarValue, internal_err};
+use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, internal_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
     BinaryExpr, Cast, ColumnarValue, Expr, ExprSchemable, Operator, ReturnFieldArgs,
@@ -73,6 +73,8 @@ pub enum NumberFunction {
     SortKey,
     /// The value that has this sort key, and the type of the second argument.
     FromSortKey,
+    /// A whole number that a condition divides, as a double. It is an error if it has too many digits.
+    ExactDouble,
 }
 
 /// The type in which a date and a column of text are compared.
@@ -83,7 +85,7 @@ pub const WIDE_KEY: DataType = DataType::Decimal256(76, 38);
 
 const UTC: &str = "+00:00";
 
-static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 14]> = Lazy::new(|| {
+static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 15]> = Lazy::new(|| {
     use NumberFunction as F;
     let named = [
         (F::Canonical, "canonical"),
@@ -100,6 +102,7 @@ static FUNCTIONS: Lazy<[Arc<ScalarUDF>; 14]> = Lazy::new(|| {
         (F::TimeOrDate, "time_or_date"),
         (F::SortKey, "sort_key"),
         (F::FromSortKey, "from_sort_key"),
+        (F::ExactDouble, "exact_double"),
     ];
     named.map(|(function, name)| {
         let signature = Signature::variadic_any(Volatility::Immutable);
@@ -379,6 +382,17 @@ fn nearest_doubles(decimals: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     Ok(Arc::new(doubles))
 }
 
+fn exact_doubles(whole: &ArrayRef) -> Result<ArrayRef> {
+    const LIMIT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+    let doubles = nearest_doubles(whole)?;
+    if doubles.as_primitive::<Float64Type>().iter().flatten().any(|double| double.abs() >= LIMIT) {
+        return exec_err!(
+            "a quotient is a double, which cannot hold every digit of so long an integer; for a block of ids, compare 'id - id % 1000' with the first of them, or allow rounding with 'id * 1.0 / 1000'"
+        );
+    }
+    Ok(doubles)
+}
+
 /// As in PostgreSQL, the days and the rest have the same sign.
 fn days_and_rest(durations: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     let tick_nanoseconds = match durations.data_type() {
@@ -480,6 +494,7 @@ impl ScalarUDFImpl for Callable {
         let data_type = match self.function {
             NumberFunction::Ordinal => DataType::Int64,
             NumberFunction::FromOrdinal | NumberFunction::Nearest => DataType::Float64,
+            NumberFunction::ExactDouble => DataType::Float64,
             NumberFunction::InDays => DataType::Interval(IntervalUnit::MonthDayNano),
             NumberFunction::TimeOrDate => TIME_BESIDE_DATE,
             NumberFunction::Widen => DataType::Decimal128(38, 0),
@@ -512,6 +527,9 @@ impl ScalarUDFImpl for Callable {
             NumberFunction::InDays => each(&days_and_rest),
             NumberFunction::SortKey => return each(&|values| to_keys(&canonical(values)?)),
             NumberFunction::FromSortKey => return each(&|keys| from_keys(keys, wanted)),
+            NumberFunction::ExactDouble => {
+                return exact_doubles(&arguments[0].to_array(call.number_rows)?).map(Into::into);
+            }
             NumberFunction::TimeOrDate => {
                 return times_or_dates(&arguments[0].to_array(call.number_rows)?).map(Into::into);
             }

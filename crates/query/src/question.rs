@@ -35,6 +35,8 @@ pub enum Language {
     Sql,
     /// The Virtual Observatory's dialect, which has `TOP` and shapes.
     Adql,
+    /// SQL in which a quotient of integers keeps its fraction, as in the condition of a search.
+    Filter,
 }
 
 impl Statement {

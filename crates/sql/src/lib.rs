@@ -17,6 +17,7 @@ mod cells;
 mod context;
 mod estimate;
 mod exact;
+mod fractions;
 mod guard;
 mod joins;
 mod kept;

@@ -24,6 +24,7 @@ use skyweave_query::{Language, Statement, Task, broke, carry, execute_paced, exp
 use skyweave_sky::Key;
 
 use crate::cells::{CellsExec, physical_plan};
+use crate::fractions::keep_fractions;
 use crate::joins::place_joins;
 use crate::kept::{KeptExec, optimise_in_parts};
 use crate::session::session;
@@ -199,6 +200,9 @@ fn analyse(
     exact::name_subqueries_apart(&mut statement);
     exact::name_apart(&mut statement);
     exact::sign_ranks(&mut statement);
+    if language == Language::Adql {
+        adql::compute_in_doubles(&mut statement);
+    }
     exact::mark_grouped_sorts(&mut statement);
     checkpoint().map_err(carry)?;
     let plan = SqlToRel::new(tables).sql_statement_to_plan(statement)?;
@@ -210,7 +214,11 @@ fn analyse(
         guard::check_keys_use_the_row(&plan)?;
     }
     checkpoint().map_err(carry)?;
-    let plan = if language == Language::Adql { adql::double_backslashes(plan)? } else { plan };
+    let plan = match language {
+        Language::Sql => plan,
+        Language::Adql => adql::double_backslashes(plan)?,
+        Language::Filter => keep_fractions(plan)?,
+    };
     let plan = session.analyzer().execute_and_check(plan, tables.options, |_, _| {})?;
     guard::check_quotients(&plan, language)?;
     checkpoint().map_err(carry)?;

@@ -7,8 +7,8 @@ use arrow_pyarrow::ToPyArrow;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use skyweave_client::{
-    self as client, Batch, CatalogSummary, Condition, Find, Join, Keep, Part, Query, Radius,
-    Receipt, Running, Side, Source, Statement, TilingPolicy, Version,
+    self as client, Batch, CatalogSummary, Condition, Find, Join, Keep, Language, Part, Query,
+    Radius, Receipt, Running, Side, Source, Statement, TilingPolicy, Version,
 };
 
 use crate::answer::Answer;
@@ -152,8 +152,9 @@ impl Sky {
     ) -> PyResult<Answer> {
         let question: client::Question = match question {
             Asked::Query(query) => query.into_query()?.into(),
-            Asked::Statement { text, uploads, at } => {
-                Statement { uploads, at: at.map(Version), ..Statement::new(text) }.into()
+            Asked::Statement { text, uploads, at, is_filter } => {
+                let language = if is_filter { Language::Filter } else { Language::Sql };
+                Statement { text, uploads, at: at.map(Version), language }.into()
             }
         };
         let uploads = uploads.iter().map(|table| table.get().0.clone()).collect();
@@ -168,7 +169,7 @@ impl Sky {
 /// From a `skyweave._question.Statement`, or else its `Question`.
 #[derive(FromPyObject)]
 enum Asked<'py> {
-    Statement { text: String, uploads: Vec<String>, at: Option<u64> },
+    Statement { text: String, uploads: Vec<String>, at: Option<u64>, is_filter: bool },
     Query(Question<'py>),
 }
 

@@ -6,7 +6,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use skyweave_error::{Result, invalid};
 
-use super::{bracket, called, number, take_arguments};
+use super::{as_double, called, number, take_arguments};
 use crate::exact::call;
 
 const SHAPES: [&str; 5] = ["point", "circle", "box", "polygon", "moc"];
@@ -44,7 +44,7 @@ pub(super) fn rewrite(value: &mut Expr) -> Result<()> {
         },
         "distance" => call("distance", numbers(take_arguments(value)?)?),
         "coord1" | "coord2" => match <[Expr; 2]>::try_from(numbers(take_arguments(value)?)?) {
-            Ok([ra, dec]) => bracket(if name == "coord1" { ra } else { dec }),
+            Ok([ra, dec]) => as_double(if name == "coord1" { ra } else { dec }),
             Err(_) => return Err(invalid!("write COORD1(POINT(ra, dec)), or COORD2")),
         },
         name if SHAPES.contains(&name) => {

@@ -3,6 +3,7 @@
 //! One parser reads both. The rewriting comes before the syntax is guarded, and copies no
 //! expression, so it cannot make a statement larger than the guard allows.
 
+mod doubles;
 mod geometry;
 mod patterns;
 
@@ -15,6 +16,8 @@ use datafusion::sql::sqlparser::ast::{
 use skyweave_error::{Error, Result, invalid};
 
 use crate::exact::{call, plain_query};
+use doubles::as_double;
+pub(crate) use doubles::compute_in_doubles;
 pub(crate) use patterns::double_backslashes;
 
 /// In ADQL `LOG` is the natural logarithm.
@@ -51,7 +54,8 @@ impl Rewriting {
                 return Err(invalid!("write MOD(dividend, divisor)"));
             };
             let [left, right] = [left, right].map(|operand| Box::new(bracket(operand)));
-            *value = bracket(Expr::BinaryOp { left, op: BinaryOperator::Modulo, right });
+            // Only the remainder is cast, so that the remainder of a long id is exact.
+            *value = as_double(Expr::BinaryOp { left, op: BinaryOperator::Modulo, right });
         } else if let Some((_, ours)) = RENAMED.iter().find(|(theirs, _)| *theirs == name) {
             *value = call(ours, take_arguments(value)?);
         }
