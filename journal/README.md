@@ -26,9 +26,6 @@ These are the README's [known issues](../README.md#known-issues).
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A refused relation of DuckDB can keep its connection busy for a moment](bug-refused_relation_holds_connection.md)
-- [A column that a join shares can be the second table's in a HAVING, or be called ambiguous](bug-shared_column_in_rare_places.md)
-- [A catalog's name means an upload of the same name, once the catalog has an AS](bug-short_name_means_the_upload.md)
-- [An ORDER BY that computes with an aggregate can sort by the group instead](bug-sort_by_an_aggregate_takes_the_group.md)
 - [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
 
 ### Fixed, and checked independently
@@ -360,6 +357,9 @@ These are the README's [known issues](../README.md#known-issues).
 - [A column of astropy's that was called `08` or `09` was refused, or lost its unit](bug-column_called_08.md)
 - [The console ran, saved and counted something other than what it showed](bug-console_runs_another_match.md)
 - [Drops did not fence a sender that had stayed connected while an older back-up was restored](bug-sender_outlives_a_restore.md)
+- [A column that a join shares could be the second table's in a HAVING, or be called ambiguous](bug-shared_column_in_rare_places.md)
+- [A catalog's name meant an upload of the same name, once the catalog had an AS](bug-short_name_means_the_upload.md)
+- [An ORDER BY that computed with an aggregate could sort by the group instead](bug-sort_by_an_aggregate_takes_the_group.md)
 - [`SELECT t.* FROM TAP_UPLOAD.t` was refused](bug-star_of_an_upload_refused.md)
 - [A relation that sampled a stream was acknowledged with no rows when it was sent again](bug-stream_hidden_by_plan.md)
 - [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](bug-the_audit_of_thirty_machines.md)
@@ -436,6 +436,8 @@ These are the README's [known issues](../README.md#known-issues).
 - [Missing numbers and padded ones in text files](0096-missing-and-padded-numbers.md)
 - [As whom a bucket is reached](0097-whose-credentials.md)
 - [Text outside ASCII in FITS](0098-text-outside-ascii-in-fits.md)
+- [One rule for names in SQL: its design, and why it was put off](0085-one-rule-for-names.md)
+- [Quotients in filters, and the types of ADQL's functions](0086-quotients-in-filters-and-adql.md)
 - [Receipts and answers that said what was not so](0100-receipts-that-said-what-was-not-so.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Independent check.** Of 2,500 random statements over `USING` and `NATURAL` joins, 199 that had been refused now had DuckDB's answer. One that DuckDB refuses too was newly refused. Nine had another answer than DuckDB's, and each of those had an `AS` that hid the column in a sort key. If the two columns differ in type and the second table's is selected, a bare name in a `HAVING` or a `QUALIFY` meant the second table's, as it did before the fix. `-n` was still called ambiguous in the select list of a join in brackets, and in an `ORDER BY` beside `n AS n`. Some computed columns with no `AS` are now called `sum(n)` where they were `sum(a.n)`. The first two of those faults [are open](bug-shared_column_in_rare_places.md).
+**Independent check.** Of 2,500 random statements over `USING` and `NATURAL` joins, 199 that had been refused now had DuckDB's answer. One that DuckDB refuses too was newly refused. Nine had another answer than DuckDB's, and each of those had an `AS` that hid the column in a sort key. If the two columns differ in type and the second table's is selected, a bare name in a `HAVING` or a `QUALIFY` meant the second table's, as it did before the fix. `-n` was still called ambiguous in the select list of a join in brackets, and in an `ORDER BY` beside `n AS n`. Some computed columns with no `AS` are now called `sum(n)` where they were `sum(a.n)`. The first two of those faults [were fixed later](bug-shared_column_in_rare_places.md).

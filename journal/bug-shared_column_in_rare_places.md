@@ -1,17 +1,19 @@
-# A column that a join shares can be the second table's in a HAVING, or be called ambiguous
-
-**This is open, and can give a wrong answer.**
+# A column that a join shares could be the second table's in a HAVING, or be called ambiguous
 
 **Found by** an independent tester of the fixes.
 
-**How it shows.** After `a JOIN b USING (n)`, a bare `n` is [the first table's](../docs/sql.md). But if `b.n` is selected and `a.n` is not, it is the second table's in a `GROUP BY`, a `HAVING` or a `QUALIFY`.
-The two are equal, so that shows only if their types differ. With integers in `a` and doubles in `b`, `HAVING max(n) / 2 = 1` divides doubles, and loses a row.
-Also, `-n` is refused as ambiguous if the join is in brackets, or in an `ORDER BY` beside `n AS n`.
+**How it showed.** After `a JOIN b USING (n)`, a bare `n` is [the first table's](../docs/sql.md). But if `b.n` was selected and `a.n` was not, it was the second table's in a `GROUP BY`, a `HAVING`, a `QUALIFY`, a `DISTINCT ON` or an `ORDER BY`.
+With integers in `a` and doubles in `b`, `HAVING max(n) / 2 = 1` divided doubles, and lost a row. Also, `-n` was refused as ambiguous if the join was in brackets, or in an `ORDER BY` beside `n AS n`.
 
-**Cause.** `SELECT b.n ... GROUP BY n` is allowed, and works only if that `n` is taken for `b.n` (`shared_in_full`, in `sql/src/exact/spelling.rs`).
+**Cause.** `SELECT b.n ... GROUP BY n` is allowed, and it worked by taking that `n` for `b.n`.
 
-**What was tried.** [The fix for other refusals of `-n`](bug-negated_shared_column_refused.md) kept that choice. Casting the name to the first table's type is left to try. It needs the types, which that step does not have, and there was no time.
+**Options.**
+- Always take `a.n`, and refuse that statement, as DuckDB does. It is the least code, but breaks statements that were right.
+- Cast `b.n` to the type of `a.n`. The step that finds names has no types, and a long id would not survive a double.
+- Always take `a.n`, and group by both columns where a statement groups by one and uses the other. Chosen. The join makes them equal, so the groups stay the same.
 
-**What to do meanwhile.** Write `a.n`.
+**Fix.** `sql/src/exact/shared.rs` writes the first table's name in front, in every clause, before any other step sees the name.
 
-**Its test** is [`shared_column_in_rare_places.py`](../tests/known_issues/shared_column_in_rare_places.py), which is expected to fail.
+**Test.** The statements under "A column that a join shares has the first table's type" in `tests/test_forms.sql`.
+
+**Cost.** Two different values of one column can equal one of the other, as two long ids can equal one double. A statement that groups by the double and uses the id outside an aggregate then gets a group for each id. It has no other meaning. Beside `GROUP BY ALL` no key can be added, so there such a statement is refused.

@@ -1,13 +1,13 @@
-# A catalog's name means an upload of the same name, once the catalog has an AS
-
-**This is open, and can give a wrong answer.**
+# A catalog's name meant an upload of the same name, once the catalog had an AS
 
 **Found by** an independent tester of the last fixes.
 
-**How it shows.** After `FROM TAP_UPLOAD.stars JOIN stars AS s`, `stars.ra` means the upload's column. A match that was meant to compare the two tables gives every pair.
+**How it showed.** After `FROM TAP_UPLOAD.stars JOIN stars AS s`, `stars.ra` meant the upload's column. A match that was meant to compare the two tables gave every pair.
 
 **Cause.** That is what standard SQL says, for the `AS` hides the catalog's name. But [the refusal of two tables with one name](bug-upload_named_like_a_catalog.md) asks for an `AS`, and so leads people here.
 
-**What was tried.** The other direction, in which the upload has the `AS`, is refused. This one was left because it is valid SQL. Refusing it too is left to try.
+**Fix.** Each table in a `FROM` remembers the name that its `AS` hides. The short name of an upload is refused, in `stars.ra` and in `stars.*`, wherever a table with that hidden name is in sight, including from a query around (`check_short_name`, in `sql/src/exact/spelling.rs`). The message gives both remedies.
 
-**Its test** is [`short_name_means_the_upload.py`](../tests/known_issues/short_name_means_the_upload.py), which is expected to fail.
+**Test.** `test_an_upload_is_not_confused_with_a_catalog_of_the_same_name`, in `tests/web/test_tap.py`.
+
+**Cost.** Some valid SQL is refused. Whoever did mean the upload must write `TAP_UPLOAD.stars.ra`.

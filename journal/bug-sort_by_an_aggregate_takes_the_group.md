@@ -1,13 +1,20 @@
-# An ORDER BY that computes with an aggregate can sort by the group instead
-
-**This is open, and can give a wrong answer.**
+# An ORDER BY that computed with an aggregate could sort by the group instead
 
 **Found by** an independent tester of the last fixes.
 
-**How it shows.** `SELECT n * 2 AS b, count(*) AS n FROM t GROUP BY n * 2 ORDER BY count(*) * 2` is sorted by the group. With `AS c` it is right. Commit 5aa71dc has it too.
+**How it showed.** `SELECT n * 2 AS b, count(*) AS n FROM t GROUP BY n * 2 ORDER BY count(*) * 2` was sorted by the group. With `AS c` it was right.
 
-**Cause.** It was not traced. DataFusion probably puts the name `n` for the aggregate, and then takes `n * 2` for the group.
+**Cause.** DataFusion's `rewrite_in_terms_of_projection` works through a sort key from its leaves upwards. It replaces `count(*)` by the alias `n`. It then looks up the names in the resulting `n * 2` among the table's columns, gets the text `t.n * Int64(2)`, and finds a selected group of that name. So the aggregate is not the point. Any selected value whose alias is a column of a selected, computed group will do: another key (`id AS n`), a window, or the group itself (`-n AS n ... ORDER BY -(-t.n)`).
 
-**What was tried.** Nothing, for it was found too late. Refusing an aggregate in a computed key, if its `AS` is a name that a computed group uses, is left to try.
+**Options.**
+- Refuse such an alias beside a computed sort key. That would refuse the ordinary `SELECT floor(mag), avg(mag) AS mag ... ORDER BY -count(*)`, which was right.
+- Add `HAVING true`, which hides the table's columns from that look-up. It fails if `n` is also a key by itself.
+- Wrap the aggregates of the key in a function with another name. It misses aliases of values that are not aggregates, and finding those in the syntax means guessing whether two texts are one value. A wrong guess is a wrong answer.
+- Rename the alias, and give the name back afterwards. That is easy only in the outermost query.
+- Select the value a second time, in front, under a hidden name. Chosen. DataFusion substitutes the first alias that it finds, so the clashing one never enters a key, and no texts have to be compared.
 
-**Its test** is [`sort_by_an_aggregate_takes_the_group.py`](../tests/known_issues/sort_by_an_aggregate_takes_the_group.py), which is expected to fail.
+**Fix.** `sql/src/exact/decoys.rs`. The hidden column is dropped by the code that drops hidden sort keys. Places in the `GROUP BY` and the `ORDER BY` are shifted to make up for it.
+
+**Test.** The statements under "A part of a sort key that is selected under a column's name" in `tests/test_forms.sql`.
+
+**Cost.** One more patch, which [one rule for names](0085-one-rule-for-names.md) would delete. A value that needs such a copy and holds a subquery that needs one too is refused, or the copies could double at each level.

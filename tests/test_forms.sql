@@ -859,3 +859,42 @@ SELECT band, avg(mag), avg(mag) - (SELECT avg(mag) FROM a) FROM a GROUP BY band 
 SELECT (SELECT max(n) FROM b) k, id, id + (SELECT max(n) FROM b WHERE b.id = a.id) FROM a GROUP BY 1, id ORDER BY id + (SELECT max(n) FROM b WHERE b.id = a.id), id
 SELECT (SELECT max(n) FROM b) k, id, id * (SELECT max(n) FROM b WHERE n < 0) FROM a GROUP BY 1, id ORDER BY id * (SELECT max(n) FROM b WHERE n < 0), id DESC
 SELECT *, avg(mag), avg(mag) - (SELECT avg(mag) FROM a) FROM (SELECT mag FROM a) a GROUP BY mag ORDER BY avg(mag) - (SELECT avg(mag) FROM a) DESC
+
+-- A part of a sort key that is selected under a column's name is not taken for that column.
+SELECT n * 2 AS b, sum(id) AS n FROM a GROUP BY n * 2 ORDER BY sum(id) * 2, 1
+SELECT n * 2, SUM(a.id) AS n FROM a GROUP BY 1 HAVING count(*) > 1 ORDER BY sum(id) * 2, 1
+SELECT n * 2 AS b, sum(id) AS n FROM a GROUP BY ALL ORDER BY sum(id) * 2, b
+SELECT n * 2 AS b, sum(id) AS n FROM a GROUP BY n, n * 2 ORDER BY sum(id) * 2, 1
+SELECT n * 2 AS b, sum(id) + 1 AS n FROM a GROUP BY b ORDER BY (sum(id) + 1) * 2, 1
+SELECT -n, id AS n FROM a GROUP BY -a.n, id ORDER BY -id
+SELECT -n AS n FROM a GROUP BY -a.n ORDER BY -(-a.n)
+SELECT n + id, max(mag) AS n, min(ra) AS id FROM a GROUP BY 1 ORDER BY max(mag) + min(ra), 1
+SELECT abs(n), rank() OVER (ORDER BY sum(id)) AS n FROM a GROUP BY 1 ORDER BY abs(rank() OVER (ORDER BY sum(id))), 1
+SELECT * FROM (SELECT n * 2 AS b, sum(id) AS n FROM a GROUP BY 1 ORDER BY sum(id) * 2, 1 LIMIT 3) x
+WITH x AS (SELECT n * 2 AS b, sum(id) AS n FROM a GROUP BY 1 ORDER BY sum(id) * 2, 1 LIMIT 3) SELECT n, b FROM x
+(SELECT n * 2 AS b, sum(id) AS n FROM a GROUP BY 1 ORDER BY sum(id) * 2, 1 LIMIT 5) ORDER BY 1
+SELECT 1, 2 UNION ALL (SELECT n * 2 AS b, sum(id) AS n FROM a GROUP BY 1 ORDER BY sum(id) * 2, 1 LIMIT 3)
+SELECT * EXCLUDE (n), n * 2, sum(n) AS n FROM (SELECT band, n FROM a) x GROUP BY 1, 2 ORDER BY sum(n) * 2, 1, 2
+SELECT n * 2 AS b, sum(id) AS n FROM (SELECT n + 1 AS n, id FROM a) GROUP BY 1 ORDER BY sum(id) * 2, 1
+SELECT n * 2 AS b, m AS n FROM (SELECT n + 1 AS n, id AS m FROM a) ORDER BY m * 2
+SELECT n * 2 AS b, id AS n FROM a ORDER BY id * 2
+SELECT DISTINCT n * 2 AS b, sum(id) AS n FROM a GROUP BY 1 ORDER BY n + 1, 1
+  -- SELECT n * 2 AS b, sum(id) AS n FROM a GROUP BY 1 ORDER BY 2, 1
+SELECT floor(mag) AS bin, avg(mag) AS mag FROM a GROUP BY bin ORDER BY -count(*), bin
+SELECT floor(mag) AS mag, count(*) FROM a GROUP BY floor(mag) ORDER BY floor(mag)
+
+-- A column that a join shares has the first table's type, whichever table's is selected.
+SELECT y.n FROM a JOIN (SELECT n * 1e0 AS n FROM b) y USING (n) GROUP BY y.n HAVING max(n) / 2 = 1
+SELECT y.n FROM a NATURAL JOIN (SELECT n * 1e0 AS n FROM b) y GROUP BY y.n HAVING n / 2 = 1
+  -- SELECT a.n FROM a JOIN b USING (n) GROUP BY a.n HAVING a.n / 2 = 1
+SELECT y.n, count(*) FROM a JOIN (SELECT n * 1e0 AS n FROM b) y USING (n) GROUP BY n HAVING n / 2 = 1
+  -- SELECT a.n, count(*) FROM a JOIN b USING (n) GROUP BY a.n HAVING a.n / 2 = 1
+SELECT y.n FROM a JOIN (SELECT n * 1e0 AS n FROM b) y USING (n) QUALIFY rank() OVER (ORDER BY n / 2) = 1
+SELECT y.n FROM a JOIN (SELECT n * 1e0 AS n FROM b) y USING (n) GROUP BY y.n ORDER BY max(n) / 2, y.n DESC
+SELECT y.n FROM a JOIN (SELECT n * 1e0 AS n FROM b) y USING (n) ORDER BY n / 2, y.n DESC
+SELECT DISTINCT ON (n / 2) y.n FROM a JOIN (SELECT n * 1e0 AS n FROM b) y USING (n) ORDER BY a.n / 2, y.n
+SELECT -n FROM (a JOIN b USING (n))
+SELECT -n, a.id FROM (a JOIN b USING (n)) WHERE -n < -3
+SELECT -n FROM a NATURAL JOIN (SELECT n FROM b) y WHERE -n < -3
+SELECT n AS n FROM a JOIN b USING (n) ORDER BY -n
+SELECT n AS n, count(*) FROM (a JOIN b USING (n)) GROUP BY n ORDER BY -n

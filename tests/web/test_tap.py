@@ -1,5 +1,6 @@
 """TAP through pyvo and STILTS."""
 
+import math
 import re
 import socket
 from dataclasses import replace
@@ -229,12 +230,45 @@ def test_an_upload_is_not_confused_with_a_catalog_of_the_same_name(anonymous):
         f"TAP_UPLOAD.optical AS mine WHERE EXISTS (SELECT 1 FROM optical WHERE {same})",
     ]:
         assert "is not in TAP_UPLOAD" in ask(f"SELECT count(*) AS n FROM {rest}")
+    for adql in [
+        f"SELECT o.id FROM TAP_UPLOAD.optical JOIN optical AS o ON {same}",
+        "SELECT OPTICAL.id FROM optical AS o, TAP_UPLOAD.optical",
+        "SELECT optical.* FROM optical AS o, TAP_UPLOAD.optical",
+        f"SELECT id FROM TAP_UPLOAD.optical WHERE EXISTS (SELECT 1 FROM optical o WHERE {same})",
+        f"SELECT id FROM optical o WHERE EXISTS (SELECT 1 FROM TAP_UPLOAD.optical WHERE {same})",
+    ]:
+        assert "could mean two tables" in ask(adql)
     for rest in [
+        "TAP_UPLOAD.optical WHERE optical.id > 0",
         "TAP_UPLOAD.optical AS mine JOIN optical ON optical.id = mine.id",
         "TAP_UPLOAD.optical JOIN optical AS o ON o.id = TAP_UPLOAD.optical.id",
         "TAP_UPLOAD.optical WHERE id IN (SELECT id FROM optical)",
     ]:
         assert ask(f"SELECT count(*) AS n FROM {rest}").split() == ["n", "0"]
+
+
+def test_the_mathematical_functions_of_adql_give_doubles(anonymous):
+    def ask(selected):
+        adql = f"SELECT {selected} FROM TAP_UPLOAD.mine"
+        given = BOTH | {"UPLOAD": "mine,param:t", "QUERY": adql}
+        files = {"t": ("t.csv", "n,long_id\n7,5000000000000000007\n")}
+        return anonymous.session().post(f"{anonymous.http}/tap/sync", given, files=files).text
+
+    halves = ["ABS(-n)", "ROUND(n)", "ROUND(n, 1)", "TRUNCATE(n)", "TRUNCATE(n, 1)", "FLOOR(n)"]
+    halves += ["CEILING(n)", "POWER(n, 1)", "MOD(n, 10)", "MOD(long_id, 10)", "ABS(SUM(n))"]
+    halves += ["COORD1(POINT(n, 0))", "COORD2(POINT(0, n))"]
+    expected = {f"{value} / 2": 3.5 for value in halves} | {
+        "n / 2": 3,
+        "POWER(n, -1)": 1 / 7,
+        "ATAN2(n, 3)": math.atan2(7, 3),
+        "SQRT(CAST(n AS REAL))": math.sqrt(7),
+        "LOG(CAST(n AS REAL))": math.log(7),
+        "LOG10(n)": math.log10(7),
+    }
+    for value, number in expected.items():
+        answer = ask(f"{value} AS x")
+        assert float(answer.split()[-1]) == pytest.approx(number, rel=1e-14), value
+    assert "CAST" not in ask("ABS(n)")
 
 
 @pytest.mark.parametrize("star", ["mine.*", "MINE.*", "TAP_UPLOAD.mine.*"])

@@ -14,13 +14,14 @@ use datafusion::sql::sqlparser::ast::{
 };
 use skyweave_error::{Error, Result};
 
+use super::decoys::select_decoys;
 use super::rephrase::select_all_from;
 use super::sorts::takes_many_rows;
 use super::unnamed::tables_of;
 use super::using::name_of;
 
 /// It has a character that Unicode never assigns, so that no honest column is called so.
-const SORT_KEY: &str = "(sort key\u{ffff} ";
+pub(super) const SORT_KEY: &str = "(sort key\u{ffff} ";
 
 /// The outermost query keeps its keys, and whoever reads it must leave out each that [`is_sort_key`].
 pub(crate) fn select_hidden_sort_keys(statement: &mut Statement) -> Result<()> {
@@ -49,6 +50,7 @@ impl VisitorMut for Keys {
     }
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        select_decoys(query).map_or_else(Break, Continue)?;
         select_keys(query);
         if self.in_order.pop_if(|last| ptr::eq(*last, query)).is_some() {
             return Continue(());

@@ -1,6 +1,7 @@
 //! Rules that keep values and their order right where DataFusion's own would not.
 
 mod alike;
+mod decoys;
 mod defaults;
 mod distinct;
 mod fence;
@@ -14,6 +15,7 @@ mod peers;
 mod repeats;
 mod rephrase;
 mod screen;
+mod shared;
 mod simplify;
 mod sliding;
 mod sorts;

@@ -149,7 +149,7 @@ fn check_aliases_unlike_groups(body: &SetExpr) -> ControlFlow<Error> {
     })
 }
 
-fn is_computed(value: &Expr) -> bool {
+pub(super) fn is_computed(value: &Expr) -> bool {
     !matches!(value, Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Value(_))
 }
 
@@ -264,12 +264,12 @@ impl VisitorMut for Subqueries {
     }
 }
 
-/// Offers each bare name inside an aggregate or a window of `order` to be replaced with a longer one.
+/// Offers each bare name inside an aggregate or a window of `clause` to be replaced with a longer one.
 pub(super) fn qualify_arguments(
-    order: &mut Option<OrderBy>,
+    clause: &mut impl VisitMut,
     qualify: &dyn Fn(&Ident) -> Option<Vec<Ident>>,
 ) {
-    let Continue(()) = order.visit(&mut Arguments { qualify, open_calls: 0, open_queries: 0 });
+    let Continue(()) = clause.visit(&mut Arguments { qualify, open_calls: 0, open_queries: 0 });
 }
 
 struct Arguments<'a> {

@@ -18,6 +18,7 @@ use datafusion::sql::sqlparser::ast::{
 use skyweave_error::{Error, Result, invalid};
 
 use super::repeats::{has_names, mark_repeats, plain_columns};
+use super::shared::qualify_with_first_table;
 use super::sorts::qualify_arguments;
 use super::using::for_bare_names;
 
@@ -92,6 +93,8 @@ struct Relation {
     name: Option<String>,
     /// Its name with all its parts, as in `TAP_UPLOAD.targets`.
     full_name: Option<ObjectName>,
+    /// The table's own name, if an `AS` hides it.
+    hidden_name: Option<ObjectName>,
     columns: Names,
     /// The columns that a join has made one with those of an earlier table.
     merged: Names,
@@ -131,6 +134,21 @@ impl Relation {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Beside `stars AS s`, a leftover `stars.ra` is more likely a slip than `TAP_UPLOAD.stars.ra`.
+    fn check_short_name<'a>(&self, others: impl Iterator<Item = &'a Self>) -> Result<()> {
+        let (Some(name), Some(whole)) = (&self.name, self.full_name.as_ref()) else {
+            return Ok(());
+        };
+        let is_namesake = |hidden: &ObjectName| matches!(&hidden.0[..], [ObjectNamePart::Identifier(own)] if own.value.eq_ignore_ascii_case(name));
+        if whole.0.len() > 1 && others.filter_map(|it| it.hidden_name.as_ref()).any(is_namesake) {
+            return Err(invalid!(
+                "'{name:.80}' could mean two tables; write '{:.100}' for the one, and call the other by the name that AS gives it",
+                whole.to_string()
+            ));
+        }
+        Ok(())
     }
 }
 
@@ -177,19 +195,22 @@ impl Scope {
         Some(vec![Ident::new(relation.name.as_deref()?), Ident::new(column)])
     }
 
-    /// The same, but only if a join shares it. It is the first table's, unless only another's is
-    /// among the `selected` columns, each of which is the place of its table and its name.
-    fn shared_in_full(
+    /// The same, but only if a join shares it. It is then the first table's.
+    fn shared_in_full(&self, name: &Ident) -> Option<Vec<Ident>> {
+        self.shared.meant_by(name).first().and_then(|_| self.in_full(name))
+    }
+
+    /// A later table's column that shares `name`, if it is among the `selected` columns and the
+    /// first table's is not. Each of those is the place of its table and its name.
+    fn selected_instead(
         &self,
         name: &Ident,
         selected: &HashSet<(usize, String)>,
     ) -> Option<Vec<Ident>> {
-        let mut path = self.in_full(name).filter(|_| !self.shared.meant_by(name).is_empty())?;
-        let places = selected.iter().filter(|(_, column)| *column == path[1].value);
-        if let Some(place) = places.map(|(place, _)| *place).min() {
-            path[0] = Ident::new(self.relations[place].name.as_deref()?);
-        }
-        Some(path)
+        let [first, column] = <[Ident; 2]>::try_from(self.shared_in_full(name)?).ok()?;
+        let places = selected.iter().filter(|(_, own)| *own == column.value);
+        let table = self.relations[places.map(|(place, _)| *place).min()?].name.as_deref()?;
+        (table != first.value).then(|| vec![Ident::new(table), column])
     }
 
     /// A `*` as `a.*, b.* EXCLUDE (id)`, if a join shares columns. DataFusion would keep the `id` of
@@ -268,7 +289,7 @@ impl Scope {
     }
 }
 
-fn means(name: &Ident, known: &str) -> bool {
+pub(super) fn means(name: &Ident, known: &str) -> bool {
     name.value == known
         || name.quote_style.is_none() && name.value.to_lowercase() == known.to_lowercase()
 }
@@ -348,12 +369,10 @@ impl Speller<'_> {
             items.flat_map(|mut item| from.star_by_tables(&mut item).unwrap_or_else(|| vec![item])),
         );
         // In these clauses a name is that of a table's column, or else of something selected.
-        // Of a column that a join shares, DataFusion would prefer the latter, or call it ambiguous.
         let selected = columns_under_own_names(&mut select.projection, &from);
-        let mut if_shared = |name: &Ident| from.shared_in_full(name, &selected);
-        for_bare_names(&mut select.group_by, &mut if_shared);
-        for_bare_names(&mut select.having, &mut if_shared);
-        for_bare_names(&mut select.qualify, &mut if_shared);
+        qualify_with_first_table(select, order, &|name| from.shared_in_full(name), &|name| {
+            from.selected_instead(name, &selected)
+        });
         self.within(Scope::of(columns.clone()), |speller| {
             speller.within(from.clone(), |speller| {
                 speller.clause(&mut select.group_by)?;
@@ -368,7 +387,7 @@ impl Speller<'_> {
             from.in_full(name).filter(|_| !aliases.meant_by(name).is_empty())
         });
         for_bare_names(order, &mut |name| {
-            if_shared(name).filter(|_| columns.meant_by(name).is_empty())
+            from.shared_in_full(name).filter(|_| columns.meant_by(name).is_empty())
         });
         qualify_selected_columns(order, &mut select.projection, &from, &aliases);
         let mut hiding = columns.clone();
@@ -406,6 +425,9 @@ impl Speller<'_> {
                         continue;
                     };
                     name.value = relation.name.clone().unwrap_or_default();
+                    if table.0.len() == 1 {
+                        relation.check_short_name(self.relations())?;
+                    }
                     // DataFusion does not find `TAP_UPLOAD.stars` by `stars.*`.
                     if let Some(whole) =
                         relation.full_name.as_ref().filter(|it| it.0.len() > table.0.len())
@@ -539,10 +561,11 @@ impl Speller<'_> {
             }
             _ => return Ok(Scope::default()),
         };
+        let hidden_name = alias.as_ref().and(name.clone());
         let mut full_name = alias.as_ref().map(|alias| alias.name.clone().into()).or(name);
         let name = full_name.as_mut().and_then(last_part).map(|name| name.value.clone());
         let columns = renamed(columns, alias.as_ref());
-        let relation = Relation { name, full_name, columns, ..Relation::default() };
+        let relation = Relation { name, full_name, hidden_name, columns, ..Relation::default() };
         Ok(Scope { relations: vec![relation], shared: Names::default() })
     }
 
@@ -570,6 +593,11 @@ impl Speller<'_> {
         let name = Vec::from_iter(parts).join(".");
         let found = self.tables.iter().find(|(known, _)| *known == name);
         found.filter(|_| self.with_table(table).is_none()).map(|(_, schema)| *schema)
+    }
+
+    /// Every table that is in sight.
+    fn relations(&self) -> impl Iterator<Item = &Relation> {
+        self.scopes.iter().flat_map(|scope| &scope.relations)
     }
 
     fn within<T>(&mut self, scope: Scope, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
@@ -602,7 +630,7 @@ impl Speller<'_> {
         for (depth, scope) in self.scopes.iter().enumerate().rev() {
             for place in 0..(parts.len() - 1).min(2) {
                 if let Some(relation) = scope.relation(&parts[place]) {
-                    relation.check_apart_from(self.scopes.iter().flat_map(|it| &it.relations))?;
+                    relation.check_apart_from(self.relations())?;
                     let column = &mut parts[place + 1];
                     if !relation.own_spellings.meant_by(column).is_empty() {
                         column.quote_style = None;
@@ -610,6 +638,9 @@ impl Speller<'_> {
                     let found = relation.columns.meant_by(column);
                     if !found.is_empty() {
                         relation.check_is_in(&parts[..place])?;
+                        if place == 0 {
+                            relation.check_short_name(self.relations())?;
+                        }
                         self.check_field_is_no_column(&parts[place + 1..])?;
                         parts[place].value = relation.name.clone().unwrap_or_default();
                         return self.spell(&mut parts[place + 1], &found);
