@@ -69,9 +69,8 @@ REFUSALS = {
     "SELECT * FROM b LEFT JOIN a USING (id)": "write 'ON",
     "SELECT n FROM a RIGHT JOIN b USING (n) WHERE n > 2": "write 'ON",
     "SELECT 1 FROM a JOIN b USING (n) JOIN c ON c.id = a.id WHERE n > 2": "Ambiguous",
-    "SELECT id FROM c WHERE EXISTS (SELECT 1 FROM a NATURAL JOIN b WHERE n > 2)": "table's name",
-    """SELECT id FROM c WHERE id IN (
-         SELECT n FROM a JOIN b USING (n) CROSS JOIN (SELECT 1) t)""": "table's name",
+    """SELECT id FROM c WHERE EXISTS (
+         SELECT 1 FROM a JOIN b USING (n) JOIN a AS x ON x.id = n)""": "table's name",
     "SELECT x.id FROM a, LATERAL (SELECT id FROM b WHERE b.n = a.n) x": "no LATERAL",
     "SELECT (SELECT count(*) FROM b WHERE distance(a.ra, a.dec, b.ra, b.dec) < 0.015) FROM a": (
         "LEFT JOIN"
