@@ -17,4 +17,4 @@
 
 **Test.** The statements under "A part of a sort key that is selected under a column's name" in `tests/test_forms.sql`.
 
-**Cost.** One more patch, which [one rule for names](0085-one-rule-for-names.md) would delete. A value that needs such a copy and holds a subquery that needs one too is refused, or the copies could double at each level.
+**Cost.** One more patch, which [one rule for names](0085-one-rule-for-names.md) would delete. A value that needs such a copy and holds a subquery that needs one too is refused, or the copies could double at each level. In such a statement, the message for a place beyond the select list counts the hidden columns too.
