@@ -33,6 +33,9 @@ parser and for the code that cuts blocks.
 ## What else is of this kind
 
 - A header among the rows, as `cat a.csv b.csv` leaves it, made every column text. It is refused, because the second file's units might differ.
+- We wrote one small table in 63 ways, as spreadsheets and people save it. A title above the names was taken for the header, and the real names then made
+  every column text. So a line of words above columns of numbers is refused, which also catches unusual units that have no rule. A row of totals
+  and a row of empty fields are still rows, as they are for astropy, and `1,200` is still text.
 - A second table in a file of VizieR's is refused, by its `#Column` comments.
 - Reading `;` as a separator would have let `1,5` in as text, where the file had been refused before. So decimal commas are refused.
 - `a.csv` beside `a.csv.gz` gave every row twice. We thought of reading only one, but either may have been edited, and comparing

@@ -163,6 +163,19 @@ def test_a_header_among_the_rows_is_refused(read):
     assert read("a.csv", "a\na\nb\n").to_pydict() == {"a": ["a", "b"]}
 
 
+@pytest.mark.parametrize(
+    ("head", "line"),
+    [("Targets,,\n,,\nname,a,b", 3), ("Star,Values,\nname,a,b", 2), ("name,a,b\n,K,Lsun", 2)],
+)
+def test_a_title_or_a_line_that_may_give_units_is_refused(read, head, line):
+    with pytest.raises(InvalidInput, match=rf"line {line} of .* only words above"):
+        read("a.csv", f"{head}\nvega,1,2\ndeneb,3,4\n")
+
+
+def test_the_delimiter_that_is_noted_for_a_spreadsheet_is_not_the_header(read):
+    assert read("a.csv", "sep=;\na;b\n1;2\n").to_pydict() == {"a": [1], "b": [2]}
+
+
 def test_decimal_commas_are_refused(read):
     with pytest.raises(InvalidInput, match=r"line 2 of .* `0,5`.* decimal comma"):
         read("a.csv", "name;v\nvega;0,5\n")

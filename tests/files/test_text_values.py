@@ -20,7 +20,7 @@ MISSING = [
     "***",
     "INDEF",
     r"\nodata",
-    "#N/A",
+    "#N/A", "#DIV/0!",
     "<NA>",
     "NA",
     "none",

@@ -61,7 +61,7 @@ impl Layout {
     ) -> Result<Self> {
         let mut rest = head.strip_prefix("\u{feff}".as_bytes()).unwrap_or(head);
         while let Some(line) = rest.split_inclusive(|&byte| byte == b'\n').next()
-            && (matches!(line.trim_ascii(), [] | [b'#', ..]) || is_rule(line))
+            && (matches!(line.trim_ascii(), [] | [b'#', ..]) || is_rule(line) || is_hint(line))
         {
             rest = &rest[line.len()..];
         }
@@ -105,6 +105,12 @@ impl Layout {
                     remove the `#` if that line names the columns, and otherwise the whole comment";
                 return Err(flawed(file, line, flaw));
             }
+            if let Some(words) = second_header(&names, &below).filter(|_| last.is_none()) {
+                let line = line + newlines(&rest[..words.end - words.text.len()]);
+                let flaw = "has only words above columns of numbers; if it names the columns, \
+                    delete the lines above it, and if it gives units, put a line of dashes under it";
+                return Err(flawed(file, line, flaw));
+            }
             let unit = |field: &Cow<str>| unit_in(field, is_vizier(&comments)).to_owned();
             units.extend(unit_line.iter().flat_map(|line| &line.fields).map(unit));
             (end, is_ruled) = (last.map_or(end, |line| line.end), rule.is_some());
@@ -137,6 +143,11 @@ impl Layout {
     pub(super) fn is_vizier(&self) -> bool {
         is_vizier(&self.comments)
     }
+}
+
+/// Whether `line` is like the `sep=;` with which a spreadsheet is told the delimiter.
+fn is_hint(line: &[u8]) -> bool {
+    matches!(line.trim_ascii_end().strip_prefix(b"sep="), Some([] | [_]))
 }
 
 fn is_vizier(comments: &str) -> bool {
@@ -217,6 +228,26 @@ fn units_and_rule<'a, 'text>(
         && first.fields.len() == columns
         && first.fields.iter().enumerate().any(is_usual_unit);
     (Some(first).filter(|_| is_units), None)
+}
+
+/// A line `below` the `names` that comes before any number, and has words where the rows under it
+/// have numbers. It holds unusual units, or the real names under a title. As a row it would turn
+/// those numbers into text. The same names again are left for the survey to report.
+fn second_header<'a, 'text>(
+    names: &[Cow<str>],
+    below: &'a [Line<'text>],
+) -> Option<&'a Line<'text>> {
+    let place = below.iter().position(|line| line.fields.iter().any(|field| is_number(field)))?;
+    let (line, rows) = (&below[place.checked_sub(1)?], &below[place..]);
+    let tops_numbers = |(position, field): &(usize, &Cow<str>)| {
+        !field.is_empty() && !is_placeholder(field) && holds_numbers(rows, *position)
+    };
+    let columns = line.fields.iter().enumerate().filter(tops_numbers).count();
+    // A spreadsheet fills the line of a title with empty fields.
+    let is_title = names.len() > 1 && names.last().is_some_and(|name| name.is_empty());
+    let is_plain =
+        if is_title { columns >= 1 } else { place == 1 && columns >= 2 && rows.len() >= 2 };
+    Some(line).filter(|line| is_plain && line.fields != names)
 }
 
 fn is_usual(unit: &str) -> bool {

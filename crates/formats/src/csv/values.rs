@@ -45,8 +45,10 @@ const FIRST_PLACEHOLDERS: [&str; 9] =
     ["null", "NULL", "Null", "None", "NA", "N/A", "n/a", "\\N", "--"];
 
 /// Words for a missing value that no table has as real text, in any case.
-const SURE_PLACEHOLDERS: [&str; 9] =
-    ["nan", "-nan", "+nan", "indef", "\\n", "#n/a", "<na>", "\\nodata", "\\ldots"];
+const SURE_PLACEHOLDERS: [&str; 12] = [
+    "nan", "-nan", "+nan", "indef", "\\n", "<na>", "\\nodata", "\\ldots", "#n/a", "#div/0!",
+    "#num!", "#value!",
+];
 const DOUBTFUL_PLACEHOLDERS: [&str; 11] =
     ["null", "none", "na", "n/a", "n.a.", "nil", "nat", "missing", "masked", "undef", "undefined"];
 
