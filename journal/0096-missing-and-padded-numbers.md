@@ -29,3 +29,16 @@ Ids keep their zeros, whether they are found by their names or named by the call
 
 What remains is text that still sorts by letters: mixed padding such as `007` beside `7`, `+12` beside `9`, two padded columns of different widths compared with each other,
 and numbers beside a word that is no known placeholder, such as the limit `<20.5`.
+
+## Speed
+
+The survey no longer parses a plain decimal to learn that it is one, and the second pass looks for placeholders only when a field is not a number.
+The machine was busy, so we counted instructions with cachegrind. The program ran both passes of the old and the new `records.rs` and `values.rs`, at `opt-level=3`, over 100,000 rows of six columns.
+It leaves out the few comparisons that each row now costs in `blocks.rs` and `survey.rs`.
+
+| rows | before | after |
+|---|--:|--:|
+| long ids, positions and magnitudes | 528 M | 473 M |
+| the same, with two fields missing in every other row | 503 M | 497 M |
+| integers and quoted text | 454 M | 451 M |
+| exponents, with `nan` in every other row | 514 M | 518 M |

@@ -97,8 +97,9 @@ impl Layout {
 
         let (mut units, mut is_ruled) = (Vec::new(), false);
         if declared.is_none() {
+            let is_vizier = is_vizier(&comments);
             let below = lines_after(records, text, names.len());
-            let (unit_line, rule) = units_and_rule(&below, names.len(), is_vizier(&comments));
+            let (unit_line, rule) = units_and_rule(&below, names.len(), is_vizier);
             let last = rule.or(unit_line);
             if last.is_none() && may_be_a_row(&names, &below, &comments, delimiter) {
                 let flaw = "may be a row, under a header that starts with `#`; \
@@ -111,7 +112,7 @@ impl Layout {
                     delete the lines above it, and if it gives units, put a line of dashes under it";
                 return Err(flawed(file, line, flaw));
             }
-            let unit = |field: &Cow<str>| unit_in(field, is_vizier(&comments)).to_owned();
+            let unit = |field: &Cow<str>| unit_in(field, is_vizier).to_owned();
             units.extend(unit_line.iter().flat_map(|line| &line.fields).map(unit));
             (end, is_ruled) = (last.map_or(end, |line| line.end), rule.is_some());
         }

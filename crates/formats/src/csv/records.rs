@@ -159,14 +159,18 @@ pub(super) fn whole_records_bytes(text: &[u8], delimiter: u8) -> Option<usize> {
     let (mut position, mut whole_bytes) = (0, None);
     loop {
         let quote = memchr(b'"', &text[position..]).map_or(text.len(), |found| position + found);
+        let mut is_first_of_record = position == 0;
         if let Some(found) = memrchr(b'\n', &text[position..quote]) {
             whole_bytes = Some(position + found + 1);
+            is_first_of_record = true;
         }
         if quote == text.len() {
             return whole_bytes;
         }
         position = quote + 1;
-        if text[whole_bytes.unwrap_or(0)..].iter().find(|&&byte| !is_padding(byte)) == Some(&b'#') {
+        let first_byte =
+            || text[whole_bytes.unwrap_or(0)..].iter().find(|&&byte| !is_padding(byte));
+        if is_first_of_record && first_byte() == Some(&b'#') {
             let Some(end) = memchr(b'\n', &text[position..]) else { return whole_bytes };
             position += end;
             continue;
