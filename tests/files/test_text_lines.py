@@ -165,7 +165,7 @@ def test_a_header_among_the_rows_is_refused(read):
 
 @pytest.mark.parametrize(
     ("head", "line"),
-    [("Targets,,\n,,\nname,a,b", 3), ("Star,Values,\nname,a,b", 2), ("name,a,b\n,K,Lsun", 2)],
+    [("Targets,,\n,,\nname,a,b", 3), ("Star,Values,\nname,mag,b", 2), ("name,a,b\n,K,Lsun", 2)],
 )
 def test_a_title_or_a_line_that_may_give_units_is_refused(read, head, line):
     with pytest.raises(InvalidInput, match=rf"line {line} of .* only words above"):

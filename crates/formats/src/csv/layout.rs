@@ -99,7 +99,7 @@ impl Layout {
         if declared.is_none() {
             let is_vizier = is_vizier(&comments);
             let below = lines_after(records, text, names.len());
-            let (unit_line, rule) = units_and_rule(&below, names.len(), is_vizier);
+            let (unit_line, rule) = units_and_rule(&below, &names, is_vizier);
             let last = rule.or(unit_line);
             if last.is_none() && may_be_a_row(&names, &below, &comments, delimiter) {
                 let flaw = "may be a row, under a header that starts with `#`; \
@@ -203,7 +203,7 @@ fn lines_after<'text>(
 /// Which of the lines `below` the names gives their units, and which is a rule.
 fn units_and_rule<'a, 'text>(
     below: &'a [Line<'text>],
-    columns: usize,
+    names: &[Cow<str>],
     is_vizier: bool,
 ) -> (Option<&'a Line<'text>>, Option<&'a Line<'text>>) {
     // VizieR draws a rule no wider than its column.
@@ -219,14 +219,15 @@ fn units_and_rule<'a, 'text>(
     }
     let has_no_number = !first.fields.iter().any(|field| is_number(field));
     // An editor may have trimmed the tabs at the end of a line whose last units are blank.
-    if rule_at(1).is_some() && first.fields.len() <= columns && (is_vizier || has_no_number) {
+    if rule_at(1).is_some() && first.fields.len() <= names.len() && (is_vizier || has_no_number) {
         return (Some(first), rule_at(1));
     }
     let is_usual_unit = |(position, field): (usize, &Cow<str>)| {
         is_usual(unit_in(field, false)) && holds_numbers(&below[1..], position)
     };
     let is_units = has_no_number
-        && first.fields.len() == columns
+        && !may_be_title(names)
+        && first.fields.len() == names.len()
         && first.fields.iter().enumerate().any(is_usual_unit);
     (Some(first).filter(|_| is_units), None)
 }
@@ -244,11 +245,17 @@ fn second_header<'a, 'text>(
         !field.is_empty() && !is_placeholder(field) && holds_numbers(rows, *position)
     };
     let columns = line.fields.iter().enumerate().filter(tops_numbers).count();
-    // A spreadsheet fills the line of a title with empty fields.
-    let is_title = names.len() > 1 && names.last().is_some_and(|name| name.is_empty());
-    let is_plain =
-        if is_title { columns >= 1 } else { place == 1 && columns >= 2 && rows.len() >= 2 };
+    let is_plain = if may_be_title(names) {
+        columns >= 1
+    } else {
+        place == 1 && columns >= 2 && rows.len() >= 2
+    };
     Some(line).filter(|line| is_plain && line.fields != names)
+}
+
+/// A spreadsheet fills the line of a title with empty fields.
+fn may_be_title(names: &[Cow<str>]) -> bool {
+    names.len() > 1 && names.last().is_some_and(|name| name.is_empty())
 }
 
 fn is_usual(unit: &str) -> bool {
