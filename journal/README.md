@@ -440,6 +440,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [One rule for names in SQL: its design, and why it was put off](0085-one-rule-for-names.md)
 - [Quotients in filters, and the types of ADQL's functions](0086-quotients-in-filters-and-adql.md)
 - [Receipts and answers that said what was not so](0100-receipts-that-said-what-was-not-so.md)
+- [Following a catalog](0101-following-a-catalog.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)

@@ -16,7 +16,7 @@ PYTHON_CHAPTERS = {
     "Storing and asking": ["Sky"],
     "Answers": ["Result"],
     "Regions": ["Region", "Cone", "Box", "Polygon", "MOC"],
-    "Records": ["Receipt", "Catalog", "Catalogs", "Export", "RunningQuery"],
+    "Records": ["Receipt", "Batch", "Change", "Catalog", "Catalogs", "Export", "RunningQuery"],
 }
 PYTHON_OPENING = """# Python
 

@@ -22,7 +22,7 @@ from skyweave.errors import (
     Unavailable,
 )
 from skyweave.opening import connect, open
-from skyweave.records import Catalog, Catalogs, Export, Receipt, RunningQuery
+from skyweave.records import Batch, Catalog, Catalogs, Change, Export, Receipt, RunningQuery
 from skyweave.regions import MOC, Box, Cone, Polygon, Region
 from skyweave.result import Result
 from skyweave.sky import Sky
@@ -31,10 +31,12 @@ __version__: str = VERSION
 
 __all__ = [
     "MOC",
+    "Batch",
     "Box",
     "Cancelled",
     "Catalog",
     "Catalogs",
+    "Change",
     "Cone",
     "Conflict",
     "Denied",

@@ -107,9 +107,9 @@ class Statement(NamedTuple):
         return cls(f'SELECT {cell} AS cell, count(*) AS "rows" {chosen}', [], None, True)
 
 
-def version(at: object) -> int | None:
-    """The `at` argument."""
-    return None if at is None else _arguments.integer("at", at, 0, 2**64 - 1)
+def version(at: object, name: str = "at") -> int | None:
+    """An argument that names a version."""
+    return None if at is None else _arguments.integer(name, at, 0, 2**64 - 1)
 
 
 def _by_side(name: str, value: object, sides: tuple[str, ...]) -> list[tuple[str | None, object]]:

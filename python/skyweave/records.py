@@ -78,6 +78,46 @@ class Receipt:
 
 
 @dataclass(frozen=True)
+class Batch:
+    """One of a catalog's batches, as `Sky.batches` lists it.
+
+    Attributes:
+        key: Its key.
+        version: The first version that has it.
+        rows: How many rows it has.
+        retracted: Whether it has been retracted since.
+        retracted_at: The first version without it, if it has been retracted.
+    """
+
+    key: str
+    version: int
+    rows: int
+    retracted: bool
+    retracted_at: int | None
+
+
+@dataclass(frozen=True)
+class Change:
+    """The arrival of a batch in a catalog, or its retraction, as `Sky.follow` gives it.
+
+    Attributes:
+        key: The batch's key.
+        version: The first version that has the batch or, for a retraction, that no longer has it.
+        rows: How many rows came or went.
+        retracted: Whether this is a retraction. A batch's arrival never says so, even if the
+            batch has been retracted since, for that is a change of its own.
+        ends_version: Whether this is the last change of its version. Once you have dealt with such
+            a change, its version is the `since` to resume from.
+    """
+
+    key: str
+    version: int
+    rows: int
+    retracted: bool
+    ends_version: bool
+
+
+@dataclass(frozen=True)
 class Catalog:
     """What a catalog holds.
 

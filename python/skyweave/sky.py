@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal
@@ -11,12 +11,13 @@ from typing import TYPE_CHECKING, Any, Literal
 from skyweave import _arguments, _batch, _html, _native
 from skyweave._arguments import flag, integer, radius_arcsec, text, timeout_seconds
 from skyweave._call import Call
+from skyweave._follower import Follower
 from skyweave._question import Pairing, Question, Statement, version
 from skyweave._sides import Upload, check_distinct, sources
 from skyweave._tables import Names, sending
 from skyweave._unread import UnreadMatches
 from skyweave.errors import Denied, Error, InvalidInput, NotFound
-from skyweave.records import Catalog, Catalogs, Export, Receipt, RunningQuery
+from skyweave.records import Batch, Catalog, Catalogs, Change, Export, Receipt, RunningQuery
 from skyweave.regions import Region
 from skyweave.result import Result
 
@@ -139,6 +140,52 @@ class Sky:
             fields["matches"] = UnreadMatches(fields["unread"], read)
         return Receipt(**fields)
 
+    def batches(
+        self, catalog: str, since: int | None = None, *, timeout: float | None = None
+    ) -> list[Batch]:
+        """A catalog's batches, oldest first, with those that have been retracted.
+
+        Args:
+            since: Lists only the batches that came after this version, which may have expired.
+
+        >>> _ = sky.ingest("night", {"id": [101], "ra": [10.0], "dec": [20.0]}, key="v1")
+        >>> sky.batches("night")
+        [Batch(key='v1', version=3, rows=1, retracted=False, retracted_at=None)]
+        """
+        catalog, since = text("catalog", catalog), version(since, "since")
+        with Call("batches", self._seconds(timeout), self._progress) as call:
+            return [Batch(*fields) for fields in self._open().batches(catalog, since or 0, call)]
+
+    def follow(
+        self, catalog: str, since: int | None = None, *, timeout: float | None = None
+    ) -> Iterator[Change]:
+        """Every batch and retraction of a catalog, once each and in the order of their versions.
+
+        The iterator never ends. It waits for the next change, and for a catalog that does not
+        exist yet, and moves to another gateway when one fails. After an error or Ctrl-C it can be
+        read on from where it stopped.
+
+        Args:
+            since: Begins after this version. By default it begins with the catalog's first batch.
+            timeout: The longest wait for any one change. The store's own timeout does not limit
+                that wait, but only how long a cluster may be out of reach.
+
+        Raises:
+            NotFound: `since` has expired or is still to come. Or the catalog was dropped, and all
+                the changes before that have been given.
+            Unavailable: Nothing came before the timeout.
+
+        >>> sent = sky.ingest("night", {"id": [101], "ra": [10.0], "dec": [20.0]}, key="v1")
+        >>> changes = sky.follow("night", since=sent.version)
+        >>> _ = sky.retract("night", "v1")
+        >>> next(changes)
+        Change(key='v1', version=4, rows=1, retracted=True, ends_version=True)
+        """
+        catalog, since = text("catalog", catalog), version(since, "since")
+        with Call("follow", self._seconds(timeout), self._progress) as call:
+            first = self._open().follow(catalog, since, call)
+        return Follower(first, timeout_seconds(timeout), self._seconds(timeout))
+
     def match(
         self,
         left: Any,
@@ -214,6 +261,7 @@ class Sky:
         *,
         columns: Sequence[str] | None = None,
         where: str | None = None,
+        batch: str | None = None,
         at: int | None = None,
         # `match` says why this is off, and when to turn it on.
         allow_partial: bool = False,
@@ -222,10 +270,17 @@ class Sky:
     ) -> Result:
         """A catalog's rows in `region` that meet the SQL `where`, with all or some `columns`.
 
+        Args:
+            batch: The key of one batch, whose rows alone are searched. They are read at the
+                batch's own version, so a retracted batch still has them. Once that version has
+                expired, they are read at the last one that has the batch.
+            at: The version to ask; by default the latest. If it lacks `batch`, that is `NotFound`.
+
         >>> sky.search("optical", skyweave.Cone(10, 20, 0.5)).to_arrow().to_pylist()
         [{'id': 1, 'ra': 10.0, 'dec': 20.0, 'mag': 18.5}]
         """
-        question = Question.checked(text("catalog", catalog), None, region, columns, where, at)
+        catalog = text("catalog", catalog)
+        question = Question.checked(catalog, None, region, columns, where, at, batch)
         return self._ask(catalog, question, [], allow_partial, timeout, progress)
 
     def sql(

@@ -32,6 +32,8 @@ AT_THE_LATEST_SECONDS = 4.5
 CALLS = {
     "Sky.ingest": lambda sky, _, **limit: sky.ingest("more", STARS, **limit),
     "Sky.receipt": lambda sky, _, **limit: sky.receipt("stars", "first", **limit),
+    "Sky.batches": lambda sky, _, **limit: sky.batches("stars", **limit),
+    "Sky.follow": lambda sky, _, **limit: sky.follow("stars", **limit),
     "Sky.match": lambda sky, _, **limit: sky.match("stars", "stars", 1, **limit),
     "Sky.search": lambda sky, _, **limit: sky.search("stars", **limit),
     "Sky.sql": lambda sky, _, **limit: sky.sql("SELECT 1", **limit),

@@ -2,7 +2,7 @@
 
 Blocks of `python`, `sh` and `sql` are run. If a block of `text` comes on the very next line, that
 is what the example must print, with `...` for anything. `<!-- not run: REASON -->` on the line
-before a block leaves it out.
+before a block leaves it out, and `<!-- file: NAME -->` has it saved under that name instead.
 """
 
 import doctest
@@ -18,7 +18,8 @@ from tests.local_cluster import BINARY
 
 ROOT = Path(__file__).parents[2]
 EXAMPLE = re.compile(
-    r"^(?P<excuse><!-- not run: .+? -->\n)?```(?P<language>\w*)\n(?P<code>.*?)^```\n"
+    r"^(?P<excuse><!-- not run: .+? -->\n)?(?:<!-- file: (?P<file>\S+) -->\n)?"
+    r"```(?P<language>\w*)\n(?P<code>.*?)^```\n"
     r"(?:```text\n(?P<shown>.*?)^```\n)?",
     re.MULTILINE | re.DOTALL,
 )
@@ -39,6 +40,9 @@ class Reader(ExitStack):
         assert examples, f"{document} has no examples"
         for example in examples:
             if example["excuse"]:
+                continue
+            if example["file"]:
+                Path(example["file"]).write_text(example["code"])
                 continue
             line = text.count("\n", 0, example.start("code"))
             run = {"python": self._python, "sh": self._shell, "sql": self._sql}[example["language"]]

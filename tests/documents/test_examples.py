@@ -41,7 +41,7 @@ def reader():
         yield reader
 
 
-@pytest.mark.parametrize("document", ["README.md", "docs/tutorial.md"])
+@pytest.mark.parametrize("document", ["README.md", "docs/tutorial.md", "docs/night.md"])
 def test_a_newcomer_needs_nothing_but_the_page(document):
     with Reader() as reader:
         reader.follow(ROOT / document)

@@ -67,12 +67,17 @@ fn unread() -> Error {
 
 /// Writes a line of data to standard output. That nobody is reading is no error.
 pub(crate) fn print(line: impl Display) -> Result<()> {
+    print_if_read(line).map(drop)
+}
+
+/// The same, and says whether anybody is still reading.
+pub(crate) fn print_if_read(line: impl Display) -> Result<bool> {
     let line = line.to_string();
     match OUTPUT.write(move || writeln!(io::stdout(), "{line}"))? {
         Err(cause) if cause.kind() != ErrorKind::BrokenPipe => {
             Err(Error::writing(Path::new("the output"), &cause))
         }
-        _ => Ok(()),
+        written => Ok(written.is_ok()),
     }
 }
 

@@ -31,6 +31,7 @@ mod courier;
 mod doubt;
 mod export;
 mod gateways;
+mod history;
 mod input;
 mod once;
 mod opening;
@@ -49,6 +50,7 @@ pub use call::{Call, Progress};
 pub use courier::{Courier, Reach};
 pub use doubt::Doubt;
 pub use export::Export;
+pub use history::{BatchSummary, Following};
 pub use input::{Batch, Input};
 pub use opening::{on_own_thread, open_table};
 pub use session::Session;
@@ -57,7 +59,7 @@ pub use skyweave_backup::Summary as BackupSummary;
 pub use skyweave_batch::ColumnNames;
 pub use skyweave_error::{Error, Result};
 pub use skyweave_formats::Table;
-pub use skyweave_ledger::{Layout, Part, Status, Version};
+pub use skyweave_ledger::{Event, Layout, Part, Status, Version};
 pub use skyweave_protocol::{
     CatalogSummary, Health, Matches, Metrics, NodeHealth, Receipt, Running, Timings,
 };

@@ -8,6 +8,7 @@ use skyweave_error::Result;
 use skyweave_sky::{Cell, Radius};
 
 use crate::digest::Sums;
+use crate::history::History;
 use crate::{Fingerprint, Ids, Layout, Segment, SegmentIndex, Version, Versions};
 
 /// A field that lies on a corner of large cells needs four, and so this leaves it a close fit.
@@ -36,6 +37,9 @@ pub struct Catalog {
     /// What it adds to the digest of each version. Whoever reads a catalog must make these again.
     #[serde(skip)]
     pub(crate) sums: Sums,
+    /// Its batches and retractions by version. This is made again together with the sums.
+    #[serde(skip)]
+    pub(crate) history: History,
 }
 
 /// What is remembered of a batch. Its rows are in whichever segments have its version.
@@ -87,22 +91,25 @@ impl Snapshot {
 
 impl Catalog {
     pub(crate) fn new(name: &str, created: Version, layout: Arc<Layout>) -> Self {
-        let (dropped, batches, retracted, segments, sums) = Default::default();
+        let (dropped, batches, retracted, segments, sums, history) = Default::default();
         let name = name.to_owned();
-        Self { name, created, dropped, layout, batches, retracted, segments, sums }.with_sums()
+        Self { name, created, dropped, layout, batches, retracted, segments, sums, history }
+            .with_sums()
     }
 
     pub(crate) fn with_sums(self) -> Self {
-        Self { sums: Sums::of(&self), ..self }
+        Self { sums: Sums::of(&self), history: History::of(&self), ..self }
     }
 
     pub(crate) fn add(&mut self, key: String, batch: Batch) {
         self.sums.add_batch(&key, &batch);
+        self.history.add_batch(&key, batch.version);
         self.batches.insert(key, batch);
     }
 
     pub(crate) fn retract(&mut self, batch: Version, at: Version) {
         self.sums.add_retraction(batch, at);
+        self.history.add_retraction(batch, at);
         self.retracted.insert(batch, at);
     }
 
@@ -166,7 +173,10 @@ impl Catalog {
     /// The rows of one of its batches.
     pub fn only(&self, batch: &Batch) -> Snapshot {
         let near = batch.footprint.iter().flat_map(|&cell| self.segments.overlapping(cell));
-        let segments = near.filter(|segment| segment.versions.contains(batch.version));
+        // A batch loses its footprint when its version expires, and may then lie anywhere.
+        let has_expired = batch.footprint.is_empty() && batch.fingerprint.rows > 0;
+        let anywhere = has_expired.then(|| self.segments.iter()).into_iter().flatten();
+        let segments = near.chain(anywhere).filter(|of| of.versions.contains(batch.version));
         Snapshot {
             segments: segments.cloned().collect(),
             versions: Versions::only(batch.version),

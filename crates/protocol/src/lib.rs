@@ -8,6 +8,7 @@ mod chores;
 mod direct;
 mod health;
 mod hedge;
+mod history;
 mod moment;
 mod node;
 mod peer;
@@ -29,6 +30,7 @@ pub use direct::{
 };
 pub use health::{Health, Metrics, NodeHealth};
 pub use hedge::Hedge;
+pub use history::{Cursor, Page, Poll, Start};
 pub use moment::{Era, Moment};
 pub use node::{Addresses, Connect, Destination, Greeting, Hello, Node, Stage, Wanted, Work};
 pub use peer::{Patience, Peer, Ping, race};

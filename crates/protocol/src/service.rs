@@ -17,8 +17,8 @@ use skyweave_sky::{EVERY_KEY, Key, Radius};
 use skyweave_store::SegmentId;
 
 use crate::{
-    Acknowledgement, Chart, Era, Handover, Health, Metrics, Moment, Outline, Ping, Receipt,
-    Remainder, Route, Running, Shipment, User,
+    Acknowledgement, Chart, Era, Handover, Health, Metrics, Moment, Outline, Page, Ping, Poll,
+    Receipt, Remainder, Route, Running, Shipment, User,
 };
 
 /// A batch with more rows than this is a bulk load, for which throughput matters and waits do not.
@@ -45,6 +45,10 @@ pub trait Service: Ping {
     /// The receipt of the batch that has `key`, if it has been committed so far. It has no pairs:
     /// [`Receipt::query`] reads those.
     async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>>;
+
+    /// A page of a catalog's batches and retractions. It is `NotFound` once all have been given
+    /// of a catalog that has been dropped.
+    async fn history(self: Arc<Self>, poll: Poll) -> Result<Page>;
 
     /// Every catalog, at the latest version.
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>>;

@@ -67,6 +67,8 @@ pub enum Bug {
     CommitsLostCopies,
     /// Nor does a merge.
     MergesIntoLostCopies,
+    /// A page of a catalog's history that is cut short says that it reaches the latest version.
+    SkipsPages,
 }
 
 impl Bug {

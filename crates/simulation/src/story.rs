@@ -76,6 +76,10 @@ impl Story {
             if dice.one_in(2) {
                 dice.pick(&self.clients).study(&mut self.cluster);
             }
+            if world.has_followers && dice.one_in(4) {
+                let follow = |client: Arc<Client>| async move { client.follow().await };
+                dice.pick(&self.clients).begin(&mut self.cluster, follow);
+            }
             if !faults.is_empty() && dice.one_in(calls_per_fault) {
                 // A call takes some tens of milliseconds, so this strikes in the midst of one.
                 self.pass(dice.within(0..50));

@@ -22,6 +22,8 @@ use crate::trace::Trace;
 pub(crate) struct World {
     pub(crate) setup: Setup,
     pub(crate) bug: Option<Bug>,
+    /// Whether clients follow catalogs. Their waits make a run slower, so most runs have none.
+    pub(crate) has_followers: bool,
     pub(crate) dice: Dice,
     pub(crate) trace: Arc<Trace>,
     pub(crate) network: Mutex<Network>,
@@ -67,6 +69,7 @@ impl World {
             gateways: Mutex::default(),
             setup,
             bug,
+            has_followers: bug.map_or(seed % 4 == 3, |bug| bug == Bug::SkipsPages),
             dice,
             trace,
         })

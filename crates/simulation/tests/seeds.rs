@@ -86,6 +86,11 @@ const REACHED: &[(&str, u64)] = &[
     ("merges held up", 33),
     ("harms that good health has cleared", 165),
     ("replacements seen", 1595),
+    ("events followed", 412),
+    ("retractions followed", 297),
+    ("pages cut short", 253),
+    ("polls that failed", 308),
+    ("followers that met a drop", 352),
 ];
 
 fn outcomes(seeds: Range<u64>, bug: Option<Bug>) -> BTreeMap<u64, Outcome> {
@@ -173,4 +178,9 @@ fn a_commit_that_counts_copies_from_before_a_roll_back_is_caught() {
 #[test]
 fn a_merge_that_counts_copies_from_before_a_roll_back_is_caught() {
     assert_breaks(Bug::MergesIntoLostCopies, Promise::Durability, 8, 40);
+}
+
+#[test]
+fn a_follower_that_is_led_past_a_page_is_caught() {
+    assert_breaks(Bug::SkipsPages, Promise::Following, 20, 40);
 }

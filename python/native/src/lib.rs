@@ -8,6 +8,7 @@ mod batch;
 mod call;
 mod command;
 mod grid;
+mod history;
 mod region;
 mod sky;
 mod table;
@@ -22,6 +23,7 @@ mod _native {
         answer::{Answer, Rows},
         command::run_command,
         grid::cells_of_grid,
+        history::Following,
         region::{Region, arcsec_up_to_degrees},
         sky::Sky,
         table::{Feed, Table, frame_marks, noted_angles, position_columns},

@@ -13,6 +13,7 @@ use skyweave_client::{
 
 use crate::answer::Answer;
 use crate::call::{Waiter, guarded, raise};
+use crate::history::{BatchFields, Following, batch_fields};
 use crate::region::Region;
 use crate::table::{Table, export};
 
@@ -84,6 +85,30 @@ impl Sky {
     ) -> PyResult<Option<Bound<'py, PyDict>>> {
         let receipt = waiter.wait(python, || self.0.receipt(catalog, key, waiter.call()))?;
         receipt.map(|receipt| receipt_fields(python, receipt)).transpose()
+    }
+
+    fn batches(
+        &self,
+        python: Python<'_>,
+        catalog: &str,
+        since: u64,
+        waiter: Waiter,
+    ) -> PyResult<Vec<BatchFields>> {
+        let batches =
+            waiter.wait(python, || self.0.batches(catalog, Version(since), waiter.call()));
+        Ok(batches?.into_iter().map(batch_fields).collect())
+    }
+
+    fn follow(
+        &self,
+        python: Python<'_>,
+        catalog: &str,
+        since: Option<u64>,
+        waiter: Waiter,
+    ) -> PyResult<Following> {
+        let first =
+            waiter.wait(python, || self.0.follow(catalog, since.map(Version), waiter.call()));
+        Ok(Following(self.0.clone(), first?))
     }
 
     fn catalogs<'py>(

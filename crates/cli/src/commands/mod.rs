@@ -7,6 +7,7 @@ mod change;
 mod cluster;
 mod cross_match;
 mod export;
+mod history;
 mod ingest;
 mod nodes;
 mod queries;
@@ -30,6 +31,8 @@ pub(crate) enum Command {
     Serve(servers::Serve),
     Export(export::Export),
     Catalogs(catalogs::Catalogs),
+    Batches(history::Batches),
+    Follow(history::Follow),
     Queries(queries::Queries),
     Cancel(queries::Cancel),
     Retract(change::Retract),
@@ -68,6 +71,8 @@ impl Command {
             Self::Serve(command) => command.run()?,
             Self::Export(command) => command.run()?,
             Self::Catalogs(command) => command.run()?,
+            Self::Batches(command) => command.run()?,
+            Self::Follow(command) => command.run()?,
             Self::Queries(command) => command.run()?,
             Self::Cancel(command) => command.run()?,
             Self::Retract(command) => command.run()?,

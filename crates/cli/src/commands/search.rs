@@ -21,6 +21,9 @@ pub(crate) struct Search {
     /// Only the rows that meet this condition, such as 'mag < 20'
     #[arg(long = "where", value_name = "SQL", allow_hyphen_values = true)]
     conditions: Vec<String>,
+    /// Only the rows of the batch that has this key, even if it has been retracted since
+    #[arg(long, value_name = "KEY")]
+    batch: Option<String>,
     /// Ask the store as it was at this version
     #[arg(long, value_name = "VERSION")]
     at: Option<u64>,
@@ -40,6 +43,7 @@ impl Search {
             region: self.region.for_engine()?,
             columns: self.columns,
             conditions: conditions.collect(),
+            batch: self.batch,
             at: self.at.map(Version),
             ..Query::search(Source::Catalog(self.catalog))
         };

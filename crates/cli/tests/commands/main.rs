@@ -4,6 +4,7 @@
 
 mod bench;
 mod failures;
+mod following;
 mod matching;
 mod reruns;
 mod signals;

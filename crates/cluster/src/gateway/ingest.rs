@@ -170,7 +170,8 @@ fn name_load(refusal: Error, load: Option<&str>) -> Error {
     invalid!("{refusal}. The unfinished load '{load}' set the columns; to set others, retract it")
 }
 
-pub(super) fn check_names(catalog: &str, key: &str) -> Result<()> {
+/// Succeeds if a catalog may have this name.
+pub(super) fn check_catalog_name(catalog: &str) -> Result<()> {
     let is_plain = |c: char| c.is_alphanumeric() || "_-.+".contains(c);
     if catalog.len() > 128
         || !catalog.chars().all(is_plain)
@@ -181,6 +182,11 @@ pub(super) fn check_names(catalog: &str, key: &str) -> Result<()> {
             "'{catalog}' cannot name a catalog; use up to 128 letters, digits and _-.+"
         ));
     }
+    Ok(())
+}
+
+pub(super) fn check_names(catalog: &str, key: &str) -> Result<()> {
+    check_catalog_name(catalog)?;
     if !(1..=1024).contains(&key.len()) {
         return Err(invalid!("the key is {} bytes long; give one of 1 to 1024", key.len()));
     }

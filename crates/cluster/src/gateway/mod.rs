@@ -8,6 +8,7 @@ mod dispatch;
 mod eras;
 mod handover;
 mod headings;
+mod history;
 mod ingest;
 pub(crate) mod membership;
 mod orders;
@@ -46,14 +47,15 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Change, Entry, Ledger, Mark, State, Version};
 use skyweave_protocol::{
     Acknowledgement, CatalogSummary, Chart, Connect, Handover, Heading, Health, Ingest, Metrics,
-    Moment, Outline, Ping, Prepared, Priority, Receipt, Remainder, Reply, Route, Rows, Run,
-    Running, Service, Shipment, User,
+    Moment, Outline, Page, Ping, Poll, Prepared, Priority, Receipt, Remainder, Reply, Route, Rows,
+    Run, Running, Service, Shipment, User,
 };
 use skyweave_query::Question;
 use skyweave_sky::TilingPolicy;
 use skyweave_store::{DiskCondition, Scratch, SegmentId, budget};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
+use self::history::LastLook;
 pub use self::orders::DirectRoute;
 use self::overview::Lookout;
 use self::pacing::Pacing;
@@ -111,6 +113,7 @@ pub struct Gateway {
     /// What the columns take of the new catalogs that are being proposed.
     proposed_heading_bytes: Arc<AtomicUsize>,
     records: Records,
+    last_look: LastLook,
     waits: Waits,
     lookout: Lookout,
     assessments: Tally<Health>,
@@ -149,6 +152,7 @@ impl Gateway {
             statement_threads: ThreadsByUser::default(),
             proposed_heading_bytes: Arc::default(),
             records: Records::default(),
+            last_look: LastLook::default(),
             waits,
             lookout,
             assessments,
@@ -231,6 +235,10 @@ impl Service for Gateway {
 
     async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>> {
         receipt::look_up(&self.latest().await?, &catalog, &key)
+    }
+
+    async fn history(self: Arc<Self>, poll: Poll) -> Result<Page> {
+        self.read_history(poll).await
     }
 
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {

@@ -192,14 +192,20 @@ impl Gateway {
         state.check_version(version).map(|()| (state, version))
     }
 
-    /// The same for a query. One that names a batch is answered at that batch's version.
+    /// The same for a query. A match that names a batch is answered at that batch's version.
     async fn pin_query(&self, query: &Query) -> Result<(State, Version)> {
         let (state, version) = self.pin(query.at).await?;
         let Some(key) = &query.batch else { return Ok((state, version)) };
         let Source::Catalog(name) = &query.left else {
             return Err(invalid!("a table has no batches; name a catalog, or leave the batch out"));
         };
-        let own = batch_in(state.catalogs.at(name, version)?, key)?.version;
+        let catalog = state.catalogs.at(name, version)?;
+        let own = batch_in(catalog, key)?.version;
+        if query.join.is_none() {
+            let retraction = catalog.retracted.get(&own).copied();
+            let version = version_to_search(&state, key, (own, retraction), query.at)?;
+            return Ok((state, version));
+        }
         if query.at.is_some_and(|at| at != own) {
             return Err(invalid!(
                 "batch '{key}' is matched at its own version, which is {own}; ask for no other"
@@ -356,6 +362,32 @@ fn catalog_in<'a>(
         Some(key) => catalog_for_batch(state, name, key, version),
         None => state.catalogs.at(name, version),
     }
+}
+
+/// The version at which to read the rows of a batch that came at `own`. Unless one is asked for, that
+/// is its own or, once that has expired, the last that has the batch.
+fn version_to_search(
+    state: &State,
+    key: &str,
+    (own, retraction): (Version, Option<Version>),
+    at: Option<Version>,
+) -> Result<Version> {
+    let oldest = state.calendar.horizon;
+    let last = retraction.map_or(state.version(), |retraction| Version(retraction.0 - 1));
+    let version = at.unwrap_or(if own >= oldest { own } else { last });
+    let problem = match retraction {
+        Some(retraction) if last < oldest => {
+            format!(
+                "was retracted at version {retraction}, and the versions that had it have expired"
+            )
+        }
+        Some(retraction) if version > last => {
+            format!("was retracted at version {retraction}; ask for version {last}, or for none")
+        }
+        _ if version < own => format!("came at version {own}; ask for that version, or for none"),
+        _ => return Ok(version),
+    };
+    Err(Error::NotFound(format!("batch '{key}' {problem}")))
 }
 
 fn batch_in<'a>(catalog: &'a Catalog, key: &str) -> Result<&'a Batch> {

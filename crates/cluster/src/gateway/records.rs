@@ -20,6 +20,9 @@ const BYTES_PER_NAME: usize = 48;
 /// What a batch's place in its catalog's [digests](skyweave_ledger::Digest) takes.
 const BYTES_PER_DIGEST: usize = 32;
 
+/// What its place in its catalog's history takes, besides a second copy of its key.
+const BYTES_PER_EVENT: usize = 80;
+
 /// A back-up writes all the records out at once and then copies that, and so does a checkpoint. So a
 /// record that is mostly text or fingerprints, and hardly shrinks when written, counts so many times.
 const COPIES_WHILE_WRITTEN: usize = 3;
@@ -75,6 +78,7 @@ fn bytes_of(key: &str, batch: &Batch) -> usize {
     // The nodes of the map that it is in are about half full.
     let besides = 2 * size_of::<Batch>()
         + BYTES_PER_DIGEST
+        + (BYTES_PER_EVENT + key.len())
         + BYTES_PER_NAME * (1 + batch.matches.len())
         + size_of_val(&*batch.footprint);
     (written + besides).max(COPIES_WHILE_WRITTEN * written)

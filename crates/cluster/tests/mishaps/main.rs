@@ -6,6 +6,7 @@
 mod cut_links;
 mod debt;
 mod doubt;
+mod following;
 mod loads;
 mod merges;
 mod repeats;

@@ -8,6 +8,7 @@ pub(crate) mod composure;
 pub(crate) mod durability;
 pub(crate) mod endings;
 pub(crate) mod exactness;
+pub(crate) mod following;
 pub(crate) mod freshness;
 pub(crate) mod healing;
 pub(crate) mod patience;
@@ -32,6 +33,8 @@ pub enum Promise {
     Atomicity,
     /// A result is saved whole and once, or not at all, and its caller is not misled as to which.
     Saving,
+    /// A follower is given every batch and retraction, once each and in order.
+    Following,
     /// Nothing is collected that the ledger or a connected query needs.
     Collection,
     /// Once the faults stop, the cluster heals, tidies up and comes to rest.

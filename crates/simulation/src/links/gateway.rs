@@ -10,9 +10,9 @@ use skyweave_cluster::{Gateway, Workers};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Mark, Version};
 use skyweave_protocol::{
-    Acknowledgement, Brief, CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics,
-    Moment, Outline, Peer, Ping, Prepared, Receipt, Remainder, Reply, Route, Rows, Run, Running,
-    Service, Shipment, User, Want,
+    Acknowledgement, Brief, CatalogSummary, Chart, Cursor, Handover, Heading, Health, Ingest,
+    Metrics, Moment, Outline, Page, Peer, Ping, Poll, Prepared, Receipt, Remainder, Reply, Route,
+    Rows, Run, Running, Service, Shipment, User, Want,
 };
 use skyweave_store::{DiskCondition, SegmentId};
 use tokio::time::Instant;
@@ -191,6 +191,21 @@ impl Service for Link {
 
     async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>> {
         self.call(|gateway| gateway.receipt(catalog, key)).await
+    }
+
+    async fn history(self: Arc<Self>, poll: Poll) -> Result<Page> {
+        let world = self.world.clone();
+        let serve = move |gateway: Arc<Gateway>| async move {
+            let mut page = gateway.clone().history(poll).await?;
+            if world.bug == Some(Bug::SkipsPages) && !page.is_last {
+                let version = gateway.version().await?;
+                page.cursor = Cursor { version, digest: None, ..page.cursor };
+            }
+            Ok(page)
+        };
+        self.call(serve).await.inspect_err(|error| {
+            self.world.trace.count("polls that failed", usize::from(error.may_pass()));
+        })
     }
 
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {

@@ -1,6 +1,7 @@
 //! What the clients do, through the production client's own retries and doubts.
 
 mod changes;
+mod following;
 mod ingests;
 mod queries;
 mod saves;

@@ -8,8 +8,8 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Mark, Version};
 use skyweave_protocol::{
     Acknowledgement, CatalogSummary, Chart, Handover, Heading, Health, Ingest, Metrics, Moment,
-    Outline, Ping, Prepared, Receipt, Remainder, Reply, Route, Rows, Run, Running, Sequel, Service,
-    Shipment, User,
+    Outline, Page, Ping, Poll, Prepared, Receipt, Remainder, Reply, Route, Rows, Run, Running,
+    Sequel, Service, Shipment, User,
 };
 use skyweave_store::{DiskCondition, SegmentId};
 use tokio::sync::Mutex;
@@ -105,6 +105,10 @@ impl Service for RemoteGateway {
 
     async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>> {
         self.ask(Request::Receipt { catalog, key }, Vec::new()).await?.note().await
+    }
+
+    async fn history(self: Arc<Self>, poll: Poll) -> Result<Page> {
+        self.ask(Request::History(poll), Vec::new()).await?.note().await
     }
 
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {

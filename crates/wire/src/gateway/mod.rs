@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 use skyweave_ledger::{Change, Contents, Digest, Mark, Origin};
 use skyweave_protocol::{
-    Era, Handover, Heading, Ingest, Moment, Outline, Priority, Run, Save, Shipment, trailer,
+    Era, Handover, Heading, Ingest, Moment, Outline, Poll, Priority, Run, Save, Shipment, trailer,
 };
 use tokio::sync::Mutex;
 
@@ -55,6 +55,7 @@ enum Request {
     Reading(u64),
     /// An earlier build lacks this, so it is only for a gateway whose shipment had a mark.
     HasHad(Mark),
+    History(Poll),
 }
 
 /// The fields of a [`Run`] that earlier builds lack.

@@ -118,6 +118,7 @@ fn rights_for(request: &Request) -> &'static [Right] {
         | Request::Rehearse(Change::Retract { .. })
         | Request::Change(Change::Retract { .. }, _) => &[Right::Ingest],
         Request::Receipt { .. }
+        | Request::History(_)
         | Request::Catalogs
         | Request::Prepare(..)
         | Request::Run(..)
@@ -193,6 +194,12 @@ impl Port {
                     .boxed()
             }
             Request::Receipt { catalog, key } => single(&gateway.receipt(catalog, key).await?, &[]),
+            Request::History(poll) => {
+                let page = gateway.history(poll).await?;
+                // The token may have been revoked during the wait.
+                self.tokens.check(Some(token), Right::Read)?;
+                single(&page, &[])
+            }
             Request::Catalogs => single(&gateway.catalogs().await?, &[]),
             Request::Version => single(&gateway.now().await?, &[]),
             Request::Rehearse(change) => single(&gateway.rehearse(change).await?, &[]),

@@ -1,0 +1,115 @@
+//! `skyweave batches` and `skyweave follow`: what has come to a catalog, and what has left it.
+
+use indicatif::HumanCount;
+use serde_json::{Value, json};
+use skyweave_client::{BatchSummary, Version};
+use skyweave_error::Result;
+
+use crate::arguments::StoreOptions;
+use crate::terminal;
+
+const FOLLOW_EXAMPLES: &str = "\
+Each batch and each retraction is one line of JSON, in the order of versions. To resume, give --since
+the version of the last line that you dealt with and that had \"ends_version\": true.
+
+It waits for a catalog that does not exist yet, and runs until Ctrl-C or --timeout. If the catalog is
+dropped, it prints all that came before, and fails with exit code 3.
+
+Example:
+  skyweave follow detections --since 1200 --store sky";
+
+/// List the batches of a catalog, with their keys
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  skyweave batches detections --since 1200 --store sky")]
+pub(crate) struct Batches {
+    /// The catalog
+    catalog: String,
+    /// Only the batches that came after this version
+    #[arg(long, value_name = "VERSION")]
+    since: Option<u64>,
+    /// Print a JSON array instead of a table
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    store: StoreOptions,
+}
+
+/// Print a catalog's batches and retractions as they come
+#[derive(clap::Args)]
+#[command(after_help = FOLLOW_EXAMPLES)]
+pub(crate) struct Follow {
+    /// The catalog
+    catalog: String,
+    /// Begin after this version, and not with the catalog's first batch
+    #[arg(long, value_name = "VERSION")]
+    since: Option<u64>,
+    #[command(flatten)]
+    store: StoreOptions,
+}
+
+impl Batches {
+    pub(crate) fn run(self) -> Result<()> {
+        let since = Version(self.since.unwrap_or(0));
+        let batches =
+            self.store.open()?.batches(&self.catalog, since, self.store.watch().call())?;
+        if self.json {
+            return terminal::print(batches.iter().map(to_json).collect::<Value>());
+        }
+        let heading = ["VERSION", "ROWS", "RETRACTED", "KEY"].map(String::from);
+        let lines: Vec<_> = [heading].into_iter().chain(batches.iter().map(to_line)).collect();
+        let [a, b, c] = std::array::from_fn(|column| {
+            lines.iter().map(|line| line[column].len()).max().unwrap_or(0)
+        });
+        let lines = lines.iter().map(|[version, rows, retracted, key]| {
+            format!("{version:>a$}  {rows:>b$}  {retracted:>c$}  {key}")
+        });
+        terminal::print(lines.collect::<Vec<_>>().join("\n"))
+    }
+}
+
+impl Follow {
+    pub(crate) fn run(self) -> Result<()> {
+        let (sky, watch) = (self.store.open()?, self.store.watch());
+        let mut following = sky.follow(&self.catalog, self.since.map(Version), watch.call())?;
+        if following.awaits_catalog() {
+            terminal::note(format_args!("there is no catalog '{}' yet; waiting", self.catalog));
+        }
+        loop {
+            for (event, ends_version) in following.events() {
+                let line = json!({
+                    "key": event.key,
+                    "version": event.version.0,
+                    "rows": event.rows,
+                    "retracted": event.is_retraction,
+                    "ends_version": ends_version,
+                });
+                if !terminal::print_if_read(line)? {
+                    return Ok(());
+                }
+            }
+            following = sky.follow_on(&following, None, watch.call())?;
+        }
+    }
+}
+
+fn to_line(BatchSummary { key, version, rows, retracted }: &BatchSummary) -> [String; 4] {
+    let retracted = retracted.map_or("-".into(), |version| format!("at {version}"));
+    // A key is any text, and must not be able to forge a line or to steer a terminal.
+    let shown = |c: char| if c.is_control() { c.escape_default().to_string() } else { c.into() };
+    [
+        version.to_string(),
+        HumanCount(*rows).to_string(),
+        retracted,
+        key.chars().map(shown).collect(),
+    ]
+}
+
+fn to_json(batch: &BatchSummary) -> Value {
+    json!({
+        "key": batch.key,
+        "version": batch.version.0,
+        "rows": batch.rows,
+        "retracted": batch.retracted.is_some(),
+        "retracted_at": batch.retracted.map(|version| version.0),
+    })
+}

@@ -1,0 +1,165 @@
+//! Pages of a catalog's history, and waiting for the next.
+//!
+//! A page is made from the ledger's state alone. So a call that waits holds no lease, no state and
+//! no place among its user's queries.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{Catalog, Event, State, Version};
+use skyweave_protocol::{Cursor, Page, Poll, Start};
+use tokio::time::{Instant, sleep};
+
+use super::Gateway;
+use super::ingest::check_catalog_name;
+
+/// After this long a call gets an empty page, and its client asks again.
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
+
+/// While any calls wait, the gateway asks the ledger this often, once for all of them.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// When a waiting call last asked the ledger.
+#[derive(Default)]
+pub(super) struct LastLook(Mutex<Option<Instant>>);
+
+impl LastLook {
+    /// Whether it is time to ask again. If so, that falls to this caller.
+    fn claim_next(&self) -> bool {
+        let mut last = self.0.lock();
+        let is_due = last.is_none_or(|at| at.elapsed() >= LOOK_EVERY);
+        if is_due {
+            *last = Some(Instant::now());
+        }
+        is_due
+    }
+}
+
+impl Gateway {
+    pub(super) async fn read_history(&self, mut poll: Poll) -> Result<Page> {
+        // Nobody should wait for a catalog that cannot come.
+        check_catalog_name(&poll.catalog)?;
+        let began = Instant::now();
+        let mut page = page_of(&self.latest().await?, &poll)?;
+        while poll.waits && page.events.is_empty() && began.elapsed() < LONGEST_WAIT {
+            sleep(LOOK_EVERY).await;
+            let state = match self.last_look.claim_next() {
+                true => self.latest().await?,
+                false => self.roster.ledger.known(),
+            };
+            if state.version() > page.cursor.version {
+                poll.start = Start::After(page.cursor);
+                page = page_of(&state, &poll)?;
+            }
+        }
+        Ok(page)
+    }
+}
+
+fn page_of(state: &State, poll: &Poll) -> Result<Page> {
+    let (catalog, after) = locate(state, &poll.catalog, poll.start)?;
+    let later = catalog.into_iter().flat_map(|catalog| catalog.events_after(after));
+    let (events, is_last) = whole_versions(later, poll.most_events.clamp(1, Poll::MOST_EVENTS));
+    let version = match (events.last(), catalog.and_then(|catalog| catalog.dropped)) {
+        (None, Some(dropped)) => {
+            return Err(Error::NotFound(format!(
+                "catalog '{}' was dropped at version {dropped}; to follow the next catalog of that name, follow since {dropped}",
+                poll.catalog
+            )));
+        }
+        (Some(last), dropped) if !is_last || dropped.is_some() => last.version,
+        _ => state.version(),
+    };
+    let cursor = Cursor {
+        version,
+        created: catalog.map(|catalog| catalog.created),
+        origin: state.origin_at(version),
+        digest: (version >= state.calendar.horizon).then(|| state.digest_at(version)),
+    };
+    Ok(Page { events, cursor, is_last })
+}
+
+/// The first `most` of `events` and the rest of the last one's version, and whether that is all.
+fn whole_versions(events: impl Iterator<Item = Event>, most: u16) -> (Vec<Event>, bool) {
+    let mut taken: Vec<Event> = Vec::new();
+    for event in events {
+        let is_full = taken.len() >= usize::from(most);
+        if is_full && taken.last().is_some_and(|last| last.version < event.version) {
+            return (taken, false);
+        }
+        taken.push(event);
+    }
+    (taken, true)
+}
+
+/// The catalog that a page is of, unless it is yet to be created, and the version that it follows.
+fn locate<'a>(
+    state: &'a State,
+    name: &str,
+    start: Start,
+) -> Result<(Option<&'a Catalog>, Version)> {
+    let mut named = state.catalogs.kept().filter(|catalog| catalog.name == name);
+    match start {
+        Start::Beginning => Ok((state.catalogs.get(name), Version(0))),
+        Start::Listing(since) => {
+            state.check_version(since.max(state.calendar.horizon))?;
+            Ok((Some(state.catalogs.at(name, state.version())?), since))
+        }
+        Start::Since(since) => {
+            // Before the horizon, a whole catalog may have come and gone and been forgotten.
+            state.check_version(since).map_err(|error| {
+                Error::NotFound(format!("{error}. List the catalog's batches to catch up"))
+            })?;
+            Ok((named.find(|catalog| catalog.dropped.is_none_or(|at| at > since)), since))
+        }
+        Start::After(cursor) => {
+            check_continues(state, cursor)?;
+            let Some(created) = cursor.created else {
+                return locate(state, name, Start::Since(cursor.version));
+            };
+            let catalog = named.find(|catalog| catalog.created == created).ok_or_else(|| {
+                Error::NotFound(format!(
+                    "catalog '{name}' was dropped after version {}, and has expired since; follow it anew",
+                    cursor.version
+                ))
+            })?;
+            Ok((Some(catalog), cursor.version))
+        }
+    }
+}
+
+/// Succeeds unless the store has been replaced by one whose versions mean something else.
+fn check_continues(state: &State, Cursor { version, origin, digest, .. }: Cursor) -> Result<()> {
+    let digest = digest.filter(|_| version >= state.calendar.horizon);
+    let is_same = version <= state.version()
+        && origin.is_none_or(|origin| state.check_shares(origin).is_ok())
+        && digest.is_none_or(|digest| digest == state.digest_at(version));
+    if is_same {
+        return Ok(());
+    }
+    Err(Error::NotFound(format!(
+        "the store that was followed to version {version} has been replaced by another, or by an older copy; \
+         list the catalog's batches to see what it has now"
+    )))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_never_ends_within_a_version() {
+        let event = |version| Event {
+            version: Version(version),
+            key: String::new(),
+            rows: 0,
+            is_retraction: true,
+        };
+        let pages = [1, 2, 3, 4, 5, 6].map(|most| {
+            let (events, is_last) = whole_versions([1, 2, 2, 2, 3].map(event).into_iter(), most);
+            (events.len(), is_last)
+        });
+        assert_eq!(pages, [(1, false), (4, false), (4, false), (4, false), (5, true), (5, true)]);
+    }
+}

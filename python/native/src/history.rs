@@ -1,0 +1,43 @@
+//! A catalog's batches, and a place in its history, as plain values.
+
+use std::time::Duration;
+
+use pyo3::prelude::*;
+use skyweave_client::{self as client, BatchSummary};
+
+use crate::call::Waiter;
+
+/// The fields of a `skyweave.Batch`, in order.
+pub(crate) type BatchFields = (String, u64, u64, bool, Option<u64>);
+
+pub(crate) fn batch_fields(
+    BatchSummary { key, version, rows, retracted }: BatchSummary,
+) -> BatchFields {
+    (key, version.0, rows, retracted.is_some(), retracted.map(|version| version.0))
+}
+
+/// A place in a catalog's history, and the store that it is in.
+#[pyclass(frozen, module = "skyweave._native")]
+pub(crate) struct Following(pub(crate) client::Sky, pub(crate) client::Following);
+
+#[pymethods]
+impl Following {
+    /// The fields of each `skyweave.Change` that leads up to it, in order.
+    fn changes(&self) -> Vec<(&str, u64, u64, bool, bool)> {
+        let events = self.1.events();
+        events
+            .map(|(of, ends)| (&of.key[..], of.version.0, of.rows, of.is_retraction, ends))
+            .collect()
+    }
+
+    fn follow_on(
+        &self,
+        python: Python<'_>,
+        patience_seconds: Option<f64>,
+        waiter: Waiter,
+    ) -> PyResult<Self> {
+        let patience = patience_seconds.and_then(|of| Duration::try_from_secs_f64(of).ok());
+        let next = waiter.wait(python, || self.0.follow_on(&self.1, patience, waiter.call()))?;
+        Ok(Self(self.0.clone(), next))
+    }
+}
