@@ -433,6 +433,8 @@ These are the README's [known issues](../README.md#known-issues).
 - [Limits on what arrives](0063-limits-on-what-arrives.md)
 - [A search from outside](0064-a-search-from-outside.md)
 - [The loads of real pipelines, and what 9d90355 does under them](0065-the-loads-of-real-pipelines.md)
+- [What a table says of its positions is heeded](0090-what-a-table-says-of-its-positions.md)
+- [A guessed id must lead back to its row](0091-a-guessed-id-leads-back-to-its-row.md)
 - [Lines that are not rows](0095-lines-that-are-not-rows.md)
 - [Missing numbers and padded ones in text files](0096-missing-and-padded-numbers.md)
 - [As whom a bucket is reached](0097-whose-credentials.md)

@@ -122,8 +122,8 @@ def test_masked_values_become_nulls(sky, name, kind):
     }
 
 
-def test_any_finite_ra_is_taken_modulo_360(sky, name):
-    sky.ingest(name, pd.DataFrame({"id": [1, 2, 3], "ra": [-10, 360, 725], "dec": [0, 90, -90]}))
+def test_an_ra_within_a_turn_is_taken_modulo_360(sky, name):
+    sky.ingest(name, pd.DataFrame({"id": [1, 2, 3], "ra": [-10, 360, 365], "dec": [0, 90, -90]}))
     assert rows_of(sky, name)["ra"].to_pylist() == [350, 0, 5]
 
 

@@ -50,7 +50,7 @@ def table_of(
     for name, column in columns.items():
         arrays[name], units[name] = array_and_unit(name, column)
     units = {name: unit for name, unit in units.items() if hasattr(unit, "is_equivalent")}
-    if units:
+    if units and names.unit is None:
         schema = pa.schema((name, array.type) for name, array in arrays.items())
         names = names.completed_by(known := known_names())
         for name in units.keys() & _native.position_columns(schema, names):
@@ -70,7 +70,7 @@ def _labels(column: Any, unit: Any) -> dict[str, str] | None:
     labels = {"unit": None if unit is None else str(unit)}
     if is_instance(column, "numpy", "ndarray") and hasattr(column, "info"):
         labels |= {"description": column.info.description}
-        kept = ("ucd", "utype", "xtype", "other_frame")
+        kept = ("ucd", "utype", "xtype", "other_frame", "stated_frame")
         labels |= {key: (column.info.meta or {}).get(key) for key in kept}
     if is_instance(column, "astropy.time", "Time") and column.scale != "utc":
         labels |= {"description": f"In UTC, converted from {column.scale.upper()}"}
@@ -81,6 +81,9 @@ def _degrees_in(name: str, unit: Any) -> float:
     # Files often spell degrees in ways that astropy does not know.
     if str(unit).lower() in ("", "degree", "degrees", "deg"):
         return 1.0
+    # VizieR gives an RA in hours the unit of time.
+    if str(unit) == "h":
+        return 15.0
     if not unit.is_equivalent("deg"):
         raise InvalidInput(f"column '{name}' is in '{unit}'; give positions a unit of angle")
     return unit.to("deg")

@@ -26,11 +26,13 @@ from skyweave.result import Result
 
 
 class Names(NamedTuple):
-    """The columns that have these roles. One that is None is found among the usual names."""
+    """The columns that have these roles, and the positions' unit and frame. None is found out."""
 
     id: str | None = None
     ra: str | None = None
     dec: str | None = None
+    unit: str | None = None
+    frame: str | None = None
 
     @classmethod
     def checked(cls, *given: object, prefix: str = "") -> "Names":
@@ -100,13 +102,17 @@ def sending(
     except (pa.ArrowException, TypeError, ValueError, OverflowError) as cause:
         raise InvalidInput(f"{argument} cannot be read as Arrow ({cause}); mend it") from cause
     try:
-        if native.positions_to_convert(names):
+        if names.unit is not None:
+            native = native.in_degrees(names.completed_by(known_names()))
+        elif native.positions_to_convert(names):
             completed = names.completed_by(known := known_names())
             names.check_may_convert(known)
             # A dataset reads its values from the very files that have the notes.
             if not is_instance(table, "pyarrow.dataset", "FileSystemDataset"):
                 _check_units_are_own(argument, schema, native.positions_to_convert(completed))
             native = native.in_degrees(completed)
+        elif names.frame is not None:
+            native = native.in_degrees(names.completed_by(known_names()))
         yield native
     except InvalidInput:
         if feeder is None or (failure := feeder.failure) is None:
@@ -202,7 +208,7 @@ def _check_positions_are_not_renamed(
     """
     noted = _native.noted_angles(schema)
     lost = sorted(name for name in noted.keys() - {*schema.names} if (noted[name] or 0) > 1)
-    if not lost:
+    if not lost or names.unit is not None:
         return
     for name in _native.position_columns(schema, names.completed_by(known_names())):
         if name not in noted and b"unit" not in (schema.field(name).metadata or {}):

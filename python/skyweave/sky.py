@@ -36,7 +36,9 @@ class Sky:
 
     A *table* is a pyarrow, pandas, Polars or astropy table, an Arrow stream, a dict of columns, or
     the path, pattern or s3:// address of some files. Its ids are integers or strings, and
-    its positions ICRS degrees. `id`, `ra` and `dec` name those columns, if the usual names don't.
+    its positions ICRS degrees. `id`, `ra` and `dec` name those columns, if their UCDs or usual
+    names don't. `unit` says that the positions are in `"deg"`, `"hour"` (RA only) or `"rad"`, and
+    `frame="icrs"` that they are ICRS, whatever the table suggests.
     A `SkyCoord` in any frame may be one of its columns, or be the table, with ids counted from 0.
     Its distances and motions become columns too. A `Time` becomes a timestamp in UTC.
 
@@ -60,6 +62,8 @@ class Sky:
         id: str | None = None,
         ra: str | None = None,
         dec: str | None = None,
+        unit: str | None = None,
+        frame: str | None = None,
         match: str | Sequence[str] | None = None,
         radius: Any = None,
         part: tuple[int, int] | None = None,
@@ -94,7 +98,7 @@ class Sky:
         >>> sky.receipt("night", "v1") == receipt
         True
         """
-        catalog, names = text("catalog", catalog), Names.checked(id, ra, dec)
+        catalog, names = text("catalog", catalog), Names.checked(id, ra, dec, unit, frame)
         key = None if key is None else text("key", key)
         matches, part = _batch.matches(match, radius), None if part is None else _batch.part(part)
         native = self._open()
@@ -201,9 +205,13 @@ class Sky:
         id: str | None = None,
         ra: str | None = None,
         dec: str | None = None,
+        unit: str | None = None,
+        frame: str | None = None,
         right_id: str | None = None,
         right_ra: str | None = None,
         right_dec: str | None = None,
+        right_unit: str | None = None,
+        right_frame: str | None = None,
         batch: str | None = None,
         at: int | None = None,
         # This gives an answer where unreachable data would fail the call, a gain that was not
@@ -234,6 +242,9 @@ class Sky:
                 with the larger id on the left, the pair comes that way round. If the left
                 table has its own `right_mag`, write `right.mag` or `left.right_mag`.
             id, ra, dec: The columns of a left table, and with `right_` those of a right one.
+                Rows are numbered from 0 with `id="row_number"`, and also if a column that
+                is taken for the ids by its name would not lead back to each row.
+            unit, frame: Those of a left table's positions, and with `right_` of a right one's.
             batch: The key of one batch of the left catalog. Only its rows are matched, and at its
                 own version, so the pairs are those of its receipt. A catalog that was created
                 after the batch is `NotFound`.
@@ -246,8 +257,10 @@ class Sky:
         >>> sky.match("optical", "infrared", 2, keep="unmatched").to_arrow()["left_id"].to_pylist()
         [3]
         """
-        left_names = Names.checked(id, ra, dec)
-        right_names = Names.checked(right_id, right_ra, right_dec, prefix="right_")
+        left_names = Names.checked(id, ra, dec, unit, frame)
+        right_names = Names.checked(
+            right_id, right_ra, right_dec, right_unit, right_frame, prefix="right_"
+        )
         left_source, right_source, uploads = sources(left, left_names, right, right_names)
         pairing = Pairing.checked(right_source, radius, find, k, keep)
         question = Question.checked(left_source, pairing, region, columns, where, at, batch)

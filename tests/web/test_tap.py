@@ -321,3 +321,12 @@ def test_a_user_with_their_share_of_jobs_must_delete_one_and_crowds_nobody_out(g
     assert len(pyvo_tap(guarded).run_async("SELECT 1")) == 1
     session.delete(replies[0].headers["Location"])
     assert submit().status_code == 303
+
+
+def test_an_upload_in_radians_is_not_taken_for_degrees(anonymous):
+    uploads = {"t": Table({"ra": [0.5] * u.rad, "dec": [0.5] * u.rad})}
+    adql = "SELECT DISTANCE({}, 0, 0) AS far FROM TAP_UPLOAD.t"
+    with pytest.raises(Exception, match="'ra' is in 'rad'"):
+        pyvo_tap(anonymous).run_sync(adql.format("ra, dec"), uploads=uploads)
+    found = pyvo_tap(anonymous).run_sync(adql.format("DEGREES(ra), 0"), uploads=uploads)
+    assert found["far"][0] == pytest.approx(28.6479, abs=1e-4)

@@ -127,3 +127,12 @@ def test_the_columns_of_a_catalog_are_listed(site):
 def test_a_refusal_reaches_astroquery_with_its_reason(site, left, reason):
     with pytest.raises(InvalidQueryError, match=reason):
         astroquery_match(site, left, "optical", 1, **POSITIONS)
+
+
+@pytest.mark.parametrize(
+    ("names", "reason"), [(("GLON", "GLAT"), "galactic"), (("RA_hours", "dec"), "hours")]
+)
+def test_an_upload_that_is_not_named_as_icrs_degrees_is_refused(site, names, reason):
+    left = Table([[1.0], [1.0]], names=names)
+    with pytest.raises(InvalidQueryError, match=reason):
+        astroquery_match(site, left, "optical", 1, colRA1=names[0], colDec1=names[1])

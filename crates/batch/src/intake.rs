@@ -10,6 +10,7 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Fingerprint, Layout};
 use skyweave_sky::{Position, Radius};
 
+use crate::doubts::Doubts;
 use crate::heading::columns_by_name;
 use crate::layout::{
     FROM_SEXAGESIMAL, check_fits, check_units_are_known, check_values_fit, new_layout, not_degrees,
@@ -70,6 +71,7 @@ pub struct Intake {
     /// The table's column for each of them, or none for row numbers.
     sources: Vec<Option<usize>>,
     given: Schema,
+    doubts: Doubts,
 }
 
 impl Intake {
@@ -102,7 +104,8 @@ impl Intake {
         };
         let source = |field: &FieldRef| columns.get(field.name().as_str()).copied();
         let sources = layout.schema.fields().iter().map(source).collect();
-        Ok(Self { layout, sources, given: given.clone() })
+        let doubts = Doubts::new(given, names, &layout, purpose)?;
+        Ok(Self { layout, sources, given: given.clone(), doubts })
     }
 
     /// Checks that `batch` has the table's columns, and finds how large it will be once converted.
@@ -132,7 +135,10 @@ impl Intake {
     /// Checks every row of `chunk`, and sorts them by key.
     pub fn sort(&self, chunk: Chunk) -> Result<(Run, Fingerprint)> {
         let first_place = chunk.first_place + chunk.first_row;
-        let mut columns = self.check(chunk)?;
+        let start = (chunk.table, chunk.first_row);
+        self.doubts.check_may_add()?;
+        let mut columns = self.check(chunk, Position::of_row)?;
+        self.doubts.check_rows(&self.layout, &columns, start)?;
         let fingerprint = fingerprint::of(&columns, self.layout.id, first_place);
         let [ra, dec] = [self.layout.ra, self.layout.dec]
             .map(|column| columns[column].as_primitive::<Float64Type>());
@@ -155,7 +161,13 @@ impl Intake {
     /// Checks every row of `chunk`, and only takes their fingerprint.
     pub fn fingerprint(&self, chunk: Chunk) -> Result<Fingerprint> {
         let first_place = chunk.first_place + chunk.first_row;
-        Ok(fingerprint::of(&self.check(chunk)?, self.layout.id, first_place))
+        Ok(fingerprint::of(&self.check(chunk, Position::new)?, self.layout.id, first_place))
+    }
+
+    /// Judges the unit of the positions by how far the sorted rows reach. Ask only if they are a
+    /// whole table, for a part of one may be any slice of the sky.
+    pub fn check_ranges(&self) -> Result<()> {
+        self.doubts.check_ranges(&self.layout)
     }
 
     /// The last check, after every chunk has passed. Positions in text get this far so that, if one
@@ -168,7 +180,11 @@ impl Intake {
     }
 
     /// The chunk's values in the catalog's columns and types, with each RA taken modulo 360.
-    fn check(&self, chunk: Chunk) -> Result<Vec<ArrayRef>> {
+    fn check(
+        &self,
+        chunk: Chunk,
+        place: impl Fn(f64, f64) -> Result<Position>,
+    ) -> Result<Vec<ArrayRef>> {
         let mut columns = (0..self.sources.len())
             .map(|column| self.convert(&chunk, column))
             .collect::<Result<Vec<_>>>()?;
@@ -191,9 +207,10 @@ impl Intake {
         let (mut checked_ra, mut checked_dec) =
             (Vec::with_capacity(ra.len()), Vec::with_capacity(ra.len()));
         for (row, (&ra, &dec)) in ra.iter().zip(dec).enumerate() {
-            let at_fault = if ra.is_finite() { layout.dec } else { layout.ra };
-            let position = Position::new(ra, dec)
-                .map_err(|error| blame(invalid!("{error}, or leave the row out"), at_fault, row))?;
+            let at_fault = || if place(ra, 0.0).is_ok() { layout.dec } else { layout.ra };
+            let position = place(ra, dec).map_err(|error| {
+                blame(invalid!("{error}, or leave the row out"), at_fault(), row)
+            })?;
             checked_ra.push(position.ra_deg());
             checked_dec.push(position.dec_deg());
         }

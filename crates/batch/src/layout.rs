@@ -9,14 +9,11 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::Layout;
 use skyweave_sky::Radius;
 
-use crate::frames::check_frame;
+use crate::ids::{is_row_number, row_number_name};
 use crate::names::Role;
 use crate::types::{id_type, stored_type};
 use crate::units::{clashing_units, is_degrees, unit_of, unrecorded_unit};
 use crate::{ColumnNames, check_heading, columns_by_name};
-
-/// The column that stands in for the ids of an upload that has none.
-const ROW_NUMBER: &str = "row_number";
 
 /// The remedy for positions that are text.
 pub(crate) const FROM_SEXAGESIMAL: &str =
@@ -34,14 +31,16 @@ pub(crate) fn new_layout(
     let (ra, dec) = (find(Role::Ra)?, find(Role::Dec)?);
     let mut fields: Vec<Field> =
         given.fields().iter().map(|field| field.as_ref().clone()).collect();
-    let id = match find(Role::Id) {
-        Err(_) if may_number && names.id.is_none() => {
-            given.index_of(ROW_NUMBER).unwrap_or_else(|_| {
-                fields.push(Field::new(ROW_NUMBER, DataType::Int64, true));
-                fields.len() - 1
-            })
+    let mut number_rows = |name: &str| {
+        fields.push(Field::new(name, DataType::Int64, true));
+        fields.len() - 1
+    };
+    let id = match (&names.id, find(Role::Id)) {
+        (None, _) if may_number => {
+            names.guessed_id(given).unwrap_or_else(|| number_rows(&row_number_name(given)))
         }
-        found => found?,
+        (Some(name), Err(_)) if may_number && is_row_number(name) => number_rows(name),
+        (_, found) => found?,
     };
     if id == ra || id == dec || ra == dec {
         return Err(invalid!(
@@ -146,15 +145,13 @@ pub(crate) fn column_type(field: &Field, is_id: bool, is_position: bool) -> Resu
             invalid!("column '{name}' is {given}; ids must be integers or strings")
         });
     }
-    if is_position {
-        check_frame(field)?;
-    }
     if let Some(unit) = unit_of(field).filter(|unit| is_position && !is_degrees(unit)) {
         let remedy = if stored_type(given) == Some(DataType::Utf8) {
             FROM_SEXAGESIMAL
         } else {
-            "give positions in degrees. A file in a usual unit of angle is converted if you name \
-             its columns as ra and dec, and an astropy table in any: in Python, pass Table.read(path)"
+            "give positions in degrees, or set unit to 'deg', 'hour' or 'rad'. A file in a usual \
+             unit of angle is converted if you name its columns as ra and dec, and an astropy \
+             table in any: in Python, pass Table.read(path)"
         };
         return Err(invalid!("column '{name}' is in '{unit}'; {remedy}"));
     }

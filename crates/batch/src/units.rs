@@ -40,7 +40,13 @@ fn frequency_of(field: &Field) -> Option<&str> {
 
 /// How many degrees a column's unit is, if that is a known unit of angle other than the degree.
 pub fn degrees_per_unit(field: &Field) -> Option<f64> {
-    let (scale, powers) = factors(unit_of(field).filter(|unit| !is_degrees(unit))?)?;
+    let unit = unit_of(field).filter(|unit| !is_degrees(unit))?;
+    match unit.to_lowercase().as_str() {
+        "h" | "hr" | "hrs" | "hour" | "hours" | "decimal hours" => return Some(15.0),
+        "rad" | "radian" | "radians" | "angle[rad]" => return Some(180.0 / PI),
+        _ => {}
+    }
+    let (scale, powers) = factors(unit)?;
     let (name, _) =
         powers.first_key_value().filter(|(_, power)| powers.len() == 1 && **power == 1)?;
     let degrees = match name.as_str() {

@@ -70,16 +70,32 @@ impl Answer {
             || Run { time_left: time_left(deadline), ..Run::new(question.clone(), Want::Rows) };
         let prepared =
             sky.ask(&mut call, |gateway| gateway.far.clone().prepare(run(), headings()))?;
+        let is_match = matches!(question, Question::Query(_));
         let narrow = |(input, columns): (Input, &Vec<String>)| {
             let table =
                 input.table.select(&columns.iter().map(String::as_str).collect::<Vec<_>>())?;
-            Ok(Input {
-                table: sky.wait_for_copy(|| table.lasting(), &mut call)?,
-                names: input.names,
-            })
+            // Among fewer columns, another guess might be made.
+            let names = match is_match {
+                true => input.names.with_position_in(&input.table.schema())?,
+                false => input.names,
+            };
+            Ok(Input { table: sky.wait_for_copy(|| table.lasting(), &mut call)?, names })
         };
-        let uploads =
+        let mut uploads: Vec<_> =
             uploads.into_iter().zip(&prepared.upload_columns).map(narrow).collect::<Result<_>>()?;
+        // Only now can a stream be read twice. Ids that are passed over may change the answer's types.
+        let mut has_other_ids = false;
+        for input in uploads.iter_mut().filter(|input| is_match && input.names.id.is_none()) {
+            let (given, schema) = (input.clone(), input.table.schema());
+            let guess = input.names.guessed_id(&schema).map(|column| schema.field(column).name());
+            if guess.is_some() {
+                *input = sky.wait_for_copy(|| given.with_sound_ids(), &mut call)?;
+                has_other_ids |= input.names.id.as_ref() != guess;
+            }
+        }
+        if has_other_ids {
+            return Self::prepare(sky, question, uploads, call);
+        }
         let (version, question) = (prepared.version, question.pinned(prepared.version));
         let key = uuid::Uuid::new_v4().to_string();
         Ok(Self {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use skyweave_batch::{ColumnNames, for_sending, small_parts};
+use skyweave_batch::{ColumnNames, Stated, for_sending, small_parts};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::{Batches, Table};
 use skyweave_ledger::Part;
@@ -33,9 +33,19 @@ impl Input {
     /// Takes a table of files, whose positions are converted to degrees if they are in another unit.
     /// A HATS catalog gives any names that are left out, and loses the columns of its filing.
     pub fn new(table: Table, names: ColumnNames) -> Result<Self> {
-        let Self { table, names } = Self::without_filing(table, names)?;
+        Self::stated(table, names, Stated::default())
+    }
+
+    /// The same, where what is `stated` of the positions overrules what the table says.
+    pub fn stated(table: Table, names: ColumnNames, stated: Stated) -> Result<Self> {
+        let Self { table, mut names } = Self::without_filing(table, names)?;
         let table = table.with_ids_in(names.id.as_deref())?;
-        Ok(Self { table: table.with_degrees_in(&names.positions(&table.schema()))?, names })
+        let schema = table.schema();
+        // A catalog that has its position in other columns will then refuse the batch.
+        if stated.is_any() {
+            names = names.with_position_in(&schema)?;
+        }
+        Ok(Self { table: table.with_degrees_in(&names.positions(&schema), stated)?, names })
     }
 
     fn without_filing(table: Table, names: ColumnNames) -> Result<Self> {

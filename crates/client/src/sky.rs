@@ -18,7 +18,7 @@ use crate::gateways::{GatewayPeer, Gateways, parse_url};
 use crate::input::locate;
 use crate::receipt::look_up;
 use crate::runtime::Runtime;
-use crate::{Answer, Batch, Call, Courier, Doubt, Input, Session, Table};
+use crate::{Answer, Batch, Call, Courier, Doubt, Input, Session};
 
 /// An embedded store or a cluster. It is cheap to clone and safe to share between threads.
 #[derive(Clone)]
@@ -155,7 +155,7 @@ impl Sky {
             return sent;
         };
         let repeat = Ingest { must_repeat: true, ..ingest.clone() };
-        match self.send(&repeat, &Doubt::default(), &Input { table, ..input }, &mut call) {
+        match self.send(&repeat, &Doubt::default(), &Input::from(table), &mut call) {
             Err(error) if is_refusal(&error) => sent,
             repeated => repeated,
         }
@@ -236,11 +236,11 @@ impl Sky {
     }
 
     /// Copies a table on another thread, so that a stream that stalls cannot outlast the call.
-    pub(crate) fn wait_for_copy(
+    pub(crate) fn wait_for_copy<T: Send + 'static>(
         &self,
-        copy: impl FnOnce() -> Result<Table> + Send + 'static,
+        copy: impl FnOnce() -> Result<T> + Send + 'static,
         call: &mut Call,
-    ) -> Result<Table> {
+    ) -> Result<T> {
         let copy = async { spawn_blocking(copy).await.map_err(Error::internal)? };
         self.0.runtime.wait(call, copy)
     }

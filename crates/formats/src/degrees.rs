@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Float64Type, Schema, SchemaRef};
-use skyweave_batch::degrees_per_unit;
+use skyweave_batch::{Stated, degrees_per_unit};
 use skyweave_error::{Error, Result};
 
 use crate::batch::{Batches, assemble};
@@ -17,26 +17,41 @@ pub(crate) struct InDegrees {
     schema: SchemaRef,
     /// What each column is multiplied by, if it is converted.
     factors: Vec<Option<f64>>,
+    columns: Vec<usize>,
+    stated: Stated,
 }
 
 impl InDegrees {
-    /// Converts each of the `columns` that holds numbers in a known unit of angle.
-    pub(crate) fn new(source: Arc<dyn Source>, columns: &[usize]) -> Result<Self> {
+    /// Converts each of the `columns` that holds numbers in a known unit of angle. If anything is
+    /// `stated`, they are RA and declination, in that order.
+    pub(crate) fn new(source: Arc<dyn Source>, columns: &[usize], stated: Stated) -> Result<Self> {
         let convert = |(column, field): (usize, &Arc<Field>)| {
-            let is_wanted = columns.contains(&column) && field.data_type().is_numeric();
-            let Some(factor) = degrees_per_unit(field).filter(|_| is_wanted) else {
+            let Some(axis) = columns.iter().position(|&wanted| wanted == column) else {
                 return (field.clone(), None);
             };
-            let mut field = (**field).clone().with_data_type(DataType::Float64);
+            let mut field = Field::clone(field);
+            stated.label(&mut field, axis == 0);
+            let Some(factor) = degrees_per_unit(&field).filter(|_| field.data_type().is_numeric())
+            else {
+                return (Arc::new(field), None);
+            };
+            field.set_data_type(DataType::Float64);
             field.metadata_mut().insert("unit".into(), "deg".into());
             (Arc::new(field), Some(factor))
         };
         let (fields, factors): (Vec<_>, Vec<_>) =
             source.schema().fields().iter().enumerate().map(convert).unzip();
-        for &column in columns.iter().filter(|&&column| factors[column].is_some()) {
+        for &column in columns.iter().filter(|&&at| factors[at].is_some() && stated.unit.is_none())
+        {
             check_unit_is_shared(source.files(), column)?;
         }
-        Ok(Self { source, schema: Arc::new(Schema::new(fields)), factors })
+        Ok(Self {
+            source,
+            schema: Arc::new(Schema::new(fields)),
+            factors,
+            columns: columns.to_vec(),
+            stated,
+        })
     }
 }
 
@@ -70,14 +85,19 @@ impl Source for InDegrees {
     }
 
     fn as_parsed_earlier(&self) -> Option<Arc<dyn Source>> {
-        let columns = (0..self.factors.len()).filter(|&column| self.factors[column].is_some());
-        let earlier = Self::new(self.source.as_parsed_earlier()?, &Vec::from_iter(columns));
+        let earlier = Self::new(self.source.as_parsed_earlier()?, &self.columns, self.stated);
         Some(Arc::new(earlier.ok()?))
     }
 
     fn with_blanks(&self) -> Option<Arc<dyn Source>> {
         let (source, factors) = (self.source.with_blanks()?, self.factors.clone());
-        Some(Arc::new(Self { source, schema: self.schema(), factors }))
+        Some(Arc::new(Self {
+            source,
+            schema: self.schema(),
+            factors,
+            columns: self.columns.clone(),
+            ..*self
+        }))
     }
 }
 

@@ -1,7 +1,7 @@
 //! The frames that files declare for their positions, and which of them can be taken for ICRS.
 
 use arrow::datatypes::Field;
-use skyweave_batch::OTHER_FRAME;
+use skyweave_batch::{OTHER_FRAME, says_icrs};
 
 /// Parts of the names that FITS and VOTable have for frames that are far from ICRS at any equinox.
 const DISTANT: [&str; 6] = ["FK4", "ECL", "GALACTIC", "GAPPT", "GEO_APP", "AZ_EL"];
@@ -48,6 +48,15 @@ impl OtherFrame {
         (system, year(equinox).filter(|year| (0.0..1e6).contains(year)))
     }
 
+    /// Whether this may be the frame that a column's labels imply, such as `galactic` or `of equinox 1950`.
+    pub(crate) fn may_be(&self, implied: &str) -> bool {
+        let system = |name: &str| {
+            ["SUPERGAL", "GAL", "ECL"].iter().position(|word| name.to_uppercase().contains(word))
+        };
+        let equinoxes = self.parts().1.zip(Self(implied.into()).parts().1);
+        system(&self.0) == system(implied) && equinoxes.is_none_or(|(ours, theirs)| ours == theirs)
+    }
+
     /// Marks a column for which this frame was declared.
     pub(crate) fn mark(&self, field: &mut Field) {
         field.metadata_mut().insert(OTHER_FRAME.into(), self.0.clone());
@@ -56,8 +65,7 @@ impl OtherFrame {
     /// Marks a column of a table for all of which this frame was declared. Any column might be named
     /// as a position, so only one whose name gives its own frame, such as `RAJ2000`, is spared.
     pub(crate) fn mark_by_default(&self, field: &mut Field) {
-        let name = field.name().to_lowercase();
-        if !name.contains("2000") && !name.contains("icrs") {
+        if !says_icrs(field.name()) {
             self.mark(field);
         }
     }

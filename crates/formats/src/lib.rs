@@ -35,6 +35,7 @@ mod source;
 mod spool;
 mod table;
 mod text;
+mod vizier;
 pub mod votable;
 
 pub use batch::Batches;

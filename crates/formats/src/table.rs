@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicBool;
 use arrow::array::{RecordBatch, RecordBatchReader};
 use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
+use skyweave_batch::Stated;
 use skyweave_error::{Error, Result, invalid};
 
 use crate::batch::{Batches, bounded};
@@ -64,6 +65,7 @@ impl Table {
                 (format.open(files.clone())?, files)
             }
         };
+        let hats = hats.map_or_else(|| HatsCatalog::around(&files), |hats| Ok(Some(hats)))?;
         let origin = Arc::new(Origin { place: path.as_ref().canonicalize().ok(), files });
         Ok(Self { hats: hats.map(Arc::new), origin, ..Self::whole(source) })
     }
@@ -123,9 +125,18 @@ impl Table {
 
     /// The same table as earlier releases read it, if that differs. They kept the NaNs and empty
     /// strings of astropy as values, heeded its notes only in a file, and knew fewer ways in which
-    /// text files write a comment or a missing number.
+    /// text files write a comment or a missing number. They also read a HATS catalog as plain files,
+    /// unless it was whole and on a disk.
     pub fn as_read_earlier(&self) -> Option<Self> {
-        self.without_notes().or_else(|| self.with_blanks()).or_else(|| self.as_parsed_earlier())
+        self.without_notes()
+            .or_else(|| self.with_blanks())
+            .or_else(|| self.as_parsed_earlier())
+            .or_else(|| self.as_plain_files())
+    }
+
+    fn as_plain_files(&self) -> Option<Self> {
+        let hats = self.hats.as_ref().filter(|hats| !hats.is_whole_on_disk());
+        hats.map(|_| Self::whole(self.source.clone()))
     }
 
     fn as_parsed_earlier(&self) -> Option<Self> {
@@ -181,10 +192,11 @@ impl Table {
     }
 
     /// The same table, with each of these columns converted to degrees if it is in another unit of
-    /// angle. A column in a unit that is not known is left as it is.
-    pub fn with_degrees_in(&self, columns: &[usize]) -> Result<Self> {
+    /// angle. A column in a unit that is not known is left as it is. What is `stated` overrules
+    /// what the table declares, and needs the columns to be RA and declination, in that order.
+    pub fn with_degrees_in(&self, columns: &[usize], stated: Stated) -> Result<Self> {
         let columns: Vec<_> = columns.iter().map(|&at| self.selection.columns[at]).collect();
-        let source = Arc::new(InDegrees::new(self.source.clone(), &columns)?);
+        let source = Arc::new(InDegrees::new(self.source.clone(), &columns, stated)?);
         let selection = Selection::of(&source.schema(), self.selection.columns.clone())?;
         Ok(Self { source, selection, ..self.clone() })
     }
@@ -224,7 +236,7 @@ impl Table {
         }
     }
 
-    /// What the table says about itself, if it is a HATS catalog or a collection's main one.
+    /// What the table says about itself, if it is a HATS catalog, a part of one, or a collection's main one.
     pub fn hats(&self) -> Option<&HatsCatalog> {
         self.hats.as_deref()
     }

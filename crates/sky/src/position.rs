@@ -28,6 +28,16 @@ impl Position {
         Ok(Self { ra_deg: wrap_ra(ra_deg) + 0.0, dec_deg: dec_deg + 0.0 })
     }
 
+    /// Checks a position that a table gives. An RA that is over a turn outside 0 to 360 is refused,
+    /// for it is a placeholder such as -999, or is not in degrees.
+    #[inline]
+    pub fn of_row(ra_deg: f64, dec_deg: f64) -> Result<Self> {
+        if ra_deg.is_finite() && !(-360.0..=720.0).contains(&ra_deg) {
+            return Err(invalid!("RA is {ra_deg}; give decimal degrees from 0 to 360"));
+        }
+        Self::new(ra_deg, dec_deg)
+    }
+
     /// The right ascension in degrees.
     pub const fn ra_deg(self) -> f64 {
         self.ra_deg

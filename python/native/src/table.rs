@@ -12,19 +12,35 @@ use arrow::error::ArrowError;
 use arrow_pyarrow::{IntoPyArrow, PyArrowType};
 use pyo3::prelude::*;
 use skyweave_batch::{Intake, OTHER_FRAME, Purpose, degrees_per_unit};
-use skyweave_client::{self as client, ColumnNames, Input, Radius};
+use skyweave_client::{self as client, ColumnNames, Input, Radius, Stated};
 use skyweave_formats::{mark_frame, noted_columns};
 
 use crate::batch::Batch;
 use crate::call::{Waiter, guarded, raise};
 
-/// The columns of ids, RA and declination, where the caller named them.
+/// The columns of ids, RA and declination, and the positions' unit and frame, where the caller gave them.
 #[derive(FromPyObject)]
-pub(crate) struct Names(Option<String>, Option<String>, Option<String>);
+pub(crate) struct Names(
+    Option<String>,
+    Option<String>,
+    Option<String>,
+    Option<String>,
+    Option<String>,
+);
 
 impl From<Names> for ColumnNames {
-    fn from(Names(id, ra, dec): Names) -> Self {
+    fn from(Names(id, ra, dec, ..): Names) -> Self {
         Self { id, ra, dec }
+    }
+}
+
+impl Names {
+    fn stated(&self) -> PyResult<Stated> {
+        let Self(.., unit, frame) = self;
+        Ok(Stated {
+            unit: unit.as_deref().map(str::parse).transpose().map_err(raise)?,
+            frame: frame.as_deref().map(str::parse).transpose().map_err(raise)?,
+        })
     }
 }
 
@@ -36,7 +52,8 @@ pub(crate) struct Table(pub(crate) Input);
 impl Table {
     #[staticmethod]
     fn of_path(python: Python<'_>, path: PathBuf, names: Names, waiter: Waiter) -> PyResult<Self> {
-        let open = || Input::new(client::open_table(path, waiter.call())?, names.into());
+        let stated = names.stated()?;
+        let open = || Input::stated(client::open_table(path, waiter.call())?, names.into(), stated);
         waiter.wait(python, open).map(Self)
     }
 
@@ -85,9 +102,11 @@ impl Table {
 
     /// The same table, with the positions that `names` leads to in degrees.
     fn in_degrees(&self, names: Names) -> PyResult<Self> {
-        let converted =
-            guarded(|| Input::new(self.0.table.clone(), names.into())).map_err(raise)?;
-        Ok(Self(Input { table: converted.table, names: self.0.names.clone() }))
+        let stated = names.stated()?;
+        let Input { table, names } =
+            guarded(|| Input::stated(self.0.table.clone(), names.into(), stated)).map_err(raise)?;
+        let names = if stated.is_any() { names } else { self.0.names.clone() };
+        Ok(Self(Input { table, names }))
     }
 
     /// The columns that its RA and declination will be read from, unless it has none.

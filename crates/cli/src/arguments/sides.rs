@@ -4,7 +4,9 @@ use std::env;
 use std::path::{Path, PathBuf, absolute};
 
 use skyweave_batch::Purpose;
-use skyweave_client::{Input, Radius, Side, Sky, Source, open_table};
+use skyweave_client::{
+    Icrs, Input, PositionUnit, Radius, Side, Sky, Source, Stated, Table, on_own_thread, open_table,
+};
 use skyweave_error::{Result, invalid};
 use skyweave_formats::Format;
 
@@ -32,6 +34,12 @@ pub(crate) struct SideOptions {
     /// As --dec, for LEFT only
     #[arg(long, value_name = "COLUMN")]
     left_dec: Option<String>,
+    /// As --unit, for LEFT only
+    #[arg(long, value_name = "UNIT")]
+    left_unit: Option<PositionUnit>,
+    /// As --frame, for LEFT only
+    #[arg(long, value_name = "FRAME")]
+    left_frame: Option<Icrs>,
     /// As --id, for RIGHT only
     #[arg(long, value_name = "COLUMN")]
     right_id: Option<String>,
@@ -41,6 +49,12 @@ pub(crate) struct SideOptions {
     /// As --dec, for RIGHT only
     #[arg(long, value_name = "COLUMN")]
     right_dec: Option<String>,
+    /// As --unit, for RIGHT only
+    #[arg(long, value_name = "UNIT")]
+    right_unit: Option<PositionUnit>,
+    /// As --frame, for RIGHT only
+    #[arg(long, value_name = "FRAME")]
+    right_frame: Option<Icrs>,
 }
 
 /// Both sides, opened.
@@ -64,13 +78,13 @@ impl SideOptions {
         let may_be_stored = store.is_given() && (is_bare(&self.left) || is_bare(&self.right));
         let sky = (may_be_stored || output.is_saved()).then(|| store.open()).transpose()?;
         let output = output.file();
-        let mut files = Vec::new();
-        let mut source = |side| self.source(side, sky.as_ref(), &mut files, watch);
+        let (mut files, mut opened) = (Vec::new(), None);
+        let mut source = |side| self.source(side, sky.as_ref(), &mut files, &mut opened, watch);
         let sources = [source(Side::Left)?, source(Side::Right)?];
         if files.is_empty() && self.both.is_given() {
             return Err(invalid!(
                 "both sides are catalogs, whose id, ra and dec are fixed; \
-                 leave out --id, --ra and --dec"
+                 leave out --id, --ra and --dec, and --unit and --frame"
             ));
         }
         files.iter().for_each(InputFile::announce);
@@ -81,16 +95,22 @@ impl SideOptions {
         Ok(Sides { sky, sources, files, _folder })
     }
 
+    /// `opened` keeps the left side's table as it was before any conversion, for a self-match.
     fn source(
         &self,
         side: Side,
         sky: Option<&Sky>,
         files: &mut Vec<InputFile>,
+        opened: &mut Option<Table>,
         watch: &Watch,
     ) -> Result<Source> {
         let (path, own) = match side {
             Side::Left => (&self.left, [&self.left_id, &self.left_ra, &self.left_dec]),
             Side::Right => (&self.right, [&self.right_id, &self.right_ra, &self.right_dec]),
+        };
+        let stated = match side {
+            Side::Left => Stated { unit: self.left_unit, frame: self.left_frame },
+            Side::Right => Stated { unit: self.right_unit, frame: self.right_frame },
         };
         if let Some(name) = catalog_name(path, sky, watch)? {
             if own.iter().any(|column| column.is_some()) {
@@ -99,12 +119,19 @@ impl SideOptions {
                      leave out --{side}-id, --{side}-ra and --{side}-dec"
                 ));
             }
+            if stated.is_any() {
+                return Err(invalid!(
+                    "'{name}' is a catalog, whose positions are ICRS degrees; \
+                     leave out --{side}-unit and --{side}-frame"
+                ));
+            }
             return Ok(Source::Catalog(name));
         }
         let twin = files.first().filter(|left| is_same_file(&left.path, path));
-        let table = twin
-            .map_or_else(|| open_table(path, watch.call()), |twin| Ok(twin.input.table.clone()))?;
-        let input = Input::new(table, self.both.names(own))?;
+        let table = twin.and(opened.take()).map_or_else(|| open_table(path, watch.call()), Ok)?;
+        *opened = Some(table.clone());
+        let input = Input::stated(table, self.both.names(own), self.both.stated(stated))?;
+        let input = on_own_thread("ids", watch.call(), || input.with_sound_ids())?;
         let file = InputFile::new(path, input, Purpose::Upload(Radius::USUAL_MARGIN))?;
         let (id, position) = file.columns();
         // One file with two sets of positions is two tables.

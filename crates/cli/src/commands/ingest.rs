@@ -63,7 +63,11 @@ impl Ingest {
         let matches = matches.collect::<Result<Vec<_>>>()?;
         let unsent = |error| self.before_sending(error);
         let table = open_table(&self.path, watch.call()).map_err(unsent)?;
-        let input = Input::new(table, self.columns.names([&None; 3]))?;
+        let input = Input::stated(
+            table,
+            self.columns.names([&None; 3]),
+            self.columns.stated(Default::default()),
+        )?;
         if let Some(folder) = &self.output {
             let mut outputs = matches.iter().map(|(catalog, _)| pairs_file(folder, catalog));
             outputs.try_for_each(|output| input.table.check_not_overwritten_by(&output))?;

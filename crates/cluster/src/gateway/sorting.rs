@@ -36,6 +36,8 @@ pub(super) struct Incoming {
     pub(super) first_place: u64,
     /// Whether it counts as a visit for as long as it is no larger than one.
     pub(super) may_be_visit: bool,
+    /// Whether it is one part of a load, and so may be any slice of its table.
+    pub(super) is_part: bool,
     pub(super) asker: Asker,
 }
 
@@ -64,12 +66,14 @@ impl Gateway {
         let (margin, scratch) = (incoming.intake.layout.margin, Arc::new(scratch.share()));
         let (share, may_be_visit) = (scratch.clone(), incoming.may_be_visit);
         let asker = incoming.asker.clone();
+        let whole = (!incoming.is_part).then(|| incoming.intake.clone());
         let sort = move |intake: &Intake, chunk| {
             let (run, fingerprint) = intake.sort(chunk)?;
             Ok((run.kept_in(&share)?, fingerprint))
         };
         let (runs, fingerprints): (Vec<_>, Vec<_>) =
             self.each_chunk(incoming, sort).await?.into_iter().unzip();
+        whole.map_or(Ok(()), |intake| intake.check_ranges())?;
         let fingerprint: Fingerprint = fingerprints.into_iter().sum();
         let is_visit = may_be_visit && fingerprint.rows <= MOST_ROWS_OF_A_VISIT;
         let lane = self.workers.lane(is_visit).on_behalf_of(&asker);

@@ -13,6 +13,7 @@ use super::records::{Records, is_rule};
 use super::values::{is_label, is_placeholder};
 use crate::ecsv;
 use crate::input::InputFile;
+use crate::vizier::Declarations;
 
 /// How many rows are looked at to tell whether the line above them is a header.
 const SAMPLE_ROWS: usize = 20;
@@ -134,7 +135,9 @@ impl Layout {
             let unit = self.unit(position).map(|unit| ("unit".to_owned(), unit.to_owned()));
             Field::new(name, data_type(position), true).with_metadata(unit.into_iter().collect())
         };
-        self.names.iter().enumerate().map(field).collect()
+        let mut fields: Vec<_> = self.names.iter().enumerate().map(field).collect();
+        Declarations::in_comments(&self.comments).label(&mut fields);
+        fields
     }
 
     pub(super) fn unit(&self, position: usize) -> Option<&str> {

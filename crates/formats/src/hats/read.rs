@@ -1,5 +1,6 @@
 //! Recognises a HATS catalog or collection, and finds the files that hold each of its rows once.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -20,12 +21,17 @@ use crate::source::Source;
 pub struct HatsCatalog {
     folder: PathBuf,
     properties: Properties,
+    /// Otherwise only some of its files were named, and they keep all their columns.
+    is_whole: bool,
 }
 
 impl HatsCatalog {
     /// The catalog that `path` is, or is the `dataset` of, or the main one if it is a collection.
     pub(crate) fn find(path: &Path) -> Result<Option<Self>> {
-        if path.to_string_lossy().starts_with("s3://") {
+        // Each look into a bucket is a request, and neither a pattern nor a file is a catalog.
+        if is_in_bucket(path)
+            && (path.to_string_lossy().contains(['*', '?']) || Format::of(path).is_ok())
+        {
             return Ok(None);
         }
         let Some(collection) = properties::read(&path.join(COLLECTION_PROPERTIES))? else {
@@ -40,13 +46,53 @@ impl HatsCatalog {
         })
     }
 
+    /// The catalog that these `files` are partitions of, which says where their positions are.
+    pub(crate) fn around(files: &[InputFile]) -> Result<Option<Self>> {
+        let folder_of = |file: &InputFile| {
+            let path = match is_in_bucket(&file.path) {
+                true => file.path.clone(),
+                false => std::path::absolute(&file.path).ok()?,
+            };
+            let dataset = path.ancestors().find(|folder| is_order(folder))?.parent()?;
+            Some(dataset.parent().filter(|_| dataset.ends_with("dataset"))?.to_owned())
+        };
+        let mut first: Option<Self> = None;
+        for folder in files.iter().filter_map(folder_of).collect::<BTreeSet<_>>() {
+            let mut found =
+                CATALOG_PROPERTIES.iter().map(|name| properties::read(&folder.join(name)));
+            let Some(properties) = found.find_map(Result::transpose).transpose()? else { continue };
+            let next = Self { folder, properties, is_whole: false };
+            match &first {
+                Some(first) if first.roles()[1..] != next.roles()[1..] => {
+                    return Err(invalid!(
+                        "the HATS catalogs {} and {} have their positions in different columns; \
+                         read one at a time",
+                        first.folder.display(),
+                        next.folder.display()
+                    ));
+                }
+                Some(_) => {}
+                None => first = Some(next),
+            }
+        }
+        Ok(first)
+    }
+
+    pub(crate) fn is_whole_on_disk(&self) -> bool {
+        self.is_whole && !is_in_bucket(&self.folder)
+    }
+
     fn at(folder: &Path) -> Result<Option<Self>> {
         for name in CATALOG_PROPERTIES {
             let Some(properties) = properties::read(&folder.join(name))? else { continue };
             match properties.get("dataproduct_type").map(String::as_str) {
                 None => {}
                 Some("object" | "source") => {
-                    return Ok(Some(Self { folder: folder.to_owned(), properties }));
+                    return Ok(Some(Self {
+                        folder: folder.to_owned(),
+                        properties,
+                        is_whole: true,
+                    }));
                 }
                 Some(kind) => {
                     return Err(invalid!(
@@ -67,6 +113,7 @@ impl HatsCatalog {
     /// Whether `column` says only where HATS has filed a row.
     pub fn is_filing(&self, column: &str) -> bool {
         match column {
+            _ if !self.is_whole => false,
             INDEX => self.properties.get(OWN_INDEX_PROPERTY).is_none_or(|is_own| is_own != "true"),
             // Skyweave does not repeat the folders as columns, so any such are the catalog's own.
             _ => FILING.contains(&column) && !self.properties.contains_key("skyweave_version"),
@@ -76,10 +123,13 @@ impl HatsCatalog {
     /// Beside the partitions there may be other tables, such as a thumbnail that repeats some rows.
     pub(crate) fn partitions(&self) -> Result<Vec<InputFile>> {
         let dataset = self.folder.join("dataset");
+        if is_in_bucket(&dataset) {
+            return Ok(files::find(&dataset.join("Norder=*/**/*"))?.1);
+        }
         let mut partitions = Vec::new();
         for entry in fs::read_dir(&dataset).map_err(|cause| unreadable(&dataset, &cause))? {
             let entry = entry.map_err(|cause| unreadable(&dataset, &cause))?;
-            if entry.file_name().as_encoded_bytes().starts_with(b"Norder=") {
+            if is_order(&entry.path()) {
                 partitions.extend(files::find(&entry.path())?.1);
             }
         }
@@ -106,6 +156,15 @@ impl HatsCatalog {
             _ => Ok(source),
         }
     }
+}
+
+fn is_in_bucket(path: &Path) -> bool {
+    path.to_string_lossy().starts_with("s3://")
+}
+
+/// Whether `folder` is one that holds a catalog's partitions of one order.
+fn is_order(folder: &Path) -> bool {
+    folder.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"Norder="))
 }
 
 /// Whether these are the `properties` of a margin or an index, whose rows are copies of a catalog's.

@@ -44,6 +44,11 @@ impl Feed {
         let plan = Projection::try_new(columns.chain(position).collect(), Arc::new(input.clone()));
         let plan = LogicalPlan::Projection(plan.map_err(explain)?);
         let mut fields = plan.schema().fields().to_vec();
+        // The statement has said what these are, and its filters may have left any slice of the sky.
+        for field in fields.iter_mut().rev().take(2) {
+            let degrees = [("unit".into(), "deg".into())].into();
+            *field = Arc::new(Field::clone(field).with_metadata(degrees));
+        }
         fields.push(Arc::new(Field::new(HAS_POSITION, DataType::Boolean, true)));
         Ok(Self { plan, schema: stored_schema(&Schema::new(fields))?, is_kept })
     }
@@ -69,7 +74,8 @@ impl Feed {
     }
 
     pub(super) fn heading(&self) -> Heading {
-        Heading { schema: self.schema.clone(), names: ColumnNames::default() }
+        let [ra, dec] = ["ra", "dec"].map(|name| Some(name.to_owned()));
+        Heading { schema: self.schema.clone(), names: ColumnNames { id: None, ra, dec } }
     }
 
     /// The upload that the batches of [`Feed::plan`] make.

@@ -8,7 +8,7 @@ use arrow::datatypes::{Field, Float64Type, Schema};
 use futures::future::ready;
 use futures::stream::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use skyweave_batch::ColumnNames;
+use skyweave_batch::{ColumnNames, check_position};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_protocol::{Heading, Rows};
 use skyweave_query::{Side, Source};
@@ -65,6 +65,7 @@ impl Table {
         let columns = choose(&rows.schema, wanted, rename)?;
         let find = |parameter| find(&rows.schema, &given.require::<String>(parameter)?);
         let position = [find(&ra)?, find(&dec)?];
+        check_position(&rows.schema, position.map(|column| rows.schema.field(column)))?;
         let renamed = rows.schema.fields().iter();
         let renamed = renamed.map(|field| Field::clone(field).with_name(rename(field.name())));
         let renamed = renamed.enumerate().collect();

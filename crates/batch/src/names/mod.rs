@@ -1,12 +1,16 @@
 //! Finding the columns that hold a table's ids and positions.
 
-use arrow::datatypes::{DataType, Schema};
-use serde::{Deserialize, Serialize};
-use skyweave_error::{Error, invalid};
+mod guess;
 
+use arrow::datatypes::{DataType, Field, Schema};
+use serde::{Deserialize, Serialize};
+use skyweave_error::{Error, Result, invalid};
+
+use crate::ids::is_row_number;
+use crate::labels::{Standing, declared_axis};
 use crate::types::{id_type, stored_type};
 
-/// Which columns hold ids and positions. One that is not named is found among the usual names.
+/// Which columns hold ids and positions. One that is not named is found by its UCD or its name.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ColumnNames {
     /// The column of ids.
@@ -21,6 +25,25 @@ impl ColumnNames {
     /// Which of the columns of `schema` hold RA and declination, as far as they can be found.
     pub fn positions(&self, schema: &Schema) -> Vec<usize> {
         [Role::Ra, Role::Dec].into_iter().filter_map(|role| role.find(self, schema)).collect()
+    }
+
+    /// The same names, with the position that they lead to in `schema` spelled out.
+    pub fn with_position_in(self, schema: &Schema) -> Result<Self> {
+        let name = |role: Role| match role.find(&self, schema) {
+            Some(column) => Ok(Some(schema.field(column).name().clone())),
+            None => Err(role.missing(&self, schema)),
+        };
+        Ok(Self { ra: name(Role::Ra)?, dec: name(Role::Dec)?, id: self.id })
+    }
+
+    /// The column that a match takes for the ids if none is named, to judge by names and types.
+    pub fn guessed_id(&self, schema: &Schema) -> Option<usize> {
+        let (all, positions) = (Name::each_in(schema), self.positions(schema));
+        let own_numbers = all.iter().position(|name| is_row_number(name.given));
+        let may_serve = |column: &usize| {
+            id_type(schema.field(*column).data_type()).is_some() && !positions.contains(column)
+        };
+        Role::Id.candidates(&all).into_iter().chain(own_numbers).find(may_serve)
     }
 }
 
@@ -65,24 +88,20 @@ impl Role {
         if let Some(name) = self.given(names) {
             return schema.index_of(name).ok();
         }
-        let named = |role: Self| schema.index_of(role.given(names)?).ok();
         let all = &Name::each_in(schema);
-        let likeliest = || self.candidates(all).first().copied();
-        // RA and declination are never guessed apart, for a table may have several pairs of them.
-        match self {
-            Self::Id => likeliest(),
-            Self::Ra => match named(Self::Dec) {
-                Some(dec) => self.companion(dec, all),
-                // Each try passes every column, and a name can be spelled in thousands of ways.
-                None => (self.candidates(all).into_iter().take(16))
-                    .find(|&ra| Self::Dec.partner(ra, all).is_some())
-                    .or_else(likeliest),
-            },
-            Self::Dec => match Self::Ra.find(names, schema) {
-                Some(ra) => self.companion(ra, all),
-                None => likeliest(),
-            },
+        if self == Self::Id {
+            return self.candidates(all).first().copied();
         }
+        match self.opposite().given(names).and_then(|name| schema.index_of(name).ok()) {
+            Some(other) => self.companion(other, all),
+            None => guess::position(all)[usize::from(self == Self::Dec)],
+        }
+    }
+
+    /// The column whose UCD gives it this role and `standing`, if just one has that.
+    fn only_marked(self, standing: Standing, all: &[Name<'_>]) -> Option<usize> {
+        let mut marked = (0..all.len()).filter(|&at| all[at].declared == Some((self, standing)));
+        marked.next().filter(|_| marked.next().is_none())
     }
 
     /// The columns that have one of the usual names, whatever its case and underscores, with the
@@ -113,9 +132,14 @@ impl Role {
     }
 
     /// The column in this role that goes with `other`, which holds the other half of the position.
-    /// Failing a like name, it is the only usual one, unless that could belong to another column.
+    /// Failing a like name or UCD, it is the only usual one, unless that could belong to another column.
     fn companion(self, other: usize, all: &[Name<'_>]) -> Option<usize> {
-        self.partner(other, all).or_else(|| {
+        let with_like_ucd = || {
+            let (_, standing) = all[other].declared?;
+            let is_alone = self.opposite().only_marked(standing, all) == Some(other);
+            self.only_marked(standing, all).filter(|_| is_alone)
+        };
+        self.partner(other, all).or_else(with_like_ucd).or_else(|| {
             let [only] = self.candidates(all)[..] else { return None };
             let rivals = self.opposite().candidates(all);
             rivals.iter().all(|&rival| rival == other).then_some(only)
@@ -166,6 +190,13 @@ impl Role {
                  name both ra and dec{offer}"
             );
         }
+        let is_main = |name: &Name<'_>| name.declared == Some((self, Standing::Main));
+        if self.given(names).is_none() && Name::each_in(schema).iter().any(is_main) {
+            return invalid!(
+                "the table's UCDs do not mark one pair of columns as its main position; \
+                 name both ra and dec{offer}"
+            );
+        }
         let name = self.given(names).unwrap_or(argument);
         invalid!("the table has no column '{name}'; {remedy}{offer}")
     }
@@ -176,13 +207,21 @@ impl Role {
 struct Name<'a> {
     given: &'a str,
     plain: String,
+    field: &'a Field,
+    /// What its UCD makes of it.
+    declared: Option<(Role, Standing)>,
 }
 
 impl<'a> Name<'a> {
     fn each_in(schema: &'a Schema) -> Vec<Self> {
-        let plain = |name: &str| String::from_iter(name.chars().filter(|&of| of != '_'));
-        let names = schema.fields().iter().map(|field| field.name());
-        names.map(|given| Self { given, plain: plain(given).to_lowercase() }).collect()
+        let name = |field: &'a Field| {
+            let given = field.name().as_str();
+            // VizieR has `_RA.icrs`.
+            let is_idle = |letter| letter == '_' || (letter == '.' && given.starts_with('_'));
+            let plain = given.replace(is_idle, "").to_lowercase();
+            Self { given, plain, field, declared: declared_axis(field) }
+        };
+        schema.fields().iter().map(|field| name(field)).collect()
     }
 }
 
@@ -205,8 +244,6 @@ fn unlikeness(ra: &Name<'_>, dec: &Name<'_>) -> Option<(bool, bool, usize)> {
 
 #[cfg(test)]
 mod tests {
-    use arrow::datatypes::Field;
-
     use super::*;
 
     /// The two columns that are found, or the refusal, given the names for RA and declination.

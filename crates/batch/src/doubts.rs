@@ -1,0 +1,227 @@
+//! Refuses a table whose positions may not be ICRS degrees, or whose guessed ids identify nothing.
+//!
+//! Every way in passes here, by way of an [`Intake`](crate::Intake). A doubt is settled by what the
+//! table declares, or by what its sender has [`Stated`](crate::Stated). A batch that is only
+//! compared with a stored one is never doubted, so one that was once accepted keeps its receipt.
+
+use std::f64::consts::{FRAC_PI_2, PI, TAU};
+use std::sync::Mutex;
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{Field, Float64Type, Schema};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::Layout;
+
+use crate::frames::{STATED_FRAME, check_frame, check_implied_frame, implied_frame};
+use crate::ids::{IdSurvey, may_name_a_group};
+use crate::labels::{unit_in_name, words_in};
+use crate::stated::{CONVERTED_FROM, PositionUnit};
+use crate::units::{degrees_per_unit, unit_of};
+use crate::{ColumnNames, Purpose};
+
+/// Fewer rows than this can fill any range by chance.
+const LEAST_ROWS_TO_JUDGE: u64 = 100;
+
+/// A field that is this tall and only 24 degrees wide is more likely to be the sky in hours.
+const LEAST_HEIGHT_DEG: f64 = 40.0;
+
+/// Refuses two columns as a position if they are not in degrees, or are named as if they were not.
+pub fn check_degrees(position: [&Field; 2]) -> Result<()> {
+    if let Some(field) = position.into_iter().find(|field| degrees_per_unit(field).is_some()) {
+        let (name, unit) = (field.name(), unit_of(field).unwrap_or_default());
+        return Err(invalid!("column '{name}' is in '{unit}'; convert it to degrees"));
+    }
+    let Some((field, unit)) = unit_in_name(position) else { return Ok(()) };
+    Err(invalid!(
+        "column '{}' has no unit, and is named as if it were in {}; {}",
+        field.name(),
+        unit.plural(),
+        unit.remedy()
+    ))
+}
+
+/// Refuses two of `schema`'s columns as the position of a new table, unless all that the table
+/// says of them fits ICRS degrees.
+pub fn check_position(schema: &Schema, position: [&Field; 2]) -> Result<()> {
+    position.into_iter().try_for_each(check_frame)?;
+    position.into_iter().try_for_each(check_implied_frame)?;
+    // Printed catalogs have RAh, RAm and RAs. The first is in hours, but it is not the whole RA.
+    let minutes =
+        words_in(position[0].name()).concat().strip_suffix("rah").map(|of| format!("{of}ram"));
+    let is_minutes = |field: &&_| minutes == Some(words_in(Field::name(field)).concat());
+    let mut fields = schema.fields().iter().map(AsRef::as_ref);
+    if let Some(minutes) = minutes.as_ref().and_then(|_| fields.find(is_minutes)) {
+        return Err(invalid!(
+            "column '{}' has only the hours of a sexagesimal RA, and '{}' its minutes; \
+             add up the parts in decimal degrees",
+            position[0].name(),
+            minutes.name()
+        ));
+    }
+    check_degrees(position)
+}
+
+/// What only a table's rows can show, or what matters only if they are new.
+pub(crate) struct Doubts {
+    /// Why these rows may not be added to their catalog.
+    refusal: Option<Error>,
+    /// Whether the ids were guessed by a name that may as well be that of a group of rows.
+    has_weak_id: bool,
+    /// How far the rows reach so far, if nothing else says what unit they are in.
+    extent: Option<Mutex<Extent>>,
+}
+
+impl Doubts {
+    /// Checks the heading of a table that is to have `layout`.
+    pub(crate) fn new(
+        given: &Schema,
+        names: &ColumnNames,
+        layout: &Layout,
+        purpose: Purpose<'_>,
+    ) -> Result<Self> {
+        let stored = [layout.ra, layout.dec].map(|column| layout.schema.field(column));
+        let [ra, dec] = stored.map(|field| given.field_with_name(field.name()));
+        let position = [ra.map_err(Error::internal)?, dec.map_err(Error::internal)?];
+        if !matches!(purpose, Purpose::Create(_) | Purpose::Upload(_)) {
+            let refusal = check_later_position(position, stored).err();
+            return Ok(Self { refusal, has_weak_id: false, extent: None });
+        }
+        check_position(given, position)?;
+        let has_weak_id = matches!(purpose, Purpose::Create(_))
+            && names.id.is_none()
+            && may_name_a_group(layout.schema.field(layout.id).name());
+        let extent = unit_of(position[0]).is_none().then(Mutex::default);
+        Ok(Self { refusal: None, has_weak_id, extent })
+    }
+
+    /// Refuses a heading that may be used to repeat a batch, but not to add one.
+    pub(crate) fn check_may_add(&self) -> Result<()> {
+        self.refusal.clone().map_or(Ok(()), Err)
+    }
+
+    /// Looks at a chunk's checked `columns`, which start at a row of one of the call's tables.
+    pub(crate) fn check_rows(
+        &self,
+        layout: &Layout,
+        columns: &[ArrayRef],
+        (table, first_row): (usize, u64),
+    ) -> Result<()> {
+        if let Some(extent) = &self.extent {
+            let [ra, dec] = [layout.ra, layout.dec]
+                .map(|column| &columns[column].as_primitive::<Float64Type>().values()[..]);
+            let own = Extent::of(ra, dec, (table, first_row));
+            extent.lock().map_err(Error::internal)?.include(&own);
+        }
+        if self.has_weak_id && !IdSurvey::are_distinct(&columns[layout.id])? {
+            let name = layout.schema.field(layout.id).name();
+            return Err(invalid!(
+                "column '{name}' was taken for the ids by its name, but it does not tell the rows \
+                 apart; set id to a column that does, or to '{name}' if ids are meant to repeat"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Refuses a whole table whose rows fill just the range of the sky in hours or in radians.
+    pub(crate) fn check_ranges(&self, layout: &Layout) -> Result<()> {
+        let Some(extent) = &self.extent else { return Ok(()) };
+        let extent = extent.lock().map_err(Error::internal)?;
+        let Some(unit) = extent.likely_unit() else { return Ok(()) };
+        let ([west, east], [south, north]) = (extent.ra, extent.dec);
+        let refusal = invalid!(
+            "column '{}' reaches its greatest value here. It runs from {west:.2} to {east:.2} while \
+             declination runs from {south:.2} to {north:.2}, as the sky does in {}; {}",
+            layout.schema.field(layout.ra).name(),
+            unit.plural(),
+            unit.remedy()
+        );
+        Err(refusal.at_row(extent.easternmost.0, extent.easternmost.1))
+    }
+}
+
+/// A catalog's names were judged with its first batch, so only what may differ is judged again.
+fn check_later_position(given: [&Field; 2], stored: [&Field; 2]) -> Result<()> {
+    for (given, stored) in given.into_iter().zip(stored) {
+        check_frame(given)?;
+        // A frame that the first batch implied too was settled then.
+        let unstated = Field::clone(stored).with_metadata(
+            (stored.metadata().clone().into_iter())
+                .filter(|(key, _)| key != STATED_FRAME)
+                .collect(),
+        );
+        if implied_frame(&unstated).is_none() {
+            check_implied_frame(given)?;
+        }
+        if let (None, Some(unit)) = (unit_of(given), stored.metadata().get(CONVERTED_FROM)) {
+            let unit: PositionUnit = unit.parse()?;
+            return Err(invalid!(
+                "column '{}' has no unit, and the catalog's first batch had it in {}; {}",
+                given.name(),
+                unit.plural(),
+                unit.remedy()
+            ));
+        }
+    }
+    if unit_in_name(stored).is_none() { check_degrees(given) } else { Ok(()) }
+}
+
+/// The least and the greatest RA and declination of some rows, with RA from -180 to 180.
+struct Extent {
+    rows: u64,
+    ra: [f64; 2],
+    dec: [f64; 2],
+    /// The table and the row that have the greatest RA.
+    easternmost: (usize, u64),
+}
+
+impl Default for Extent {
+    fn default() -> Self {
+        let nothing = [f64::INFINITY, f64::NEG_INFINITY];
+        Self { rows: 0, ra: nothing, dec: nothing, easternmost: (0, 0) }
+    }
+}
+
+impl Extent {
+    fn of(ra: &[f64], dec: &[f64], (table, first_row): (usize, u64)) -> Self {
+        let mut all = Self::default();
+        for ((&ra, &dec), row) in ra.iter().zip(dec).zip(first_row..) {
+            let ra = if ra > 180.0 { ra - 360.0 } else { ra };
+            all.include(&Self { rows: 1, ra: [ra; 2], dec: [dec; 2], easternmost: (table, row) });
+            // Most tables show within a few rows that they are in degrees.
+            if ra.abs() > 24.0 {
+                break;
+            }
+        }
+        all
+    }
+
+    fn include(&mut self, other: &Self) {
+        if other.ra[1] > self.ra[1] {
+            self.easternmost = other.easternmost;
+        }
+        let join =
+            |ours: [f64; 2], theirs: [f64; 2]| [ours[0].min(theirs[0]), ours[1].max(theirs[1])];
+        (self.ra, self.dec) = (join(self.ra, other.ra), join(self.dec, other.dec));
+        self.rows += other.rows;
+    }
+
+    /// A small field in degrees may lie anywhere, so to lie within a range is not enough. The rows
+    /// must also go nearly all the way round it.
+    fn likely_unit(&self) -> Option<PositionUnit> {
+        // Files round π.
+        let is_within = |[low, high]: [f64; 2], least: f64, most: f64| {
+            low >= least - 1e-3 && high <= most + 1e-3
+        };
+        let (width, height) = (self.ra[1] - self.ra[0], self.dec[1] - self.dec[0]);
+        let is_hours =
+            is_within(self.ra, 0.0, 24.0) && width >= 0.9 * 24.0 && height >= LEAST_HEIGHT_DEG;
+        // A field in degrees can easily be 6 wide and 2 tall, so this must be filled more closely.
+        let is_radians = (is_within(self.ra, 0.0, TAU) || is_within(self.ra, -PI, PI))
+            && is_within(self.dec, -FRAC_PI_2, FRAC_PI_2)
+            && width >= 0.96 * TAU
+            && height >= LEAST_HEIGHT_DEG.to_radians();
+        let unit = is_hours.then_some(PositionUnit::Hours);
+        unit.or(is_radians.then_some(PositionUnit::Radians))
+            .filter(|_| self.rows >= LEAST_ROWS_TO_JUDGE)
+    }
+}

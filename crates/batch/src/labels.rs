@@ -1,0 +1,86 @@
+//! What a column's UCD and name say about it as a position.
+
+use arrow::datatypes::Field;
+
+use crate::names::Role;
+use crate::stated::PositionUnit;
+use crate::units::unit_of;
+
+/// Whose position a UCD says that a column holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// The row's main position.
+    Main,
+    /// A position, and no more is said.
+    Plain,
+    /// That of something else, such as the centre of the field in which the row was seen.
+    Incidental,
+}
+
+/// A column's UCD in lower case, which is empty if it has none.
+pub(crate) fn ucd_of(field: &Field) -> String {
+    field.metadata().get("ucd").map(|ucd| ucd.trim().to_lowercase()).unwrap_or_default()
+}
+
+/// The axis that a column's UCD gives it. An error in RA is `stat.error;pos.eq.ra`, and has none.
+pub(crate) fn declared_axis(field: &Field) -> Option<(Role, Standing)> {
+    let ucd = ucd_of(field);
+    let words: Vec<_> = ucd.split(';').map(str::trim).collect();
+    // Cone searches still use the first version of UCDs, as in `POS_EQ_RA_MAIN`.
+    let role = match words[0] {
+        "pos.eq.ra" | "pos_eq_ra" | "pos_eq_ra_main" => Role::Ra,
+        "pos.eq.dec" | "pos_eq_dec" | "pos_eq_dec_main" => Role::Dec,
+        _ => return None,
+    };
+    let is_incidental =
+        |word: &&str| ["obs", "instr", "stat.error"].iter().any(|start| word.starts_with(start));
+    if words[0].ends_with("_main") || words.contains(&"meta.main") {
+        return Some((role, Standing::Main));
+    }
+    Some((
+        role,
+        if words.iter().any(is_incidental) { Standing::Incidental } else { Standing::Plain },
+    ))
+}
+
+/// The runs of letters and digits in a name, in lower case.
+pub(crate) fn words_in(name: &str) -> Vec<String> {
+    let words = name.split(|letter: char| !letter.is_alphanumeric());
+    words.filter(|word| !word.is_empty()).map(str::to_lowercase).collect()
+}
+
+/// The half of a position that has no unit but is named as if in hours or radians, with that unit.
+///
+/// A name is never enough to convert by: VizieR serves Hipparcos' `RArad` in degrees.
+pub(crate) fn unit_in_name([ra, dec]: [&Field; 2]) -> Option<(&Field, PositionUnit)> {
+    const HOURS: &str = "hourangle hours hour hrs hr h";
+    const RADIANS: &str = "radians radian rads rad";
+    let (ra_ending, dec_ending) = (
+        after_axis(ra.name(), "rightascension alpha ra"),
+        after_axis(dec.name(), "declination delta decl dec de"),
+    );
+    let is_in = |ending: &Option<String>, units: &str| {
+        units.split(' ').any(|unit| ending.as_deref() == Some(unit))
+    };
+    let named = [
+        // Declinations are never in hours, so `ra_h` and `dec_h` are positions in the H band.
+        (ra, PositionUnit::Hours, is_in(&ra_ending, HOURS) && ra_ending != dec_ending),
+        (ra, PositionUnit::Radians, is_in(&ra_ending, RADIANS)),
+        (dec, PositionUnit::Radians, is_in(&dec_ending, RADIANS)),
+    ];
+    let mut named = named.into_iter();
+    named.find(|(field, _, is_named)| *is_named && unit_of(field).is_none()).map(|of| (of.0, of.1))
+}
+
+/// What follows the word for the axis in a name, apart from the frame: `hours` in `RA_J2000 (hours)`.
+fn after_axis(name: &str, axes: &str) -> Option<String> {
+    let idle = ["j2000", "2000", "icrs", "fk5", "decimal"];
+    let name = idle.iter().fold(words_in(name).concat(), |name, word| name.replace(word, ""));
+    let endings = axes
+        .split(' ')
+        .flat_map(|axis| name.match_indices(axis).map(|(start, axis)| &name[start + axis.len()..]));
+    // `ra` is found a second time in `ra_rad`, where only a `d` follows it.
+    let ending = endings.filter(|ending| !["d", "ds", "dian", "dians"].contains(ending));
+    let ending = ending.min_by_key(|ending| ending.len())?;
+    Some(ending.strip_prefix("in").unwrap_or(ending).to_owned())
+}

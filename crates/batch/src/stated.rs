@@ -1,0 +1,105 @@
+//! What a caller says about a table's positions, which overrules what the table itself suggests.
+
+use std::str::FromStr;
+
+use arrow::datatypes::Field;
+use skyweave_error::{Error, Result, invalid};
+
+use crate::frames::{OTHER_FRAME, STATED_FRAME};
+
+/// The key of a field's metadata that names the unit which it was converted from at its sender's word.
+pub(crate) const CONVERTED_FROM: &str = "converted_from";
+
+/// A unit in which positions may be given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PositionUnit {
+    /// Both halves are in degrees.
+    Degrees,
+    /// RA is in hours, and declination in degrees.
+    Hours,
+    /// Both halves are in radians.
+    Radians,
+}
+
+impl PositionUnit {
+    /// How a caller spells it.
+    pub(crate) fn option(self) -> &'static str {
+        ["deg", "hour", "rad"][self as usize]
+    }
+
+    /// What messages call it.
+    pub(crate) fn plural(self) -> &'static str {
+        ["degrees", "hours", "radians"][self as usize]
+    }
+
+    /// How to settle whether positions that seem to be in this unit are so.
+    pub(crate) fn remedy(self) -> String {
+        let (option, plural) = (self.option(), self.plural());
+        format!("set unit to '{option}' to convert from {plural}, or to 'deg' if these are degrees")
+    }
+}
+
+impl FromStr for PositionUnit {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text.to_lowercase().as_str() {
+            "deg" | "degree" | "degrees" => Ok(Self::Degrees),
+            "h" | "hour" | "hours" | "hourangle" => Ok(Self::Hours),
+            "rad" | "radian" | "radians" => Ok(Self::Radians),
+            _ => Err(invalid!("the unit is '{text:.40}'; give 'deg', 'hour' or 'rad'")),
+        }
+    }
+}
+
+/// The one frame in which positions may be given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Icrs;
+
+impl FromStr for Icrs {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        text.eq_ignore_ascii_case("icrs").then_some(Self).ok_or_else(|| {
+            invalid!(
+                "the frame is '{text:.40}', but only 'icrs' can be given; \
+                 convert the positions with astropy's SkyCoord"
+            )
+        })
+    }
+}
+
+/// The unit and the frame of a table's positions, as far as its sender has stated them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stated {
+    /// Their unit.
+    pub unit: Option<PositionUnit>,
+    /// Their frame.
+    pub frame: Option<Icrs>,
+}
+
+impl Stated {
+    /// Whether anything is stated.
+    pub fn is_any(self) -> bool {
+        self != Self::default()
+    }
+
+    /// Labels one half of a position, as if its file had declared what is stated.
+    pub fn label(self, field: &mut Field, is_ra: bool) {
+        let labels = field.metadata_mut();
+        if self.frame.is_some() {
+            labels.remove(OTHER_FRAME);
+            labels.insert(STATED_FRAME.into(), "ICRS".into());
+        }
+        let unit = match self.unit {
+            None => return,
+            Some(PositionUnit::Hours) if is_ra => PositionUnit::Hours,
+            Some(PositionUnit::Radians) => PositionUnit::Radians,
+            Some(_) => PositionUnit::Degrees,
+        };
+        labels.insert("unit".into(), unit.option().into());
+        if unit != PositionUnit::Degrees {
+            labels.insert(CONVERTED_FROM.into(), unit.option().into());
+        }
+    }
+}
