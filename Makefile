@@ -74,6 +74,7 @@ simulate: tools
 # Every audited night, with partitions and full disks too. It needs Linux, iproute2, Python 3.11 and root.
 SEED ?= 1
 audit: test-tools build
+	$(PYTHON) -m tests.audit.replaced_machine
 	$(PYTHON) -m tests.audit.whole --seed $(SEED)
 
 # Clippy has a folder of its own, so that it neither waits for a build nor holds one up.

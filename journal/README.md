@@ -21,7 +21,6 @@ These are the README's [known issues](../README.md#known-issues).
 - [A drain that was confirmed can be undone, if it was asked for twice beside another](bug-confirmed_drain_is_undone.md)
 - [Two kinds of CSV with no text in their ids are refused](bug-csv_ids_that_are_empty.md)
 - [With one member of the ledger gone, a loss of power leaves the cluster down until a person acts](bug-lost_machine_stops_a_cold_start.md)
-- [A replaced machine of the ledger that never stopped can vote with a member that has not heard of the change](bug-member_keeps_an_old_address.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
@@ -348,6 +347,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [On a fast machine, the audit's flood might have met no refusal](bug-fast_machine_serves_the_whole_flood.md)
 - [A struct's field was taken for a column of a table that had the struct's name](bug-field_taken_for_a_tables_column.md)
 - [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
+- [A replaced machine of the ledger that never stopped could vote with a member that had not heard of the change](bug-member_keeps_an_old_address.md)
 - [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
 - [A receipt that read its pairs later could give those of a restored store](bug-receipt_outlives_a_restore.md)
 - [A result that was held while an older back-up was restored gave other rows](bug-result_outlives_a_restore.md)
@@ -443,6 +443,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [Quotients in filters, and the types of ADQL's functions](0086-quotients-in-filters-and-adql.md)
 - [Receipts and answers that said what was not so](0100-receipts-that-said-what-was-not-so.md)
 - [Following a catalog](0101-following-a-catalog.md)
+- [How only one process at a time speaks for each member of the ledger](0080-one-process-for-each-member.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)

@@ -1,6 +1,6 @@
-# A replaced machine of the ledger that never stopped can vote with a member that has not heard of the change
+# A replaced machine of the ledger that never stopped could vote with a member that had not heard of the change
 
-**This is open, and it can lose acknowledged batches.** It is what remains of [two](bug-replaced_member_knows_its_own_name.md) [wider bugs](bug-leader_keeps_the_old_machine.md). Commit 5aa71dc has it too.
+**It could lose acknowledged batches.** It was what remained of [two](bug-replaced_member_knows_its_own_name.md) [wider bugs](bug-leader_keeps_the_old_machine.md). Commits 5aa71dc and 9d90355 have it.
 
 **Found by** a developer, while mending those.
 
@@ -12,8 +12,8 @@ A later cut then makes two quorums, one with each machine, and a batch that the 
 **What was tried.** Members call a caller back, and keep looking up each other's names. Both need the member to hear from the new machine or from its name servers.
 A new machine could wait for all the other four, but then no machine could be replaced while a second is down, which is promised.
 
-**What is left to try.** Members could pass on to one another which process they have found, or a new machine could join under a new identity, by etcd's own change of members. Either changes how the ledger is formed, and there was no time to test it.
+**Fix.** Each start of a member has a number. Members pass on the latest number for each name, store it, and exchange nothing with a peer until it has confirmed them all.
+[The decision](0080-one-process-for-each-member.md) has the argument and the costs.
 
-**What to do meanwhile.** Stop the old machine before its replacement starts.
-
-**Its test** is [`member_keeps_an_old_address.py`](../tests/known_issues/member_keeps_an_old_address.py), which is expected to fail. It needs root.
+**Tests.** [`old_address.rs`](../crates/launcher/tests/ledger_members/old_address.rs) has two schedules with real members, and needs no root.
+The script that first showed the bug is now [`tests/audit/replaced_machine.py`](../tests/audit/replaced_machine.py). It needs root, so `make audit` plays it.

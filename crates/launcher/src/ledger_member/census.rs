@@ -7,6 +7,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -15,7 +16,7 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_security::Gate;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -24,6 +25,7 @@ use uuid::Uuid;
 
 use super::alias::PeerUrls;
 use super::disk::{Contents, Disk, Identity, is_disk_fault};
+use super::introduction::{self, Introductions, asks_to_be_recognised};
 use super::plan::Seen;
 use super::proxy::wanted_name;
 use super::tls::Credentials;
@@ -35,7 +37,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// How often a disk that has failed to read or to write is tried again.
 const RETRY_DISK_AFTER: Duration = Duration::from_secs(3);
 /// A running etcd takes this for a passing failure, and cannot mistake what follows for its JSON.
-const NOT_STARTED: &str = "HTTP/1.0 503 Not Started\r\n\r\nnot started ";
+pub(super) const NOT_STARTED: &str = "HTTP/1.0 503 Not Started\r\n\r\nnot started ";
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Answer {
@@ -80,21 +82,21 @@ impl<'a> Census<'a> {
         me: &Member,
         credentials: &'a Credentials,
         disk: &Disk,
-        password: &str,
+        introductions: Arc<Introductions>,
     ) -> Result<Self> {
         drop(listen(member.listen, member, me, credentials).await?);
         let listener = listen(member.peer_listen, member, me, credentials).await?;
         let (own, published) = watch::channel(Answer::new(None, Seen::Absent));
         let census = Self { member, credentials, own, failed_at: Cell::default() };
         census.examine(me, disk)?;
-        let (acceptor, password) = (credentials.acceptor.clone(), password.to_owned());
+        let acceptor = credentials.acceptor.clone();
         tokio::spawn(async move {
             let gate = Gate::new(0);
             loop {
                 let (caller, place) = gate.accept(&listener).await;
                 let own = published.borrow().clone();
-                let answered = answer(acceptor.clone(), caller, own, password.clone());
-                let answered = timeout(PATIENCE, answered);
+                let answered = answer(acceptor.clone(), caller, own, introductions.clone());
+                let answered = timeout(introduction::PATIENCE, answered);
                 tokio::spawn(async move { place.unless_evicted(answered).await });
             }
         });
@@ -190,6 +192,11 @@ impl<'a> Census<'a> {
         matches!(self.own.borrow().seen, Seen::Blank(_))
     }
 
+    /// Whether this member's folder says which ledger it belongs to.
+    pub(super) fn has_a_ledger(&self) -> bool {
+        self.own.borrow().ledger.is_some()
+    }
+
     /// The number of the last entry on this member's disk, or 0 if it cannot start from that.
     pub(super) fn end_of_log(&self) -> u64 {
         if let Seen::Waiting(end, _) = &self.own.borrow().seen { end.index } else { 0 }
@@ -245,12 +252,16 @@ async fn answer(
     acceptor: TlsAcceptor,
     mut caller: TcpStream,
     own: Answer,
-    password: String,
+    introductions: Arc<Introductions>,
 ) -> io::Result<()> {
-    if wanted_name(&mut caller, &password).await?.is_some() {
+    if wanted_name(&mut caller, introductions.password()).await?.is_some() {
         return Err(io::ErrorKind::NotConnected.into());
     }
     let mut caller = acceptor.accept(caller).await?;
+    if asks_to_be_recognised(caller.fill_buf().await?) {
+        introductions.starts.until_recalled().await;
+        return introductions.answer(&mut caller).await.map(drop);
+    }
     let reply = format!("{NOT_STARTED}{}", serde_json::to_string(&own)?);
     caller.write_all(reply.as_bytes()).await?;
     caller.shutdown().await?;

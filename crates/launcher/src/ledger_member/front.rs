@@ -26,7 +26,6 @@ use std::process::{Command, Stdio};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_security::{Gate, LEDGER_NAME, Place, tune};
@@ -44,6 +43,7 @@ use tokio_rustls::{LazyConfigAcceptor, client, server};
 use super::alias::adopt_aliases;
 use super::introduction::{CONNECT_TIMEOUT, Introductions, Tie, new_password};
 use super::proxy::{CONNECTED, is_put_through, wanted_name};
+use super::starts::{Report, Starts};
 use super::tls::Credentials;
 use super::{LedgerMember, Member, hang_up};
 
@@ -69,12 +69,16 @@ struct Orders {
     /// The others may know the member by this already.
     #[serde(default = "new_password")]
     password: String,
+    /// The number of this start, and those that the member has heard of.
+    #[serde(default)]
+    report: Report,
 }
 
 /// Starts the `front`, waits until it has the ports, and ties `etcd` to it.
 pub(super) fn start(
     member: &LedgerMember,
     password: String,
+    report: Report,
     mut front: Command,
     etcd: &mut Command,
 ) -> Result<()> {
@@ -84,7 +88,8 @@ pub(super) fn start(
     let mut private = tempfile::Builder::new();
     private.prefix("skyweave-ledger-").permissions(Permissions::from_mode(0o700));
     let sockets = private.tempdir().map_err(failure)?;
-    let orders = Orders { member: member.clone(), sockets: sockets.path().into(), password };
+    let orders =
+        Orders { member: member.clone(), sockets: sockets.path().into(), password, report };
     let (mut ours, theirs) = Lifeline::pair().map_err(failure)?;
     front.arg(serde_json::to_string(&orders).map_err(Error::internal)?);
     let spawned = front.stdin(OwnedFd::from(theirs)).stdout(Stdio::piped()).spawn();
@@ -108,17 +113,27 @@ pub(super) fn start(
 /// Is the front of the member that started this process with these `orders`, until that ends.
 pub fn front(orders: &str) -> Result<()> {
     hang_up::ignore_requests_to_end();
-    let Orders { member, sockets, password } = serde_json::from_str(orders)
+    let Orders { member, sockets, password, report } = serde_json::from_str(orders)
         .map_err(|cause| invalid!("only a member of the ledger can start its front ({cause})"))?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    let served = runtime.map_err(Error::internal)?.block_on(serve(&member, &sockets, &password));
+    let runtime = runtime.map_err(Error::internal)?;
+    let served = runtime.block_on(serve(&member, &sockets, &password, report));
+    // A disk that hangs must not keep the ports held.
+    runtime.shutdown_background();
     let _ = fs::remove_dir_all(&sockets);
     served
 }
 
-async fn serve(member: &LedgerMember, sockets: &Path, password: &str) -> Result<()> {
+async fn serve(
+    member: &LedgerMember,
+    sockets: &Path,
+    password: &str,
+    report: Report,
+) -> Result<()> {
     let credentials = Credentials::read(&member.tls)?;
-    let introductions = Arc::new(Introductions::new(member, password, &credentials)?);
+    let starts = Arc::new(Starts::running(member, report));
+    let introductions =
+        Arc::new(Introductions::new(member, password, &credentials, starts.clone())?);
     let mut found = Vec::new();
     for (address, name) in [(member.listen, CLIENT_SOCKET), (member.peer_listen, PEER_SOCKET)] {
         let listener = TcpListener::bind(address).await.map_err(|cause| {
@@ -128,7 +143,6 @@ async fn serve(member: &LedgerMember, sockets: &Path, password: &str) -> Result<
         tokio::spawn(port.clone().serve(listener));
         found.push((port, sockets.join(name)));
     }
-    tokio::spawn(async move { introductions.follow_host_names().await });
     let sockets = sockets.to_owned();
     let aliases = adopt_aliases(member.clone(), credentials.for_etcd);
     tokio::spawn(async move {
@@ -154,7 +168,14 @@ async fn serve(member: &LedgerMember, sockets: &Path, password: &str) -> Result<
         io::stdout().write_all(b"\n")?;
         lifeline.read(&mut [0]).await
     };
-    held.await.map(drop).map_err(Error::internal)
+    tokio::select! {
+        ended = held => ended.map(drop).map_err(Error::internal),
+        () = starts.store_until_replaced() => Err(Error::Unavailable(format!(
+            "another process has started as {}, so this one stops; if this machine has been \
+             replaced, leave it stopped, and otherwise start it again",
+            member.name
+        ))),
+    }
 }
 
 /// Whether a front answers at a member's peer `address`. Only a front puts a call through.
@@ -256,9 +277,26 @@ impl Port {
 
     async fn relay(self: Arc<Self>, mut caller: TcpStream, place: Place) -> Option<()> {
         match as_stranger(&place, wanted_name(&mut caller, self.introductions.password())).await? {
-            Some(address) => join(&place, self.call_out(caller, &address)).await,
-            None => join(&place, self.take_call(caller)).await,
+            Some(address) => self.join(&place, self.call_out(caller, &address)).await,
+            None => self.join(&place, self.take_call(caller)).await,
         }
+    }
+
+    /// Passes bytes between two ends, once both have been `verified`, and until either is replaced.
+    async fn join<Link: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        place: &Place,
+        verified: impl Future<Output = io::Result<Call<Link>>>,
+    ) -> Option<()> {
+        let Call { mut caller, mut called, tie } = as_stranger(place, verified).await?;
+        place.admit_member();
+        let relay =
+            copy_bidirectional_with_sizes(&mut caller, &mut called, BUFFER_BYTES, BUFFER_BYTES);
+        let relayed = match tie {
+            Some(tie) => self.introductions.while_tied(tie, relay).await?,
+            None => relay.await,
+        };
+        relayed.ok().map(drop)
     }
 
     /// Calls the member that `etcd` asks for. Nothing is sent for a caller who has no certificate.
@@ -317,22 +355,4 @@ struct Call<Link> {
     called: client::TlsStream<Link>,
     /// Which process is at the other, if it is a member's.
     tie: Option<Tie>,
-}
-
-/// Passes bytes between two ends, once both have been `verified`, and until either is replaced.
-async fn join<Link: AsyncRead + AsyncWrite + Unpin>(
-    place: &Place,
-    verified: impl Future<Output = io::Result<Call<Link>>>,
-) -> Option<()> {
-    let Call { mut caller, mut called, tie } = as_stranger(place, verified).await?;
-    place.admit_member();
-    let replaced = OptionFuture::from(tie.map(Tie::until_replaced));
-    let relayed =
-        copy_bidirectional_with_sizes(&mut caller, &mut called, BUFFER_BYTES, BUFFER_BYTES);
-    tokio::select! {
-        // Not one more byte may pass once the new process has been welcomed.
-        biased;
-        Some(()) = replaced => None,
-        relayed = relayed => relayed.ok().map(drop),
-    }
 }

@@ -8,46 +8,50 @@
 //! **introduction**, in which the caller gives its name and password. The member that is called then
 //! calls back, at the address that it has for that name, and asks whether the password is known
 //! there. Once it has found a new process at that address, it ends its connections to the one before.
-//! It does so too when the host name comes to lead elsewhere, for it may never hear from the new one.
+//! Both sides also report the latest start of each member that they know of (`starts.rs`), for a
+//! member that still has an old address may never hear from the new machine itself.
 //!
 //! An introduction is an HTTP request, so that an earlier build's etcd answers "not found" and carries
 //! on. Such a build introduces itself to nobody, and is let in only while a member still runs one.
 
 use std::collections::HashMap;
 use std::io;
-use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
-use skyweave_error::{Error, Result};
+use skyweave_error::Result;
+use skyweave_security::tune;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{sleep, timeout};
 use tokio_rustls::{client, server};
 use uuid::Uuid;
 
 use super::proxy::{is_put_through, read_head};
+use super::starts::{Report, Standing, Start, Starts};
 use super::tls::Credentials;
-use super::{LedgerMember, Member, census};
+use super::{LedgerMember, Member, POLL, census};
 
 /// As long as etcd would wait. The kernel's own tries grow too rare to notice a network that heals.
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// For an introduction, which includes the call back.
-const PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 /// An earlier build that is turned away would call again at once, and each call has us ask everyone.
 const PAUSE_BEFORE_REFUSING: Duration = Duration::from_secs(1);
-const LOOK_UP_EVERY: Duration = Duration::from_millis(500);
-/// By then every member that runs has looked its host names up again.
-const TIME_TO_NOTICE_A_MOVE: Duration = Duration::from_secs(2);
+/// A disk that takes longer does not hold up the reply, and the caller asks again if it has to.
+const WAIT_FOR_THE_DISK: Duration = Duration::from_millis(500);
 
 const INTRODUCTION: &str = "HEAD /skyweave/";
 /// The password of the member that was called follows this.
 const WELCOME: &str = "HTTP/1.1 200 ";
-const REFUSAL: &str = "HTTP/1.1 403 Forbidden\r\n\r\n";
+const REFUSAL: &str = "HTTP/1.1 403 Forbidden";
+/// The header that holds a [`Report`]. An earlier build sends none, and is sent none in reply.
+const REPORT: &str = "Skyweave-Starts: ";
 const NOT_FOUND: &str = "HTTP/1.1 404 ";
 /// This stands for the password of an earlier build, which has none.
 const NO_PASSWORD: &str = "";
@@ -56,7 +60,8 @@ const UNKNOWN: &str = "unknown";
 
 /// One start of a member, and which process it has last found at the address of each of the others.
 pub(super) struct Introductions {
-    me: Member,
+    pub(super) me: Member,
+    pub(super) starts: Arc<Starts>,
     password: String,
     /// Go uses no proxy for a loopback address, so etcd may call there without its front (`alias.rs`).
     is_called_directly: bool,
@@ -70,19 +75,49 @@ struct Peer {
     address: String,
     /// That of the process which was last found at the address.
     password: watch::Sender<String>,
+    /// One visit does for all the connections that are held.
+    telling: Mutex<()>,
     warning: Warning,
 }
 
 /// Ties a connection to the process at its far end.
 pub(super) struct Tie {
+    name: String,
+    /// None for an earlier build.
+    start: Option<Start>,
     password: String,
     latest: watch::Receiver<String>,
 }
 
 /// What a member answers to an introduction.
-enum Reply {
-    Welcome { password: String },
+pub(super) struct Reply {
+    pub(super) verdict: Verdict,
+    pub(super) report: Option<Report>,
+}
+
+pub(super) enum Verdict {
+    Welcome {
+        password: String,
+    },
     Refusal,
+    /// It is waiting, and either runs an earlier build or has nothing to say to a running member.
+    NotStarted,
+}
+
+impl Reply {
+    pub(super) fn start(&self) -> Option<Start> {
+        self.report.as_ref().map(|report| report.own)
+    }
+}
+
+/// Whether a caller's `first_words` are an introduction from a process that has yet to start etcd.
+pub(super) fn asks_to_be_recognised(first_words: &[u8]) -> bool {
+    first_words.starts_with(INTRODUCTION.as_bytes())
+        && report_in(&String::from_utf8_lossy(first_words)).is_some_and(|it| !it.is_running)
+}
+
+fn report_in(head: &str) -> Option<Report> {
+    serde_json::from_str(head.lines().find_map(|line| line.strip_prefix(REPORT))?).ok()
 }
 
 pub(super) fn new_password() -> String {
@@ -94,12 +129,14 @@ impl Introductions {
         member: &LedgerMember,
         password: &str,
         credentials: &Credentials,
+        starts: Arc<Starts>,
     ) -> Result<Self> {
         let me = member.me()?.clone();
         let peer = |other: &Member| Peer::at(&other.peer_address);
         Ok(Self {
             is_called_directly: me.loopback_port().is_some(),
             me,
+            starts,
             password: password.into(),
             credentials: credentials.clone(),
             peers: member.members.iter().map(|other| (other.name.clone(), peer(other))).collect(),
@@ -110,16 +147,6 @@ impl Introductions {
 
     pub(super) fn password(&self) -> &str {
         &self.password
-    }
-
-    /// Keeps looking up the others' host names. etcd would not, as long as its connections work.
-    pub(super) async fn follow_host_names(&self) {
-        let mut following = Vec::new();
-        for (_, peer) in self.others().filter(|(_, peer)| has_host_name(&peer.address)) {
-            let look_up = || async { lookup_host(&peer.address).await.ok().map(Vec::from_iter) };
-            following.push(peer.follow(look_up));
-        }
-        join_all(following).await;
     }
 
     /// Succeeds if this member's address leads to it, as far as its own machine can tell.
@@ -154,9 +181,13 @@ impl Introductions {
         let peer = self.peers.get(name).ok_or(io::ErrorKind::InvalidData)?;
         let before = peer.password.subscribe();
         let (mut link, extra) = connecting.await?;
-        match self.introduce(&mut link).await? {
-            Reply::Welcome { password } => Ok((link, extra, peer.found(password, before)?)),
-            Reply::Refusal => Err(io::ErrorKind::PermissionDenied.into()),
+        let reply = self.introduce(name, &mut link).await?;
+        let start = reply.start();
+        match reply.verdict {
+            Verdict::Welcome { password } => {
+                Ok((link, extra, self.tie(name, start, password, before)?))
+            }
+            _ => Err(io::ErrorKind::PermissionDenied.into()),
         }
     }
 
@@ -176,87 +207,126 @@ impl Introductions {
         }
     }
 
-    /// Succeeds once a quorum of the others have found this process at the member's address. They
-    /// have then ended their connections to any earlier one, and will take no more calls from it.
-    ///
-    /// Just one member that still has the old address could go on to lead with the old machine's
-    /// help. So a machine that `is_new` also waits for the rest, and fails if any of them refuses.
-    /// One that is silent may be running all the same, and is given time to look the name up again.
-    pub(super) async fn be_recognised(&self, is_new: bool) -> Result<()> {
-        let began = Instant::now();
-        let mut replies: FuturesUnordered<_> =
-            self.others().map(async |(name, peer)| (name, self.visit(peer).await)).collect();
-        let quorum = self.peers.len() / 2 + 1;
-        let (mut welcomes, mut refusers) = (0, Vec::new());
-        while (is_new || welcomes < quorum)
-            && let Some((name, reply)) = replies.next().await
-        {
-            match reply {
-                Some(Reply::Welcome { .. }) => welcomes += 1,
-                Some(Reply::Refusal) => refusers.push(name.as_str()),
-                None => {}
+    /// Drives a `relay` over the connection that has this `tie`, but only while that is open.
+    pub(super) async fn while_tied<T>(
+        &self,
+        tie: Tie,
+        relay: impl Future<Output = T>,
+    ) -> Option<T> {
+        let Tie { name, start, password, mut latest } = tie;
+        let while_open = async {
+            let mut relay = std::pin::pin!(relay);
+            loop {
+                // These are biased, for not one more byte may pass once another start is known.
+                tokio::select! {
+                    biased;
+                    () = self.starts.until_not_open(&name, start) => {}
+                    outcome = &mut relay => return Some(outcome),
+                }
+                tokio::select! {
+                    biased;
+                    () = self.starts.until_not_held(&name, start) => {}
+                    _ = timeout(PATIENCE, self.keep_telling(&name)) => return None,
+                }
+                if self.starts.standing(&name, start) == Standing::Ended {
+                    return None;
+                }
             }
-        }
-        let are_some_silent = welcomes + refusers.len() < self.others().count();
-        if is_new && are_some_silent && has_host_name(&self.me.peer_address) {
-            sleep_until(began + TIME_TO_NOTICE_A_MOVE).await;
-        }
-        refusers.sort_unstable();
-        match (welcomes >= quorum, refusers.is_empty()) {
-            (true, is_unopposed) if is_unopposed || !is_new => Ok(()),
-            (_, true) => Err(Error::Unavailable("too few members answer".into())),
-            _ => Err(Error::Unavailable(format!(
-                "{} cannot reach this machine at {}; if another has taken its place, stop this \
-                 one, and otherwise make that address lead here from every member",
-                refusers.join(","),
-                self.me.peer_address
-            ))),
+        };
+        tokio::select! {
+            biased;
+            _ = latest.wait_for(|latest| *latest != password) => None,
+            outcome = while_open => outcome,
         }
     }
 
-    async fn introduce(&self, link: &mut client::TlsStream<TcpStream>) -> io::Result<Reply> {
+    /// Tells the member of this `name` all that is known here, again and again until it is dropped.
+    async fn keep_telling(&self, name: &str) -> Option<()> {
+        let _alone = self.peers.get(name)?.telling.lock().await;
+        loop {
+            self.visit(name).await;
+            sleep(POLL).await;
+        }
+    }
+
+    async fn introduce(
+        &self,
+        called: &str,
+        link: &mut client::TlsStream<TcpStream>,
+    ) -> io::Result<Reply> {
         let Self { me: Member { name, .. }, password, .. } = self;
-        let request = format!("{INTRODUCTION}{name}/{password} HTTP/1.1\r\nHost: ledger\r\n\r\n");
+        let report = self.report_header()?;
+        let request =
+            format!("{INTRODUCTION}{name}/{password} HTTP/1.1\r\nHost: ledger\r\n{report}\r\n");
         link.write_all(request.as_bytes()).await?;
         link.flush().await?;
-        let reply = read_head(link).await?;
-        match reply.strip_prefix(WELCOME) {
-            Some(password) => Ok(Reply::Welcome { password: password.trim_end().into() }),
-            None if reply == REFUSAL => Ok(Reply::Refusal),
-            None if reply.starts_with(NOT_FOUND) => {
-                Ok(Reply::Welcome { password: NO_PASSWORD.into() })
-            }
-            None => Err(io::ErrorKind::InvalidData.into()),
+        if link.fill_buf().await?.starts_with(census::NOT_STARTED.as_bytes()) {
+            return Ok(Reply { verdict: Verdict::NotStarted, report: None });
         }
+        let head = read_head(link).await?;
+        let status = head.lines().next().unwrap_or_default();
+        let verdict = match status.strip_prefix(WELCOME) {
+            Some(password) => Verdict::Welcome { password: password.into() },
+            None if status == REFUSAL => Verdict::Refusal,
+            None if status.starts_with(NOT_FOUND) => {
+                Verdict::Welcome { password: NO_PASSWORD.into() }
+            }
+            None => return Err(io::ErrorKind::InvalidData.into()),
+        };
+        let report = report_in(&head).inspect(|report| self.starts.hear(called, report));
+        Ok(Reply { verdict, report })
     }
 
-    /// Calls the `peer` only to be introduced. One that is not running gives no reply.
-    async fn visit(&self, peer: &Peer) -> Option<Reply> {
+    fn report_header(&self) -> io::Result<String> {
+        Ok(format!("{REPORT}{}\r\n", serde_json::to_string(&self.starts.report())?))
+    }
+
+    /// Calls the member of this `name` only to be introduced. One that is down gives no reply.
+    pub(super) async fn visit(&self, name: &str) -> Option<Reply> {
+        let address = &self.peers.get(name)?.address;
         let visit = async {
-            let link = TcpStream::connect(&peer.address).await?;
-            self.introduce(&mut self.credentials.greet(&peer.address, link).await?).await
+            let link = TcpStream::connect(address).await?;
+            tune(&link)?;
+            self.introduce(name, &mut self.credentials.greet(address, link).await?).await
         };
         timeout(PATIENCE, visit).await.ok()?.ok()
     }
 
-    async fn answer(&self, caller: &mut server::TlsStream<TcpStream>) -> io::Result<Tie> {
+    /// Replies to the introduction that the `caller` begins with, and ties it if it may vote.
+    pub(super) async fn answer(
+        &self,
+        caller: &mut server::TlsStream<TcpStream>,
+    ) -> io::Result<Tie> {
         let request = read_head(caller).await?;
         let claim = request.strip_prefix(INTRODUCTION).and_then(|rest| rest.split(' ').next());
         let (name, password) =
             claim.and_then(|claim| claim.split_once('/')).ok_or(io::ErrorKind::InvalidData)?;
-        let tie = self.call_back(name, password).await;
-        let welcome = format!("{WELCOME}{}\r\n\r\n", self.password);
-        caller.write_all(if tie.is_ok() { &welcome } else { REFUSAL }.as_bytes()).await?;
+        // Even a caller that is refused is believed, for a start has a number only once it is recognised.
+        let report = report_in(&request).inspect(|report| self.starts.hear(name, report));
+        let is_waiting = report.as_ref().is_some_and(|report| !report.is_running);
+        let storing = is_waiting.then(|| timeout(WAIT_FOR_THE_DISK, self.starts.store_soon()));
+        let (found, _) = tokio::join!(self.call_back(name, password), OptionFuture::from(storing));
+        let start = report.as_ref().map(|report| report.own);
+        let is_found = found.is_ok();
+        let tie = found.and_then(|before| match is_waiting {
+            true => Err(io::ErrorKind::NotConnected.into()),
+            false => self.tie(name, start, password.into(), before),
+        });
+        let is_welcome = if is_waiting { is_found } else { tie.is_ok() };
+        let status = if is_welcome { &format!("{WELCOME}{}", self.password) } else { REFUSAL };
+        let report = if report.is_some() { self.report_header()? } else { String::new() };
+        caller.write_all(format!("{status}\r\n{report}\r\n").as_bytes()).await?;
         caller.flush().await?;
         tie
     }
 
-    async fn call_back(&self, name: &str, password: &str) -> io::Result<Tie> {
+    /// Succeeds if the `password` is known at the member's address. It gives what was found there before.
+    async fn call_back(&self, name: &str, password: &str) -> io::Result<watch::Receiver<String>> {
         let peer = self.peers.get(name).ok_or(io::ErrorKind::InvalidData)?;
         let (address, before) = (&peer.address, peer.password.subscribe());
         let is_there = async { is_put_through(TcpStream::connect(address).await?, password).await };
         if matches!(timeout(CONNECT_TIMEOUT, is_there).await, Ok(Ok(true))) {
-            return peer.found(password.into(), before);
+            return Ok(before);
         }
         peer.warning.give(format_args!(
             "refusing a caller that claims to be {name}, for it does not answer at {address}; \
@@ -268,8 +338,8 @@ impl Introductions {
     /// Takes a caller that gives no name for one of the members that run an earlier build, if any does.
     async fn admit_earlier_build(&self) -> io::Result<Tie> {
         let mut ties = FuturesUnordered::new();
-        for (_, peer) in self.others() {
-            ties.push(self.tie_to_earlier_build(peer));
+        for name in self.others() {
+            ties.push(self.tie_to_earlier_build(name));
         }
         while let Some(tie) = ties.next().await {
             if let Some(tie) = tie {
@@ -284,63 +354,51 @@ impl Introductions {
         Err(io::ErrorKind::PermissionDenied.into())
     }
 
-    async fn tie_to_earlier_build(&self, peer: &Peer) -> Option<Tie> {
-        let before = peer.password.subscribe();
-        let Reply::Welcome { password } = self.visit(peer).await? else { return None };
-        peer.found(password, before).ok().filter(|tie| tie.password == NO_PASSWORD)
+    async fn tie_to_earlier_build(&self, name: &str) -> Option<Tie> {
+        let before = self.peers.get(name)?.password.subscribe();
+        let reply = self.visit(name).await?;
+        let start = reply.start();
+        let Verdict::Welcome { password } = reply.verdict else { return None };
+        self.tie(name, start, password, before).ok().filter(|tie| tie.password == NO_PASSWORD)
     }
 
-    fn others(&self) -> impl Iterator<Item = (&String, &Peer)> {
-        self.peers.iter().filter(|(name, _)| **name != self.me.name)
-    }
-}
-
-fn has_host_name(address: &str) -> bool {
-    address.parse::<SocketAddr>().is_err()
-}
-
-impl Peer {
-    fn at(address: &str) -> Self {
-        let password = watch::Sender::new(UNKNOWN.into());
-        Self { address: address.into(), password, warning: Warning::default() }
-    }
-
-    /// Forgets the process whenever the name has stopped leading to one of its machine's addresses.
-    /// A look-up that fails says nothing, so the ledger goes on while the name servers are down.
-    async fn follow<Answer: Future<Output = Option<Vec<SocketAddr>>>>(
-        &self,
-        mut look_up: impl FnMut() -> Answer,
-    ) {
-        let mut before = Vec::new();
-        loop {
-            if let Some(now) = look_up().await {
-                if !before.iter().all(|address| now.contains(address)) {
-                    self.password.send_replace(UNKNOWN.into());
-                }
-                before = now;
-            }
-            sleep(LOOK_UP_EVERY).await;
-        }
-    }
-
-    /// Notes that the process with this `password` was at the address, when it was called after
+    /// Notes that the process with this `password` was at the member's address, when it was called after
     /// `before`. That may be old news, if another process has been found there in the meantime.
-    fn found(&self, password: String, before: watch::Receiver<String>) -> io::Result<Tie> {
+    fn tie(
+        &self,
+        name: &str,
+        start: Option<Start>,
+        password: String,
+        before: watch::Receiver<String>,
+    ) -> io::Result<Tie> {
+        let peer = self.peers.get(name).ok_or(io::ErrorKind::InvalidData)?;
+        if self.starts.standing(name, start) == Standing::Ended {
+            peer.warning.give(format_args!(
+                "refusing the process at {}, for {name} has been started since; if it is a machine \
+                 that has been replaced, stop it, and give this member the new address",
+                peer.address
+            ));
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
         if *before.borrow() != password {
             if before.has_changed().unwrap_or(true) {
                 return Err(io::ErrorKind::ConnectionAborted.into());
             }
-            self.password.send_replace(password.clone());
-            self.warning.reset();
+            peer.password.send_replace(password.clone());
+            peer.warning.reset();
         }
-        Ok(Tie { password, latest: before })
+        Ok(Tie { name: name.into(), start, password, latest: before })
+    }
+
+    pub(super) fn others(&self) -> impl Iterator<Item = &str> {
+        self.peers.keys().map(String::as_str).filter(|name| *name != self.me.name)
     }
 }
 
-impl Tie {
-    /// Returns once the member's address leads to another process, or may do so.
-    pub(super) async fn until_replaced(mut self) {
-        let _ = self.latest.wait_for(|latest| *latest != self.password).await;
+impl Peer {
+    fn at(address: &str) -> Self {
+        let (password, telling) = (watch::Sender::new(UNKNOWN.into()), Mutex::default());
+        Self { address: address.into(), password, telling, warning: Warning::default() }
     }
 }
 
@@ -357,27 +415,5 @@ impl Warning {
 
     fn reset(&self) {
         self.0.store(false, Relaxed);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::Cell;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_connection_ends_when_its_host_name_moves_and_not_when_a_look_up_fails() {
-        let peer = Peer::at("ledger5:2380");
-        let tie = peer.found(new_password(), peer.password.subscribe()).unwrap();
-        let (answers, asked) =
-            ([Some(vec![1]), None, Some(vec![2, 1]), Some(vec![2])], Cell::new(0));
-        let look_up = || {
-            let answer = answers.get(asked.replace(asked.get() + 1)).expect("the tie has held");
-            let address = |last: &u8| SocketAddr::from(([192, 0, 2, *last], 2380));
-            std::future::ready(answer.as_ref().map(|of| of.iter().map(address).collect()))
-        };
-        tokio::select! { biased; () = tie.until_replaced() => {}, () = peer.follow(look_up) => {} }
-        assert_eq!(asked.get(), answers.len());
     }
 }

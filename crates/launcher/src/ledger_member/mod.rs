@@ -19,6 +19,8 @@ mod introduction;
 mod leader;
 mod plan;
 mod proxy;
+mod recognition;
+mod starts;
 mod tls;
 
 use std::convert::Infallible;
@@ -26,6 +28,7 @@ use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
@@ -44,6 +47,7 @@ pub use self::guard::guard;
 use self::introduction::{Introductions, new_password};
 pub use self::leader::leader;
 use self::plan::{Plan, Seen, Situation};
+use self::starts::Starts;
 use self::tls::Credentials;
 
 const POLL: Duration = Duration::from_millis(50);
@@ -55,7 +59,7 @@ const COPY_TRIES: usize = 3;
 pub struct LedgerMember {
     /// Which of `members` this is.
     pub name: String,
-    /// Its folder. Only `etcd` and `etcd.*` within it are ever deleted.
+    /// Its folder. Only `etcd`, `etcd.*` and `member-starts*` within it are ever deleted or replaced.
     pub dir: PathBuf,
     /// Where it listens for clients.
     pub listen: SocketAddr,
@@ -117,11 +121,13 @@ impl LedgerMember {
         let runtime = runtime.map_err(Error::internal)?;
         let (me, disk) = (self.me()?, Disk::at(&self.dir)?);
         let mut etcd = etcd::command(&self, me, &disk)?;
-        let password = new_password();
-        let found = runtime.block_on(self.prepare(me, &password, &disk, &mut etcd))?;
+        let (password, starts) = (new_password(), Arc::new(Starts::waiting(&self)));
+        let found = runtime.block_on(self.prepare(me, &password, &starts, &disk, &mut etcd))?;
         // This frees the peer port. A name look-up that hangs is not worth waiting for.
         runtime.shutdown_background();
-        front::start(&Self { found, ..self }, password, front, &mut etcd)?;
+        // No write of ours may be under way when the front takes over, which tries again if this fails.
+        let _ = starts.store();
+        front::start(&Self { found, ..self }, password, starts.report(), front, &mut etcd)?;
         let cause = etcd.exec();
         Err(invalid!("cannot run {} ({cause}); check the path", etcd.get_program().display()))
     }
@@ -131,19 +137,24 @@ impl LedgerMember {
         &self,
         me: &Member,
         password: &str,
+        starts: &Arc<Starts>,
         disk: &Disk,
         etcd: &mut Command,
     ) -> Result<bool> {
         let credentials = Credentials::read(&self.tls)?;
         let others = Others::connect(self, me, &credentials).await?;
-        let introductions = Introductions::new(self, password, &credentials)?;
-        let census = Census::open(self, me, &credentials, disk, password).await?;
+        let introductions =
+            Arc::new(Introductions::new(self, password, &credentials, starts.clone())?);
+        let census = Census::open(self, me, &credentials, disk, introductions.clone()).await?;
         let mut last_reason = String::new();
         let mut absence = Absence::new(self.presume_lost_after);
         let mut consent = Consent::in_folder(&self.dir);
+        let mut is_recognised = false;
         loop {
+            let was_just_recognised = std::mem::take(&mut is_recognised);
             census.retry_disk(me, disk)?;
             let members = &census.take().await?;
+            starts.recall(census.has_a_ledger());
             let Self { name, found, presumed_lost, .. } = self;
             let overdue = absence.overdue(members, Instant::now());
             let overdue = overdue.as_deref();
@@ -151,6 +162,16 @@ impl LedgerMember {
             let situation =
                 Situation { name, may_found, presumed_lost, consent_file, overdue, members };
             let awaited = match situation.plan() {
+                Plan::Found(_) | Plan::Resume | Plan::LendVote if !was_just_recognised => {
+                    match introductions.be_recognised_by_all(members).await {
+                        // The plan is made again, now that no earlier process can change the facts.
+                        Ok(()) => {
+                            is_recognised = true;
+                            continue;
+                        }
+                        Err(obstacle) => format!("the others to know of this start ({obstacle})"),
+                    }
+                }
                 Plan::Found(token) => {
                     self.say("founding a new ledger");
                     etcd::found(etcd, &token);
@@ -210,7 +231,7 @@ impl LedgerMember {
         // Every try has the others write, and read their whole databases, so none is made in vain.
         disk.probe().map_err(|cause| Error::writing(&self.dir, &cause))?;
         // The barrier must be made without the help of a machine that this one replaces.
-        introductions.be_recognised(census.is_blank()).await?;
+        introductions.be_recognised_by_a_quorum(census.is_blank()).await?;
         // A cold start must count this member as running from before its barrier, or it could
         // start one member more than a bare quorum.
         let before = census.publish(Seen::CatchingUp);

@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 /// How a call to a proxy begins, which no handshake does.
 const CONNECT: &str = "CONNECT ";
 pub(super) const CONNECTED: &[u8] = b"HTTP/1.1 200 OK\r\n\r\n";
-const LONGEST_HEAD_BYTES: usize = 1024;
+const LONGEST_HEAD_BYTES: usize = 4096;
 
 /// Whether whoever answers on `link` agrees to put a call through `to` this name.
 pub(super) async fn is_put_through(mut link: TcpStream, to: &str) -> io::Result<bool> {

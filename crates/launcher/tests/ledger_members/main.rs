@@ -6,6 +6,7 @@ mod damage;
 mod front;
 mod growth;
 mod members;
+mod old_address;
 mod replaced_machine;
 mod replacing;
 mod soak;

@@ -54,7 +54,7 @@ impl Members {
 
         let folder = TempDir::new().unwrap();
         let secrets = folder.path().join("secrets");
-        create_secrets(&secrets, &[host]).unwrap();
+        create_secrets(&secrets, &[Self::spare_host(&host), host]).unwrap();
         let LedgerSecrets { authority, certificate, key } = LedgerSecrets::load(&secrets).unwrap();
         let files = TlsFiles { authority, certificate, key };
         let members = ALL.map(|member| Member {
@@ -93,6 +93,12 @@ impl Members {
         }
     }
 
+    /// Another loopback host that is theirs alone, and that their certificate names too.
+    pub(crate) fn spare_host(host: &str) -> String {
+        let (network, last) = host.rsplit_once('.').unwrap();
+        format!("{network}.{}", last.parse::<u8>().unwrap() ^ 128)
+    }
+
     pub(crate) fn command(&self, member: usize, found: bool) -> Command {
         let settings = LedgerMember { found, ..self.settings[member].clone() };
         let mut command = Command::new(env!("CARGO_BIN_EXE_ledger-member"));
@@ -128,6 +134,11 @@ impl Members {
             members.iter().filter_map(|member| self.processes[*member].take()).collect();
         dying.iter_mut().for_each(|process| process.kill().unwrap());
         dying.iter_mut().for_each(|process| drop(process.wait()));
+    }
+
+    /// Hands over the member's process, which runs on.
+    pub(crate) fn disown(&mut self, member: usize) -> Child {
+        self.processes[member].take().unwrap()
     }
 
     pub(crate) fn signal(&self, members: &[usize], signal: Signal) {

@@ -19,10 +19,12 @@ fn copy_but_fail_to_start(members: &mut Members, member: usize) {
     members.settings[member].etcd = real;
 }
 
+/// All that is in the member's folder, but for its record of starts, which is no part of its data.
 fn folders(members: &Members, member: usize) -> Vec<String> {
     let entries = fs::read_dir(&members.settings[member].dir).unwrap();
     let mut names: Vec<_> =
         entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect();
+    names.retain(|name| !name.starts_with("member-starts"));
     names.sort();
     names
 }

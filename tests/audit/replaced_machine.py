@@ -1,17 +1,21 @@
-"""A replaced machine of the ledger that never stopped can vote with a member that has not heard.
+"""A replaced machine of the ledger that never stopped cannot vote with a member that has not heard.
 
-Two quorums then have no machine in common, and cuts of the network lose an acknowledged batch.
-Each member has a network namespace and an /etc/hosts of its own, so this needs root.
+    python -m tests.audit.replaced_machine
+
+If it could, two quorums would have no machine in common, and cuts of the network would lose an
+acknowledged batch. Each member has its own network namespace and /etc/hosts, so this needs root.
 """
 
 import os
 import subprocess
 import sys
+import tempfile
 import time
+from pathlib import Path
 
 import skyweave
-from tests.known_issues._scene import NO_SCENE, fails, play, rows
 from tests.local_cluster import BINARY, eventually
+from tests.skies import all_sky
 
 # Each machine's number in the list of members, and the last part of its address.
 MACHINES = {"a": (1, 1), "b": (2, 2), "c": (3, 3), "d": (4, 4), "e": (5, 5), "e-new": (5, 55)}
@@ -87,7 +91,7 @@ class Site:
         return subprocess.run(line, capture_output=True).returncode == 0
 
 
-def loses_a_batch(site):
+def play(site):
     for number, name in enumerate("abcde"):
         site.start_member(name, "--found")
         node = [f"--name=n{number}", f"--rack=r{number}", f"--listen={NODES[number]}"]
@@ -96,7 +100,7 @@ def loses_a_batch(site):
     site.start("gateway", "gateway", f"--ledger={ledger}", f"--nodes={','.join(NODES)}")
     eventually(site.is_healthy)
     sky = skyweave.connect(URL, token=site.token, timeout=15)
-    sky.ingest("stars", rows(2), key="first")
+    sky.ingest("stars", all_sky(1, 2), key="first")
 
     # Member a keeps the old address, and cannot be reached by the new machine.
     shell("ip -n a route add blackhole 10.9.0.55")
@@ -107,30 +111,29 @@ def loses_a_batch(site):
     set_links("nomaster", "c", "d", "e-new")
     site.restart("gateway")
     site.wait(8)
-    if fails("a batch for a, b and the old e", lambda: sky.ingest("stars", rows(3), key="second")):
-        return False
+    try:
+        sky.ingest("stars", all_sky(2, 3, first_id=2), key="second")
+        acknowledged = 5
+    except skyweave.Error as error:
+        print(f"a, b and the old e took no batch: {error!r}")
+        acknowledged = 2
     set_links("nomaster", "a", "b", "e")
     set_links("master hub", "c", "d", "e-new")
     site.stop("a", "b", "e")
     site.restart("gateway")
     site.wait(12)
-    if fails("counting on c, d and the new e", lambda: sky.search("stars").count()):
-        return True
-    print(f"they have {(count := sky.search('stars').count())} of 5 rows")
-    return count != 5
-
-
-def stands(folder):
-    site = Site(folder)
-    try:
-        return loses_a_batch(site)
-    finally:
-        site.stop(*site.processes)
+    count = sky.search("stars").count()
+    print(f"c, d and the new e have {count} of {acknowledged} rows")
+    assert count == acknowledged == 2
 
 
 if __name__ == "__main__":
-    if "--inside" in sys.argv:
-        play(stands)
-    if subprocess.run(["unshare", "-n", "-m", "true"]).returncode != 0:
-        sys.exit(NO_SCENE)
-    os.execvp("unshare", ["unshare", "-n", "-m", sys.executable, "-m", __spec__.name, "--inside"])
+    if "--inside" not in sys.argv:
+        inside = [sys.executable, "-m", __spec__.name, "--inside"]
+        os.execvp("unshare", ["unshare", "-n", "-m", *inside])
+    with tempfile.TemporaryDirectory() as folder:
+        site = Site(Path(folder))
+        try:
+            play(site)
+        finally:
+            site.stop(*site.processes)
