@@ -18,7 +18,6 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the README's [known issues](../README.md#known-issues).
 
-- [A drain that was confirmed can be undone, if it was asked for twice beside another](bug-confirmed_drain_is_undone.md)
 - [Two kinds of CSV with no text in their ids are refused](bug-csv_ids_that_are_empty.md)
 - [With one member of the ledger gone, a loss of power leaves the cluster down until a person acts](bug-lost_machine_stops_a_cold_start.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
@@ -341,6 +340,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
 - [A comment that ended in a carriage return swallowed the rest of a statement](bug-comment_swallows_the_next_line.md)
 - [Some CSV files whose header starts with `#` lost their first row](bug-commented_header_looks_like_a_comment.md)
+- [A drain that was confirmed could be undone, if it was asked for twice beside another](bug-confirmed_drain_is_undone.md)
 - [A VOTable's frame was ignored if it was defined after the rows](bug-coosys_after_its_table.md)
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
 - [Every relation of DuckDB was refused after `SET explain_output='all'`](bug-explain_output_refuses_relations.md)

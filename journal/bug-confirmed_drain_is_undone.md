@@ -1,6 +1,6 @@
-# A drain that was confirmed can be undone, if it was asked for twice beside another
+# A drain that was confirmed could be undone, if it was asked for twice beside another
 
-**This is open.** No row is at risk. It was caused by [the fix for two drains at once](bug-two_drains_pass_the_rack_check.md).
+No row was at risk. It was caused by [the fix for two drains at once](bug-two_drains_pass_the_rack_check.md).
 
 **Found by** an independent tester of that fix.
 
@@ -8,8 +8,10 @@
 
 **Cause.** The second call finds too few racks after its own entry, and undoes the drain, though its entry changed nothing.
 
-**Why the fix stays.** The bug that it mended needs only two calls, and silently left the cluster with a weaker promise. This one needs three, one of which is told of the refusal.
+**Fix.** The ledger decides. A gateway now proposes `Entry::Drain`, which says how many racks must still serve, and which is void if fewer would. Nothing is undone any more, so a gateway that dies halfway leaves nothing behind either.
+It is a new kind of entry, so the drains in an old log replay as they did.
 
-**What is left to try.** The ledger could tell a gateway whether its entry changed the node's status. There was no time for that.
+**What was not done.** The ledger could have told a gateway whether its entry changed the node's status. But the first call's undo could then still cancel what the second had been told, for the second finds the node draining and succeeds.
 
-**Its test** is [`confirmed_drain_is_undone.py`](../tests/known_issues/confirmed_drain_is_undone.py), which is expected to fail.
+**Tests.** `a_drain_that_would_take_a_needed_rack_is_void_and_undoes_no_other`, in `crates/ledger/tests/state.rs`, and
+`test_a_drain_that_was_confirmed_stands_though_others_race_with_it`, in `tests/cluster/test_upkeep.py`. The second is the script that showed the bug, with a stricter check. It fails on 9d90355.

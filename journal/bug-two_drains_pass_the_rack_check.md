@@ -12,4 +12,4 @@
 
 **Cost.** Both drains may be refused, and one can then be asked for again. If the gateway dies between the two steps, its drain stands, and its caller gets an error.
 
-**Independent check.** On `7777dbd`, 20 races of two drains and 12 races of five or six never emptied a rack, though sometimes both drains of a rack were refused. On `f6cf2d5` the fix showed a flaw of its own. If a node is drained twice at once while its rack mate is drained too, one call can succeed and the other's undo can put the node back in service. That showed in both of two runs, after about 20 tries each, and not in 150 tries without the duplicate call. A gateway that dies before its undo was not tried. That flaw [is open](bug-confirmed_drain_is_undone.md).
+**Independent check.** On `7777dbd`, 20 races of two drains and 12 races of five or six never emptied a rack, though sometimes both drains of a rack were refused. On `f6cf2d5` the fix showed a flaw of its own. If a node is drained twice at once while its rack mate is drained too, one call can succeed and the other's undo can put the node back in service. That showed in both of two runs, after about 20 tries each, and not in 150 tries without the duplicate call. A gateway that dies before its undo was not tried. [The fix for that flaw](bug-confirmed_drain_is_undone.md) has replaced this one.

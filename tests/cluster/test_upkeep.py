@@ -144,6 +144,19 @@ def test_two_drains_at_once_do_not_take_a_rack_that_is_needed(tmp_path):
                 cluster.operate("join", each["address"])
 
 
+def test_a_drain_that_was_confirmed_stands_though_others_race_with_it(tmp_path):
+    names = ["node-0", "node-5", "node-0"]
+    with Cluster(tmp_path, "--nodes=10", "--gateways=2") as cluster, ThreadPoolExecutor(3) as pool:
+        for _ in range(150):
+            drains = list(pool.map(lambda name: cluster.operate("drain", name, check=False), names))
+            status = {each["name"]: each["status"] for each in cluster.health()["nodes"]}
+            is_confirmed = [drain.returncode == 0 for drain in drains]
+            assert is_confirmed in ([True, False, True], [False, True, False])
+            assert [status[name] != "serving" for name in names] == is_confirmed
+            for each in cluster.processes(role="node", rack="rack-0"):
+                cluster.operate("join", each["address"])
+
+
 def test_cells_that_fill_up_are_divided_and_spread(tmp_path):
     with running(tmp_path, "--nodes=10", "--rows-per-cell=2000") as (cluster, sky), in_use(sky):
         sky.ingest("crowd", crowds(5, 200_000, spread_arcsec=900))

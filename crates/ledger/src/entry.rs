@@ -48,6 +48,8 @@ pub enum Entry {
     /// A [`Change::Drop`] as a log of format 9 has it, which must still do just what it did then.
     /// It took effect even if its name had passed to a newer catalog. Nothing proposes one any more.
     DropOfFormat9(String, Version),
+    /// A [`Change::Drain`] that is void unless at least this many racks would still serve.
+    Drain(String, usize),
 }
 
 impl Entry {

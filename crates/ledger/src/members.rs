@@ -121,6 +121,18 @@ impl Members {
         self.serving().map(|node| self.rack(node)).collect::<BTreeSet<_>>().len()
     }
 
+    /// Succeeds if at least the `needed` number of racks have nodes that take cells.
+    pub fn check_racks(&self, needed: usize) -> Result<()> {
+        let racks = self.racks();
+        if racks < needed {
+            return Err(invalid!(
+                "{racks} racks cannot be sure to survive the loss of one rack and one node; \
+                 use {needed}, or start the gateway with --accept-weaker-promise"
+            ));
+        }
+        Ok(())
+    }
+
     /// The nodes that still have the disks of `holders`.
     pub fn having(&self, holders: &[Holder]) -> Nodes {
         let is_there = |holder: &&Holder| {
@@ -198,7 +210,7 @@ impl Members {
         self.count();
     }
 
-    pub(crate) fn drain(&mut self, name: &str, now: Epoch) -> Result<()> {
+    pub(crate) fn drain(&mut self, name: &str, racks_needed: usize, now: Epoch) -> Result<()> {
         let mut after = self.clone();
         let node = after.called(name)?;
         if node.status != Status::Serving {
@@ -211,6 +223,7 @@ impl Members {
                 "the other nodes could not keep every row safe without '{name}'; join another first"
             ));
         }
+        after.check_racks(racks_needed)?;
         *self = after;
         self.count();
         Ok(())

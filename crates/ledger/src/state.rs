@@ -160,6 +160,9 @@ impl State {
                 self.retire(freed);
                 return Ok(version);
             }
+            Entry::Drain(node, racks) => {
+                Arc::make_mut(&mut self.members).drain(&node, racks, self.calendar.now)?
+            }
             Entry::Restore(contents, epoch) => {
                 return self.restore(contents, epoch, since.unwrap_or(position));
             }
@@ -251,7 +254,7 @@ impl State {
                 return Ok(self.calendar.horizon);
             }
             Change::Drain(node) => {
-                Arc::make_mut(&mut self.members).drain(&node, self.calendar.now)?;
+                Arc::make_mut(&mut self.members).drain(&node, 0, self.calendar.now)?;
                 return Ok(self.version());
             }
             Change::Serve(node) => {

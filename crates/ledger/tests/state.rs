@@ -417,6 +417,16 @@ fn of_two_claims_to_one_term_the_first_wins() {
 }
 
 #[test]
+fn a_drain_that_would_take_a_needed_rack_is_void_and_undoes_no_other() {
+    let mut cluster = Cluster::new();
+    cluster.apply(Entry::Join(vec![Member { rack: "0".into(), ..member(5, 5) }])).unwrap();
+    let drains = ["0", "5", "0"].map(|node| cluster.apply(Entry::Drain(node.into(), 5)).is_ok());
+    assert_eq!(drains, [true, false, true]);
+    let statuses = [0, 5].map(|node| cluster.0.members.status(NodeId(node)));
+    assert_eq!(statuses, [Status::Draining, Status::Serving]);
+}
+
+#[test]
 fn a_draining_node_stays_for_a_batch_that_may_have_been_staged_on_it() {
     let mut cluster = Cluster::new();
     let commit = cluster.staged("a");

@@ -37,6 +37,7 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         _ if *is_void => {}
         Entry::Claim(name, _) => trace.note("terms", name),
         Entry::Change(change, _) => trace.note("changes", format_args!("{change:?}, {version}")),
+        Entry::Drain(node, _) => trace.note("changes", format_args!("Drain({node:?}), {version}")),
         Entry::Hold(_) => trace.count("holds", 1),
         Entry::Join(members) => trace.note("joins", format_args!("{members:?}")),
         Entry::Decide(_, Decision::Beat(_)) => {

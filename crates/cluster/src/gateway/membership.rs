@@ -55,18 +55,12 @@ impl Gateway {
                 "the node at {absent} has never answered{why}; start it"
             )));
         }
-        self.check_racks(state)
+        let racks = state.members.check_racks(self.racks_needed());
+        racks.map_err(|refusal| Error::Unavailable(refusal.to_string()))
     }
 
-    pub(super) fn check_racks(&self, state: &State) -> Result<()> {
-        let racks = state.members.racks();
-        if racks < RACKS_FOR_THE_FULL_PROMISE && !self.settings.accepts_weaker_promise {
-            return Err(Error::Unavailable(format!(
-                "{racks} racks cannot be sure to survive the loss of one rack and one node; \
-                 use {RACKS_FOR_THE_FULL_PROMISE}, or start the gateway with --accept-weaker-promise"
-            )));
-        }
-        Ok(())
+    pub(super) fn racks_needed(&self) -> usize {
+        if self.settings.accepts_weaker_promise { 0 } else { RACKS_FOR_THE_FULL_PROMISE }
     }
 
     /// Puts the node at `address` in service, whether it is new or had been drained.

@@ -43,7 +43,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
-use skyweave_error::{Error, Result, invalid};
+use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Entry, Ledger, Mark, State, Version};
 use skyweave_protocol::{
     Acknowledgement, CatalogSummary, Chart, Connect, Handover, Heading, Health, Ingest, Metrics,
@@ -200,7 +200,7 @@ impl Gateway {
     fn check_change(&self, state: State, change: &Change, as_of: Version) -> Result<()> {
         let after = state.after(change, as_of)?;
         match change {
-            Change::Drain(_) => self.check_racks(&after).map_err(|error| invalid!("{error}")),
+            Change::Drain(_) => after.members.check_racks(self.racks_needed()),
             _ => Ok(()),
         }
     }
@@ -264,16 +264,12 @@ impl Service for Gateway {
         let Moment { version: as_of, era } = as_of;
         self.check_fenced(as_of, era).await?;
         self.check_change(self.latest().await?, &change, as_of)?;
-        let (version, after) = self.roster.propose(&Entry::Change(change.clone(), as_of)).await?;
-        // Another drain may have passed the same check at the same time.
-        if let Change::Drain(name) = &change
-            && let Err(refusal) = self.check_racks(&after)
-        {
-            let undone =
-                self.roster.record(&Entry::Change(Change::Serve(name.clone()), version)).await;
-            undone.map_err(|error| Error::OutcomeUnknown(error.to_string()))?;
-            return Err(invalid!("{refusal}"));
-        }
+        let entry = match &change {
+            // The ledger counts the racks again, for another drain may be passing the same check.
+            Change::Drain(name) => Entry::Drain(name.clone(), self.racks_needed()),
+            _ => Entry::Change(change.clone(), as_of),
+        };
+        let (version, _) = self.roster.propose(&entry).await?;
         tracing::info!(?change, version = version.0, "changed");
         Ok(version)
     }
