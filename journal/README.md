@@ -349,6 +349,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
 - [A replaced machine of the ledger that never stopped could vote with a member that had not heard of the change](bug-member_keeps_an_old_address.md)
 - [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
+- [A gateway that was left running claimed the empty nodes of the next cluster](bug-old_gateway_claims_new_nodes.md)
 - [A receipt that read its pairs later could give those of a restored store](bug-receipt_outlives_a_restore.md)
 - [A result that was held while an older back-up was restored gave other rows](bug-result_outlives_a_restore.md)
 - [An S3 key with brackets read another object](bug-s3_key_with_brackets.md)

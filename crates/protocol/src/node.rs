@@ -93,8 +93,10 @@ pub type Wanted = (SegmentId, Option<Vec<usize>>);
 /// Who is greeting a node.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Hello {
-    /// The cluster. A new disk joins the first that greets it.
+    /// The cluster.
     pub cluster: ClusterId,
+    /// A new disk joins the first cluster that names it here.
+    pub claims: Option<DiskId>,
     /// A position that its ledger has reached.
     pub position: Position,
     /// Nothing that began before this can be committed any more.
@@ -110,6 +112,8 @@ pub struct Greeting {
     pub rack: String,
     /// The disk that it has now.
     pub disk: DiskId,
+    /// Whether that disk is the cluster's. If not, it is new, and nothing of the greeting was kept.
+    pub is_claimed: bool,
     /// Changes whenever it may have lost rows that it confirmed: when the process starts, perhaps
     /// on an older disk, and when it finds that something it staged is gone.
     pub incarnation: u64,

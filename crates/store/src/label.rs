@@ -76,6 +76,11 @@ impl Label {
         ))
     }
 
+    pub(crate) fn is_claimed(&self, disk: &dyn Disk) -> Result<bool> {
+        let look = || owner_of(disk).map_err(|cause| unwritable(disk.path(), &cause));
+        Ok(self.owner.lock().is_some() || look()?.is_some())
+    }
+
     /// The names of the disk's files, if this label and no other is among them.
     ///
     /// Another disk can be mounted in the folder at any moment. Since the label and the names come

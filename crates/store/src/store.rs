@@ -89,6 +89,11 @@ impl Store {
         self.packs.label.claim(&*self.packs.disk, cluster, node)
     }
 
+    /// Whether any cluster has claimed the disk.
+    pub fn is_claimed(&self) -> Result<bool> {
+        self.packs.label.is_claimed(&*self.packs.disk)
+    }
+
     fn confirm_label(&self) -> Result<()> {
         self.packs.label.restore(&*self.packs.disk)
     }

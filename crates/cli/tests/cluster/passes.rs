@@ -129,7 +129,8 @@ async fn served(address: &str, authority_pem: &[u8], pass: Option<&str>) -> Vec<
     };
     let (node, forged) = (connect(address).unwrap(), Forgery::new());
     let (disk, epoch, staging) = (DiskId(fresh_id()), Epoch(0), StagingId::fresh());
-    let hello = Hello { cluster: ClusterId::fresh(), position: Position(0), fence: epoch };
+    let hello =
+        Hello { cluster: ClusterId::fresh(), claims: None, position: Position(0), fence: epoch };
     fn errand<Item>(disk: DiskId) -> Errand<Item> {
         Errand {
             disk,

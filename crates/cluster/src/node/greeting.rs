@@ -29,17 +29,31 @@ impl StorageNode {
         let mut measured = self.greetings.0.clone().lock_owned().await;
         let (store, now) = (self.store.clone(), Instant::now());
         let greet = move || {
-            store.claim(hello.cluster, &name)?;
-            store.note_position(hello.position.0);
+            let disk = store.disk();
+            let is_claimed = hello.claims == Some(disk) || store.is_claimed()?;
+            if is_claimed {
+                store.claim(hello.cluster, &name)?;
+                store.note_position(hello.position.0);
+            }
             let highest_position = Position(store.highest_position());
             measured.take_if(|(_, at)| now - *at >= USAGE_LASTS);
             let (usage, _) = *measured.get_or_insert_with(|| (store.usage(), now));
-            let disk = store.disk();
-            Ok(Greeting { name, rack, disk, incarnation, highest_position, usage, condition })
+            Ok(Greeting {
+                name,
+                rack,
+                disk,
+                is_claimed,
+                incarnation,
+                highest_position,
+                usage,
+                condition,
+            })
         };
         let greeting = self.workers.blocking(greet).await?;
-        self.is_disk_own.store(true, Relaxed);
-        self.fence.fetch_max(hello.fence.0, Relaxed);
+        if greeting.is_claimed {
+            self.is_disk_own.store(true, Relaxed);
+            self.fence.fetch_max(hello.fence.0, Relaxed);
+        }
         Ok(greeting)
     }
 }
@@ -67,7 +81,8 @@ mod tests {
                 (Scratch::in_memory(), Arc::new(|_| unreachable!()));
             let node =
                 StorageNode::new(name, "1", store.clone(), spill, Workers::inline(), nobody, None);
-            assert_eq!(node.greet(Hello { cluster, position, fence }).await.is_ok(), is_owner);
+            let hello = Hello { cluster, claims: None, position, fence };
+            assert_eq!(node.greet(hello).await.is_ok(), is_owner);
             node.settle(staging, Some(Position(7)));
             node.settle(staging, None);
             assert_eq!(store.highest_position() == 7, is_owner);
@@ -81,7 +96,7 @@ mod tests {
         let (store, spill) = (Store::on(Arc::new(disk.clone())).unwrap(), Scratch::in_memory());
         let node = StorageNode::new("a", "1", store.into(), spill, Workers::inline(), nobody, None);
         let (position, fence) = Default::default();
-        let hello = Hello { cluster: ClusterId::fresh(), position, fence };
+        let hello = Hello { cluster: ClusterId::fresh(), claims: None, position, fence };
         let free_bytes = async || node.answer_greeting(hello).await.unwrap().usage.free_bytes;
         let before = free_bytes().await;
         disk.state().total_bytes = 1 << 50;

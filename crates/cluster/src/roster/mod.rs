@@ -302,12 +302,26 @@ impl Roster {
 
     async fn greet(&self, address: &str, cluster: ClusterId, state: &State) -> Option<Member> {
         let began = Instant::now();
-        let hello = Hello { cluster, position: state.position, fence: state.calendar.fence };
+        let (position, fence) = (state.position, state.calendar.fence);
         let greeted = async {
             let peer = self.peers.get(address)?;
-            // A link may first report a failure from before its node came back.
-            let answer = peer.check(peer.far.greet(hello).or_else(|_| peer.far.greet(hello))).await;
-            answer.inspect(|greeting| peer.note_disk(&greeting.condition))
+            let greet = |claims| {
+                let (far, hello) = (&peer.far, Hello { cluster, claims, position, fence });
+                // A link may first report a failure from before its node came back.
+                peer.check(far.greet(hello).or_else(move |_| far.greet(hello)))
+            };
+            let mut greeting = greet(None).await?;
+            if !greeting.is_claimed {
+                // This process may have outlived its cluster, and the disk be meant for the next one.
+                // So it claims only a disk that it saw before it last heard from its own ledger.
+                self.with_ledger(|ledger| async move { ledger.latest().await }).await?;
+                greeting = greet(Some(greeting.disk)).await?;
+            }
+            if !greeting.is_claimed {
+                return Err(Error::Unavailable("its disk changed while it was greeted".into()));
+            }
+            peer.note_disk(&greeting.condition);
+            Ok(greeting)
         };
         let answer = greeted.await;
         if let Ok(greeting) = &answer {

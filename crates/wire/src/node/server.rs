@@ -72,8 +72,10 @@ impl Handler for Port {
             }
             _ if role != Some(Role::Gateway) => return Err(Error::Denied(GATEWAYS_ONLY.into())),
             Request::Greet(hello, rules) => {
-                rules.into_iter().for_each(|rules| self.1.heed(rules));
-                single(&self.0.greet(hello).await?, &[])
+                let greeting = self.0.greet(hello).await?;
+                // A gateway of another cluster has no say in who may send to this node.
+                rules.into_iter().filter(|_| greeting.is_claimed).for_each(|it| self.1.heed(it));
+                single(&greeting, &[])
             }
             Request::Stage { numbers, .. } if numbers.len() != batches.len() => {
                 return Err(Error::internal("segments and their numbers do not tally"));
