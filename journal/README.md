@@ -19,7 +19,6 @@ A fix that has no such paragraph has been checked only by its author and its tes
 These are the README's [known issues](../README.md#known-issues).
 
 - [Two kinds of CSV with no text in their ids are refused](bug-csv_ids_that_are_empty.md)
-- [With one member of the ledger gone, a loss of power leaves the cluster down until a person acts](bug-lost_machine_stops_a_cold_start.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
@@ -445,6 +444,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [Receipts and answers that said what was not so](0100-receipts-that-said-what-was-not-so.md)
 - [Following a catalog](0101-following-a-catalog.md)
 - [How only one process at a time speaks for each member of the ledger](0080-one-process-for-each-member.md)
+- [Why a cold start waits for a member of the ledger that is gone](bug-lost_machine_stops_a_cold_start.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)

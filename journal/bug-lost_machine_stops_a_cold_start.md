@@ -2,9 +2,9 @@
 
 **Found by** the independent search of commit 5aa71dc.
 
-**This bug is open,** because no fix can keep P24. It breaks P65 of [the promises](../docs/promises.md). A site can choose otherwise, with a setting that is off by default.
+**This is a limit, and [the page on clusters](../docs/cluster.md#a-cold-start-needs-all-five-members) states it.** No fix can keep P24 of [the promises](../docs/promises.md), so P65 gives way. A site can choose otherwise, with a setting that is off by default.
 
-**How it shows.** In `lost_machine_stops_a_cold_start.py`, one of the ledger's five members is gone for good. Then the power fails, or two
+**How it shows.** One of the ledger's five members is gone for good. Then the power fails, or two
 other members restart together. The cluster stays down, though four members run on sound disks. Nothing is lost: it answers again as soon as
 an empty replacement is started.
 
@@ -50,7 +50,7 @@ It counts as one of P24's two disks, so such a start survives one more old, dama
 `crates/launcher/src/ledger_member/absence.rs` says why one is safe even if the members disagree on who it is. Without the setting, start a replacement on an empty folder, or use
 `--presume-lost`, as [the page on clusters](../docs/cluster.md#when-members-of-the-ledger-return) says.
 
-**The tests.** [`lost_machine_stops_a_cold_start.py`](../tests/known_issues/lost_machine_stops_a_cold_start.py) shows the default, and is expected to fail.
+**The tests.** [`test_cold_start.py`](../tests/cluster/test_cold_start.py) checks the default: the members wait, say for whom, and go on once it is replaced.
 `with_the_standing_setting_four_start_cold_by_themselves_though_one_has_an_old_disk`, in `crates/launcher/tests/ledger_members/main.rs`, shows the setting.
 The script that first showed the bug was also run with `--presume-lost-after 10`, and the cluster came back with all its rows in both cases. That script had to be
 adapted first: it took a member's addresses from etcd's `--listen` flags, which now name local sockets.

@@ -1,6 +1,6 @@
 """The bugs that are still open, each as a script that shows it.
 
-    .venv/bin/python -m tests.known_issues.lost_machine_stops_a_cold_start    # one of them
+    .venv/bin/python -m tests.known_issues.NAME    # one of them
     .venv/bin/python -m pytest tests -m known_issue    # all of them, side by side
 
 A script prints what it saw. It exits with 1 while its bug stands, with 0 once that is fixed, and
