@@ -337,6 +337,7 @@ These are the README's [known issues](../README.md#known-issues).
 ### Fixed or looked into, and not yet checked independently
 
 - [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
+- [A column that began without a unit took janskys and then millijanskys](bug-column_without_a_unit_takes_any.md)
 - [A comment that ended in a carriage return swallowed the rest of a statement](bug-comment_swallows_the_next_line.md)
 - [Some CSV files whose header starts with `#` lost their first row](bug-commented_header_looks_like_a_comment.md)
 - [A drain that was confirmed could be undone, if it was asked for twice beside another](bug-confirmed_drain_is_undone.md)
@@ -445,6 +446,9 @@ These are the README's [known issues](../README.md#known-issues).
 - [Following a catalog](0101-following-a-catalog.md)
 - [How only one process at a time speaks for each member of the ledger](0080-one-process-for-each-member.md)
 - [Why a cold start waits for a member of the ledger that is gone](bug-lost_machine_stops_a_cold_start.md)
+- [The ledger's old formats are read in one place](0105-ledger-format-11.md)
+- [A catalog's columns change without rewriting anything](0106-catalogs-that-change.md)
+- [A batch replaces others in one version](0107-replacing-batches.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)

@@ -44,6 +44,14 @@ def test_a_column_that_began_without_a_unit_never_holds_two(sky, name, is_load):
         send(2, "mJy")
 
 
+def test_a_column_without_a_unit_takes_the_first_that_it_is_given(sky, name):
+    before = sky.ingest(name, fluxes("")).version
+    sky.ingest(name, fluxes("Jy"))
+    sky.ingest(name, fluxes(""))
+    assert sky.search(name).to_astropy()["flux"].unit == "Jy"
+    assert sky.search(name, at=before).to_astropy()["flux"].unit is None
+
+
 def test_a_repeat_gets_its_receipt_though_it_now_names_a_unit(sky, name):
     first = sky.ingest(name, fluxes(""), key="a")
     assert sky.ingest(name, fluxes("Jy"), key="a").version == first.version

@@ -9,7 +9,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any, Literal
 
 from skyweave import _arguments, _batch, _html, _native
-from skyweave._arguments import flag, integer, radius_arcsec, text, timeout_seconds
+from skyweave._arguments import flag, integer, radius_arcsec, text, texts, timeout_seconds
 from skyweave._call import Call
 from skyweave._follower import Follower
 from skyweave._question import Pairing, Question, Statement, version
@@ -67,6 +67,8 @@ class Sky:
         match: str | Sequence[str] | None = None,
         radius: Any = None,
         part: tuple[int, int] | None = None,
+        evolve: bool = False,
+        replaces: str | Sequence[str] | None = None,
         timeout: float | None = None,
         progress: bool | None = None,
     ) -> Receipt:
@@ -84,10 +86,15 @@ class Sky:
             radius: One radius, or a dict of one for each catalog, which makes `match` optional.
             part: `(i, n)` makes this part i, from 0, of a bulk load. Its n parts share a key,
                 may be sent at once from anywhere, and become visible together.
+            evolve: Lets the table add columns to the catalog, leave some out, or widen a type
+                without loss. Rows that lack a column have nulls in it.
+            replaces: The key of a batch, or a list of keys, to retract in the version that
+                stores this one. No version has both the old rows and the new, or neither.
 
         Raises:
             InvalidInput: Nothing was applied.
-            Conflict: The key was used with other data.
+            NotFound: There is no such catalog to match, or no such batch to replace.
+            Conflict: The key was used with other data, or a batch to replace is retracted already.
             Unavailable: The batch did not and will not commit.
             OutcomeUnknown: It may have, as after Ctrl-C. Send the same key again.
 
@@ -101,6 +108,7 @@ class Sky:
         catalog, names = text("catalog", catalog), Names.checked(id, ra, dec, unit, frame)
         key = None if key is None else text("key", key)
         matches, part = _batch.matches(match, radius), None if part is None else _batch.part(part)
+        changes = flag("evolve", evolve), texts("replaces", replaces)
         native = self._open()
         with (
             _batch.spare_key(key) as spare_key,
@@ -112,7 +120,7 @@ class Sky:
                 rows = stack.enter_context(
                     sending("table", table, names, call, known_names, key=key)
                 )
-            fields = native.ingest(rows, catalog, (key, spare_key), matches, part, call)
+            fields = native.ingest(rows, catalog, (key, spare_key), matches, part, changes, call)
             return self._receipt(native, catalog, fields, timeout)
 
     def receipt(self, catalog: str, key: str, *, timeout: float | None = None) -> Receipt | None:

@@ -3,6 +3,8 @@
 Commit 5aa71dc made `written-by-5aa71dc.tar.xz`. It has a `store`, opened with `rows_per_cell=1000`
 and filled by `history.live`, and a back-up of that in `vault`. It also made the store in
 `folded-by-5aa71dc.tar.xz`, by `live_past_a_checkpoint`.
+
+Commit 9d90355 made the same three, which are all in `written-by-9d90355.tar.xz`.
 """
 
 import shutil
@@ -28,10 +30,9 @@ def expected(tmp_path_factory):
         return version, history.answers(sky, version)
 
 
-@pytest.fixture
-def earlier(tmp_path):
-    for name in ["written", "folded"]:
-        archive = Path(__file__).with_name(f"{name}-by-5aa71dc.tar.xz")
+@pytest.fixture(params=["5aa71dc", "9d90355"])
+def earlier(request, tmp_path):
+    for archive in Path(__file__).parent.glob(f"*-by-{request.param}.tar.xz"):
         subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)
     return tmp_path
 
@@ -60,6 +61,7 @@ def test_its_place_takes_another_back_up(earlier, expected):
     assert_same_and_goes_on(earlier / "copy", expected)
 
 
+@pytest.mark.parametrize("earlier", ["5aa71dc"], indirect=True)
 def test_its_packs_are_rewritten_so_that_they_say_whose_they_are(earlier):
     segments = earlier / "store" / "segments"
     shutil.copytree(segments, earlier / "before")
@@ -71,6 +73,17 @@ def test_its_packs_are_rewritten_so_that_they_say_whose_they_are(earlier):
     assert formats == [{2}, {3}]
     # That build cannot read such packs, and refuses a folder whose label it does not know.
     assert [label.name[:7] for label in segments.glob("disk-*")] == ["disk-v3"]
+
+
+def test_its_catalogs_can_change_and_still_know_their_old_batches(earlier, expected):
+    version, answers = expected
+    with skyweave.open(earlier / "store") as sky:
+        new = history.NAMES.slice(0, 1).drop_columns("nothing").append_column("nothing", [[1.5]])
+        sky.ingest("names", new.append_column("added", [[1]]), evolve=True)
+        sky.ingest("seen", visit(1).drop_columns("mag"), replaces="visit-1", evolve=True)
+        assert rows_of(sky, "names")["nothing"].null_count == 2
+        assert history.send(sky, "visit-3", history.VISITS["visit-3"]).version < version
+        assert history.answers(sky, version)["names", version] == answers["names", version]
 
 
 def visit(number):

@@ -272,3 +272,29 @@ def test_a_visit_whose_matches_have_megabytes_of_descriptions_is_relayed(sky, na
     eventually(lambda: is_direct(sky.ingest(name, VISIT, match=wide[:2], radius=1)))
     receipt = sky.ingest(name, VISIT, match=wide, radius=1)
     assert not is_direct(receipt) and sorted(receipt.matches) == wide
+
+
+def test_visits_with_older_columns_still_go_directly_and_are_known_again(cluster, name):
+    old = VISIT.append_column("flags", pa.array([1] * len(VISIT), pa.int16()))
+    old = old.append_column("late", pa.nulls(len(old), pa.float64()))
+    new = with_column(VISIT.slice(0, 2000), "id", range(2000))
+    new = new.append_column("band", pa.array(["g"] * 2000))
+    new = new.append_column("flags", pa.array([2**40] * 2000))
+    with cluster.connect() as sky:
+        prepare(sky, name, old)
+        send = partial(sky.ingest, name, match="stars", radius=2, evolve=True)
+        before = send(old, key="before")
+        relayed(cluster, name, new, evolve=True)
+        after = send(old, key="after")
+        assert is_direct(before) and is_direct(after)
+        for receipt in [before, after]:
+            again = send(old, key=receipt.key)
+            assert (again.version, pairs(again)) == (receipt.version, pairs(before))
+        with pytest.raises(skyweave.InvalidInput, match="no column 'band'"):
+            sky.ingest(name, old)
+        assert sky.search(name, where="flags = 1 AND band IS NULL").count() == 2 * len(old)
+
+        # The nodes report the first values of a column, so it cannot take another type afterwards.
+        assert is_direct(send(VISIT.append_column("late", pa.array([0.5] * len(VISIT)))))
+        with pytest.raises(skyweave.InvalidInput, match="column 'late'"):
+            send(VISIT.append_column("late", pa.array(["text"] * len(VISIT))))

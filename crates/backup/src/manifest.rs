@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Contents, Mark, Origin, Version};
+use skyweave_ledger::{Contents, Mark, OldContents, Origin, Version};
 use skyweave_store::ClusterId;
 
 use crate::ownership::Source;
@@ -12,14 +12,14 @@ use crate::{Place, ownership};
 
 /// Back-ups outlive releases, and are the way from one ledger's format to the next. So this is apart
 /// from that one, and a release that raises it must go on reading the older ones.
-const FORMAT: u64 = 1;
+const FORMAT: u64 = 2;
 
 /// The one field of the first line that every format has.
 const FORMAT_FIELD: &str = "skyweave_backup_format";
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Manifest {
-    pub(crate) contents: Contents,
+pub(crate) struct Manifest<Of = Contents> {
+    pub(crate) contents: Of,
     /// The name of each segment's file, in the order of the contents.
     pub(crate) files: Vec<String>,
     /// Tells its store from a copy of that store's folder. Earlier releases neither write nor read it.
@@ -54,14 +54,19 @@ impl Manifest {
         let first_line = bytes.iter().position(|&byte| byte == b'\n').ok_or_else(damaged)?;
         let (heading, body) = bytes.split_at(first_line + 1);
         let heading: Value = serde_json::from_slice(heading).map_err(|_| damaged())?;
+        let is_whole = heading["checksum"] == checksum(body);
+        let senseless =
+            |cause| format!("is whole, but makes no sense ({cause}); please report this");
         match heading[FORMAT_FIELD].as_u64().ok_or_else(damaged)? {
             newer if newer > FORMAT => Err(format!(
                 "has format {newer}, and this Skyweave reads only up to {FORMAT}; upgrade it"
             )),
-            FORMAT if heading["checksum"] == checksum(body) => serde_json::from_slice(body)
-                .map_err(|cause| {
-                    format!("is whole, but makes no sense ({cause}); please report this")
-                }),
+            FORMAT if is_whole => serde_json::from_slice(body).map_err(senseless),
+            1 if is_whole => {
+                let Manifest::<OldContents> { contents, files, mark } =
+                    serde_json::from_slice(body).map_err(senseless)?;
+                Ok(Self { contents: contents.into(), files, mark })
+            }
             _ => Err(damaged()),
         }
     }

@@ -115,11 +115,13 @@ async fn have_diverged(ours: &Contents, theirs: &Manifest, source: Source<'_>) -
 /// Whether `other` has made each change that `one` knows of, as far as it has come. It may have
 /// forgotten one, but only if it has dropped that catalog since.
 fn compare(one: &Contents, other: &Contents) -> Likeness {
-    let known: HashMap<_, _> = history(other).collect();
+    // A batch that replaces others makes several changes in one version.
+    let mut known: HashMap<_, Vec<_>> = HashMap::new();
+    history(other).for_each(|(version, change)| known.entry(version).or_default().push(change));
     let likeness = |(version, change): (Version, Change)| {
         let was_dropped = other.last_dropped.get(change.catalog()).is_some_and(|at| *at >= version);
         match known.get(&version) {
-            Some(known) if *known == change => Likeness::Same,
+            Some(known) if known.contains(&change) => Likeness::Same,
             None if was_dropped => Likeness::Unknown,
             _ => Likeness::Different,
         }

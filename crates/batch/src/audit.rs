@@ -11,19 +11,22 @@ use arrow::compute::take_arrays;
 use arrow::datatypes::UInt64Type;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Fingerprint, Layout};
+use skyweave_ledger::{Fingerprint, Layout, Seen};
 use skyweave_sky::{Cell, Tiling, margin_copies, rows_in};
 use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 
-use crate::fingerprint;
+use crate::evolve::seen_in;
+use crate::{fingerprint, seen_in_all};
 
 /// What some segments add to the check of their visit.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Audit {
     /// The fingerprint of their home rows.
     pub fingerprint: Fingerprint,
     /// Their part of the sum that must come to [`Audit::balance_of`] the visit.
     pub balance: u64,
+    /// What kinds of value each column has in their home rows.
+    pub seen: Vec<Seen>,
 }
 
 impl Audit {
@@ -62,6 +65,7 @@ impl Audit {
             balance: hash_places(places.iter().copied(), key)
                 .wrapping_add(owed)
                 .wrapping_sub(given),
+            seen: at_home.iter().map(seen_in).collect(),
         })
     }
 
@@ -72,9 +76,11 @@ impl Audit {
 
     /// The audit of all these segments together.
     pub fn total(parts: &[Self]) -> Self {
+        let width = parts.iter().map(|part| part.seen.len()).max().unwrap_or(0);
         Self {
             fingerprint: parts.iter().map(|part| part.fingerprint).sum(),
             balance: parts.iter().map(|part| part.balance).fold(0, u64::wrapping_add),
+            seen: seen_in_all(width, parts.iter().map(|part| &part.seen[..])),
         }
     }
 }

@@ -159,7 +159,16 @@ impl Cut {
     pub fn as_segment(&self, id: SegmentId, holders: Holders) -> Segment {
         let Self { cell, home_rows, margin_rows, bytes, .. } = *self;
         let (versions, bytes) = (Versions::default(), bytes as u64);
-        Segment { id, cell, versions, home_rows, margin_rows, bytes, holders }
+        Segment {
+            id,
+            cell,
+            versions,
+            shape: Default::default(),
+            home_rows,
+            margin_rows,
+            bytes,
+            holders,
+        }
     }
 
     fn empty(cell: Cell) -> Self {

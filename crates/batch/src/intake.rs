@@ -2,38 +2,50 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Float64Array, Int64Array, RecordBatch, UInt64Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, Float64Array, Int64Array, RecordBatch, UInt64Array, new_null_array,
+};
 use arrow::compute::{CastOptions, cast, cast_with_options, concat};
 use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Schema};
 use arrow::error::ArrowError;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Fingerprint, Layout};
+use skyweave_ledger::{Fingerprint, Layout, Seen};
 use skyweave_sky::{Position, Radius};
 
 use crate::doubts::Doubts;
+use crate::evolve::seen_in;
 use crate::heading::columns_by_name;
-use crate::layout::{
-    FROM_SEXAGESIMAL, check_fits, check_units_are_known, check_values_fit, new_layout, not_degrees,
-};
+use crate::layout::{FROM_SEXAGESIMAL, fitted_layout, new_layout, not_degrees};
 use crate::types::stored_type;
 use crate::{
-    ColumnNames, Run, check_rows, check_unpacked, convertible, fingerprint, sort, unpacked_bytes,
+    ColumnNames, Columns, Joining, Run, as_type, check_rows, check_unpacked, convertible,
+    fingerprint, fixed_bytes, sort, unpacked_bytes,
 };
 
 /// Columns are found by name, which takes time in the square of their number.
-const MOST_COLUMNS: usize = 10_000;
+pub(crate) const MOST_COLUMNS: usize = 10_000;
 
 /// What a table is taken in for.
 #[derive(Clone, Copy)]
 pub enum Purpose<'a> {
     /// To create a catalog with this margin.
     Create(Radius),
-    /// To add to the catalog that has this layout.
-    Append(&'a Arc<Layout>),
+    /// To add to a catalog, whose columns may have to change for it.
+    Join(Joining<'a>),
+    /// To find its id and position among this catalog's columns. A gateway may still refuse it.
+    Preview(&'a Arc<Layout>),
     /// To be compared with a batch that was stored with this layout.
     Repeat(&'a Arc<Layout>),
     /// To be matched with this margin, and not stored. If it has no ids, its rows are numbered.
     Upload(Radius),
+}
+
+impl<'a> Purpose<'a> {
+    /// To add to a catalog, of whose columns only the `layout` is known.
+    pub fn append(layout: &'a Arc<Layout>, may_evolve: bool) -> Self {
+        let columns = Columns { layout, seen: &[] };
+        Self::Join(Joining { columns, may_evolve, is_guessed: false })
+    }
 }
 
 /// Consecutive rows of a table.
@@ -66,10 +78,14 @@ impl Chunk {
 
 /// How the columns of one table become those of a catalog.
 pub struct Intake {
-    /// The catalog's columns.
+    /// The catalog's columns, as they must be to hold the table.
     pub layout: Arc<Layout>,
-    /// The table's column for each of them, or none for row numbers.
+    /// The table's column for each of them, or none for row numbers and for one that it lacks.
     sources: Vec<Option<usize>>,
+    /// Why the table may give only nulls to a column, if that is so.
+    refusals: Vec<Option<Error>>,
+    is_repeat: bool,
+    is_guessed: bool,
     given: Schema,
     doubts: Doubts,
 }
@@ -89,23 +105,37 @@ impl Intake {
                 twice.name()
             ));
         }
-        let layout = match purpose {
-            Purpose::Create(margin) => Arc::new(new_layout(given, names, margin, false)?),
-            Purpose::Upload(margin) => Arc::new(new_layout(given, names, margin, true)?),
-            Purpose::Append(layout) => {
-                check_fits(given, names, layout)?;
-                check_units_are_known(given, layout)?;
-                layout.clone()
+        let new = |margin, may_number| {
+            Ok::<_, Error>((Arc::new(new_layout(given, names, margin, may_number)?), Vec::new()))
+        };
+        let (layout, refusals) = match purpose {
+            Purpose::Create(margin) => new(margin, false)?,
+            Purpose::Upload(margin) => new(margin, true)?,
+            Purpose::Join(joining) => fitted_layout(given, names, joining, false)?,
+            Purpose::Preview(layout) => {
+                let columns = Columns { layout, seen: &vec![Seen::NOTHING; layout.key()] };
+                let joining = Joining { columns, may_evolve: true, is_guessed: true };
+                fitted_layout(given, names, joining, false)?
             }
             Purpose::Repeat(layout) => {
-                check_fits(given, names, layout)?;
-                layout.clone()
+                let columns = Columns { layout, seen: &[] };
+                let joining = Joining { columns, may_evolve: true, is_guessed: true };
+                Some(fitted_layout(given, names, joining, true)?)
+                    .filter(|(fitted, _)| fitted == layout)
+                    .ok_or_else(|| invalid!("the table has more columns than the stored batch"))?
             }
         };
+        let is_repeat = matches!(purpose, Purpose::Repeat(_));
+        let is_guessed = is_repeat || matches!(purpose, Purpose::Join(of) if of.is_guessed);
         let source = |field: &FieldRef| columns.get(field.name().as_str()).copied();
         let sources = layout.schema.fields().iter().map(source).collect();
         let doubts = Doubts::new(given, names, &layout, purpose)?;
-        Ok(Self { layout, sources, given: given.clone(), doubts })
+        Ok(Self { layout, sources, refusals, is_repeat, is_guessed, given: given.clone(), doubts })
+    }
+
+    /// Whether some column is of a type that does not fit, and so may have only nulls.
+    pub fn may_refuse_a_type(&self) -> bool {
+        self.refusals.iter().any(Option::is_some)
     }
 
     /// Checks that `batch` has the table's columns, and finds how large it will be once converted.
@@ -126,9 +156,10 @@ impl Intake {
             convertible(batch.column(source))?;
         }
         let bytes = |(field, source): (&FieldRef, &Option<usize>)| {
-            Some(unpacked_bytes(batch.column((*source)?), field.data_type()))
+            let of_nulls = || batch.num_rows().saturating_mul(fixed_bytes(field.data_type()));
+            source.map_or_else(of_nulls, |of| unpacked_bytes(batch.column(of), field.data_type()))
         };
-        let columns = self.layout.schema.fields().iter().zip(&self.sources).filter_map(bytes);
+        let columns = self.layout.schema.fields().iter().zip(&self.sources).map(bytes);
         check_rows(batch, check_unpacked(columns.fold(0, usize::saturating_add))?)
     }
 
@@ -140,6 +171,7 @@ impl Intake {
         let mut columns = self.check(chunk, Position::of_row)?;
         self.doubts.check_rows(&self.layout, &columns, start)?;
         let fingerprint = fingerprint::of(&columns, self.layout.id, first_place);
+        let seen = columns.iter().map(seen_in).collect();
         let [ra, dec] = [self.layout.ra, self.layout.dec]
             .map(|column| columns[column].as_primitive::<Float64Type>());
         let key = |(&ra, &dec)| Position::new(ra, dec).map_or(0, Position::key);
@@ -155,7 +187,7 @@ impl Intake {
         )));
         let rows =
             RecordBatch::try_new(self.layout.segment_schema(), columns).map_err(Error::internal)?;
-        Ok((Run::new(rows), fingerprint))
+        Ok((Run::new(rows, seen), fingerprint))
     }
 
     /// Checks every row of `chunk`, and only takes their fingerprint.
@@ -235,29 +267,46 @@ impl Intake {
 
     fn convert(&self, chunk: &Chunk, column: usize) -> Result<ArrayRef> {
         let field = self.layout.schema.field(column);
+        let rows: usize = chunk.batches.iter().map(RecordBatch::num_rows).sum();
         let Some(source) = self.sources[column] else {
-            let rows: usize = chunk.batches.iter().map(RecordBatch::num_rows).sum();
-            return Ok(Arc::new(Int64Array::from_iter_values(
-                (chunk.first_row as i64..).take(rows),
-            )));
+            return Ok(if column == self.layout.id {
+                Arc::new(Int64Array::from_iter_values((chunk.first_row as i64..).take(rows)))
+            } else {
+                new_null_array(field.data_type(), rows)
+            });
         };
         // An id or a position that cannot be converted becomes null, and is then refused by row.
         let has_role = [self.layout.id, self.layout.ra, self.layout.dec].contains(&column);
         let options = CastOptions { safe: has_role, ..CastOptions::default() };
+        let own_type = stored_type(self.given.field(source).data_type()).filter(|_| !has_role);
+        let own_type = own_type.as_ref().unwrap_or(field.data_type());
         let given = |batch: &RecordBatch| batch.columns().get(source).map(convertible).transpose();
         let convert = |values: Option<ArrayRef>| match values {
-            Some(values) => cast_with_options(&values, field.data_type(), &options),
+            Some(values) => cast_with_options(&values, own_type, &options),
             None => Err(ArrowError::SchemaError("a batch lacks it".into())),
         };
         let given = chunk.batches.iter().map(given).collect::<Result<Vec<_>>>()?;
-        if column != self.layout.ra && column != self.layout.dec {
-            given.iter().flatten().try_for_each(|values| check_values_fit(values, field))?;
-        }
         let parts = given.into_iter().map(convert).collect::<Result<Vec<_>, _>>();
         let whole =
             parts.and_then(|parts| concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>()));
-        whole.map_err(|cause| {
+        let whole = whole.map_err(|cause| {
             invalid!("cannot store column '{}' ({cause}); convert it or leave it out", field.name())
-        })
+        })?;
+        if own_type == field.data_type() {
+            return Ok(whole);
+        }
+        let (seen, name, known) = (seen_in(&whole), field.name(), field.data_type());
+        // A file's column is read as text if it has nothing but the likes of `---`.
+        if self.is_guessed && own_type.is_string() && !seen.has(Seen::WORD) {
+            return Ok(new_null_array(known, rows));
+        }
+        let refusal = match self.refusals.get(column) {
+            Some(Some(refusal)) if seen.has(Seen::VALUE) => refusal.clone(),
+            _ if seen.has(Seen::LARGE_INTEGER) && known.is_floating() => invalid!(
+                "column '{name}' is {own_type}, but the catalog's is {known}, which cannot hold integers beyond 2^53 exactly; convert it, or use a new catalog"
+            ),
+            _ => return as_type(&whole, known),
+        };
+        Err(if self.is_repeat { Error::Conflict(refusal.to_string()) } else { refusal })
     }
 }

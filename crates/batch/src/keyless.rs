@@ -76,8 +76,9 @@ mod tests {
         let purpose = Purpose::Create(Radius::USUAL_MARGIN);
         let layout = Intake::new(&given, &ColumnNames::default(), purpose)?.layout;
         let (id, cell) = (StagingId::fresh().segment(0), Cell::new(0, 0)?);
-        let (versions, margin_rows, bytes, holders) = Default::default();
-        let segment = Segment { id, cell, versions, home_rows: 1, margin_rows, bytes, holders };
+        let (versions, shape, margin_rows, bytes, holders) = Default::default();
+        let segment =
+            Segment { id, cell, versions, shape, home_rows: 1, margin_rows, bytes, holders };
         with_keys(&rows, &layout, &segment)
     }
 

@@ -1,18 +1,19 @@
-//! Which columns a table gives a new catalog, and whether a later table has the same.
+//! Which columns a table gives a new catalog, and which a later table is cut with.
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, Int64Type, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::Layout;
+use skyweave_ledger::{Layout, Seen};
 use skyweave_sky::Radius;
 
+use crate::evolve::{
+    Column, Columns, check_names, joined_field, joined_type, other_type, with_fields,
+};
 use crate::ids::{is_row_number, row_number_name};
 use crate::names::Role;
 use crate::types::{id_type, stored_type};
-use crate::units::{clashing_units, is_degrees, unit_of, unrecorded_unit};
+use crate::units::{is_degrees, unit_of};
 use crate::{ColumnNames, check_heading, columns_by_name};
 
 /// The remedy for positions that are text.
@@ -54,8 +55,31 @@ pub(crate) fn new_layout(
     Ok(Layout { schema: Arc::new(Schema::new(fields)), id, ra, dec, margin })
 }
 
-/// Checks that `given` has a catalog's columns and no others, in any order.
-pub(crate) fn check_fits(given: &Schema, names: &ColumnNames, layout: &Layout) -> Result<()> {
+/// How a table is to join the columns that a catalog has.
+#[derive(Clone, Copy)]
+pub struct Joining<'a> {
+    /// The catalog's columns.
+    pub columns: Columns<'a>,
+    /// Whether the table may add columns, leave some out, or widen their types.
+    pub may_evolve: bool,
+    /// Whether the table's types were only guessed from its values.
+    pub is_guessed: bool,
+}
+
+/// The columns to cut a table with, and for each, the refusal if the table may give it only nulls.
+pub(crate) type Fitted = (Arc<Layout>, Vec<Option<Error>>);
+
+/// The catalog's columns as they must be to hold `given`. If they are `fixed`, they stay as they are.
+///
+/// No value has been seen yet. So a column of a type that does not fit is let in here, and
+/// refused at its first value that is not null.
+pub(crate) fn fitted_layout(
+    given: &Schema,
+    names: &ColumnNames,
+    Joining { columns, may_evolve, is_guessed }: Joining<'_>,
+    is_fixed: bool,
+) -> Result<Fitted> {
+    let layout = columns.layout;
     for (role, column) in [(Role::Id, layout.id), (Role::Ra, layout.ra), (Role::Dec, layout.dec)] {
         let (argument, known) = (role.argument(), layout.schema.field(column).name());
         if let Some(name) = role.given(names).filter(|name| name != known) {
@@ -64,78 +88,40 @@ pub(crate) fn check_fits(given: &Schema, names: &ColumnNames, layout: &Layout) -
             ));
         }
     }
-    let remedy =
-        format!("send the catalog's columns ({}), or use a new catalog", layout.column_names());
-    let (stored_columns, given_columns) = (columns_by_name(&layout.schema), columns_by_name(given));
-    if let Some(extra) =
-        given.fields().iter().find(|field| !stored_columns.contains_key(field.name().as_str()))
-    {
-        return Err(invalid!("the catalog has no column '{}'; {remedy}", extra.name()));
-    }
-    for (column, stored) in layout.schema.fields().iter().enumerate() {
-        let (name, known) = (stored.name(), stored.data_type());
-        let field = (given_columns.get(name.as_str()).map(|&column| given.field(column)))
-            .ok_or_else(|| invalid!("the table has no column '{name}'; {remedy}"))?;
-        if field.data_type().is_null() {
+    check_names(given, layout, may_evolve)?;
+    let stored = |field: &Field, is_id, is_position| {
+        let stored = Field::new(field.name(), column_type(field, is_id, is_position)?, true);
+        Ok::<_, Error>(Arc::new(stored.with_metadata(field.metadata().clone())))
+    };
+    let declared = if is_guessed { Seen::NOTHING } else { Seen::DECLARED };
+    let seen = Seen::VALUE.with(Seen::WORD).with(declared);
+    let mut found = columns_by_name(given);
+    let (mut fields, mut refusals) = (layout.schema.fields().to_vec(), vec![None; layout.key()]);
+    for column in 0..layout.key() {
+        let ours = columns.get(column);
+        let field = found.remove(ours.field.name().as_str()).map(|column| given.field(column));
+        let Some(field) = field.filter(|field| !field.data_type().is_null()) else { continue };
+        let (is_id, is_position) =
+            (column == layout.id, column == layout.ra || column == layout.dec);
+        let theirs = Column { field: &stored(field, is_id, is_position)?, seen };
+        let known = ours.field.data_type();
+        if is_position || (is_id && known.is_integer() && theirs.field.data_type().is_integer()) {
             continue;
         }
-        let new =
-            column_type(field, column == layout.id, column == layout.ra || column == layout.dec)?;
-        let is_other_id = column == layout.id && new.is_integer() && known.is_integer();
-        if new != *known && !is_other_id && !may_stand_for(field.data_type(), known) {
-            return Err(other_type(name, &new, known));
-        }
-        if let Some([new, known]) = clashing_units(field, stored) {
-            return Err(invalid!(
-                "column '{name}' is in '{new}', but the catalog's is in '{known}'; convert it, or use a new catalog"
-            ));
+        match joined_type(ours, theirs, may_evolve).filter(|kind| !is_fixed || kind == known) {
+            Some(kind) => fields[column] = joined_field(ours, field, kind)?,
+            None if is_id => return Err(other_type(ours, theirs, may_evolve)),
+            None => refusals[column] = Some(other_type(ours, theirs, may_evolve)),
         }
     }
-    Ok(())
-}
-
-/// Refuses a unit for a column that has none in the catalog. Positions are in degrees either way.
-pub(crate) fn check_units_are_known(given: &Schema, layout: &Layout) -> Result<()> {
-    let given_columns = columns_by_name(given);
-    for (column, stored) in layout.schema.fields().iter().enumerate() {
-        let field = given_columns.get(stored.name().as_str()).map(|&column| given.field(column));
-        let unit = field.and_then(|field| unrecorded_unit(field, stored));
-        if let Some(unit) = unit.filter(|_| column != layout.ra && column != layout.dec) {
-            return Err(invalid!(
-                "column '{}' is in '{unit}', but the catalog's has no unit; convert it to the unit of the catalog's values and send it without one, or use a new catalog",
-                stored.name()
-            ));
-        }
+    if is_fixed && found.is_empty() {
+        return Ok((layout.clone(), refusals));
     }
-    Ok(())
-}
-
-/// CSV declares no types, so a column that happens to be whole or empty in one file is read as
-/// integers. It may join a catalog's column if [`check_values_fit`] finds that no value changes.
-fn may_stand_for(given: &DataType, known: &DataType) -> bool {
-    stored_type(given) == Some(DataType::Int64)
-        && matches!(known, DataType::Float64 | DataType::Utf8 | DataType::Boolean)
-}
-
-/// Checks the `values` of a column that is not a position against the `stored` one.
-pub(crate) fn check_values_fit(values: &ArrayRef, stored: &Field) -> Result<()> {
-    let known = stored.data_type();
-    if !may_stand_for(values.data_type(), known) {
-        return Ok(());
+    for field in given.fields().iter().filter(|field| found.contains_key(field.name().as_str())) {
+        fields.push(stored(field, false, false)?);
+        refusals.push(None);
     }
-    let integers = cast(values, &DataType::Int64).map_err(Error::internal)?;
-    let fits =
-        |value: i64| known.is_floating() && value.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS;
-    if integers.as_primitive::<Int64Type>().iter().flatten().all(fits) {
-        return Ok(());
-    }
-    Err(other_type(stored.name(), &DataType::Int64, known))
-}
-
-fn other_type(name: &str, new: &DataType, known: &DataType) -> Error {
-    invalid!(
-        "column '{name}' is {new}, but the catalog's is {known}; convert it, or use a new catalog"
-    )
+    Ok((with_fields(layout, fields)?, refusals))
 }
 
 pub(crate) fn column_type(field: &Field, is_id: bool, is_position: bool) -> Result<DataType> {

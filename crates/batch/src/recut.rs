@@ -10,12 +10,12 @@ use arrow::compute::{concat, take};
 use arrow::datatypes::UInt64Type;
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Layout, Segment, Version, Versions};
+use skyweave_ledger::{Layout, Places, Segment, Shape, Version, Versions};
 use skyweave_sky::{Cell, Tiling, margin_copies, rows_in};
 use skyweave_store::{SegmentId, array_bytes};
 
 use crate::fingerprint::hash_rows;
-use crate::sort;
+use crate::{as_layout, sort};
 
 /// Merges are budgeted by the sizes in the ledger. But earlier builds counted a flag in a list as an
 /// eighth of what it counts for now, and a null in a list as nothing.
@@ -25,8 +25,12 @@ const MOST_UNRECORDED_BYTES: u64 = 32 << 20;
 /// Which segments to make from which.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recipe {
-    /// The columns and the margin of their catalog.
+    /// The columns and the margin of the new segments.
     pub layout: Arc<Layout>,
+    /// Their catalog's number for that layout.
+    pub shape: Shape,
+    /// Where each old segment has those columns. It is empty if all were written with that layout.
+    pub places: Vec<Option<Arc<Places>>>,
     /// Segments that were all cut for one cell.
     pub old: Vec<Segment>,
     /// Cells that tile that cell, and the name of the segment for each.
@@ -112,13 +116,10 @@ impl Recipe {
     fn gather(&self, old: &[Vec<ArrayRef>]) -> Result<Vec<ArrayRef>> {
         let last = self.layout.version();
         let mut whole = Vec::new();
-        for (segment, columns) in self.old.iter().zip(old) {
-            let rows = segment.rows() as usize;
-            if columns.len() != last + usize::from(segment.versions.is_mixed())
-                || columns.iter().any(|column| column.len() != rows)
-            {
-                return Err(Error::internal(format!("segment {} is misshapen", segment.id)));
-            }
+        for (number, (segment, columns)) in self.old.iter().zip(old).enumerate() {
+            let places = self.places.get(number).and_then(Option::as_deref);
+            let (_, columns, rows) =
+                as_layout(columns, segment, places, &self.layout)?.into_parts();
             let versions = || Arc::new(UInt64Array::from_value(segment.versions.oldest.0, rows));
             let versions = columns.get(last).cloned().unwrap_or_else(|| versions());
             whole.push([&columns[..last], &[versions]].concat());
@@ -154,7 +155,8 @@ mod tests {
         let (cell, id) = (Cell::point(0), StagingId::fresh().segment(0));
         let segment = Segment::saved(id, cell, &nameless(columns.clone()).unwrap());
         let old = vec![Segment { bytes: 16 * ROWS as u64, ..segment }];
-        let recipe = Recipe { layout, old, new: vec![(cell, id)], purged: Vec::new() };
+        let (shape, places, purged) = Default::default();
+        let recipe = Recipe { layout, shape, places, old, new: vec![(cell, id)], purged };
         assert!(recipe.follow(&[columns]).is_err());
     }
 }

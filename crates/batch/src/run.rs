@@ -1,9 +1,12 @@
 //! A run: one chunk of a batch, in order of key.
 
+use std::sync::Arc;
+
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::UInt64Type;
 use skyweave_error::Result;
+use skyweave_ledger::Seen;
 use skyweave_sky::{Cell, Key, rows_in};
 use skyweave_store::{Scratch, ScratchRows};
 
@@ -13,17 +16,20 @@ pub struct Run {
     pub(crate) rows: ScratchRows,
     /// These may be a view of a file, and so are only good for counting rows.
     keys: ScalarBuffer<Key>,
+    /// What kinds of value each of the catalog's columns has here.
+    pub seen: Arc<[Seen]>,
 }
 
 impl Run {
-    pub(crate) fn new(rows: RecordBatch) -> Self {
-        Self { keys: as_keys(rows.column(key_column(rows.num_columns()))), rows: rows.into() }
+    pub(crate) fn new(rows: RecordBatch, seen: Arc<[Seen]>) -> Self {
+        Self { keys: as_keys(rows.column(key_column(rows.num_columns()))), rows: rows.into(), seen }
     }
 
     /// The same run, moved to disk if `scratch` has no room for it in memory.
     pub fn kept_in(self, scratch: &Scratch) -> Result<Self> {
         let rows = scratch.keep(self.rows.load()?)?;
-        Ok(Self { keys: as_keys(&rows.view_column(key_column(rows.num_columns()))?), rows })
+        let keys = as_keys(&rows.view_column(key_column(rows.num_columns()))?);
+        Ok(Self { keys, rows, seen: self.seen })
     }
 
     /// Its keys, which are sure to be in order whatever has happened to the disk.

@@ -133,6 +133,10 @@ pub struct Batch {
     pub matches: Vec<(String, Radius)>,
     /// Set if these rows are one part of a bulk load, all of whose parts have the same key.
     pub part: Option<Part>,
+    /// Whether the rows may add columns to the catalog, leave some out, or widen their types.
+    pub may_evolve: bool,
+    /// The keys of the batches to retract, in the version that first shows this one.
+    pub replaces: Vec<String>,
 }
 
 impl Batch {
@@ -144,6 +148,8 @@ impl Batch {
             key: None,
             matches: Vec::new(),
             part: None,
+            may_evolve: false,
+            replaces: Vec::new(),
         }
     }
 }

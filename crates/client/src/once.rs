@@ -27,8 +27,14 @@ impl Sky {
         let Some(key) = self.key_of_rows(&batch.input, &mut call)? else {
             return self.ingest(batch, call);
         };
-        let Batch { catalog, input, matches, .. } = batch;
-        let ingest = Ingest { matches, must_be_new: true, ..Ingest::new(catalog, key) };
+        let Batch { catalog, input, matches, may_evolve, replaces, .. } = batch;
+        let ingest = Ingest {
+            matches,
+            may_evolve,
+            replaces,
+            must_be_new: true,
+            ..Ingest::new(catalog, key)
+        };
         self.send_and_conclude(ingest, false, input, call)
     }
 

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use skyweave_cluster::{StoreLock, Workers};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::Version;
+use skyweave_ledger::{Version, key_taken_meanwhile};
 use skyweave_protocol::{Access, CatalogSummary, Health, Ingest, Metrics, Peer, Receipt, Service};
 use skyweave_query::Question;
 use skyweave_sky::TilingPolicy;
@@ -109,13 +109,13 @@ impl Sky {
         spare_key: String,
         call: Call,
     ) -> Result<Receipt> {
-        let Batch { catalog, input, key, matches, part } = batch;
+        let Batch { catalog, input, key, matches, part, may_evolve, replaces } = batch;
         if part.is_some() && key.is_none() {
             return Err(invalid!("a part has no key; give all the parts of a load the same one"));
         }
         let may_be_resent = key.is_some();
         let key = key.unwrap_or(spare_key);
-        let ingest = Ingest { matches, part, ..Ingest::new(catalog, key) };
+        let ingest = Ingest { matches, part, may_evolve, replaces, ..Ingest::new(catalog, key) };
         self.send_and_conclude(ingest, may_be_resent, input, call)
     }
 
@@ -126,6 +126,7 @@ impl Sky {
         input: Input,
         call: Call,
     ) -> Result<Receipt> {
+        let ingest = Ingest { has_guessed_types: input.table.has_guessed_types(), ..ingest };
         let (session, doubt) = (&self.0.session, Doubt::default());
         let sent = self.send_or_repeat(&ingest, may_be_resent, &doubt, input, call);
         self.0
@@ -134,7 +135,8 @@ impl Sky {
     }
 
     /// Earlier releases read an astropy table in another way. So before such a table is refused, it
-    /// is compared in that form too with the batch that has its key.
+    /// is compared in that form too with the batch that has its key. So is a CSV file as it was read
+    /// before a column of its catalog became text.
     fn send_or_repeat(
         &self,
         ingest: &Ingest,
@@ -148,17 +150,51 @@ impl Sky {
             input.table = self.wait_for_copy(|| input.table.repeatable(), &mut call)?;
         }
         let is_refusal = |of: &Error| matches!(of, Error::Conflict(_) | Error::InvalidInput(_));
-        let sent = self.send(ingest, doubt, &input, &mut call);
-        let Some(table) =
-            sent.as_ref().err().filter(|of| is_refusal(of)).and_then(|_| as_earlier(&input))
-        else {
-            return sent;
-        };
-        let repeat = Ingest { must_repeat: true, ..ingest.clone() };
-        match self.send(&repeat, &Doubt::default(), &Input::from(table), &mut call) {
-            Err(error) if is_refusal(&error) => sent,
-            repeated => repeated,
+        let as_text = self.with_zeros_kept(&ingest.catalog, &input, &mut call)?;
+        let mut send = || self.send(ingest, doubt, as_text.as_ref().unwrap_or(&input), &mut call);
+        let mut sent = send();
+        // An embedded store is given only one attempt at a time.
+        let is_taken = |error: &Error| *error == key_taken_meanwhile(&ingest.catalog, &ingest.key);
+        if sent.as_ref().is_err_and(is_taken) && input.table.is_repeatable() {
+            sent = send();
         }
+        if !sent.as_ref().is_err_and(is_refusal) {
+            return sent;
+        }
+        let as_guessed = as_text.filter(|_| may_be_resent).map(|_| input.table.clone());
+        let repeat = Ingest { must_repeat: true, ..ingest.clone() };
+        for table in as_guessed.into_iter().chain(as_earlier(&input)) {
+            match self.send(&repeat, &Doubt::default(), &Input::from(table), &mut call) {
+                Err(error) if is_refusal(&error) => {}
+                repeated => return repeated,
+            }
+        }
+        sent
+    }
+
+    /// `input` with text where CSV has padded numbers, such as `009`, and `catalog` has text.
+    fn with_zeros_kept(
+        &self,
+        catalog: &str,
+        input: &Input,
+        call: &mut Call,
+    ) -> Result<Option<Input>> {
+        let mut padded = input.table.padded_columns();
+        if padded.is_empty() {
+            return Ok(None);
+        }
+        let catalogs = match self.ask(call, |gateway| gateway.far.clone().catalogs()) {
+            // A token may have the right to ingest and not to read.
+            Err(Error::Denied(_)) => return Ok(None),
+            listed => listed?,
+        };
+        let known = catalogs.iter().find(|each| each.name == catalog);
+        padded.retain(|name| {
+            let field = known.and_then(|known| known.layout.schema.fields().find(name));
+            field.is_some_and(|(_, field)| field.data_type().is_string())
+        });
+        let as_text = || Ok(Input { table: input.table.with_text_in(&padded)?, ..input.clone() });
+        (!padded.is_empty()).then(as_text).transpose()
     }
 
     fn send(

@@ -84,6 +84,15 @@ impl Source for InDegrees {
         self.source.is_repeatable()
     }
 
+    fn with_text_in(&self, names: &[&str]) -> Option<Result<Arc<dyn Source>>> {
+        let wrap = |source| Ok(Arc::new(Self::new(source, &self.columns, self.stated)?) as _);
+        Some(self.source.with_text_in(names)?.and_then(wrap))
+    }
+
+    fn drops_zeros_of(&self, name: &str) -> bool {
+        self.source.drops_zeros_of(name)
+    }
+
     fn as_parsed_earlier(&self) -> Option<Arc<dyn Source>> {
         let earlier = Self::new(self.source.as_parsed_earlier()?, &self.columns, self.stated);
         Some(Arc::new(earlier.ok()?))

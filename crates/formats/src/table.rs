@@ -35,6 +35,7 @@ struct Origin {
     /// The file or the folder that was named, with its links resolved.
     place: Option<PathBuf>,
     files: Vec<InputFile>,
+    has_guessed_types: bool,
 }
 
 impl Table {
@@ -66,7 +67,9 @@ impl Table {
             }
         };
         let hats = hats.map_or_else(|| HatsCatalog::around(&files), |hats| Ok(Some(hats)))?;
-        let origin = Arc::new(Origin { place: path.as_ref().canonicalize().ok(), files });
+        let has_guessed_types = source.with_text_in(&[]).is_some();
+        let origin =
+            Arc::new(Origin { place: path.as_ref().canonicalize().ok(), files, has_guessed_types });
         Ok(Self { hats: hats.map(Arc::new), origin, ..Self::whole(source) })
     }
 
@@ -105,6 +108,11 @@ impl Table {
     /// units, masks, frames and index that astropy or pandas has noted in the schema's metadata.
     pub fn as_noted(&self) -> Result<Self> {
         Ok(Self { is_lent: self.is_lent, ..Self::whole(AsNoted::wrap(self.source.clone())?) })
+    }
+
+    /// Whether it can be read more than once.
+    pub fn is_repeatable(&self) -> bool {
+        self.source.is_repeatable()
     }
 
     /// A table that can be read any number of times: this one, or else a copy of its stream, in
@@ -218,13 +226,27 @@ impl Table {
         }
     }
 
+    /// The columns of a CSV table that are read as numbers, and so lose their leading zeros.
+    pub fn padded_columns(&self) -> Vec<&str> {
+        let fields = self.selection.schema.fields().iter().filter(|of| of.data_type().is_numeric());
+        fields
+            .map(|of| of.name().as_str())
+            .filter(|name| self.source.drops_zeros_of(name))
+            .collect()
+    }
+
+    /// Whether its files declare no types, so that those were guessed from the values.
+    pub fn has_guessed_types(&self) -> bool {
+        self.origin.has_guessed_types
+    }
+
     /// Refuses an `output` that would replace one of this table's files, under any name or link, or
     /// any other file in its folder.
     pub fn check_not_overwritten_by(&self, output: &Path) -> Result<()> {
         let (Ok(found), Ok(resolved)) = (output.metadata(), output.canonicalize()) else {
             return Ok(());
         };
-        let Origin { place, files } = &*self.origin;
+        let Origin { place, files, .. } = &*self.origin;
         let file = files.iter().find(|file| file.is(&found)).map(|file| &file.path);
         match file.or(place.as_ref().filter(|place| resolved.starts_with(place))) {
             Some(input) => Err(invalid!(

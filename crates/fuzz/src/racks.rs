@@ -150,13 +150,15 @@ impl Racks {
     /// Sorts `batch`, and cuts it by `tiling`.
     pub fn cut(&self, key: &str, batch: RecordBatch, tiling: &Tiling) -> Cargo {
         let Chart { created, cluster, layout, .. } = &self.chart;
-        let intake = Intake::new(&batch.schema(), &ColumnNames::default(), Purpose::Append(layout));
+        let intake =
+            Intake::new(&batch.schema(), &ColumnNames::default(), Purpose::append(layout, false));
         let chunk = Chunk { batches: vec![batch], table: 0, first_row: 0, first_place: 0 };
         let (run, fingerprint) = intake.unwrap().sort(chunk).unwrap();
         let sharing = Sharing::new(&run, tiling, layout.margin, &Scratch::in_memory()).unwrap();
         let all = Cuts::new(vec![sharing], usize::MAX);
         let (catalog, matches) = ("night".into(), vec![("stars".into(), Radius::USUAL_MARGIN)]);
         let visit = Visit {
+            may_evolve: false,
             catalog,
             created: *created,
             cluster: *cluster,

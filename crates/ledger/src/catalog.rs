@@ -9,7 +9,10 @@ use skyweave_sky::{Cell, Radius};
 
 use crate::digest::Sums;
 use crate::history::History;
-use crate::{Fingerprint, Ids, Layout, Segment, SegmentIndex, Version, Versions};
+use crate::{
+    Amendment, Fingerprint, Ids, Layout, Owner, Segment, SegmentIndex, Shape, Shapes, Version,
+    Versions,
+};
 
 /// A field that lies on a corner of large cells needs four, and so this leaves it a close fit.
 const MOST_CELLS_OF_A_FOOTPRINT: usize = 12;
@@ -26,8 +29,10 @@ pub struct Catalog {
     pub created: Version,
     /// The first version that no longer has it.
     pub dropped: Option<Version>,
-    /// Its columns.
+    /// Its columns at the latest version.
     pub layout: Arc<Layout>,
+    /// Those of its older versions, and of its segments.
+    pub shapes: Shapes,
     /// Its batches by key, retracted ones too.
     pub batches: OrdMap<String, Batch>,
     /// The version of each retracted batch, and the first version that no longer has it.
@@ -51,6 +56,8 @@ pub struct Batch {
     pub fingerprint: Fingerprint,
     /// The same for each of its parts, if it came in parts.
     pub parts: Vec<Fingerprint>,
+    /// The columns that it, or each part, was fingerprinted with. It is empty if all are the first.
+    pub shapes: Vec<Shape>,
     /// The catalogs that its receipt has matches against, until its version expires.
     pub matches: Vec<(String, Radius)>,
     /// A few cells that hold all its rows, until its version expires.
@@ -66,6 +73,8 @@ pub struct Snapshot {
     pub versions: Versions,
     /// and none of these, which are in order and apart.
     pub retracted: Vec<Versions>,
+    /// Where each segment has the columns.
+    pub shapes: Shapes,
 }
 
 impl Snapshot {
@@ -91,9 +100,9 @@ impl Snapshot {
 
 impl Catalog {
     pub(crate) fn new(name: &str, created: Version, layout: Arc<Layout>) -> Self {
-        let (dropped, batches, retracted, segments, sums, history) = Default::default();
+        let (dropped, shapes, batches, retracted, segments, sums, history) = Default::default();
         let name = name.to_owned();
-        Self { name, created, dropped, layout, batches, retracted, segments, sums, history }
+        Self { name, created, dropped, layout, shapes, batches, retracted, segments, sums, history }
             .with_sums()
     }
 
@@ -113,6 +122,30 @@ impl Catalog {
         self.retracted.insert(batch, at);
     }
 
+    pub(crate) fn amend(&mut self, amendment: Amendment, version: Version) -> Result<()> {
+        self.shapes.amend(&mut self.layout, amendment, version)?;
+        if self.shapes.changes().any(|changed| changed == version) {
+            self.sums.add_columns(&self.name, &self.layout, version);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn as_owner(&self) -> Owner<'_> {
+        let Self { name, created, layout, shapes, segments, .. } = self;
+        let name = self.dropped.is_none().then_some(name.as_str());
+        Owner { name, created: *created, layout, shapes, segments, catalog: Some(self) }
+    }
+
+    /// Its columns at `version`. Before it was created, these are its first.
+    pub fn layout_at(&self, version: Version) -> &Arc<Layout> {
+        self.layout_of(self.shapes.at(version))
+    }
+
+    /// The columns that its segments of `shape` were written with.
+    pub fn layout_of(&self, shape: Shape) -> &Arc<Layout> {
+        self.shapes.get(shape, &self.layout)
+    }
+
     /// Whether `version` has this catalog.
     pub fn is_in(&self, version: Version) -> bool {
         self.created <= version && self.dropped.is_none_or(|dropped| version < dropped)
@@ -127,7 +160,7 @@ impl Catalog {
                 (key.clone(), *version, *fingerprint, of.retracted.get(version).copied())
             }))
         };
-        (&self.name, self.dropped, &self.layout)
+        (&self.name, self.dropped, self.layout_at(version))
             == (&earlier.name, earlier.dropped, &earlier.layout)
             && batches(self) == batches(earlier)
     }
@@ -153,6 +186,7 @@ impl Catalog {
             segments: self.segments.clone(),
             versions: Versions::through(version),
             retracted: self.stretches_retracted_by(version),
+            shapes: self.shapes.clone(),
         }
     }
 
@@ -181,6 +215,7 @@ impl Catalog {
             segments: segments.cloned().collect(),
             versions: Versions::only(batch.version),
             retracted: Vec::new(),
+            shapes: self.shapes.clone(),
         }
     }
 

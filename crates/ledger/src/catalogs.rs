@@ -1,4 +1,4 @@
-//! All the catalogs and their versions: what commits, retractions and drops do.
+//! All the catalogs and their versions: how they are found, and what retractions and drops do.
 
 use std::sync::Arc;
 
@@ -8,10 +8,9 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_sky::Radius;
 use skyweave_store::ClusterId;
 
-use crate::catalog::footprint;
 use crate::{
-    Batch, Catalog, Commit, Contents, Fingerprint, Layout, Origin, Part, Segment, SegmentIndex,
-    SegmentKey, Target, Version, Versions,
+    Catalog, Contents, Fingerprint, Layout, Origin, Part, Segment, SegmentIndex, SegmentKey, Shape,
+    Shapes, Version,
 };
 
 /// The catalogs of every version that has not expired, and the loads that are on their way.
@@ -20,11 +19,11 @@ pub struct Catalogs {
     /// The latest version.
     pub version: Version,
     #[serde(deserialize_with = "read_catalogs")]
-    by_creation: OrdMap<Version, Catalog>,
-    loads: OrdMap<(String, String), Load>,
-    last_dropped: OrdMap<String, Version>,
+    pub(crate) by_creation: OrdMap<Version, Catalog>,
+    pub(crate) loads: OrdMap<(String, String), Load>,
+    pub(crate) last_dropped: OrdMap<String, Version>,
     /// When an unfinished load of each catalog and key was last retracted.
-    last_given_up: OrdMap<(String, String), Version>,
+    pub(crate) last_given_up: OrdMap<(String, String), Version>,
 }
 
 /// A bulk load of which only some parts are in.
@@ -32,18 +31,32 @@ pub struct Catalogs {
 pub struct Load {
     /// The version of the part that came first.
     pub created: Version,
-    /// The columns of every part.
+    /// The columns that hold all its parts so far.
     pub layout: Arc<Layout>,
-    count: u32,
-    parts: OrdMap<u32, (Version, Fingerprint)>,
-    segments: SegmentIndex,
+    /// The columns that each part was cut with. They get the catalog's numbers once it is whole.
+    pub shapes: Shapes,
+    /// The keys of the batches that it is to replace, in order.
+    pub replaces: Arc<[String]>,
+    pub(crate) count: u32,
+    pub(crate) parts: OrdMap<u32, (Version, Fingerprint, Shape)>,
+    pub(crate) segments: SegmentIndex,
 }
 
 impl Load {
+    pub(crate) fn new(created: Version, layout: Arc<Layout>, count: u32) -> Self {
+        let (shapes, replaces, parts, segments) = Default::default();
+        Self { created, layout, shapes, replaces, count, parts, segments }
+    }
+
+    pub(crate) fn as_owner<'a>(&'a self, name: &'a str) -> Owner<'a> {
+        let Self { created, layout, shapes, segments, .. } = self;
+        Owner { name: Some(name), created: *created, layout, shapes, segments, catalog: None }
+    }
+
     /// About how much memory the fingerprints of the parts that are in take. The nodes of their map
     /// are about half full.
     pub fn bytes_of_parts(&self) -> usize {
-        2 * self.parts.len() * size_of::<(u32, Version, Fingerprint)>()
+        2 * self.parts.len() * size_of::<(u32, Version, Fingerprint, Shape)>()
     }
 
     /// How many parts are still to come.
@@ -59,8 +72,10 @@ pub struct Owner<'a> {
     pub name: Option<&'a str>,
     /// The version that created it, by which the steward's decisions name it.
     pub created: Version,
-    /// Its columns.
+    /// Its latest columns.
     pub layout: &'a Arc<Layout>,
+    /// The columns that its segments were written with.
+    pub shapes: &'a Shapes,
     /// Its segments.
     pub segments: &'a SegmentIndex,
     /// The catalog, unless this is a load.
@@ -113,64 +128,10 @@ impl Catalogs {
         self.loads.keys()
     }
 
-    /// The columns that a batch or a part with `key` must be cut with, unless it is the first for
-    /// the name. If an unfinished load has set them, this also gives that load's key.
-    ///
-    /// A load's parts cannot be cut again. So while there is no catalog, whatever may create one
-    /// takes the columns of a load that is under way, and that load can still join it.
-    pub fn layout_to_use(
-        &self,
-        name: &str,
-        key: &str,
-    ) -> Result<Option<(&Arc<Layout>, Option<&str>)>> {
-        if let Some(catalog) = self.get(name) {
-            if self.load(name, key).is_some_and(|load| load.layout != catalog.layout) {
-                return Err(invalid!(
-                    "catalog '{name}' was created with other columns ({}) just as load '{key}' began, \
-                     so that load cannot finish; retract it, and then send all its parts again",
-                    catalog.layout.column_names()
-                ));
-            }
-            return Ok(Some((&catalog.layout, None)));
-        }
-        let loads = self.loads.iter().filter(|((loaded, _), _)| loaded == name);
-        let chosen = loads.min_by_key(|((_, theirs), load)| (theirs != key, load.created));
-        Ok(chosen.map(|((_, key), load)| (&load.layout, Some(key.as_str()))))
-    }
-
-    /// Succeeds if rows that were cut with `layout` still have [the right one](Self::layout_to_use).
-    fn check_layout(&self, name: &str, key: &str, layout: &Layout) -> Result<()> {
-        self.check_name(name, layout.is_saved())?;
-        let Some((theirs, _)) = self.layout_to_use(name, key)?.filter(|of| **of.0 != *layout)
-        else {
-            return Ok(());
-        };
-        let problem = format!(
-            "catalog '{name}' was begun meanwhile with another margin or other columns ({}); send the batch again with those",
-            theirs.column_names()
-        );
-        // If only the margin, their order or their metadata differ, the very same rows will do next time.
-        let will_fit = layout.has_names_and_types_of(theirs);
-        Err(if will_fit { Error::Unavailable(problem) } else { Error::InvalidInput(problem) })
-    }
-
     /// Every catalog that is kept, and then every unfinished load.
     pub fn owners(&self) -> impl Iterator<Item = Owner<'_>> {
-        let catalogs = self.by_creation.values().map(|catalog| Owner {
-            name: catalog.dropped.is_none().then_some(&catalog.name),
-            created: catalog.created,
-            layout: &catalog.layout,
-            segments: &catalog.segments,
-            catalog: Some(catalog),
-        });
-        let loads = self.loads.iter().map(|((name, _), load)| Owner {
-            name: Some(name),
-            created: load.created,
-            layout: &load.layout,
-            segments: &load.segments,
-            catalog: None,
-        });
-        catalogs.chain(loads)
+        let loads = self.loads.iter().map(|((name, _), load)| load.as_owner(name));
+        self.by_creation.values().map(Catalog::as_owner).chain(loads)
     }
 
     /// The margins of the catalogs and the loads whose segments a split would divide.
@@ -266,21 +227,25 @@ impl Catalogs {
                 Ok(batch.parts.get(part.index as usize).map(|&stored| (batch.version, stored)))
             }
             (_, Some(load), Some(part)) if load.count == part.count => {
-                Ok(load.parts.get(&part.index).copied())
+                Ok(load.parts.get(&part.index).map(|&(version, stored, _)| (version, stored)))
             }
             _ => Err(conflict(catalog, key)),
         }
     }
 
-    /// The segments that have any rows of the batch or the unfinished load with `key`, and their columns.
-    pub fn segments_under(&self, name: &str, key: &str) -> Option<(Arc<Layout>, Vec<Segment>)> {
+    /// The segments that have any rows of the batch or the unfinished load with `key`, and their owner.
+    pub fn segments_under<'a>(
+        &'a self,
+        name: &'a str,
+        key: &str,
+    ) -> Option<(Owner<'a>, Vec<Segment>)> {
         if let Some(load) = self.load(name, key) {
-            return Some((load.layout.clone(), load.segments.iter().cloned().collect()));
+            return Some((load.as_owner(name), load.segments.iter().cloned().collect()));
         }
         let catalog = self.get(name)?;
         let version = catalog.batches.get(key)?.version;
         let segments = catalog.segments.iter().filter(|of| of.versions.contains(version));
-        Some((catalog.layout.clone(), segments.cloned().collect()))
+        Some((catalog.as_owner(), segments.cloned().collect()))
     }
 
     pub(crate) fn contents(&self, cluster: ClusterId, horizon: Version) -> Contents {
@@ -313,83 +278,6 @@ impl Catalogs {
         }
         let name = self.loads.iter().find(|(_, load)| load.created == owner)?.0.clone();
         Some(&mut self.loads.get_mut(&name)?.segments)
-    }
-
-    /// Adds a batch or a part whose key is unused. Unless it `heeds_loads`, as the entries of
-    /// format 9 did not, it may create a catalog that another key's unfinished load cannot join.
-    pub(crate) fn commit(&mut self, commit: Commit, heeds_loads: bool) -> Result<Version> {
-        let layout = self.layout_for(&commit, heeds_loads)?;
-        let Commit { catalog, key, part, fingerprint, segments, matches, as_of, .. } = commit;
-        for (matched, _) in matches.iter().filter(|(matched, _)| *matched != catalog) {
-            self.check_matchable(matched, as_of)?;
-        }
-        let version = self.next_version();
-        let footprint = Vec::new();
-        let mut batch = Batch { version, fingerprint, parts: Vec::new(), matches, footprint };
-        let Some(Part { index, count }) = part else {
-            self.publish(&catalog, key, layout, batch, segments);
-            return Ok(version);
-        };
-        let name = (catalog, key);
-        let mut load = self.loads.remove(&name).unwrap_or_else(|| {
-            let (parts, segments) = Default::default();
-            Load { created: version, layout, count, parts, segments }
-        });
-        load.parts.insert(index, (version, fingerprint));
-        segments.into_iter().for_each(|segment| load.segments.insert(segment));
-        if load.parts_awaited() > 0 {
-            self.loads.insert(name, load);
-        } else {
-            batch.parts = load.parts.values().map(|(_, part)| *part).collect();
-            batch.fingerprint = batch.parts.iter().copied().sum();
-            let segments = load.segments.iter().cloned().collect();
-            self.publish(&name.0, name.1, load.layout, batch, segments);
-        }
-        Ok(version)
-    }
-
-    /// Segments can join a catalog or a load only if they were cut with its very columns.
-    fn layout_for(&self, commit: &Commit, heeds_loads: bool) -> Result<Arc<Layout>> {
-        let Commit { catalog: name, key, target, .. } = commit;
-        let catalog = self.get(name);
-        let layout = match (target, catalog) {
-            (Target::Like(layout), _) => layout,
-            (Target::Existing(created), Some(catalog)) if catalog.created == *created => {
-                &catalog.layout
-            }
-            (Target::Existing(_), _) => {
-                return Err(Error::Unavailable(format!(
-                    "the batch was cut for a catalog '{name}' that has been dropped; send it again"
-                )));
-            }
-        };
-        self.check_name(name, layout.is_saved())?;
-        let mut given_up = self.last_given_up.iter().filter(|((loaded, _), _)| loaded == name);
-        if layout.is_saved() && given_up.any(|(_, at)| *at > commit.as_of) {
-            return Err(taken(name));
-        }
-        if heeds_loads || catalog.is_some() || self.load(name, key).is_some() {
-            self.check_layout(name, key, layout)?;
-        }
-        Ok(layout.clone())
-    }
-
-    fn publish(
-        &mut self,
-        name: &str,
-        key: String,
-        layout: Arc<Layout>,
-        batch: Batch,
-        segments: Vec<Segment>,
-    ) {
-        let created = self.get(name).map_or(batch.version, |catalog| catalog.created);
-        let catalog =
-            self.by_creation.entry(created).or_insert_with(|| Catalog::new(name, created, layout));
-        let versions = Versions::only(batch.version);
-        catalog.add(key, Batch { footprint: footprint(&segments), ..batch });
-        for segment in segments {
-            catalog.segments.insert(Segment { versions, ..segment });
-        }
     }
 
     /// Retracts what had `key` at `as_of`. Gives the first version without it, and freed segments.
@@ -521,7 +409,7 @@ impl Catalogs {
         freed
     }
 
-    fn next_version(&mut self) -> Version {
+    pub(crate) fn next_version(&mut self) -> Version {
         self.version.0 += 1;
         self.version
     }
@@ -533,7 +421,7 @@ fn read_catalogs<'de, D: Deserializer<'de>>(from: D) -> Result<OrdMap<Version, C
 }
 
 /// Catalogs that were read from a checkpoint or a back-up, ready for use.
-fn by_creation(read: impl IntoIterator<Item = Catalog>) -> OrdMap<Version, Catalog> {
+pub(crate) fn by_creation(read: impl IntoIterator<Item = Catalog>) -> OrdMap<Version, Catalog> {
     read.into_iter().map(|catalog| (catalog.created, catalog.with_sums())).collect()
 }
 
@@ -543,7 +431,7 @@ fn dropped_first(name: &str, key: &str, dropped: Version) -> Error {
     ))
 }
 
-fn taken(name: &str) -> Error {
+pub(crate) fn taken(name: &str) -> Error {
     Error::Conflict(format!("the name '{name}' is taken; choose another, or drop what has it"))
 }
 

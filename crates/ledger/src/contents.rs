@@ -157,6 +157,7 @@ mod tests {
             id: SegmentId::LOWEST,
             cell: Cell::new(2, 7).unwrap(),
             versions: Versions::only(Version(1)),
+            shape: Default::default(),
             home_rows: 1,
             margin_rows: 0,
             bytes: 40,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Batch, Catalog, State, Version};
+use crate::{Batch, Catalog, Layout, State, Version};
 
 /// Stands for all that the catalogs held at one version.
 ///
@@ -29,7 +29,8 @@ impl Sums {
         let retractions =
             catalog.retracted.iter().map(|(&batch, &at)| (at, hash_retraction(batch, at)));
         let mut steps = Vec::from_iter(batches.chain(retractions));
-        steps.push((Version(0), hash_heading(catalog)));
+        let heading = |version| (version, hash_heading(&catalog.name, catalog.layout_at(version)));
+        steps.extend(catalog.shapes.changes().chain([Version(0)]).map(heading));
         steps.sort_unstable();
         let mut sums = Self::default();
         steps.into_iter().for_each(|(version, hash)| sums.add(version, hash));
@@ -38,6 +39,10 @@ impl Sums {
 
     pub(crate) fn add_batch(&mut self, key: &str, batch: &Batch) {
         self.add(batch.version, hash_batch(key, batch));
+    }
+
+    pub(crate) fn add_columns(&mut self, name: &String, layout: &Layout, at: Version) {
+        self.add(at, hash_heading(name, layout));
     }
 
     pub(crate) fn add_retraction(&mut self, batch: Version, at: Version) {
@@ -81,7 +86,7 @@ impl State {
     }
 }
 
-fn hash_heading(Catalog { name, layout, .. }: &Catalog) -> u64 {
+fn hash_heading(name: &String, layout: &Layout) -> u64 {
     let roles = [layout.id, layout.ra, layout.dec].map(|column| (column as u64).to_le_bytes());
     let names = layout.schema.fields().iter().map(|field| field.name()).chain([name]);
     // The same bits mean other values in another type. A nested type is spelled out by its leaves.

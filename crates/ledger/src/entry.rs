@@ -12,8 +12,8 @@ use skyweave_sky::{Cell, Radius};
 use skyweave_store::{ClusterId, Epoch, SegmentId};
 
 use crate::{
-    Beat, Contents, Doubt, Holders, Ids, Layout, Member, NodeId, Nodes, Position, Segment,
-    SegmentKey, Term, Version,
+    Amendment, Beat, Contents, Doubt, Holders, Ids, Layout, Member, NodeId, Nodes, Position,
+    Segment, SegmentKey, Term, Version,
 };
 
 /// Something that is proposed.
@@ -82,10 +82,25 @@ pub struct Commit {
     pub fingerprint: Fingerprint,
     /// When the segments were staged. Once the fence has passed that, they may have been collected.
     pub epoch: Epoch,
-    /// The batch's segments, whose versions are yet to be set.
+    /// The batch's segments, whose versions and shapes are yet to be set.
     pub segments: Vec<Segment>,
     /// The catalogs that its receipt has matches against, and at what radius.
     pub matches: Vec<(String, Radius)>,
+    /// How its columns fit the catalog's. Without this, they must be the very same.
+    pub fit: Option<Fit>,
+    /// The keys of the batches to retract in the version that first shows this one, in order.
+    pub replaces: Vec<String>,
+}
+
+/// A gateway's word that a batch fits the columns of its catalog, once these have been amended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fit {
+    /// The version whose columns the gateway looked at. The commit is void if they have changed.
+    pub judged_at: Version,
+    /// The change to the batch's load. A whole batch is a load of one part, which it begins.
+    pub load: Option<Amendment>,
+    /// The change to the catalog, if there is one already. It is made only if the load is now whole.
+    pub catalog: Option<Amendment>,
 }
 
 /// One of the parts of a bulk load, which different machines may send at once.
@@ -100,10 +115,10 @@ pub struct Part {
 /// The catalog that a batch was cut for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Target {
-    /// Any that has these columns. If there is none of the name, the batch creates it.
+    /// Any that these columns fit. If there is none of the name, the batch creates it.
     Like(Arc<Layout>),
-    /// The one that was created at this version.
-    Existing(Version),
+    /// The one that was created at the first version, with the columns that it had at the second.
+    Existing(Version, Version),
 }
 
 /// A summary of a batch's values and their order, blind to how they were chunked.
@@ -113,8 +128,7 @@ pub struct Fingerprint {
     pub rows: u64,
     /// The sum of a hash of each row with its place.
     pub hash: u64,
-    /// The range of its ids. Older back-ups lack this.
-    #[serde(default)]
+    /// The range of its ids.
     pub ids: Ids,
 }
 

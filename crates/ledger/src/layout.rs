@@ -10,7 +10,7 @@ use skyweave_sky::Radius;
 
 use crate::{Versions, schema_bytes};
 
-/// The columns of a catalog, fixed by its first batch.
+/// The columns of a catalog at some version, or of some of its segments.
 ///
 /// A segment has these columns and then two more: each row's key, and its place in its batch.
 /// One that was merged from several batches has a third: each row's version.

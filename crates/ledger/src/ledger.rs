@@ -10,8 +10,8 @@ use parking_lot::{Mutex, RwLock};
 use skyweave_error::{Error, Result};
 use tokio::time::{Instant, sleep};
 
-use crate::codec::{decode, encode, is_of_format_9};
-use crate::{Change, Checkpoint, Entry, Log, Mark, Position, State, Version, WriteError};
+use crate::codec::{decode, encode};
+use crate::{Checkpoint, Entry, Log, Mark, Position, State, Version, WriteError};
 
 /// A proposer asks for its verdict at once, unless it was paused, and then it is left in doubt.
 const MOST_VERDICTS: usize = 1 << 14;
@@ -251,12 +251,7 @@ impl Entry {
 
     /// The entry whose `bytes` a log has at `position`.
     pub fn decode(position: Position, bytes: &[u8]) -> Result<Self> {
-        Ok(match decode(bytes, format_args!("entry {position} of the ledger"))? {
-            Self::Change(Change::Drop(name), as_of) if is_of_format_9(bytes) => {
-                Self::DropOfFormat9(name, as_of)
-            }
-            entry => entry,
-        })
+        decode(bytes, format_args!("entry {position} of the ledger"))
     }
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use skyweave_sky::Cell;
 use skyweave_store::{SegmentId, batch_bytes};
 
-use crate::{Holders, Versions};
+use crate::{Holders, Shape, Versions};
 
 /// Some rows of one cell, and of its margin. The segments of a cell share no row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub struct Segment {
     pub cell: Cell,
     /// The versions that committed its rows. If they are mixed, a last column has each row's.
     pub versions: Versions,
+    /// Which of its catalog's layouts it was written with.
+    pub shape: Shape,
     /// How many of its rows are at home in the cell.
     pub home_rows: u32,
     /// How many are copies of rows that are at home nearby.
@@ -34,8 +36,8 @@ impl Segment {
     /// A segment of a saved result, filed under `point`, that no disk has confirmed yet.
     pub fn saved(id: SegmentId, point: Cell, rows: &RecordBatch) -> Self {
         let (home_rows, bytes) = (rows.num_rows() as u32, batch_bytes(rows) as u64);
-        let (versions, margin_rows, holders) = Default::default();
-        Self { id, cell: point, versions, home_rows, margin_rows, bytes, holders }
+        let (versions, shape, margin_rows, holders) = Default::default();
+        Self { id, cell: point, versions, shape, home_rows, margin_rows, bytes, holders }
     }
 
     /// How many rows it has, margin included.

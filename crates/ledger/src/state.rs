@@ -12,7 +12,7 @@ use crate::proofs::Proofs;
 use crate::{
     Arrival, Calendar, Catalog, Catalogs, Change, Commit, Contents, Decision, Entry, Holders,
     Members, Move, NodeId, Origin, Part, Placement, Position, Replacement, Segment, Status, Target,
-    Tonight, Version, conflict,
+    Tonight, Version, conflict, key_taken_meanwhile,
 };
 
 /// Everything in the log up to a position. Cloning is cheap, and any older snapshot is a filter.
@@ -39,7 +39,7 @@ pub struct State {
     /// The back-up that the catalogs began as, if any.
     pub(crate) restored_from: Option<Origin>,
     /// Copies that no new query reads, but that one which began by then may still be reading.
-    retired: Vector<(Epoch, SegmentId, Holders)>,
+    pub(crate) retired: Vector<(Epoch, SegmentId, Holders)>,
     /// Which nodes have been doubted, and which replaced segments are still kept.
     pub(crate) proofs: Proofs,
 }
@@ -188,8 +188,19 @@ impl State {
         let Commit { catalog, key, part, segments, as_of, .. } = &commit;
         self.check_attempt(catalog, key, *part, *as_of)?;
         match self.catalogs.earlier(catalog, key, *part)? {
+            // Fingerprints can be compared only if they were taken with the same columns.
+            Some((_, fingerprint))
+                if commit.fit.is_some()
+                    && fingerprint.rows == commit.fingerprint.rows
+                    && self.catalogs.earlier_layout(catalog, key, *part)
+                        != self.catalogs.layout_of(&commit).ok() =>
+            {
+                return Err(key_taken_meanwhile(catalog, key));
+            }
             Some((version, fingerprint)) if fingerprint == commit.fingerprint => {
-                return Ok(version);
+                let has_replaced =
+                    self.catalogs.check_has_replaced((catalog, key), &commit.replaces);
+                return has_replaced.map(|()| version);
             }
             Some(_) => return Err(conflict(catalog, key)),
             None => self.calendar.admit(commit.epoch)?,

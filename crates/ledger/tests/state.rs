@@ -7,8 +7,9 @@ use std::sync::Arc;
 use arrow::datatypes::Schema;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Beat, Change, Commit, Decision, Doubt, Entry, Fingerprint, Holder, Holders, Layout, Member,
-    Move, NodeId, Part, Position, Replacement, Segment, State, Status, Target, Version, Versions,
+    Amendment, Beat, Change, Commit, Decision, Doubt, Entry, Fingerprint, Fit, Holder, Holders,
+    Layout, Member, Move, NodeId, Part, Position, Replacement, Seen, Segment, State, Status,
+    Target, Version, Versions, columns_changed,
 };
 use skyweave_sky::{Cell, Radius};
 use skyweave_store::{ClusterId, DiskId, Epoch, SegmentId, StagingId};
@@ -48,6 +49,8 @@ impl Cluster {
             part: None,
             as_of: self.0.version(),
             target: Target::Like(Arc::new(layout)),
+            fit: None,
+            replaces: Vec::new(),
             fingerprint: Fingerprint { rows: 1, hash: 7, ..Fingerprint::default() },
             epoch: self.0.calendar.now,
             segments: vec![segment(&[0, 1, 2])],
@@ -77,6 +80,7 @@ fn holders(nodes: &[u32]) -> Holders {
 
 fn segment(nodes: &[u32]) -> Segment {
     Segment {
+        shape: Default::default(),
         id: StagingId::fresh().segment(0),
         cell: Cell::new(0, 0).unwrap(),
         versions: Versions::default(),
@@ -311,7 +315,7 @@ fn a_batch_that_was_cut_for_a_dropped_catalog_does_not_join_its_successor() {
     cluster.apply(Entry::Change(Change::Drop("stars".into()), Version(1))).unwrap();
     cluster.commit("a");
     let is_taken = [1, 3].map(|created| {
-        let target = Target::Existing(Version(created));
+        let target = Target::Existing(Version(created), Version(created));
         cluster.apply(Entry::Commit(Commit { target, ..cluster.staged("b") })).is_ok()
     });
     assert_eq!(is_taken, [false, true]);
@@ -572,4 +576,21 @@ fn copies_that_have_gone_different_ways_have_different_digests() {
     }
     // A client may hold a result while its cluster is upgraded.
     assert_eq!(format!("{:?}", copies[6].digest_at(Version(3))), "Digest(112585962971396797)");
+}
+
+#[test]
+fn a_commit_is_void_if_a_catalog_or_its_columns_came_after_it_was_fitted() {
+    let mut cluster = Cluster::new();
+    let fitted = |cluster: &Cluster, key, judged_at, catalog| {
+        let fit = Some(Fit { judged_at: Version(judged_at), load: None, catalog });
+        Entry::Commit(Commit { fit, ..cluster.staged(key) })
+    };
+    let void = Err(columns_changed("stars"));
+    cluster.commit("a");
+    assert_eq!(cluster.apply(fitted(&cluster, "b", 0, None)), void);
+    let amendment = Amendment { layout: None, seen: [Seen::VALUE].into() };
+    assert_eq!(cluster.apply(fitted(&cluster, "b", 1, Some(amendment))), Ok(Version(2)));
+    assert_eq!(cluster.apply(fitted(&cluster, "c", 1, None)), void);
+    assert_eq!(cluster.apply(fitted(&cluster, "c", 2, None)), Ok(Version(3)));
+    assert_eq!(cluster.apply(fitted(&cluster, "d", 2, None)), Ok(Version(4)));
 }

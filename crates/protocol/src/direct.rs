@@ -64,6 +64,8 @@ pub struct Visit {
     pub matches: Vec<(String, Radius)>,
     /// Tells it from another batch with that key.
     pub fingerprint: Fingerprint,
+    /// Whether it may still be stored if the catalog's columns change meanwhile.
+    pub may_evolve: bool,
 }
 
 /// A visit as it has been cut, without its rows.

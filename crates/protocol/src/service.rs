@@ -153,6 +153,12 @@ pub struct Ingest {
     /// The key was made from the rows. It is a `Conflict` if the catalog had those rows by `as_of`,
     /// under this key or any other, and has not retracted them.
     pub must_be_new: bool,
+    /// Whether the batch may add columns to the catalog, leave some out, or widen their types.
+    pub may_evolve: bool,
+    /// Whether the types of its columns were only guessed from their values, as those of CSV are.
+    pub has_guessed_types: bool,
+    /// The keys of the batches to retract, in the version that first shows this one.
+    pub replaces: Vec<String>,
 }
 
 impl Ingest {
@@ -160,7 +166,21 @@ impl Ingest {
     pub fn new(catalog: impl Into<String>, key: impl Into<String>) -> Self {
         let (catalog, key) = (catalog.into(), key.into());
         let (matches, part, as_of, era, waited, must_repeat, must_be_new) = Default::default();
-        Self { catalog, key, matches, part, as_of, era, waited, must_repeat, must_be_new }
+        let (may_evolve, has_guessed_types, replaces) = Default::default();
+        Self {
+            catalog,
+            key,
+            matches,
+            part,
+            as_of,
+            era,
+            waited,
+            must_repeat,
+            must_be_new,
+            may_evolve,
+            has_guessed_types,
+            replaces,
+        }
     }
 }
 

@@ -123,6 +123,7 @@ impl Plan {
                 keys: keys(segment),
                 rows: 0..segment.rows(),
                 holders: segment.holders.clone(),
+                places: snapshot.shapes.places(segment.shape),
             })
         };
         segments.filter_map(slice).collect()

@@ -228,10 +228,13 @@ impl Task {
         columns
     }
 
-    /// The same for one slice of that side, whose segment may have a column of versions too.
+    /// The same by the numbers of one slice's segment, which may lack some, or have versions too.
     pub fn columns_of(&self, side: Side, slice: &Slice) -> Vec<usize> {
         let mut columns = self.columns_read(side);
         columns.extend(slice.versions.is_mixed().then(|| self.layout(side).version()));
+        let stored = columns.into_iter().filter_map(|of| slice.stored(of, self.layout(side)));
+        let mut columns = Vec::from_iter(stored);
+        columns.sort_unstable();
         columns
     }
 

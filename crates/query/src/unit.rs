@@ -7,7 +7,7 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, RecordBatch};
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
-use skyweave_ledger::{Holders, Segment, Version, Versions};
+use skyweave_ledger::{Holders, Layout, Places, Segment, Version, Versions};
 use skyweave_sky::{Cell, Key};
 use skyweave_store::SegmentId;
 
@@ -40,6 +40,15 @@ pub struct Slice {
     pub rows: Range<u32>,
     /// Where the segment is. An upload's is nowhere, and travels with the unit.
     pub holders: Holders,
+    /// Where it has its catalog's columns, if those have ever changed.
+    pub places: Option<Arc<Places>>,
+}
+
+impl Slice {
+    /// Which column of the segment is `column` of `layout`, unless it was written without that.
+    pub(crate) fn stored(&self, column: usize, layout: &Layout) -> Option<usize> {
+        self.places.as_ref().map_or(Some(column), |places| places.find(column, layout))
+    }
 }
 
 /// Some of the versions of a segment.

@@ -45,7 +45,7 @@ fn slices(count: u32) -> Vec<Slice> {
     let staging = StagingId::fresh();
     let slice = |number| {
         let (segment, (versions, holders)) = (staging.segment(number), Default::default());
-        Slice { segment, versions, shown: None, keys: EVERY_KEY, rows: 0..1, holders }
+        Slice { places: None, segment, versions, shown: None, keys: EVERY_KEY, rows: 0..1, holders }
     };
     (0..count).map(slice).collect()
 }

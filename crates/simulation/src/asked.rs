@@ -8,7 +8,7 @@ use skyweave_query::{Find, Keep, Query, Source};
 use skyweave_reference::{self as reference, Question};
 use skyweave_sky::Key;
 
-use crate::checkers::{Promise, completeness, exactness};
+use crate::checkers::{Promise, columns, completeness, exactness};
 use crate::stars::{claims, position, table};
 use crate::statements::{Select, sums};
 use crate::world::World;
@@ -39,7 +39,7 @@ impl Asked {
     }
 
     pub(crate) fn uploads(&self) -> Vec<Rows> {
-        self.upload.iter().map(|rows| table(rows)).collect()
+        self.upload.iter().map(|rows| table(rows, &[])).collect()
     }
 
     pub(crate) fn catalogs(&self) -> Vec<&str> {
@@ -70,6 +70,7 @@ impl Asked {
                 world.trace.violate(Promise::Completeness, format_args!("{what} was answered"));
             }
         }
+        self.judge_columns(world, whole);
         let left = self.rows(world, &query.left);
         let is_selected = |row| self.is_in_region(row) && completeness::is_owed(row, missing);
         let selected: Vec<_> = left.iter().map(is_selected).collect();
@@ -106,6 +107,24 @@ impl Asked {
             }
             (_, Some(expected)) => {
                 exactness::on_sums(world, &what, &sums(&whole.batches), &expected)
+            }
+        }
+    }
+
+    /// Checks the other columns of its catalogs, if the answer has them all.
+    fn judge_columns(&self, world: &World, whole: &Reply) {
+        let prefixes = match self.query.join {
+            None => &[""][..],
+            Some(_) if self.select.is_none() && !self.query.columns.is_empty() => {
+                &["left_", "right_"]
+            }
+            Some(_) => &[],
+        };
+        for (source, prefix) in self.query.sources().zip(prefixes) {
+            if let Source::Catalog(name) = source
+                && world.history.lock().saved(name, self.version()).is_none()
+            {
+                columns::on_rows(world, (name, self.version()), prefix, &whole.batches);
             }
         }
     }

@@ -11,6 +11,7 @@ use skyweave_store::Epoch;
 
 use crate::asked::Asked;
 use crate::checkers::{self, saving::Saving};
+use crate::extras::Extra;
 use crate::world::World;
 
 /// What one ingest sends. Two under the same key and part differ in their number of rows.
@@ -19,11 +20,17 @@ pub(crate) struct Parcel {
     pub(crate) key: String,
     pub(crate) part: Option<Part>,
     pub(crate) rows: Vec<Source>,
+    pub(crate) extras: Vec<Extra>,
+    pub(crate) replaces: Vec<String>,
 }
 
 type ParcelName = (String, Option<u32>, u64);
 
 impl Parcel {
+    pub(crate) fn new(catalog: String, key: String, part: Option<Part>, rows: Vec<Source>) -> Self {
+        Self { catalog, key, part, rows, extras: Vec::new(), replaces: Vec::new() }
+    }
+
     pub(crate) fn name(&self) -> ParcelName {
         (self.key.clone(), self.part.map(|part| part.index), self.rows.len() as u64)
     }
@@ -149,7 +156,11 @@ impl History {
                 if batch.parcels.len() < commit.part.map_or(1, |part| part.count as usize) {
                     self.loads.insert(name, batch);
                 } else {
-                    catalogs.entry(name.0).or_default().insert(name.1, Batch { version, ..batch });
+                    let batches = catalogs.entry(name.0).or_default();
+                    for old in batch.parcels.iter().flat_map(|parcel| &parcel.replaces) {
+                        batches.get_mut(old).into_iter().for_each(|old| old.is_retracted = true);
+                    }
+                    batches.insert(name.1, Batch { version, ..batch });
                 }
             }
             Entry::Change(Change::Retract { catalog, key }, _) => {

@@ -17,6 +17,7 @@ mod cluster;
 mod dice;
 mod disks;
 mod etcd;
+mod extras;
 mod faults;
 mod history;
 mod holdups;

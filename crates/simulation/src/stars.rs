@@ -12,6 +12,7 @@ use skyweave_reference::{Claim, Id, Source};
 use skyweave_sky::{Cell, Position, TilingPolicy};
 
 use crate::dice::Dice;
+use crate::extras::Extra;
 
 /// Where faces meet, where right ascension wraps, and where the projection changes.
 const AWKWARD_DEG: [(f64, f64); 4] = [(0.0, 0.0), (45.0, 89.99), (90.0, 41.8103), (359.999, -30.0)];
@@ -86,15 +87,18 @@ pub(crate) fn id(row: &Source) -> i64 {
     }
 }
 
-pub(crate) fn table(rows: &[Source]) -> Rows {
+pub(crate) fn table(rows: &[Source], extras: &[Extra]) -> Rows {
     let degrees =
         |of: fn(&Source) -> f64| Arc::new(Float64Array::from_iter_values(rows.iter().map(of)));
-    let batch = RecordBatch::try_from_iter([
+    let usual = [
         ("id", Arc::new(Int64Array::from_iter_values(rows.iter().map(id))) as ArrayRef),
         ("ra", degrees(|row| row.ra_deg)),
         ("dec", degrees(|row| row.dec_deg)),
-    ]);
-    let batch = batch.expect("the columns are of one length");
+    ];
+    let usual = usual.into_iter().map(|(name, column)| (name.to_owned(), column));
+    let extras = extras.iter().map(|extra| extra.column(rows.iter().map(id)));
+    let batch =
+        RecordBatch::try_from_iter(usual.chain(extras)).expect("the columns are of one length");
     let heading = Heading { schema: batch.schema(), names: ColumnNames::default() };
     Rows { heading, batches: stream::iter([Ok(batch)]).boxed() }
 }

@@ -80,6 +80,9 @@ impl Story {
                 let follow = |client: Arc<Client>| async move { client.follow().await };
                 dice.pick(&self.clients).begin(&mut self.cluster, follow);
             }
+            if world.has_revisions && dice.one_in(12) {
+                dice.pick(&self.clients).revise(&mut self.cluster);
+            }
             if !faults.is_empty() && dice.one_in(calls_per_fault) {
                 // A call takes some tens of milliseconds, so this strikes in the midst of one.
                 self.pass(dice.within(0..50));

@@ -29,6 +29,9 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
                 (false, false) => "commits repeated",
             };
             trace.note(what, format_args!("{} at {position}, version {version}", commit.key));
+            let layout = |of: &State| of.catalogs.get(&commit.catalog).map(|of| of.layout.clone());
+            let has_changed = layout(before).is_some() && layout(before) != layout(after);
+            trace.count("changes of columns", has_changed.into());
         }
         Entry::Decide(term, _) if *term != before.term.number => {
             trace.note("decisions of former stewards", position);

@@ -24,6 +24,8 @@ pub(crate) struct World {
     pub(crate) bug: Option<Bug>,
     /// Whether clients follow catalogs. Their waits make a run slower, so most runs have none.
     pub(crate) has_followers: bool,
+    /// Whether clients change columns and replace batches. The other runs have fixed columns.
+    pub(crate) has_revisions: bool,
     pub(crate) dice: Dice,
     pub(crate) trace: Arc<Trace>,
     pub(crate) network: Mutex<Network>,
@@ -70,6 +72,7 @@ impl World {
             setup,
             bug,
             has_followers: bug.map_or(seed % 4 == 3, |bug| bug == Bug::SkipsPages),
+            has_revisions: bug.is_none() && seed % 4 >= 2,
             dice,
             trace,
         })

@@ -64,8 +64,8 @@ impl Tables<'_> {
     /// Every table's name and columns. An upload hides a catalog of the same name.
     pub(crate) fn all(&self) -> Vec<(&str, &SchemaRef)> {
         let uploads = self.context.uploads.iter().map(|upload| (&*upload.name, &upload.schema));
-        let catalogs =
-            self.context.catalogs().map(|catalog| (&*catalog.name, &catalog.layout.schema));
+        let version = self.context.version;
+        let catalogs = self.context.catalogs().map(|of| (&*of.name, &of.layout_at(version).schema));
         let mut all: Vec<_> = uploads.chain(catalogs).collect();
         all.sort_by_key(|(name, _)| *name);
         all.dedup_by_key(|(name, _)| *name);

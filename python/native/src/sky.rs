@@ -53,6 +53,7 @@ impl Sky {
             .map_err(raise)
     }
 
+    #[expect(clippy::too_many_arguments)]
     fn ingest<'py>(
         &self,
         table: &Bound<'py, Table>,
@@ -60,9 +61,10 @@ impl Sky {
         keys: (Option<String>, String),
         matches: Vec<(String, f64)>,
         part: Option<(u32, u32)>,
+        changes: (bool, Vec<String>),
         waiter: Waiter,
     ) -> PyResult<Bound<'py, PyDict>> {
-        let (key, spare_key) = keys;
+        let ((key, spare_key), (may_evolve, replaces)) = (keys, changes);
         let matches = matches.into_iter().map(|(name, arcsec)| Ok((name, radius(arcsec)?)));
         let batch = Batch {
             catalog,
@@ -70,6 +72,8 @@ impl Sky {
             key,
             matches: matches.collect::<PyResult<_>>()?,
             part: part.map(|(index, count)| Part { index, count }),
+            may_evolve,
+            replaces,
         };
         let python = table.py();
         let ingest = || self.0.ingest_with_spare_key(batch, spare_key, waiter.call());

@@ -50,6 +50,12 @@ pub(crate) struct Ingest {
     /// PATH is part I, from 0, of a load that appears once all N parts are in
     #[arg(long, value_name = "I/N", value_parser = values::part, requires = "key")]
     part: Option<Part>,
+    /// Let the rows add columns to the catalog, leave some out, or widen their types
+    #[arg(long)]
+    evolve: bool,
+    /// Retract the batch with this key in the same version; may be repeated
+    #[arg(long, value_name = "KEY")]
+    replaces: Vec<String>,
     #[command(flatten)]
     columns: ColumnOptions,
     #[command(flatten)]
@@ -79,7 +85,7 @@ impl Ingest {
             listed => listed.map_err(unsent)?,
         };
         let purpose = match catalogs.iter().find(|catalog| catalog.name == self.catalog) {
-            Some(catalog) => Purpose::Repeat(&catalog.layout),
+            Some(catalog) => Purpose::Preview(&catalog.layout),
             None => Purpose::Create(Radius::USUAL_MARGIN),
         };
         let file = InputFile::new(&self.path, input, purpose)?;
@@ -91,7 +97,9 @@ impl Ingest {
         // An interrupted ingest must live to say which key would settle it.
         signals::defer();
         let whole = Batch::new(&self.catalog, file.input.clone());
-        let batch = Batch { key: self.key, matches, part: self.part, ..whole };
+        let (may_evolve, replaces) = (self.evolve, self.replaces);
+        let batch =
+            Batch { key: self.key, matches, part: self.part, may_evolve, replaces, ..whole };
         let receipt = sky.ingest_once(batch, watch.call_with_bar("storing"));
         let receipt = receipt.map_err(|error| file.blame(error))?;
 

@@ -35,6 +35,7 @@ impl Forgery {
         let (catalog, key, fingerprint) = ("optical".into(), "k".into(), Fingerprint::default());
         let brief = Brief {
             visit: Visit {
+                may_evolve: false,
                 catalog,
                 created: Version(1),
                 cluster: ClusterId::fresh(),

@@ -6,7 +6,7 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use skyweave_batch::{Chunk, Cuts, Intake, Purpose, Run, Sharing};
 use skyweave_cluster::Workers;
-use skyweave_error::{Error, Result};
+use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Fingerprint, Layout};
 use skyweave_protocol::Rows;
 use skyweave_sky::Tiling;
@@ -31,9 +31,14 @@ impl Sorted {
         Rows { heading, mut batches }: Rows,
         row_count: usize,
         layout: &Arc<Layout>,
+        may_evolve: bool,
         workers: &Workers,
     ) -> Result<Self> {
-        let intake = Intake::new(&heading.schema, &heading.names, Purpose::Append(layout))?;
+        let purpose = Purpose::append(layout, may_evolve);
+        let intake = Intake::new(&heading.schema, &heading.names, purpose)?;
+        if intake.layout != *layout {
+            return Err(invalid!("the visit changes the catalog's columns; send it to a gateway"));
+        }
         let chunk_rows = row_count.div_ceil(workers.cores()).max(LEAST_ROWS_PER_CHUNK);
         let (mut chunks, mut rows, mut bytes) = (Vec::new(), 0, 0);
         while let Some(mut batch) = batches.try_next().await? {

@@ -84,7 +84,9 @@ impl Courier {
         row_count: u64,
     ) -> Option<Staged> {
         let has_fitting_size = (self.least_rows..=MOST_ROWS_OF_A_VISIT).contains(&row_count);
-        if ingest.part.is_some() || ingest.must_repeat || ingest.must_be_new || !has_fitting_size {
+        let is_plain =
+            ingest.part.is_none() && ingest.replaces.is_empty() && !ingest.has_guessed_types;
+        if !is_plain || ingest.must_repeat || ingest.must_be_new || !has_fitting_size {
             return None;
         }
         let catalog = &ingest.catalog;
@@ -109,7 +111,7 @@ impl Courier {
         &self,
         (mut chart, nodes): Known,
         gateways: &Gateways,
-        Ingest { catalog, key, matches, .. }: &Ingest,
+        Ingest { catalog, key, matches, may_evolve, .. }: &Ingest,
         rows: Rows,
         row_count: u64,
     ) -> Result<Option<Staged>> {
@@ -117,7 +119,9 @@ impl Courier {
             return Ok(None);
         }
         let mut stopwatch = Stopwatch::start();
-        let sorted = Sorted::new(rows, row_count as usize, &chart.layout, &self.workers).await?;
+        let sorted =
+            Sorted::new(rows, row_count as usize, &chart.layout, *may_evolve, &self.workers)
+                .await?;
         stopwatch.lap("sort");
         let visit = Visit {
             catalog: catalog.clone(),
@@ -126,6 +130,7 @@ impl Courier {
             key: key.clone(),
             matches: matches.clone(),
             fingerprint: sorted.fingerprint,
+            may_evolve: *may_evolve,
         };
         for _ in 0..MOST_CUTTINGS {
             let cuts = sorted.cut(&chart.tiling, &self.workers).await?;

@@ -36,7 +36,9 @@ impl Gateway {
         let lease = LapsingLease::new(self.roster.lease(&state), self.settings.limits.idle);
         let (contents, mark) = (state.contents()?, self.roster.ledger.last_mark().await?);
         let known: HashMap<_, _> = (contents.segments())
-            .map(|(catalog, segment)| (segment.id, (catalog.layout.clone(), segment.clone())))
+            .map(|(catalog, segment)| {
+                (segment.id, (catalog.layout_of(segment.shape).clone(), segment.clone()))
+            })
             .collect();
         let read = move |id| {
             lease.renew();

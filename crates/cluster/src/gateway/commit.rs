@@ -1,9 +1,13 @@
 //! The one ledger entry that makes a batch visible.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use skyweave_error::Result;
-use skyweave_ledger::{Commit, Entry, Fingerprint, Segment, State, Target, Version, WriteError};
+use skyweave_ledger::{
+    Commit, Entry, Fingerprint, Fit, Seen, Segment, State, Target, Version, WriteError,
+    columns_changed,
+};
 use skyweave_protocol::Ingest;
 use skyweave_store::Epoch;
 
@@ -12,6 +16,9 @@ use super::staging::{Fate, Staging};
 
 /// Nodes may fail during a renewal too. After so many, the sender had better begin again.
 const MOST_RENEWALS: usize = 3;
+
+/// Each time, another sender has changed the columns. After so many, this one had better begin again.
+const MOST_FITTINGS: usize = 100;
 
 /// A batch, or a part of one, that the ledger has.
 pub(super) struct Stored {
@@ -30,17 +37,70 @@ pub(super) fn commit_of(
     epoch: Epoch,
     segments: Vec<Segment>,
 ) -> Commit {
+    let (replaces, fit) = (replaced_by(ingest), None);
     let Ingest { catalog, key, matches, part, as_of, .. } = ingest.clone();
-    Commit { catalog, key, part, as_of, target, fingerprint, epoch, segments, matches }
+    Commit {
+        catalog,
+        key,
+        part,
+        as_of,
+        target,
+        fingerprint,
+        epoch,
+        segments,
+        matches,
+        fit,
+        replaces,
+    }
+}
+
+/// The keys that `ingest` replaces, in order and once each.
+pub(super) fn replaced_by(ingest: &Ingest) -> Vec<String> {
+    BTreeSet::from_iter(&ingest.replaces).into_iter().cloned().collect()
+}
+
+/// How `commit` fits the columns that `state` has.
+fn fit_in(state: &State, commit: &Commit, seen: &[Seen], may_evolve: bool) -> Result<Fit> {
+    let Commit { catalog, key, part, as_of, .. } = commit;
+    state.check_attempt(catalog, key, *part, *as_of)?;
+    state.catalogs.check_name(catalog, false)?;
+    if state.catalogs.earlier(catalog, key, *part)?.is_some() {
+        // Another attempt got there first, so this one can only be told whether it is the same.
+        return Ok(Fit { judged_at: state.version(), load: None, catalog: None });
+    }
+    skyweave_batch::fit(&state.catalogs, commit, seen, may_evolve)
 }
 
 impl Gateway {
     /// Proposes a commit. Every follower checks it at its place in the log, where it is void unless
     /// its key is unused, its catalog the same, its staging unfenced and its copies still safe.
-    pub(super) async fn commit(&self, staging: &Arc<Staging>, commit: Commit) -> Result<Stored> {
-        let rows = commit.fingerprint.rows;
-        let (version, state) = self.publish(staging, Entry::Commit(commit)).await?;
-        Ok(Stored { state, version, rows })
+    ///
+    /// It is void too if another batch has just changed the columns. The same segments are then
+    /// fitted to the new columns and proposed again. Their columns have `seen` such values.
+    pub(super) async fn commit(
+        &self,
+        staging: &Arc<Staging>,
+        mut commit: Commit,
+        seen: &[Seen],
+        may_evolve: bool,
+    ) -> Result<Stored> {
+        let (rows, mut fittings) = (commit.fingerprint.rows, 1);
+        loop {
+            // A stale state may not refuse a batch.
+            let fit = match fit_in(&self.roster.ledger.known(), &commit, seen, may_evolve) {
+                Err(_) => fit_in(&self.roster.latest().await?, &commit, seen, may_evolve)?,
+                Ok(fit) => fit,
+            };
+            commit.fit = Some(fit);
+            let refusal = match self.publish(staging, Entry::Commit(commit.clone())).await {
+                Ok((version, state)) => return Ok(Stored { state, version, rows }),
+                Err(refusal) => refusal,
+            };
+            if fittings == MOST_FITTINGS || refusal != columns_changed(&commit.catalog) {
+                return Err(refusal);
+            }
+            fittings += 1;
+        }
     }
 
     /// Proposes an entry that names what was staged, and so settles the staging's fate. If it is

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use skyweave_batch::Audit;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Entry, Fingerprint, Segment, State, Target, Version};
+use skyweave_ledger::{Segment, State, Target, Version};
 use skyweave_protocol::{Brief, Handover, Ingest, Remainder, Seal, Visit, Voucher};
 use skyweave_sky::Cell;
 
 use super::Gateway;
-use super::commit::{Stored, commit_of};
+use super::commit::commit_of;
 use super::staging::Staging;
 
 impl Gateway {
@@ -35,20 +35,24 @@ impl Gateway {
         self.check_fenced(as_of, era).await?;
         let ingest = Ingest { matches, as_of, waited, ..Ingest::new(catalog, key) };
         let segments = all_segments(&brief, &vouchers)?;
-        let fingerprint = audit(&brief, &vouchers, &direct.seal)?;
+        let Audit { fingerprint, seen, .. } = audit(&brief, &vouchers, &direct.seal)?;
         let mut arrival = self.arrive(self.pace(&ingest).await?).await?;
         let credit =
             self.grant_credit(&ingest, segments.iter().map(|of| (of.cell, of.bytes))).await?;
-        let commit =
-            commit_of(&ingest, Target::Existing(created), fingerprint, brief.epoch, segments);
+        let target = Target::Existing(created, brief.planned);
+        let commit = commit_of(&ingest, target, fingerprint, brief.epoch, segments);
         // None of the visit's segments is named after this staging, so its end discards none of them.
         let staging = Staging::new(self.roster.lease(&known), brief.position);
-        let (version, state) = self.publish(&staging, Entry::Commit(commit)).await?;
+        if known.version() < brief.planned {
+            self.roster.latest().await?;
+        }
+        let stored = self.commit(&staging, commit, &seen, brief.visit.may_evolve).await?;
         drop(credit);
         arrival.stopwatch.lap("commit");
 
         let stands = |voucher: &Voucher| {
-            voucher.is_matched && is_undisturbed(&state, &brief, version, &voucher.segments)
+            voucher.is_matched
+                && is_undisturbed(&stored.state, &brief, stored.version, &voucher.segments)
         };
         let standing: Vec<_> = vouchers.iter().map(stands).collect();
         let settled = vouchers.iter().zip(&standing).filter(|(_, stands)| **stands);
@@ -57,7 +61,6 @@ impl Gateway {
         settled.sort_unstable();
         let of_match = |matched: &Option<_>| if matched.is_some() { &settled[..] } else { &[] };
         let settled: Vec<_> = brief.matched.iter().map(of_match).collect();
-        let stored = Stored { state, version, rows: fingerprint.rows };
         let acknowledgement = self.acknowledge(&ingest, stored, &settled, arrival)?;
         metrics::counter!("skyweave_direct_visits_total").increment(1);
         Ok(Remainder { acknowledgement, standing })
@@ -76,15 +79,15 @@ fn all_segments(brief: &Brief, vouchers: &[Voucher]) -> Result<Vec<Segment>> {
     Ok(segments)
 }
 
-/// The visit's fingerprint as the nodes found it, if its rows are those that its sender declared,
+/// The visit's audit as the nodes made it, if its rows are those that its sender declared,
 /// and every margin has just the rows that it should.
-fn audit(brief: &Brief, vouchers: &[Voucher], seal: &Seal) -> Result<Fingerprint> {
+fn audit(brief: &Brief, vouchers: &[Voucher], seal: &Seal) -> Result<Audit> {
     let unmasked = |Voucher { audit, segments, .. }: &Voucher| {
         let mask = segments.first().map_or(0, |segment| seal.secret(segment.id.staging));
-        Audit { balance: audit.balance.wrapping_sub(mask), ..*audit }
+        Audit { balance: audit.balance.wrapping_sub(mask), ..audit.clone() }
     };
-    let Audit { fingerprint, balance } =
-        Audit::total(&Vec::from_iter(vouchers.iter().map(unmasked)));
+    let total = Audit::total(&Vec::from_iter(vouchers.iter().map(unmasked)));
+    let Audit { fingerprint, balance, .. } = total;
     if fingerprint != brief.visit.fingerprint
         || balance != Audit::balance_of(fingerprint.rows, seal.secret(brief.staging))
     {
@@ -94,7 +97,7 @@ fn audit(brief: &Brief, vouchers: &[Voucher], seal: &Seal) -> Result<Fingerprint
                 .into(),
         ));
     }
-    Ok(fingerprint)
+    Ok(total)
 }
 
 /// Whether the catalogs that the nodes matched have, at `version`, just what they had for the plan
@@ -103,13 +106,21 @@ fn is_undisturbed(state: &State, brief: &Brief, version: Version, segments: &[Se
     let is_between = |other: Version| brief.planned < other && other <= version;
     let matches = brief.visit.matches.iter().zip(&brief.matched);
     let mut names = matches.filter(|(_, matched)| matched.is_some()).map(|((name, _), _)| name);
+    let has_same_columns = |name: &str| {
+        let catalog = state.catalogs.at(name, version);
+        catalog.is_ok_and(|of| of.shapes.at(brief.planned) == of.shapes.at(version))
+    };
     let is_same = |name: &String| {
         let Ok(right) = state.catalogs.at(name, version) else { return false };
         let mut near = segments.iter().flat_map(|of| right.segments.overlapping(of.cell));
         right.created <= brief.planned
+            && has_same_columns(name)
             && !right.retracted.values().any(|&retraction| is_between(retraction))
             && near.all(|of| of.versions.newest <= brief.planned || of.versions.oldest > version)
     };
     // A catalog forgets the segments that only expired versions had.
-    brief.planned < version && state.calendar.horizon <= version && names.all(is_same)
+    has_same_columns(&brief.visit.catalog)
+        && brief.planned < version
+        && state.calendar.horizon <= version
+        && names.all(is_same)
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Commit, Layout, Target};
+use skyweave_ledger::{Commit, Layout, Shapes, Target};
 
 use super::Gateway;
 
@@ -38,23 +38,27 @@ impl Drop for HeadingRoom {
 }
 
 impl Gateway {
-    /// Room for the catalog or the load that `commit` would begin, if it would begin one.
+    /// Room for the catalog or the load that `commit` would begin, or the columns that it would change.
     pub(super) fn room_for_heading(&self, commit: &Commit) -> Result<Option<HeadingRoom>> {
-        let Commit { catalog: name, key, part, target, .. } = commit;
+        let Commit { catalog: name, key, part, target, fit, .. } = commit;
+        let amendments = fit.iter().flat_map(|fit| fit.load.iter().chain(&fit.catalog));
+        let amended: usize = amendments.flat_map(|of| of.layout.as_deref()).map(bytes_of).sum();
         let bytes = match (target, part) {
             (Target::Like(layout), _) => bytes_of(layout),
-            (Target::Existing(_), None) => return Ok(None),
+            (Target::Existing(..), None) if amended == 0 => return Ok(None),
             // In a checkpoint, and in every gateway that reads one, a load has its own copy.
-            (Target::Existing(_), Some(_)) => {
+            (Target::Existing(..), _) => {
                 self.roster.ledger.known().catalogs.get(name).map_or(0, |of| bytes_of(&of.layout))
             }
-        };
+        }
+        .max(amended);
         let room = HeadingRoom { proposed_bytes: self.proposed_heading_bytes.clone(), bytes };
         // In this order, one that is committed meanwhile may be counted twice, but is never missed.
         let proposed = room.proposed_bytes.fetch_add(bytes, SeqCst) + bytes;
         let catalogs = self.roster.ledger.known().catalogs;
-        let (is_new, is_load) = (catalogs.get(name).is_none(), part.is_some_and(|of| of.count > 1));
-        if catalogs.load(name, key).is_some() || !(is_new || is_load) {
+        let is_new = amended > 0 || catalogs.get(name).is_none();
+        let is_load = part.is_some_and(|of| of.count > 1);
+        if (amended == 0 && catalogs.load(name, key).is_some()) || !(is_new || is_load) {
             return Ok(None);
         }
         // What is still being proposed may come to nothing, or be the very same catalog.
@@ -74,13 +78,14 @@ impl Gateway {
             Ok(())
         };
         let loads = catalogs.loads().filter_map(|(name, key)| catalogs.load(name, key));
-        let of_loads = loads.map(|load| bytes_of(&load.layout)).sum();
+        let of_loads = loads.map(|load| bytes_of_all(&load.shapes, &load.layout)).sum();
         if is_load {
             let remedy = "finish some of those loads, or have them retracted";
             check(of_loads, MOST_BYTES_OF_LOADS, "unfinished loads", remedy)?;
         }
         if is_new {
-            let of_catalogs: usize = catalogs.kept().map(|of| bytes_of(&of.layout)).sum();
+            let of_catalogs: usize =
+                catalogs.kept().map(|of| bytes_of_all(&of.shapes, &of.layout)).sum();
             let most = if bytes > ORDINARY_BYTES { MOST_BYTES_WITH_A_WIDE_ONE } else { MOST_BYTES };
             let remedy = "have some catalogs or saved results dropped, and their versions expired";
             check(of_catalogs + of_loads, most, "catalogs", remedy)?;
@@ -91,4 +96,8 @@ impl Gateway {
 
 fn bytes_of(layout: &Layout) -> usize {
     BYTES_PER_CATALOG + layout.schema.fields().size()
+}
+
+fn bytes_of_all(shapes: &Shapes, latest: &Arc<Layout>) -> usize {
+    shapes.layouts(latest).map(|layout| bytes_of(layout)).sum()
 }

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use skyweave_batch::{Cuts, Intake, Purpose};
+use skyweave_batch::{Columns, Cuts, Intake, Joining, Purpose};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Entry, Fingerprint, State, Target, Version, conflict};
+use skyweave_ledger::{Entry, Fingerprint, Seen, State, Target, Version, conflict};
 use skyweave_protocol::{Acknowledgement, Heading, Ingest, Rows, Stopwatch};
 use skyweave_sky::Radius;
 
 use super::Gateway;
-use super::commit::{Stored, commit_of};
+use super::commit::{Stored, commit_of, replaced_by};
 use super::receipt::catalog_for_batch;
 use super::reruns;
 use super::sorting::{Incoming, Sorted};
@@ -20,6 +20,9 @@ use crate::turns::Asker;
 pub(super) const PLACES_PER_PART: u64 = 1 << 40;
 
 const MOST_PARTS: u32 = 1 << 20;
+
+/// Their keys are all in one entry of the ledger.
+const MOST_REPLACED: usize = 10_000;
 
 /// A batch that fits its catalog, as `state` has it.
 struct Admitted {
@@ -53,7 +56,9 @@ impl Gateway {
         let Admitted { state, intake, earlier } = self.admit_batch(ingest, &rows.heading).await?;
         reruns::check_key(&state, ingest)?;
         let target = match state.catalogs.get(&ingest.catalog) {
-            Some(catalog) if catalog.layout == intake.layout => Target::Existing(catalog.created),
+            Some(catalog) if catalog.layout == intake.layout => {
+                Target::Existing(catalog.created, state.version())
+            }
             _ => Target::Like(intake.layout.clone()),
         };
         let overhead_bytes = intake.layout.overhead_bytes();
@@ -69,7 +74,10 @@ impl Gateway {
         };
         stopwatch.lap("admit");
         if let Some((version, fingerprint)) = earlier {
-            let sent = self.fingerprint(incoming).await?;
+            let sent = self.fingerprint(incoming).await.map_err(|error| match error {
+                Error::Conflict(_) => conflict(&ingest.catalog, &ingest.key),
+                other => other,
+            })?;
             self.check_rows_are_new(ingest, sent).await?;
             // A key that was made from the rows vouches for them, in whatever order they come.
             let is_same =
@@ -101,7 +109,9 @@ impl Gateway {
         self.confirm(&sorted).await?;
         stopwatch.lap("stage");
         let commit = commit_of(ingest, target, sorted.fingerprint, staging.lease.epoch, segments);
-        let stored = self.commit(&staging, commit).await?;
+        let undeclared = if ingest.has_guessed_types { Seen::DECLARED } else { Seen::NOTHING };
+        let seen = Vec::from_iter(sorted.seen.iter().map(|seen| seen.without(undeclared)));
+        let stored = self.commit(&staging, commit, &seen, ingest.may_evolve).await?;
         stopwatch.lap("commit");
         Ok(stored)
     }
@@ -109,6 +119,7 @@ impl Gateway {
     /// Checks a batch's heading. A stale state may admit a new batch, for the commit checks it
     /// again. It may neither refuse one nor take it for a repeat: the catalog may have been dropped.
     async fn admit_batch(&self, ingest: &Ingest, heading: &Heading) -> Result<Admitted> {
+        let replaces = replaced_by(ingest);
         let admit = |state: State| {
             let Ingest { catalog, key, matches, part, as_of, .. } = ingest;
             state.check_attempt(catalog, key, *part, *as_of)?;
@@ -124,20 +135,33 @@ impl Gateway {
                     }
                 }
             }
-            let (known, load) = state.catalogs.layout_to_use(catalog, key)?.unzip();
             let create =
                 || Purpose::Create(state.tiling.fitting_margin(self.settings.tiling.margin));
-            let join = if earlier.is_some() { Purpose::Repeat } else { Purpose::Append };
-            let purpose = known.map_or_else(create, join);
-            let is_new = state.catalogs.get(catalog).is_none();
-            match Intake::new(&heading.schema, &heading.names, purpose) {
-                Err(_) if earlier.is_some() => Err(conflict(catalog, key)),
-                Err(error) => Err(name_load(error, load.flatten())),
-                Ok(intake) => Ok((Admitted { state, intake, earlier }, is_new)),
+            let (owner, load) = state.catalogs.columns_to_fit(catalog, key).unzip();
+            let (may_evolve, is_guessed) = (ingest.may_evolve, ingest.has_guessed_types);
+            let join = |columns| Purpose::Join(Joining { columns, may_evolve, is_guessed });
+            let purpose = match state.catalogs.earlier_layout(catalog, key, *part) {
+                Some(layout) => Purpose::Repeat(layout),
+                None => owner.map(Columns::from).map_or_else(create, join),
+            };
+            let intake = match Intake::new(&heading.schema, &heading.names, purpose) {
+                Err(_) if earlier.is_some() => return Err(conflict(catalog, key)),
+                Err(error) => {
+                    let is_new = state.catalogs.get(catalog).is_none();
+                    return Err(name_load(error, load.flatten().filter(|_| is_new)));
+                }
+                Ok(intake) => intake,
+            };
+            match earlier {
+                None => state.catalogs.check_replaceable((catalog, key), &replaces, *as_of)?,
+                Some(_) => state.catalogs.check_has_replaced((catalog, key), &replaces)?,
             }
+            let is_new = state.catalogs.get(catalog).is_none_or(|of| of.layout != intake.layout);
+            let must_be_fresh = is_new || earlier.is_some() || intake.may_refuse_a_type();
+            Ok((Admitted { state, intake, earlier }, must_be_fresh))
         };
         match admit(self.roster.recent().await?) {
-            Ok((admitted, false)) if admitted.earlier.is_none() => Ok(admitted),
+            Ok((admitted, false)) => Ok(admitted),
             _ => admit(self.roster.latest().await?).map(|(admitted, _)| admitted),
         }
     }
@@ -210,8 +234,17 @@ pub(super) fn check_batch(catalog: &str, key: &str, matches: &[(String, Radius)]
     Ok(())
 }
 
-fn check(Ingest { catalog, key, matches, part, .. }: &Ingest) -> Result<()> {
+fn check(Ingest { catalog, key, matches, part, replaces, .. }: &Ingest) -> Result<()> {
     check_batch(catalog, key, matches)?;
+    if replaces.len() > MOST_REPLACED {
+        return Err(invalid!(
+            "a batch can replace {MOST_REPLACED} others; retract the rest, or use a new catalog"
+        ));
+    }
+    replaces.iter().try_for_each(|old| check_names(catalog, old))?;
+    if replaces.contains(key) {
+        return Err(invalid!("batch '{key}' cannot replace itself; give the new rows a new key"));
+    }
     match part {
         Some(part) if part.index >= part.count || part.count > MOST_PARTS => Err(invalid!(
             "there is no part {} of {}; count parts from 0, and have at most {MOST_PARTS}",

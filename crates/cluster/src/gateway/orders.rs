@@ -147,8 +147,8 @@ fn group<'a>(
     for (number, &(cell, home_rows, margin_rows)) in (0..).zip(cuts) {
         let fits = u64::from(home_rows) + u64::from(margin_rows) <= policy.rows_per_cell;
         let own = state.placement.nodes(cell).filter(|_| fits)?;
-        let (id, (versions, bytes, holders)) = (staging.segment(number), Default::default());
-        let segment = Segment { id, cell, versions, home_rows, margin_rows, bytes, holders };
+        let (id, (versions, shape, bytes, holders)) = (staging.segment(number), Default::default());
+        let segment = Segment { id, cell, versions, shape, home_rows, margin_rows, bytes, holders };
         let stops = first_choice(cell, own, &state.members, is_suspect);
         groups.entry((own, stops)).or_default().push(segment);
     }

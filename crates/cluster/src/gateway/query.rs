@@ -408,7 +408,9 @@ pub(super) fn layouts(
     version: Version,
 ) -> Result<Vec<Arc<Layout>>> {
     let layout = |source: &Source| match source {
-        Source::Catalog(name) => Ok(catalog_in(query, name, state, version)?.layout.clone()),
+        Source::Catalog(name) => {
+            Ok(catalog_in(query, name, state, version)?.layout_at(version).clone())
+        }
         Source::Upload(number) => match intakes.get(*number) {
             Some(intake) => Ok(intake.layout.clone()),
             None => {

@@ -166,7 +166,7 @@ fn receipt_for(
     let left = catalog.only(batch);
     for &(ref name, radius) in matches {
         let right = catalog_for_batch(state, name, key, version)?;
-        let sides = [catalog, right].map(|of| (&of.name[..], &of.layout));
+        let sides = [catalog, right].map(|of| (&of.name[..], of.layout_at(version)));
         let task = Arc::new(Task::of_receipt(sides[0], sides[1], radius, version)?);
         let schema = task.schema().clone();
         receipt.matches.push(Matches { catalog: name.clone(), radius, schema, batches: None });

@@ -74,7 +74,7 @@ fn bytes_of_all(catalogs: &Catalogs) -> usize {
 
 fn bytes_of(key: &str, batch: &Batch) -> usize {
     let names: usize = batch.matches.iter().map(|(name, _)| name.len()).sum();
-    let written = key.len() + names + size_of_val(&*batch.parts);
+    let written = key.len() + names + size_of_val(&*batch.parts) + size_of_val(&*batch.shapes);
     // The nodes of the map that it is in are about half full.
     let besides = 2 * size_of::<Batch>()
         + BYTES_PER_DIGEST

@@ -7,9 +7,9 @@
 
 use arrow::datatypes::DataType;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use skyweave_batch::stored_fingerprint;
+use skyweave_batch::{as_layout, stored_fingerprint};
 use skyweave_error::Result;
-use skyweave_ledger::{Fingerprint, Segment};
+use skyweave_ledger::{Fingerprint, Segment, Shape};
 use skyweave_protocol::Ingest;
 
 use super::Gateway;
@@ -32,9 +32,14 @@ impl Gateway {
         else {
             return Ok(false);
         };
-        let Some((layout, mut segments)) = state.catalogs.segments_under(catalog, key) else {
+        let Some((owner, mut segments)) = state.catalogs.segments_under(catalog, key) else {
             return Ok(false);
         };
+        // Every batch that was hashed in the old way has the catalog's first columns.
+        let layout = owner.shapes.get(Shape::default(), owner.layout);
+        if state.catalogs.earlier_layout(catalog, key, *part) != Some(layout) {
+            return Ok(false);
+        }
         let fields = layout.schema.flattened_fields();
         if !fields.iter().any(|field| matches!(field.data_type(), DataType::Struct(_))) {
             return Ok(false);
@@ -44,10 +49,14 @@ impl Gateway {
         let hash = |segment: Segment| {
             let (layout, members) = (layout.clone(), state.members.clone());
             let places = first_place..first_place + PLACES_PER_PART;
+            let written = owner.shapes.get(segment.shape, owner.layout).clone();
+            let columns = owner.shapes.places(segment.shape);
             async move {
-                let rows = self.read_whole(&members, &layout, &segment).await?;
-                let hash =
-                    move || stored_fingerprint(&rows, segment.cell, &layout, version, places);
+                let rows = self.read_whole(&members, &written, &segment).await?;
+                let hash = move || {
+                    let rows = as_layout(rows.columns(), &segment, columns.as_deref(), &layout)?;
+                    stored_fingerprint(&rows, segment.cell, &layout, version, places)
+                };
                 self.workers.lane(false).compute(hash).await
             }
         };

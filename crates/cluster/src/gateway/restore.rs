@@ -45,9 +45,9 @@ impl Gateway {
         for ((catalog, segment), number) in contents.segments().zip(0..) {
             let renamed = Segment { id: staging.id.segment(number), ..segment.clone() };
             let columns = shared
-                .entry((catalog.created, segment.versions.is_mixed()))
+                .entry((catalog.created, segment.shape, segment.versions.is_mixed()))
                 .or_insert_with(|| Columns {
-                    schema: catalog.layout.schema_of(segment.versions),
+                    schema: catalog.layout_of(segment.shape).schema_of(segment.versions),
                     overhead_bytes: catalog.layout.overhead_bytes(),
                 });
             if awaited.insert(segment.id, (renamed, columns.clone())).is_some() {
@@ -72,11 +72,11 @@ impl Gateway {
         state.check_still_has(contents)?;
         let _lease = self.roster.lease(state);
         let mut reads = Vec::new();
-        for Catalog { layout, segments, .. } in state.catalogs.kept() {
+        for catalog in state.catalogs.kept() {
             for segment in
-                segments.iter().filter(|of| of.versions.oldest <= contents.origin.version)
+                catalog.segments.iter().filter(|of| of.versions.oldest <= contents.origin.version)
             {
-                reads.push((layout.clone(), segment.clone()));
+                reads.push((catalog.layout_of(segment.shape).clone(), segment.clone()));
             }
         }
         let read = |(layout, segment): (Arc<Layout>, Segment)| async move {

@@ -176,6 +176,8 @@ impl Gateway {
             epoch: staging.lease.epoch,
             segments,
             matches: Vec::new(),
+            fit: None,
+            replaces: Vec::new(),
         });
         saving.ticket.shield()?;
         match self.publish(staging, commit).await {

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use futures::future::ready;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use skyweave_batch::{Chunk, Cuts, Intake, Run, Sharing};
+use skyweave_batch::{Chunk, Cuts, Intake, Run, Sharing, seen_in_all};
 use skyweave_error::Result;
-use skyweave_ledger::{Fingerprint, State};
+use skyweave_ledger::{Fingerprint, Seen, State};
 use skyweave_protocol::MOST_ROWS_OF_A_VISIT;
 use skyweave_sky::{Radius, Tiling, TilingPolicy};
 use skyweave_store::{Footprints, Scratch};
@@ -45,6 +45,7 @@ pub(super) struct Incoming {
 pub(super) struct Sorted {
     runs: Vec<Run>,
     pub(super) fingerprint: Fingerprint,
+    pub(super) seen: Vec<Seen>,
     pub(super) is_visit: bool,
     pub(super) lane: Lane,
     margin: Radius,
@@ -65,8 +66,8 @@ impl Gateway {
     pub(super) async fn sort(&self, incoming: Incoming, scratch: &Scratch) -> Result<Sorted> {
         let (margin, scratch) = (incoming.intake.layout.margin, Arc::new(scratch.share()));
         let (share, may_be_visit) = (scratch.clone(), incoming.may_be_visit);
-        let asker = incoming.asker.clone();
         let whole = (!incoming.is_part).then(|| incoming.intake.clone());
+        let (asker, width) = (incoming.asker.clone(), incoming.intake.layout.key());
         let sort = move |intake: &Intake, chunk| {
             let (run, fingerprint) = intake.sort(chunk)?;
             Ok((run.kept_in(&share)?, fingerprint))
@@ -77,7 +78,8 @@ impl Gateway {
         let fingerprint: Fingerprint = fingerprints.into_iter().sum();
         let is_visit = may_be_visit && fingerprint.rows <= MOST_ROWS_OF_A_VISIT;
         let lane = self.workers.lane(is_visit).on_behalf_of(&asker);
-        Ok(Sorted { runs, fingerprint, is_visit, lane, margin, scratch })
+        let seen = seen_in_all(width, runs.iter().map(|run| &run.seen[..]));
+        Ok(Sorted { runs, fingerprint, seen, is_visit, lane, margin, scratch })
     }
 
     /// Checks every row, and keeps only the fingerprint.

@@ -130,7 +130,8 @@ fn replacement(state: &State, rewrite: &Rewrite, made: &[Vec<Made>]) -> Option<R
     }
     let segment = |&Made { id, cell, home_rows, margin_rows, bytes, .. }: &Made| {
         let holders = nodes.iter().map(|&node| state.members.holder(node)).collect();
-        Segment { id, cell, versions: recipe.versions(), home_rows, margin_rows, bytes, holders }
+        let (versions, shape) = (recipe.versions(), recipe.shape);
+        Segment { id, cell, versions, shape, home_rows, margin_rows, bytes, holders }
     };
     let old = recipe.old.iter().map(Segment::key).collect();
     Some(Replacement { owner: *owner, old, new: first.iter().map(segment).collect() })
@@ -172,7 +173,8 @@ mod tests {
             Arc::new(Layout::saved(Arc::new(Schema::empty()))),
             vec![Segment::saved(id, cell, &rows(1.0))],
         );
-        let recipe = Recipe { layout, old, new: vec![(cell, id)], purged: Vec::new() };
+        let (shape, places, purged) = Default::default();
+        let recipe = Recipe { layout, shape, places, old, new: vec![(cell, id)], purged };
         let rewrite =
             Rewrite { owner: Version(1), recipe, nodes: [0, 1].map(NodeId).into_iter().collect() };
         assert!(replacement(&state, &rewrite, &[made(1.0), made(1.0)]).is_some());

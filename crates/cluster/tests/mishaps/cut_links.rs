@@ -75,6 +75,7 @@ async fn work_on_anothers_rows() -> Work {
     let stars = state.catalogs.get("stars").unwrap();
     let segment = stars.segments.iter().next().unwrap();
     let left = Slice {
+        places: None,
         segment: segment.id,
         versions: segment.versions,
         shown: None,

@@ -27,7 +27,8 @@ async fn send_rows(site: &Site, index: u32, as_of: Version, rows: Rows) -> Resul
 }
 
 #[tokio::test]
-async fn a_batch_that_began_before_a_load_is_sent_again_so_that_both_have_the_same_columns() {
+async fn a_batch_that_began_before_a_load_takes_the_columns_of_that_load_without_being_sent_again()
+{
     let (site, Rows { heading, batches }) = (Site::new(), reordered());
     let ((admitted, admission), (resume, resumption)) = (oneshot::channel(), oneshot::channel());
     let slow = stream::once(async move {
@@ -39,7 +40,12 @@ async fn a_batch_that_began_before_a_load_is_sent_again_so_that_both_have_the_sa
     admission.await.unwrap();
     send_part(&site, 0).await.unwrap();
     resume.send(()).unwrap();
-    assert!(matches!(sending.await.unwrap(), Err(Error::Unavailable(_))));
+    sending.await.unwrap().unwrap();
+    let catalogs = site.state().await.catalogs;
+    assert_eq!(
+        catalogs.get("stars").unwrap().layout,
+        catalogs.load("stars", "load").unwrap().layout
+    );
 
     site.ingest("visit", reordered()).await.unwrap();
     send_part(&site, 1).await.unwrap();
@@ -61,19 +67,13 @@ async fn a_node_that_keeps_restarting_does_not_stop_a_load() {
 
 /// Only a commit of format 9 can bring this about, so one is appended here by hand.
 #[tokio::test]
-async fn a_load_that_can_no_longer_join_its_catalog_is_told_a_remedy_that_works() {
+async fn a_load_joins_a_catalog_that_was_begun_meanwhile_with_its_columns_in_another_order() {
     let (site, other) = (Site::new(), Site::new());
     other.ingest("visit", reordered()).await.unwrap();
     send_part(&site, 0).await.unwrap();
     site.create_empty(other.state().await.catalogs.get("stars").unwrap()).await;
 
-    let refusal = send_part(&site, 1).await.unwrap_err();
-    assert!(matches!(&refusal, Error::InvalidInput(why) if why.contains("retract")), "{refusal}");
-    let retract = Change::Retract { catalog: "stars".into(), key: "load".into() };
-    site.gateway().change(retract, site.state().await.version().into()).await.unwrap();
-    for index in 0..2 {
-        send_part(&site, index).await.unwrap();
-    }
+    send_part(&site, 1).await.unwrap();
     assert_eq!(site.read("stars").await, Ok(2 * ROWS));
 }
 

@@ -200,6 +200,8 @@ impl Site {
             key: "empty".into(),
             part,
             as_of: state.version(),
+            fit: None,
+            replaces: Vec::new(),
             target: Target::Like(like.layout.clone()),
             fingerprint,
             epoch: state.calendar.now,

@@ -7,6 +7,8 @@ use arrow::array::{
     ArrayRef, BooleanBuilder, Float64Builder, Int64Builder, StringBuilder, UInt64Builder,
 };
 use arrow::datatypes::DataType;
+pub(crate) use skyweave_batch::is_placeholder;
+use skyweave_batch::is_sure_placeholder;
 
 /// What the fields of a column have been like so far.
 #[derive(Clone, Copy)]
@@ -43,28 +45,6 @@ const NUMERIC_SIGN: u8 = 16;
 /// The placeholders that every release has known.
 const FIRST_PLACEHOLDERS: [&str; 9] =
     ["null", "NULL", "Null", "None", "NA", "N/A", "n/a", "\\N", "--"];
-
-/// Words for a missing value that no table has as real text, in any case.
-const SURE_PLACEHOLDERS: [&str; 12] = [
-    "nan", "-nan", "+nan", "indef", "\\n", "<na>", "\\nodata", "\\ldots", "#n/a", "#div/0!",
-    "#num!", "#value!",
-];
-const DOUBTFUL_PLACEHOLDERS: [&str; 11] =
-    ["null", "none", "na", "n/a", "n.a.", "nil", "nat", "missing", "masked", "undef", "undefined"];
-
-/// Whether `field` is a usual way to write a missing value: a word such as `nan`, or a run of one
-/// mark such as `...`. Among numbers or booleans it is null, but in a column of text it may be a
-/// real value, and is kept.
-pub(crate) fn is_placeholder(field: &str) -> bool {
-    let is_run_of = |mark| field.chars().all(|other| other == mark || other == ' ');
-    field.chars().next().is_some_and(|mark| "-.*?~_–—−…".contains(mark) && is_run_of(mark))
-        || is_among(&SURE_PLACEHOLDERS, field)
-        || is_among(&DOUBTFUL_PLACEHOLDERS, field)
-}
-
-fn is_among(words: &[&str], field: &str) -> bool {
-    words.iter().any(|word| word.eq_ignore_ascii_case(field))
-}
 
 /// Whether a column of this name holds ids or flags, whose digits are not amounts.
 pub(super) fn is_label(name: &str) -> bool {
@@ -133,7 +113,7 @@ impl Fit {
             Err(_) if boolean(field).is_some() => self.every &= BOOLEAN,
             Err(_) if is_placeholder(field) => {
                 let is_first = FIRST_PLACEHOLDERS.contains(&field);
-                self.some |= bit_if(!is_among(&SURE_PLACEHOLDERS, field), DOUBTFUL)
+                self.some |= bit_if(!is_sure_placeholder(field), DOUBTFUL)
                     | if is_first { FIRST_PLACEHOLDER } else { LITERAL_TEXT };
             }
             Err(_) => match respelt(field) {

@@ -1,11 +1,13 @@
 //! A run: the rows of a slice, read in place, with those that fail a filter set aside.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
+use std::collections::HashMap;
 use std::ops::Range;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, new_null_array};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, Float64Type, UInt64Type};
+use skyweave_batch::as_type;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Version;
 use skyweave_sky::{Key, Points, Region, rows_in};
@@ -40,6 +42,8 @@ struct Known {
     ranks: OnceCell<Ranks>,
     swappable: OnceCell<Option<Vec<bool>>>,
     output_bytes_per_row: OnceCell<usize>,
+    /// The columns that the segment lacks, or has in another type than the query's version.
+    converted: RefCell<HashMap<usize, ArrayRef>>,
 }
 
 impl<'a> Run<'a> {
@@ -78,7 +82,9 @@ impl<'a> Run<'a> {
                 known,
             });
         }
-        let columns = segments.read(slice.segment, &[layout.key(), layout.ra, layout.dec])?;
+        let stored = |column| slice.stored(column, layout).unwrap_or(usize::MAX);
+        let columns =
+            segments.read(slice.segment, &[layout.key(), layout.ra, layout.dec].map(stored))?;
         let keys = values::<UInt64Type>(&columns[0])?;
         let in_keys = rows_in(&keys, slice.keys.clone());
         let end = in_keys.end.min(slice.rows.end as usize);
@@ -176,11 +182,27 @@ impl<'a> Run<'a> {
     }
 
     pub(super) fn column(&self, column: usize) -> Result<ArrayRef> {
-        Ok(self.whole_column(column)?.slice(self.rows.start, self.rows.len()))
+        if let Some(converted) = self.known.converted.borrow().get(&column) {
+            return Ok(converted.clone());
+        }
+        let stored =
+            self.whole_column(column)?.map(|of| of.slice(self.rows.start, self.rows.len()));
+        let field = self.task.layout(self.side).schema.fields().get(column);
+        let kind = field.filter(|_| self.slice.places.is_some()).map(|field| field.data_type());
+        let converted = match (stored, kind) {
+            (Some(stored), Some(kind)) if stored.data_type() != kind => as_type(&stored, kind)?,
+            (Some(stored), _) => return Ok(stored),
+            (None, Some(kind)) => new_null_array(kind, self.rows.len()),
+            (None, None) => return Err(Error::internal("a segment lacks its keys")),
+        };
+        self.known.converted.borrow_mut().insert(column, converted.clone());
+        Ok(converted)
     }
 
-    fn whole_column(&self, column: usize) -> Result<ArrayRef> {
-        Ok(self.segments.read(self.slice.segment, &[column])?.swap_remove(0))
+    /// A column as it is stored, unless the segment was written without it.
+    fn whole_column(&self, column: usize) -> Result<Option<ArrayRef>> {
+        let read = |stored| Ok(self.segments.read(self.slice.segment, &[stored])?.swap_remove(0));
+        self.slice.stored(column, self.task.layout(self.side)).map(read).transpose()
     }
 
     pub(super) fn ranks(&self) -> Result<&Ranks> {
@@ -203,8 +225,12 @@ impl<'a> Run<'a> {
     /// The mean size of what one of these rows adds to a row of the answer.
     pub(super) fn output_bytes_per_row(&self) -> Result<usize> {
         let mean = || {
-            let bytes = self.outputs().map(|column| Ok(array_bytes(&self.whole_column(column)?)));
-            Ok(bytes.sum::<Result<usize>>()? / self.keys.len().max(1))
+            if self.slice.places.is_some() {
+                let bytes = self.outputs().map(|column| Ok(array_bytes(&self.column(column)?)));
+                return Ok(bytes.sum::<Result<usize>>()? / self.rows.len().max(1));
+            }
+            let bytes = |column| Ok(self.whole_column(column)?.map_or(0, |of| array_bytes(&of)));
+            Ok(self.outputs().map(bytes).sum::<Result<usize>>()? / self.keys.len().max(1))
         };
         once(&self.known.output_bytes_per_row, mean).copied()
     }

@@ -28,6 +28,13 @@ pub(crate) fn on_step(world: &World, Step { entry, before, after, .. }: &Step) {
     } else if !history.sending_of(commit).may_commit {
         world.trace.violate(Promise::Atomicity, format_args!("{key} landed after its last word"));
     }
+    let batches = history.at(before.version()).get(&commit.catalog).cloned().unwrap_or_default();
+    for old in &history.sending_of(commit).parcel.replaces {
+        world.trace.count("batches replaced", 1);
+        if batches.get(old).is_none_or(|old| old.is_retracted) {
+            world.trace.violate(Promise::Atomicity, format_args!("{key} replaced no batch {old}"));
+        }
+    }
 }
 
 /// A retraction or a drop has taken out, by `version`, all that was there when it was asked for.
@@ -63,6 +70,12 @@ pub(crate) fn on_result(
     let has_rival = |other: &Sending| {
         other.parcel.key == *key && other.parcel.part == parcel.part && !is_ours(&other.parcel)
     };
+    let was_retracted = |old: &String| {
+        (asked_at.0..=history.state.version().0).any(|at| {
+            let batches = history.at(Version(at)).get(&parcel.catalog).cloned();
+            batches.is_some_and(|batches| batches.get(old).is_some_and(|old| old.is_retracted))
+        })
+    };
     let is_true = match result {
         Ok(receipt) if receipt.parts_awaited > 0 => {
             history.sendings[&parcel.name()].committed_at.iter().any(|&at| at <= receipt.version)
@@ -78,6 +91,10 @@ pub(crate) fn on_result(
                     None => !is_retracted(receipt, asked_at),
                 }
         }),
+        Err(Error::Conflict(_)) if !is_stored && parcel.replaces.iter().any(was_retracted) => {
+            world.trace.count("replacements that came too late", 1);
+            true
+        }
         Err(Error::Conflict(_)) => history.sendings.values().any(has_rival),
         Err(Error::Unavailable(_)) => !is_stored,
         Err(Error::NotFound(_) | Error::OutcomeUnknown(_)) => true,

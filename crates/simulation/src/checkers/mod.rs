@@ -3,6 +3,7 @@
 pub(crate) mod atomicity;
 pub(crate) mod candour;
 pub(crate) mod collection;
+pub(crate) mod columns;
 pub(crate) mod completeness;
 pub(crate) mod composure;
 pub(crate) mod durability;

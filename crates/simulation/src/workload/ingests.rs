@@ -18,12 +18,12 @@ use crate::stars::table;
 
 impl Client {
     pub(super) async fn send_visit(&self) {
-        self.send(self.parcel(self.catalog(), self.key(), None)).await;
+        self.send(self.parcel(self.catalog(), self.key(), None).into()).await;
     }
 
     /// Drops a catalog while attempts at its last batch may still linger.
     pub(super) async fn send_and_drop(&self) {
-        self.send(self.parcel("scratch".into(), self.key(), None)).await;
+        self.send(self.parcel("scratch".into(), self.key(), None).into()).await;
         self.change(Change::Drop("scratch".into())).await;
     }
 
@@ -33,7 +33,7 @@ impl Client {
         let corner = [self.stars.corner(dice)];
         let parcel = |catalog| {
             let rows = self.stars.around(dice, &corner, dice.within(4..16));
-            Arc::new(Parcel { catalog, key: self.key(), part: None, rows })
+            Arc::new(Parcel::new(catalog, self.key(), None, rows))
         };
         let (earlier, add_stars) = (parcel(stars()), || self.send(parcel(stars())));
         self.send(earlier.clone()).await;
@@ -69,10 +69,8 @@ impl Client {
         let first = self.parcel(self.catalog(), self.key(), None);
         let rows = self.stars.visit(&self.world.dice, first.rows.len() + 1);
         let (catalog, key) = (first.catalog.clone(), first.key.clone());
-        join_all(
-            [first, Arc::new(Parcel { catalog, key, part: None, rows })].map(|of| self.send(of)),
-        )
-        .await;
+        join_all([first, Parcel::new(catalog, key, None, rows)].map(|of| self.send(of.into())))
+            .await;
     }
 
     pub(super) async fn load_in_parts(&self) {
@@ -80,20 +78,20 @@ impl Client {
         let part = |index| self.parcel(catalog.clone(), key.clone(), Some(Part { index, count }));
         // Some loads are never finished.
         let sent = count - u32::from(self.world.dice.one_in(5));
-        join_all((0..sent).map(|index| self.send(part(index)))).await;
+        join_all((0..sent).map(|index| self.send(part(index).into()))).await;
     }
 
     pub(super) fn key(&self) -> String {
         format!("key{:x}", self.world.dice.id() as u64 >> 16)
     }
 
-    fn parcel(&self, catalog: String, key: String, part: Option<Part>) -> Arc<Parcel> {
+    pub(super) fn parcel(&self, catalog: String, key: String, part: Option<Part>) -> Parcel {
         let sizes = if self.world.dice.one_in(20) { 128..512 } else { 2..64 };
         let count = self.world.dice.of_any_scale(sizes) as usize;
-        Arc::new(Parcel { catalog, key, part, rows: self.stars.visit(&self.world.dice, count) })
+        Parcel::new(catalog, key, part, self.stars.visit(&self.world.dice, count))
     }
 
-    async fn send(&self, parcel: Arc<Parcel>) {
+    pub(super) async fn send(&self, parcel: Arc<Parcel>) {
         let mut matches = Vec::new();
         for other in ["night", "stars"].into_iter().filter(|_| parcel.part.is_none()) {
             if self.world.dice.one_in(3) {
@@ -104,15 +102,23 @@ impl Client {
     }
 
     async fn send_matching(&self, parcel: Arc<Parcel>, matches: Vec<(String, Radius)>) {
-        let (world, Parcel { catalog, key, part, rows }) = (&self.world, &*parcel);
-        let ingest = Ingest { matches: matches.clone(), part: *part, ..Ingest::new(catalog, key) };
+        let (world, Parcel { catalog, key, part, rows, extras, replaces }) =
+            (&self.world, &*parcel);
+        let ingest = Ingest {
+            matches: matches.clone(),
+            part: *part,
+            may_evolve: world.has_revisions,
+            replaces: replaces.clone(),
+            ..Ingest::new(catalog, key)
+        };
         let (doubt, patience) = (Doubt::default(), self.patience());
 
         world.trace.note("ingests", format_args!("{:?} to {}", parcel.name(), parcel.catalog));
         atomicity::on_send(world, &parcel);
         let asked_at = world.history.lock().state.version();
         let count = Some(rows.len() as u64);
-        let sending = self.session.send(&ingest, &doubt, || table(rows), count, Some(patience));
+        let sending =
+            self.session.send(&ingest, &doubt, || table(rows, extras), count, Some(patience));
         let sent = within(patience, sending).await;
         let result = self.session.conclude(ingest.clone(), true, doubt, sent).await;
         let what = match &result {

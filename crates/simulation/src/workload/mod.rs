@@ -4,6 +4,7 @@ mod changes;
 mod following;
 mod ingests;
 mod queries;
+mod revisions;
 mod saves;
 
 use std::sync::Arc;
@@ -81,6 +82,17 @@ impl Client {
                 67..80 => client.save_again().await,
                 80..93 => client.read_saved().await,
                 _ => client.cancel_any().await,
+            }
+        });
+    }
+
+    /// The same, for what changes a catalog's columns or replaces its batches.
+    pub(crate) fn revise(self: &Arc<Self>, cluster: &mut Cluster) {
+        self.begin(cluster, |client| async move {
+            if client.world.dice.one_in(2) {
+                client.send_other_columns().await;
+            } else {
+                client.send_replacement().await;
             }
         });
     }

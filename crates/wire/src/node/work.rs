@@ -117,7 +117,7 @@ mod tests {
         let slice = |number| {
             let (segment, (versions, shown, holders)) =
                 (staging.segment(number), Default::default());
-            Slice { segment, versions, shown, keys: 0..1, rows: 0..1, holders }
+            Slice { places: None, segment, versions, shown, keys: 0..1, rows: 0..1, holders }
         };
         let rights = [100..200, 200..300].map(|numbers| numbers.map(slice).collect::<Arc<[_]>>());
         let unit = |number| Unit {

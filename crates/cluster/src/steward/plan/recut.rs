@@ -1,7 +1,7 @@
 //! Which segments to merge, and which to divide among the children of a cell that has split.
 
-use skyweave_batch::Recipe;
-use skyweave_ledger::{NodeId, Nodes, Owner, Segment, State, Version};
+use skyweave_batch::{Recipe, fixed_bytes};
+use skyweave_ledger::{Layout, NodeId, Nodes, Owner, Segment, Shape, State, Version};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::StagingId;
 
@@ -130,7 +130,7 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
         let cell = old[0].cell;
         let cells =
             if is_division { parts(&state.tiling, cell, ORDERS_PER_STEP) } else { vec![cell] };
-        let bytes: u64 = old.iter().map(|segment| segment.bytes).sum();
+        let bytes: u64 = old.iter().map(|segment| bytes_once_merged(owner, segment)).sum();
         for node in &nodes {
             let share = &mut shares[node.0 as usize];
             share.rewrites += 1;
@@ -138,8 +138,16 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
             share.overhead_bytes += (old.len() + cells.len()) * overhead_bytes;
         }
         let purged = owner.catalog.map(|catalog| catalog.retracted_by(state.calendar.horizon));
+        let shape = merged_shape(owner, &old);
+        let are_alike = old.iter().all(|segment| segment.shape == shape);
         let mut recipe = Recipe {
-            layout: owner.layout.clone(),
+            layout: owner.shapes.get(shape, owner.layout).clone(),
+            shape,
+            places: old
+                .iter()
+                .filter(|_| !are_alike)
+                .map(|of| owner.shapes.places(of.shape))
+                .collect(),
             old: old.into_iter().cloned().collect(),
             new: cells
                 .into_iter()
@@ -156,6 +164,29 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
         }
     }
     Rewrites { all: rewrites, behind }
+}
+
+/// The columns to rewrite `old` with: their own if they agree, or else the first that hold them all.
+fn merged_shape(owner: Owner<'_>, old: &[&Segment]) -> Shape {
+    if old.iter().all(|segment| segment.shape == old[0].shape) {
+        return old[0].shape;
+    }
+    // The segments of a load have no versions yet.
+    let newest = owner.catalog.and(old.iter().map(|segment| segment.versions.newest).max());
+    owner.shapes.at(newest.unwrap_or(Version(u64::MAX)))
+}
+
+/// The most that `segment` can grow to, when it is given nulls for the columns that it lacks.
+fn bytes_once_merged(owner: Owner<'_>, segment: &Segment) -> u64 {
+    let written = owner.shapes.get(segment.shape, owner.layout);
+    if written == owner.layout {
+        return segment.bytes;
+    }
+    let row_bytes = |layout: &Layout| -> usize {
+        layout.schema.fields().iter().map(|field| fixed_bytes(field.data_type())).sum()
+    };
+    let growth = row_bytes(owner.layout).saturating_sub(row_bytes(written));
+    segment.bytes + growth as u64 * u64::from(segment.rows())
 }
 
 /// The nodes that have too many of the segments that are `waiting` to be rewritten together.
@@ -211,9 +242,11 @@ impl<'a> OfCell<'a> {
 
     /// The most of the first segments that fit in one, and are `alike` in their bytes.
     fn fitting(&self, alike: impl Fn(u64, u64) -> bool) -> usize {
-        let (mut count, mut bytes) = (0, 0);
+        let (mut count, mut bytes, mut grown_bytes, mut are_alike) = (0, 0, 0, true);
         for (index, segment) in self.segments.iter().take(self.most_merged()).enumerate() {
-            if bytes + segment.bytes > BYTES_PER_NODE {
+            are_alike &= segment.shape == self.segments[0].shape;
+            grown_bytes += bytes_once_merged(self.owner, segment);
+            if (if are_alike { bytes + segment.bytes } else { grown_bytes }) > BYTES_PER_NODE {
                 break;
             }
             if alike(segment.bytes, bytes) {

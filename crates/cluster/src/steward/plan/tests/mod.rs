@@ -71,7 +71,16 @@ impl Scene {
             let own = self.state.placement.nodes(cell).unwrap().iter();
             let holders = own.map(|&node| self.state.members.holder(node)).collect();
             let (id, versions) = (staging.segment(number), Versions::default());
-            Segment { id, cell, versions, home_rows: 1, margin_rows: 0, bytes, holders }
+            Segment {
+                id,
+                cell,
+                versions,
+                shape: Default::default(),
+                home_rows: 1,
+                margin_rows: 0,
+                bytes,
+                holders,
+            }
         };
         let schema =
             Arc::new(Schema::new(vec![Field::new("flux", DataType::Float32, true); columns]));
@@ -81,6 +90,8 @@ impl Scene {
             key: staging.to_string(),
             part: None,
             as_of: Version(0),
+            fit: None,
+            replaces: Vec::new(),
             target: Target::Like(Arc::new(layout)),
             fingerprint: Fingerprint::default(),
             epoch: self.state.calendar.now,

@@ -1,0 +1,323 @@
+//! How a catalog's columns change to take a batch, and when they may not.
+//!
+//! No change may lose a value. Some need no asking, for they only settle what nobody has declared:
+//! the type of a column that has had only nulls or only guesses from CSV, and a missing unit.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::datatypes::{DataType, Field, FieldRef, Int64Type, Schema, UInt64Type};
+use skyweave_error::{Error, Result, invalid};
+use skyweave_ledger::{Amendment, Catalogs, Commit, Fit, Layout, Owner, Seen};
+
+use crate::intake::MOST_COLUMNS;
+use crate::units::{clashing_units, unit_of, unrecorded_unit};
+use crate::widen::wider;
+use crate::{check_heading, columns_by_name, fixed_bytes, is_placeholder};
+
+/// A query gives each older row a null in a new column, and a null of a fixed size takes all of it.
+const MOST_ADDED_BYTES_PER_ROW: usize = 4 << 10;
+
+/// Some columns, and what each has held. Of those beyond `seen`, nothing is known.
+#[derive(Clone, Copy)]
+pub struct Columns<'a> {
+    /// The columns.
+    pub layout: &'a Arc<Layout>,
+    /// What they have held.
+    pub seen: &'a [Seen],
+}
+
+impl<'a> From<Owner<'a>> for Columns<'a> {
+    fn from(owner: Owner<'a>) -> Self {
+        Self { layout: owner.layout, seen: &owner.shapes.seen }
+    }
+}
+
+impl<'a> Columns<'a> {
+    pub(crate) fn get(self, column: usize) -> Column<'a> {
+        let field = &self.layout.schema.fields()[column];
+        let noted = self.seen.get(column).copied().unwrap_or(Seen::ANYTHING);
+        Column { field, seen: if field.data_type().is_null() { Seen::NOTHING } else { noted } }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Column<'a> {
+    pub(crate) field: &'a FieldRef,
+    pub(crate) seen: Seen,
+}
+
+impl Column<'_> {
+    fn is_empty(self) -> bool {
+        !self.seen.has(Seen::VALUE)
+    }
+
+    fn is_guessed(self) -> bool {
+        !self.seen.has(Seen::DECLARED)
+    }
+
+    fn may_be_missing_numbers(self) -> bool {
+        let is_guessed_text = self.field.data_type().is_string() && self.is_guessed();
+        is_guessed_text && !self.is_empty() && !self.seen.has(Seen::WORD)
+    }
+
+    /// Whether its values, if they are long integers, can be kept in a column of type `other`.
+    fn may_stand_for(self, other: &DataType) -> bool {
+        matches!(self.field.data_type(), DataType::Int64 | DataType::UInt64)
+            && match other {
+                DataType::Float64 => !self.seen.has(Seen::LARGE_INTEGER),
+                DataType::Utf8 => self.is_guessed(),
+                _ => false,
+            }
+    }
+}
+
+/// What kinds of value `values` has.
+pub(crate) fn seen_in(values: &ArrayRef) -> Seen {
+    if values.logical_null_count() == values.len() {
+        return Seen::NOTHING;
+    }
+    let is_large = |size: u64| size > 1 << f64::MANTISSA_DIGITS;
+    let (kind, is_there) = match values.data_type() {
+        DataType::Int64 => {
+            let mut integers = values.as_primitive::<Int64Type>().iter().flatten();
+            (Seen::LARGE_INTEGER, integers.any(|of| is_large(of.unsigned_abs())))
+        }
+        DataType::UInt64 => (
+            Seen::LARGE_INTEGER,
+            values.as_primitive::<UInt64Type>().iter().flatten().any(is_large),
+        ),
+        DataType::Utf8 => {
+            (Seen::WORD, values.as_string::<i32>().iter().flatten().any(|of| !is_placeholder(of)))
+        }
+        _ => (Seen::NOTHING, false),
+    };
+    Seen::VALUE.with(Seen::DECLARED).with(if is_there { kind } else { Seen::NOTHING })
+}
+
+/// What each of `width` columns has held in any of `parts`.
+pub fn seen_in_all<'a>(width: usize, parts: impl IntoIterator<Item = &'a [Seen]>) -> Vec<Seen> {
+    let mut all = vec![Seen::NOTHING; width];
+    for part in parts {
+        all.iter_mut().zip(part).for_each(|(all, part)| *all = all.with(*part));
+    }
+    all
+}
+
+/// The type that a catalog's column needs if it is to take `theirs`, unless that is not allowed.
+pub(crate) fn joined_type(
+    ours: Column<'_>,
+    theirs: Column<'_>,
+    is_asked: bool,
+) -> Option<DataType> {
+    let (known, given) = (ours.field.data_type(), theirs.field.data_type());
+    if known == given || (theirs.is_empty() && !known.is_null()) {
+        return Some(known.clone());
+    }
+    // Numbers would then be compared as text, only because one file had nothing but `---` for them.
+    if ours.may_be_missing_numbers() || theirs.may_be_missing_numbers() {
+        return ours.is_empty().then(|| given.clone());
+    }
+    if theirs.may_stand_for(known) {
+        return Some(known.clone());
+    }
+    if ours.is_empty() {
+        return Some(given.clone());
+    }
+    // An extension gives the stored values a meaning that another type would not have.
+    let is_plain = [ours, theirs].iter().all(|of| of.field.extension_type_name().is_none());
+    let is_asked = is_plain && (is_asked || ours.is_guessed());
+    let holds = |of: Column<'_>, kind: &DataType| {
+        of.may_stand_for(kind) || wider(of.field.data_type(), kind, true).as_ref() == Some(kind)
+    };
+    let has_fractions_or_text = known.is_floating() || given.is_floating() || given.is_string();
+    wider(known, given, is_asked).or_else(|| {
+        let mut kinds = [DataType::Float64, DataType::Utf8].into_iter();
+        let found = kinds.find(|kind| holds(ours, kind) && holds(theirs, kind));
+        found.filter(|_| is_asked && has_fractions_or_text)
+    })
+}
+
+/// Why `theirs` cannot join `ours`, for which [`joined_type`] has found no type.
+pub(crate) fn other_type(ours: Column<'_>, theirs: Column<'_>, is_asked: bool) -> Error {
+    let (name, known, given) =
+        (ours.field.name(), ours.field.data_type(), theirs.field.data_type());
+    let remedy = match joined_type(ours, theirs, true) {
+        Some(_) if !is_asked => "convert it, or let the catalog evolve",
+        _ if is_asked => {
+            "no type is sure to hold the values of both, so convert it, or use a new catalog"
+        }
+        _ => "convert it, or use a new catalog",
+    };
+    invalid!("column '{name}' is {given}, but the catalog's is {known}; {remedy}")
+}
+
+/// Our column in the type `kind`, with the unit of `theirs` if it had none.
+pub(crate) fn joined_field(ours: Column<'_>, theirs: &Field, kind: DataType) -> Result<FieldRef> {
+    let name = ours.field.name();
+    if let Some([new, known]) = clashing_units(theirs, ours.field) {
+        return Err(invalid!(
+            "column '{name}' is in '{new}', but the catalog's is in '{known}'; convert it, or use a new catalog"
+        ));
+    }
+    let (new_unit, is_retyped) =
+        (unrecorded_unit(theirs, ours.field), kind != *ours.field.data_type());
+    if new_unit.is_none() && !is_retyped {
+        return Ok(ours.field.clone());
+    }
+    let mut metadata = ours.field.metadata().clone();
+    if ours.is_empty() {
+        metadata.retain(|key, _| !key.starts_with("ARROW:extension:"));
+        metadata.extend(theirs.metadata().clone());
+    } else if let Some(unit) = new_unit {
+        // Plain integers do not become the periods of pandas.
+        if unit_of(theirs) != Some(unit) {
+            return Err(invalid!(
+                "column '{name}' is in '{unit}', but the catalog's has plain numbers; convert it, or use a new catalog"
+            ));
+        }
+        metadata.insert("unit".into(), unit.into());
+    }
+    Ok(Arc::new(Field::new(name, kind, true).with_metadata(metadata)))
+}
+
+/// Refuses a table that has other columns than `layout`, unless it `may_differ` and has the roles.
+pub(crate) fn check_names(given: &Schema, layout: &Layout, may_differ: bool) -> Result<()> {
+    let remedy = || {
+        let names = layout.column_names();
+        format!("send the catalog's columns ({names}), let it evolve, or use a new catalog")
+    };
+    let (stored, found) = (columns_by_name(&layout.schema), columns_by_name(given));
+    let extra = given.fields().iter().find(|field| !stored.contains_key(field.name().as_str()));
+    if let Some(extra) = extra.filter(|_| !may_differ) {
+        return Err(invalid!("the catalog has no column '{}'; {}", extra.name(), remedy()));
+    }
+    let roles = [layout.id, layout.ra, layout.dec];
+    for (column, field) in layout.schema.fields().iter().enumerate() {
+        match field.name().as_str() {
+            name if found.contains_key(name) => {}
+            name if roles.contains(&column) => {
+                return Err(invalid!(
+                    "the table has no column '{name}'; send the catalog's columns ({}), of which every batch needs the id and the position",
+                    layout.column_names()
+                ));
+            }
+            _ if may_differ => {}
+            name => return Err(invalid!("the table has no column '{name}'; {}", remedy())),
+        }
+    }
+    Ok(())
+}
+
+/// `layout` with these `fields`, if that is within the limits. It is the very same if they are.
+pub(crate) fn with_fields(layout: &Arc<Layout>, fields: Vec<FieldRef>) -> Result<Arc<Layout>> {
+    let old = layout.schema.fields();
+    if fields[..] == old[..] {
+        return Ok(layout.clone());
+    }
+    for (column, field) in fields.iter().enumerate() {
+        let before = old.get(column).map_or(0, |old| fixed_bytes(old.data_type()));
+        if fixed_bytes(field.data_type()) > before + MOST_ADDED_BYTES_PER_ROW {
+            return Err(invalid!(
+                "column '{}' would add over {} KiB to every row that the catalog has, even as a null; send it as a list or as binary of any length",
+                field.name(),
+                MOST_ADDED_BYTES_PER_ROW >> 10
+            ));
+        }
+    }
+    if fields.len() > MOST_COLUMNS {
+        return Err(invalid!("the catalog would have over {MOST_COLUMNS} columns; leave some out"));
+    }
+    let schema = Arc::new(Schema::new(fields));
+    check_heading(&schema)?;
+    Ok(Arc::new(Layout { schema, ..Layout::clone(layout) }))
+}
+
+/// The columns that hold both `ours` and `theirs`, and what they will then have held.
+fn join(
+    ours: Columns<'_>,
+    theirs: Columns<'_>,
+    is_asked: bool,
+) -> Result<(Arc<Layout>, Vec<Seen>)> {
+    let (layout, given) = (ours.layout, theirs.layout);
+    if layout == given {
+        let seen = |column| ours.get(column).seen.with(theirs.get(column).seen);
+        return Ok((layout.clone(), (0..layout.key()).map(seen).collect()));
+    }
+    check_names(&given.schema, layout, is_asked)?;
+    if layout.margin != given.margin || layout.role_names() != given.role_names() {
+        return Err(Error::Unavailable(
+            "the catalog was begun meanwhile with another margin, id or position; send the batch again".into(),
+        ));
+    }
+    let mut found = columns_by_name(&given.schema);
+    let (mut fields, mut seen) = (Vec::new(), Vec::new());
+    for column in 0..layout.key() {
+        let ours = ours.get(column);
+        let theirs = found.remove(ours.field.name().as_str()).map(|column| theirs.get(column));
+        seen.push(ours.seen.with(theirs.map_or(Seen::NOTHING, |theirs| theirs.seen)));
+        let is_position = column == layout.ra || column == layout.dec;
+        fields.push(
+            match theirs
+                .filter(|of| !is_position && (!of.is_empty() || ours.field.data_type().is_null()))
+            {
+                None => ours.field.clone(),
+                Some(theirs) => {
+                    let kind = joined_type(ours, theirs, is_asked);
+                    joined_field(
+                        ours,
+                        theirs.field,
+                        kind.ok_or_else(|| other_type(ours, theirs, is_asked))?,
+                    )?
+                }
+            },
+        );
+    }
+    let mut added = Vec::from_iter(found.into_values());
+    added.sort_unstable();
+    fields.extend(added.iter().map(|&column| theirs.get(column).field.clone()));
+    seen.extend(added.iter().map(|&column| theirs.get(column).seen));
+    Ok((with_fields(layout, fields)?, seen))
+}
+
+/// How `commit`, whose columns have `seen` such values, fits `catalogs` as they are now.
+pub fn fit(catalogs: &Catalogs, commit: &Commit, seen: &[Seen], is_asked: bool) -> Result<Fit> {
+    let (name, key) = (&commit.catalog, &commit.key);
+    let batch = Columns { layout: catalogs.layout_of(commit)?, seen };
+    let (layout, seen) = match catalogs.columns_to_fit(name, key) {
+        Some((owner, _)) => join(owner.into(), batch, is_asked)?,
+        None => (batch.layout.clone(), seen.to_vec()),
+    };
+    let amendment = |old: Columns<'_>, layout: &Arc<Layout>, seen: &[Seen]| {
+        let layout = (layout != old.layout).then(|| layout.clone());
+        let is_news = |(column, seen): (usize, &Seen)| old.get(column).seen != *seen;
+        (layout.is_some() || seen.iter().enumerate().any(is_news))
+            .then(|| Amendment { layout, seen: seen.into() })
+    };
+    let catalog =
+        catalogs.get(name).map(|of| Columns { layout: &of.layout, seen: &of.shapes.seen });
+    let mut fit = Fit { judged_at: catalogs.version, load: None, catalog: None };
+    match catalogs.load(name, key) {
+        Some(load) => {
+            let old = Columns { layout: &load.layout, seen: &load.shapes.seen };
+            fit.load = amendment(old, &layout, &seen);
+        }
+        // The load of a whole batch matters only if it is to become the catalog.
+        None if commit.part.is_none() && catalog.is_some() => {}
+        None => {
+            let layout = (layout != *batch.layout).then(|| layout.clone());
+            fit.load = Some(Amendment { layout, seen: seen[..].into() });
+        }
+    }
+    if let Some(catalog) = catalog {
+        // A load that has begun may finish, whichever columns others have added meanwhile.
+        let joined = join(catalog, Columns { layout: &layout, seen: &seen }, true);
+        let (layout, seen) = joined.map_err(|refusal| {
+            invalid!(
+                "catalog '{name}' has changed since load '{key}' began, so that load cannot finish ({refusal}); retract it, and then send all its parts again"
+            )
+        })?;
+        fit.catalog = amendment(catalog, &layout, &seen);
+    }
+    Ok(fit)
+}

@@ -1,0 +1,254 @@
+//! What a commit does to the catalogs: it adds a batch or a part, and may change the columns and
+//! retract other batches in the same version.
+
+use std::sync::Arc;
+
+use skyweave_error::{Error, Result, invalid};
+
+use crate::catalog::footprint;
+use crate::catalogs::taken;
+use crate::{
+    Batch, Catalog, Catalogs, Commit, Layout, Load, Owner, Part, Segment, Shape, Target, Version,
+    Versions,
+};
+
+impl Catalogs {
+    /// Whose columns a batch or a part with `key` must fit, unless it is the first for the name:
+    /// those of its own load, or else of the catalog. If it is a load's, this gives its key too.
+    ///
+    /// A load's parts cannot be cut again. So while there is no catalog, whatever may create one
+    /// takes the columns of a load that is under way, and that load can still join it.
+    pub fn columns_to_fit(&self, name: &str, key: &str) -> Option<(Owner<'_>, Option<&str>)> {
+        if let Some(catalog) = self.get(name).filter(|_| self.load(name, key).is_none()) {
+            return Some((catalog.as_owner(), None));
+        }
+        let chosen = self.loads_of(name).min_by_key(|((_, of), load)| (of != key, load.created));
+        chosen.map(|((name, key), load)| (load.as_owner(name), Some(key.as_str())))
+    }
+
+    /// Whether the columns of what is called `name` may differ from what they were at `version`.
+    fn have_columns_changed(&self, name: &str, key: &str, version: Version) -> bool {
+        let loads = self.loads_of(name).map(|(_, load)| [&load.created, &load.shapes.amended]);
+        let catalog = self.get(name).map(|catalog| [&catalog.created, &catalog.shapes.amended]);
+        let amended = loads.chain(catalog).flatten();
+        let given_up = self.last_given_up.get(&(name.to_owned(), key.to_owned()));
+        amended.chain(self.last_dropped.get(name)).chain(given_up).any(|at| *at > version)
+    }
+
+    /// The columns that the segments of `commit` were cut with.
+    pub fn layout_of<'a>(&'a self, commit: &'a Commit) -> Result<&'a Arc<Layout>> {
+        match (&commit.target, self.get(&commit.catalog)) {
+            (Target::Like(layout), _) => Ok(layout),
+            (Target::Existing(created, at), Some(catalog)) if catalog.created == *created => {
+                Ok(catalog.layout_at(*at))
+            }
+            (Target::Existing(..), _) => Err(Error::Unavailable(format!(
+                "the batch was cut for a catalog '{}' that has been dropped; send it again",
+                commit.catalog
+            ))),
+        }
+    }
+
+    /// The columns that what is [stored](Self::earlier) under a key was cut and fingerprinted with.
+    pub fn earlier_layout(
+        &self,
+        name: &str,
+        key: &str,
+        part: Option<Part>,
+    ) -> Option<&Arc<Layout>> {
+        let index = part.map_or(0, |part| part.index);
+        if let Some(load) = self.load(name, key) {
+            return Some(load.shapes.get(load.parts.get(&index)?.2, &load.layout));
+        }
+        let catalog = self.get(name)?;
+        let shape = catalog.batches.get(key)?.shapes.get(index as usize);
+        Some(catalog.layout_of(shape.copied().unwrap_or_default()))
+    }
+
+    /// Succeeds if a new batch or part, whose sender knew of version `as_of`, can replace `keys`.
+    ///
+    /// A batch is replaced only once. Of two that race to replace it, both would otherwise stay.
+    pub fn check_replaceable(
+        &self,
+        (name, key): (&str, &str),
+        keys: &[String],
+        as_of: Version,
+    ) -> Result<()> {
+        let named = self.load(name, key).map_or(&[][..], |load| &load.replaces);
+        if !(keys.is_empty() || named.is_empty() || keys == named) {
+            return Err(Error::Conflict(format!(
+                "an earlier part of load '{key}' replaces other batches; name the same ones with every part"
+            )));
+        }
+        for old in if keys.is_empty() { named } else { keys } {
+            let catalog = self.at(name, self.version)?;
+            let batch = catalog.batches.get(old).ok_or_else(|| {
+                Error::NotFound(format!(
+                    "catalog '{name}' has no batch '{old}' to replace; check the key"
+                ))
+            })?;
+            // An attempt may linger after another was told that there is no such batch.
+            if batch.version > as_of && !keys.is_empty() {
+                return Err(Error::outdated(format!(
+                    "batch '{old}' is newer than the one that is to replace it; send that again"
+                )));
+            }
+            if let Some(&at) = catalog.retracted.get(&batch.version) {
+                let successor = catalog.batches.iter().find(|(_, batch)| batch.version == at);
+                return Err(Error::Conflict(match successor {
+                    Some((successor, _)) => format!(
+                        "batch '{old}' was already replaced by '{successor}', at version {at}; replace that one instead"
+                    ),
+                    None => format!(
+                        "batch '{old}' was already retracted, at version {at}; leave it out of those to replace"
+                    ),
+                }));
+            }
+        }
+        Ok(())
+    }
+
+    /// Succeeds if what is stored under `key` did replace `keys`, or is a load that is going to.
+    pub fn check_has_replaced(&self, (name, key): (&str, &str), keys: &[String]) -> Result<()> {
+        let has_replaced = |old: &String| match (self.load(name, key), self.get(name)) {
+            (Some(load), _) => load.replaces.binary_search(old).is_ok(),
+            (None, Some(catalog)) => {
+                let retracted =
+                    catalog.batches.get(old).map(|of| catalog.retracted.get(&of.version));
+                retracted.flatten() == catalog.batches.get(key).map(|batch| &batch.version)
+            }
+            (None, None) => false,
+        };
+        match keys.iter().find(|old| !has_replaced(old)) {
+            None => Ok(()),
+            Some(old) => Err(Error::Conflict(format!(
+                "key '{key}' of catalog '{name}' was used without replacing '{old}'; retract that batch, or choose a new key"
+            ))),
+        }
+    }
+
+    /// Adds a batch or a part whose key is unused. Unless it `heeds_loads`, it may create a catalog
+    /// that another key's unfinished load cannot join.
+    pub(crate) fn commit(&mut self, commit: Commit, heeds_loads: bool) -> Result<Version> {
+        let cut = self.layout_of(&commit)?.clone();
+        self.check_columns(&commit, &cut, heeds_loads)?;
+        let Commit { catalog: name, key, part, fingerprint, segments, matches, .. } = commit;
+        for (matched, _) in matches.iter().filter(|(matched, _)| *matched != name) {
+            self.check_matchable(matched, commit.as_of)?;
+        }
+        self.check_replaceable((&name, &key), &commit.replaces, commit.as_of)?;
+
+        // A whole batch is treated as a load of one part. Nothing changes until nothing can fail.
+        let version = Version(self.version.0 + 1);
+        let Part { index, count } = part.unwrap_or(Part { index: 0, count: 1 });
+        let (of_load, of_catalog) = commit.fit.map_or((None, None), |fit| (fit.load, fit.catalog));
+        let mut load = self.load(&name, &key).cloned().unwrap_or_else(|| {
+            let first = of_load.as_ref().and_then(|amendment| amendment.layout.as_ref());
+            Load::new(version, first.unwrap_or(&cut).clone(), count)
+        });
+        if let Some(amendment) = of_load {
+            load.shapes.amend(&mut load.layout, amendment, version)?;
+        }
+        let shape = load.shapes.add(&cut, &load.layout)?;
+        load.parts.insert(index, (version, fingerprint, shape));
+        if !commit.replaces.is_empty() {
+            load.replaces = commit.replaces.into();
+        }
+        let segments = segments.into_iter().map(|segment| Segment { shape, ..segment });
+        if load.parts_awaited() > 0 {
+            segments.for_each(|segment| load.segments.insert(segment));
+            self.loads.insert((name, key), load);
+            return Ok(self.next_version());
+        }
+
+        let mut catalog = self.get(&name).cloned().unwrap_or_else(|| {
+            let mut new = Catalog::new(&name, version, load.layout.clone());
+            new.shapes.seen = load.shapes.seen.clone();
+            new
+        });
+        if let Some(amendment) = of_catalog {
+            catalog.amend(amendment, version)?;
+        }
+        let renumber = |layout| catalog.shapes.add(layout, &catalog.layout);
+        let shapes = load.shapes.layouts(&load.layout).map(renumber).collect::<Result<Vec<_>>>()?;
+        let renumbered = |shape: Shape| shapes[usize::from(shape.0)];
+
+        let segments = Vec::from_iter(load.segments.iter().cloned().chain(segments));
+        let mut batch = Batch {
+            version,
+            fingerprint,
+            parts: Vec::new(),
+            shapes: load.parts.values().map(|&(.., shape)| renumbered(shape)).collect(),
+            matches,
+            footprint: footprint(&segments),
+        };
+        if batch.shapes.iter().all(|shape| *shape == Shape::default()) {
+            batch.shapes = Vec::new();
+        }
+        if part.is_some() {
+            batch.parts = load.parts.values().map(|(_, part, _)| *part).collect();
+            batch.fingerprint = batch.parts.iter().copied().sum();
+        }
+        for old in load.replaces.iter() {
+            catalog.retract(catalog.batches[old].version, version);
+        }
+        catalog.add(key.clone(), batch);
+        for segment in segments {
+            let (versions, shape) = (Versions::only(version), renumbered(segment.shape));
+            catalog.segments.insert(Segment { versions, shape, ..segment });
+        }
+        self.loads.remove(&(name, key));
+        self.by_creation.insert(catalog.created, catalog);
+        Ok(self.next_version())
+    }
+
+    fn check_columns(&self, commit: &Commit, cut: &Layout, heeds_loads: bool) -> Result<()> {
+        let Commit { catalog: name, key, fit, as_of, .. } = commit;
+        self.check_name(name, cut.is_saved())?;
+        let mut given_up = self.last_given_up.iter().filter(|((loaded, _), _)| loaded == name);
+        if cut.is_saved() && given_up.any(|(_, at)| at > as_of) {
+            return Err(taken(name));
+        }
+        let mut theirs = Vec::new();
+        match fit {
+            Some(fit) if self.have_columns_changed(name, key, fit.judged_at) => {}
+            Some(_) => return Ok(()),
+            None => {
+                let to_fit = self.columns_to_fit(name, key);
+                let to_fit = to_fit.filter(|(_, load)| heeds_loads || *load == Some(key));
+                theirs.extend(to_fit.map(|(owner, _)| owner.layout));
+                theirs.extend(self.get(name).map(|catalog| &catalog.layout));
+                if theirs.iter().all(|layout| ***layout == *cut) {
+                    return Ok(());
+                }
+            }
+        }
+        Err(match theirs.iter().find(|layout| !cut.has_names_and_types_of(layout)) {
+            Some(other) => invalid!(
+                "catalog '{name}' was begun meanwhile with other columns ({}); send the batch again with those",
+                other.column_names()
+            ),
+            None => columns_changed(name),
+        })
+    }
+
+    fn loads_of(&self, name: &str) -> impl Iterator<Item = (&(String, String), &Load)> + use<'_> {
+        let name = name.to_owned();
+        let from = self.loads.range((name.clone(), String::new())..);
+        from.take_while(move |((loaded, _), _)| *loaded == name)
+    }
+}
+
+/// The verdict on a commit that was fitted to columns which have changed since.
+pub fn columns_changed(catalog: &str) -> Error {
+    Error::Unavailable(format!(
+        "the columns of catalog '{catalog}' have changed meanwhile; send the batch again"
+    ))
+}
+
+/// The verdict on a commit whose key another has just used, with columns that hash differently.
+pub fn key_taken_meanwhile(catalog: &str, key: &str) -> Error {
+    Error::Unavailable(format!(
+        "key '{key}' was taken meanwhile, when catalog '{catalog}' had other columns; send the batch again to compare them"
+    ))
+}

@@ -1,0 +1,19 @@
+# A batch replaces others in one version
+
+**The problem.** To change to a new release took an ingest and a retraction. In one order, visits in between got two counterparts for every star.
+In the other they got none.
+
+**What was built.** A commit lists the keys that it replaces. The version that publishes it retracts them, by the same record that
+`retract` writes, so snapshots, receipts, expiry and back-ups needed nothing new. A load keeps the list until its last part is in.
+One thing did assume a single change for each version: the comparison of two back-ups' histories.
+
+| question | choice | the other choice, and why not |
+|---|---|---|
+| A key that the catalog does not have | `NotFound` | To ignore it would let a typo double the catalog |
+| A key that is already retracted | `Conflict` | To ignore it is friendlier after a retraction by hand. But of two senders that race to replace one release, both would then stay |
+| A repeat that names a key which the batch did not replace | `Conflict` | A receipt would say that something was done which was not |
+| A repeat that names none | Its receipt | As with `match`, a repeat need not say everything again |
+| A batch that is newer than the sender's version | The attempt is outdated, and the client tries again | Otherwise an attempt that lingered could commit after its call had been told `NotFound` |
+| The receipt's matches with its own catalog | The replaced rows are gone | They are a query at the batch's version, like all receipts |
+
+A batch that replaces others is always relayed by a gateway. It is rare, and is usually too large for the direct route anyway.
