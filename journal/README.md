@@ -449,6 +449,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [The ledger's old formats are read in one place](0105-ledger-format-11.md)
 - [A catalog's columns change without rewriting anything](0106-catalogs-that-change.md)
 - [A batch replaces others in one version](0107-replacing-batches.md)
+- [One wheel, with the package and the command](0110-one-wheel-with-the-command.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)
