@@ -82,6 +82,7 @@ lint: tools .venv/installed
 	cargo fmt --all --check
 	.venv/bin/ruff check
 	.venv/bin/ruff format --check
+	.venv/bin/mypy
 	nice cargo clippy $(CARGO_FLAGS) --target-dir $(TARGET)/lint --all-targets -- -D warnings
 
 # `make fuzz FOR_SECONDS=3600 TARGETS="parquet parcels"`. It needs a C++ compiler.

@@ -450,6 +450,7 @@ These are the README's [known issues](../README.md#known-issues).
 - [A catalog's columns change without rewriting anything](0106-catalogs-that-change.md)
 - [A batch replaces others in one version](0107-replacing-batches.md)
 - [One wheel, with the package and the command](0110-one-wheel-with-the-command.md)
+- [Checking the types of new Python files](0111-types-of-new-python.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)
