@@ -16,7 +16,7 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 ### Open
 
-These are the README's [known issues](../README.md#known-issues).
+These are the [known issues](../docs/known-issues.md).
 
 - [Two kinds of CSV with no text in their ids are refused](bug-csv_ids_that_are_empty.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)

@@ -6,6 +6,6 @@
 A script prints what it saw. It exits with 1 while its bug stands, with 0 once that is fixed, and
 with 2 if it could not set the scene.
 
-To add a bug, put its script here, and give it a line under "Known issues" in the README that links
+To add a bug, put its script here, and give it a line in docs/known-issues.md that links
 to `journal/bug-<the script's name>.md`. To remove one, delete the script and that line.
 """

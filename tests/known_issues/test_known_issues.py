@@ -57,7 +57,7 @@ def runs(request):
 
 
 @pytest.mark.known_issue
-@pytest.mark.xfail(reason="the README lists it under Known issues", strict=False)
+@pytest.mark.xfail(reason="docs/known-issues.md lists it", strict=False)
 @pytest.mark.parametrize("bug", BUGS)
 def test_a_known_issue_is_fixed(bug, runs):
     code, output = runs[bug].result()
@@ -67,6 +67,6 @@ def test_a_known_issue_is_fixed(bug, runs):
     assert code == FIXED
 
 
-def test_the_readme_lists_every_bug_that_has_a_script():
-    section = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
-    assert not set(BUGS) - set(re.findall(r"journal/bug-(\w+)\.md", section))
+def test_the_page_of_known_issues_lists_every_bug_that_has_a_script():
+    page = (ROOT / "docs/known-issues.md").read_text()
+    assert not set(BUGS) - set(re.findall(r"journal/bug-(\w+)\.md", page))
