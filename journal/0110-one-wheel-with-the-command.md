@@ -29,13 +29,33 @@ So `crates/cli` is a library. Its `run` ends the process itself, so Python is ne
 ## Is it slower?
 
 The wheel is the same optimised build, without its symbols, and with zig as the C compiler and linker so that it needs only glibc 2.17.
-It was compared with `9d90355` in processor time, on a machine with a load of 60 to 110 on 32 cores. No counter of instructions was available.
+It was compared with `9d90355` in processor time, on a machine with a load of 60 to 270 on 32 cores. That machine has no counter of
+instructions, and valgrind could not run either build. These are the medians and ranges of seven alternating runs, in seconds.
 
-NUMBERS
+| | `9d90355` | the wheel |
+|---|---|---|
+| `skyweave --version` | 0.011 (0.009 to 0.028) | **0.042** (0.026 to 0.055) |
+| `skyweave match` of 2 million rows with 700,000, at 1" | 0.57 (0.47 to 0.86) | 0.53 (0.42 to 0.72) |
+| the same at 60", to CSV | 0.94 (0.74 to 1.20) | 0.92 (0.79 to 1.14) |
+| in Python, a load and a match | 0.97 (0.59 to 1.48) | 1.06 (0.71 to 1.33) |
+| in Python, 200 small visits | 0.57 (0.47 to 1.03) | 0.62 (0.44 to 0.93) |
+| in Python, 200 small SQL queries | 3.6 (2.9 to 4.2) | 4.0 (2.8 to 4.4) |
 
-**The wrong guess** was that counting memory would be free in Python, since it is one uncontended atomic addition. Seven alternating runs of
-whole programs could not show a cost, for their ranges were 2.9 to 4.2 s and 2.8 to 4.4 s. Two live processes that took turns on one core, 150 times each,
-showed that a small SQL query was 8% and 12% slower. Planning is mostly allocation. So the allocator now counts only after the command has asked it to.
+Only the start is clearly slower, but such ranges could hide a tenth. So live processes took turns at small SQL queries on one core, over 100 times each.
+That showed the wheel to be 8 to 12% slower.
+
+**The wrong guess** was that the allocator's counting cost that, since Python had not counted before. A switch that left it off in Python
+(`store: count memory only in the command`) gained nothing, and neither did gcc in place of zig. The cause was the measurement: the wheel was
+installed on a tmpfs, and the old build on a disk. The switch was taken out again.
+
+| time for a small query, in two runs | on a tmpfs | on a disk |
+|---|---|---|
+| `9d90355` | 1 | 0.93, 0.92 |
+| the wheel | 1.00, 0.99 | not measured |
+| the wheel with that switch, and some later fixes to SQL | 1.03, 1.02 | 0.87, 0.84 |
+
+So the wheel is no slower where the two lie side by side. Why a tmpfs is slower was not traced; the size of the pages that hold the code is a guess.
+A cluster's processor time was not compared.
 
 ## Not done
 
