@@ -16,7 +16,7 @@ use std::process::{self, ExitCode};
 use clap::{CommandFactory, Parser};
 use mimalloc::MiMalloc;
 pub use skyweave_launcher::program::set_script;
-use skyweave_store::budget::{self, Counted};
+use skyweave_store::budget::Counted;
 
 /// The type of [`ALLOCATOR`].
 pub type Allocator = Counted<MiMalloc>;
@@ -34,7 +34,6 @@ struct CommandLine {
 
 /// Runs a command line, whose first argument is the program's name, and ends the process.
 pub fn run(arguments: Vec<OsString>) -> ! {
-    budget::start_counting();
     let code = std::panic::catch_unwind(|| obey(arguments)).map_or(exit::PANIC, exit::number_of);
     process::exit(code.into())
 }

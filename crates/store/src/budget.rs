@@ -10,7 +10,7 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::fs::read_to_string;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// The memory of the machines that the default settings suit.
 pub const USUAL_BYTES: usize = 4 << 30;
@@ -38,17 +38,9 @@ static ROOM_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 /// What is held, spread over counters by address, so that threads seldom meet at one.
 static HELD: [Counter; 32] = [const { Counter(AtomicUsize::new(0)) }; 32];
 
-/// Counting costs about a tenth of a small SQL query's time, and the Python package has no budget.
-static IS_COUNTING: AtomicBool = AtomicBool::new(false);
-
 /// Each has a line of the processor's cache to itself.
 #[repr(align(128))]
 struct Counter(AtomicUsize);
-
-/// Has [`Counted`] count from now on. Call this first, for what is held already is never counted.
-pub fn start_counting() {
-    IS_COUNTING.store(true, Relaxed);
-}
 
 /// Gives this process a budget. Without one, it is never short of memory.
 pub fn set(bytes: usize) {
@@ -79,9 +71,7 @@ fn room_bytes(budget: usize, held: usize, own: usize, left: usize) -> usize {
 
 /// What the process holds, if its allocator is [`Counted`].
 pub fn held_bytes() -> usize {
-    // A counter goes below zero if it is given back the little that was held before counting began.
-    let held = HELD.iter().fold(0, |sum, counter| counter.0.load(Relaxed).wrapping_add(sum));
-    usize::try_from(held.cast_signed()).unwrap_or(0)
+    HELD.iter().map(|counter| counter.0.load(Relaxed)).sum()
 }
 
 /// By how much the process holds more than it may while it still takes on queries and loads.
@@ -109,7 +99,7 @@ fn beyond(kept_bytes: usize) -> usize {
     (held_bytes() + kept_bytes).saturating_sub(budget_bytes)
 }
 
-/// An allocator whose memory counts against the budget, after [`start_counting`].
+/// An allocator whose memory counts against the budget.
 pub struct Counted<Inner>(pub Inner);
 
 fn counter_of(memory: *mut u8) -> &'static AtomicUsize {
@@ -117,16 +107,10 @@ fn counter_of(memory: *mut u8) -> &'static AtomicUsize {
 }
 
 fn note(memory: *mut u8, bytes: usize) -> *mut u8 {
-    if IS_COUNTING.load(Relaxed) && !memory.is_null() {
+    if !memory.is_null() {
         counter_of(memory).fetch_add(bytes, Relaxed);
     }
     memory
-}
-
-fn forget(memory: *mut u8, bytes: usize) {
-    if IS_COUNTING.load(Relaxed) {
-        counter_of(memory).fetch_sub(bytes, Relaxed);
-    }
 }
 
 #[expect(unsafe_code, reason = "an allocator is an unsafe trait")]
@@ -143,7 +127,7 @@ unsafe impl<Inner: GlobalAlloc> GlobalAlloc for Counted<Inner> {
     }
 
     unsafe fn dealloc(&self, memory: *mut u8, layout: Layout) {
-        forget(memory, layout.size());
+        counter_of(memory).fetch_sub(layout.size(), Relaxed);
         // SAFETY: as above.
         unsafe { self.0.dealloc(memory, layout) }
     }
@@ -152,7 +136,7 @@ unsafe impl<Inner: GlobalAlloc> GlobalAlloc for Counted<Inner> {
         // SAFETY: as above.
         let moved = unsafe { self.0.realloc(memory, layout, bytes) };
         if !moved.is_null() {
-            forget(memory, layout.size());
+            counter_of(memory).fetch_sub(layout.size(), Relaxed);
         }
         note(moved, bytes)
     }
@@ -164,18 +148,6 @@ mod tests {
 
     fn room_mib(held: usize, own: usize, left: usize) -> usize {
         room_bytes(USUAL_BYTES, held << 20, own << 20, left << 20) >> 20
-    }
-
-    #[test]
-    fn memory_from_before_counting_began_does_not_look_like_a_full_budget() {
-        let [early, late] = [1, 2].map(|place| std::ptr::without_provenance_mut(place << 16));
-        note(early, 100);
-        assert_eq!(held_bytes(), 0);
-        start_counting();
-        forget(early, 100);
-        assert_eq!(held_bytes(), 0);
-        note(late, 5000);
-        assert_eq!(held_bytes(), 4900);
     }
 
     #[test]
