@@ -207,16 +207,16 @@ def test_a_csv_whose_column_happens_to_be_whole_or_empty_joins_its_catalog(sky, 
         (tmp_path / "a.csv").write_text(f"id,ra,dec,mag,note,ok\n1,1,1,{values}\n")
         sky.ingest(name, tmp_path / "a.csv")
 
-    for values in ["19.5,nova,true", "20,,", ",,"]:
+    for values in ["19.5,nova,true", "20,,", "21,7,", ",,"]:
         send(values)
-    for values in [f"{2**53 + 1},,", "20,7,", "20,,1"]:
+    for values in [f"{2**53 + 1},,", "20,,1"]:
         with pytest.raises(InvalidInput, match="is Int64, but the catalog's is"):
             send(values)
     found = sky.sql(f"SELECT mag, note, ok FROM {name} ORDER BY mag").to_arrow().to_pydict()
     assert found == {
-        "mag": [19.5, 20, None],
-        "note": ["nova", None, None],
-        "ok": [True, None, None],
+        "mag": [19.5, 20, 21, None],
+        "note": ["nova", None, "7", None],
+        "ok": [True, None, None, None],
     }
 
 

@@ -93,7 +93,7 @@ fn an_error_about_columns_names_the_file() {
     folder.fail("match left.csv text.csv -r 1", 2, &["text.csv", "'ra'"]);
     folder.fail("ingest new odd.csv --store sky", 2, &["odd.csv", "'ra'"]);
     folder.fail("ingest new text.csv --store sky", 2, &["text.csv", "'ra'"]);
-    folder.fail("ingest left right.csv --store sky", 2, &["right.csv", "source_id"]);
+    folder.fail("ingest left right.csv --store sky", 2, &["right.csv", "no column 'id'"]);
 }
 
 #[test]
