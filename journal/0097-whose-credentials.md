@@ -21,3 +21,8 @@ We differ from those tools in one way: they go on to the machine's role if a nam
 The choice is in a crate of its own, `s3`, because tables and back-ups both need it and neither imports the other.
 
 `tests/files/test_credentials.py` records who signs each request to moto, which also stands in for the metadata service. Nothing was tried against AWS itself.
+
+## Independent check
+
+Twenty settings and files were tried against moto on loopback: empty variables, CRLF, comments after a title, and a profile in both files. One kind went wrong. If the title of the next profile was commented out or
+broken, or a profile stood twice, the later keys silently replaced the earlier, and the request was signed as someone else. A setting that is given twice is now refused. An empty `AWS_REGION` also hid the profile's region, and no longer does.

@@ -87,6 +87,7 @@ def run(tmp_path):
         ({}, ("DEFAULT", "us-east-1")),
         ({"PROFILE": "survey"}, ("SURVEY", "eu-west-3")),
         ({"DEFAULT_PROFILE": "survey", "REGION": "us-west-2"}, ("SURVEY", "us-west-2")),
+        ({"PROFILE": "survey", "REGION": ""}, ("SURVEY", "eu-west-3")),
         ({"PROFILE": "configured"}, ("CONFIGURED", "us-east-1")),
         (
             {"PROFILE": "signed_on", "ACCESS_KEY_ID": "EXPORTED", "SECRET_ACCESS_KEY": "s"},
@@ -116,6 +117,15 @@ def test_requests_are_signed_as_the_user_said(run, settings, signer):
 def test_an_identity_that_cannot_be_used_is_not_replaced(run, settings, words):
     done, signers = run(COUNT, **settings)
     assert done.returncode and words in done.stderr and not signers, done.stderr
+
+
+@pytest.mark.parametrize("title", ["# [other]", "[other", "[survey]"])
+def test_keys_that_may_be_another_profiles_are_not_used(run, tmp_path, title):
+    keys = "aws_access_key_id = {}\naws_secret_access_key = s\n"
+    text = f"[survey]\n{keys.format('SURVEY')}{title}\n{keys.format('OTHER')}"
+    (tmp_path / ".aws/credentials").write_text(text)
+    done, signers = run(COUNT, PROFILE="survey", EC2_METADATA_DISABLED="true")
+    assert "`aws_access_key_id` twice" in done.stderr and not signers
 
 
 def test_the_machines_role_is_not_asked_for_if_that_is_forbidden(run, tmp_path):

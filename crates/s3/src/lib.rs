@@ -27,7 +27,9 @@ pub fn settings(name: &str) -> Result<AmazonS3Builder> {
     }
     let profile = Profile::chosen()?;
     if let Some(region) = profile.get("region")
-        && settings.get_config_value(&AmazonS3ConfigKey::Region).is_none()
+        && settings
+            .get_config_value(&AmazonS3ConfigKey::Region)
+            .is_none_or(|given| given.is_empty())
     {
         settings = settings.with_region(region);
     }

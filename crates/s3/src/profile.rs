@@ -44,8 +44,8 @@ impl Profile {
             Some(title) => title.trim().trim_matches('"') == name,
             None => title == "default" && name == title,
         };
-        let mut settings = section(&read(&files[0])?, is_in_config);
-        let credentials = section(&read(&files[1])?, |title| title == name);
+        let mut settings = section(&files[0], is_in_config)?;
+        let credentials = section(&files[1], |title| title == name)?;
         // A token goes only with the key that it was given for.
         if credentials.contains_key("aws_access_key_id") {
             settings.remove("aws_session_token");
@@ -108,7 +108,11 @@ fn read(path: &Path) -> Result<String> {
 
 /// The settings under the titles that are wanted. A line that is indented further than the setting
 /// above it is a part of that one, as the options under `s3 =` are, and is passed over.
-fn section(text: &str, is_wanted: impl Fn(&str) -> bool) -> HashMap<String, String> {
+///
+/// One that is given twice is refused, as AWS's tools refuse it. Under a title that has been
+/// commented out, it would be another profile's.
+fn section(path: &Path, is_wanted: impl Fn(&str) -> bool) -> Result<HashMap<String, String>> {
+    let text = read(path)?;
     let (mut settings, mut is_inside, mut depth) = (HashMap::new(), false, usize::MAX);
     for line in text.trim_start_matches('\u{feff}').lines() {
         let (indent, line) = (line.len() - line.trim_start().len(), line.trim());
@@ -120,10 +124,16 @@ fn section(text: &str, is_wanted: impl Fn(&str) -> bool) -> HashMap<String, Stri
             && let Some((key, value)) = line.split_once(['=', ':'])
         {
             depth = indent;
-            if !value.trim().is_empty() {
-                settings.insert(key.trim().to_lowercase(), value.trim().to_owned());
+            let (key, value) = (key.trim(), value.trim());
+            if !value.is_empty() && settings.insert(key.to_lowercase(), value.to_owned()).is_some()
+            {
+                return Err(invalid!(
+                    "{} gives your AWS profile `{key}` twice; delete one, or put it under the \
+                     title of its own profile",
+                    path.display()
+                ));
             }
         }
     }
-    settings
+    Ok(settings)
 }
