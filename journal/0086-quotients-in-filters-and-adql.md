@@ -24,3 +24,12 @@ ADQL 2.1 gives every mathematical function the type double, and DataFusion's kee
 Casting the result would mend the first but not the second, so the arguments are cast (`sql/src/adql/doubles.rs`). That is done after the step that makes casts show in names, so a column with no `AS` keeps its name.
 `MOD` is the exception. `MOD(source_id, 10)` is how people take a sample, and a cast of the id would round away the very digits that it asks for, so there the remainder is cast.
 That cast does show in the name, because `MOD(id, 4)` and `id % 4` now differ in type, and DataFusion would take one for the other if they had one name. `COORD1` and `COORD2` are cast likewise.
+
+## Independent check
+
+Thirty filters were run on the same values as integers and as doubles. None gave different rows. `%` by zero and a product that overflows are errors for integers only.
+Note that 0 / 0 is now a NaN for integers too, and a NaN is above every number, so such a row passes `flux / err > 5`, as it always did for floats.
+
+About 50 expressions of ADQL were sent through TAP to this build and to 9d90355. `MOD(ABS(id), 10)` had been exact for a long id, and had become 0, because `ABS` rounded the id first.
+The `ABS` is now taken of the remainder, which is the same number. `ABS(id) = ...` and `ROUND(id)` still round such an id, as the standard's doubles must, and the changelog now says so.
+`MOD(id, POWER(2, 35))` rounds it too, as it did before.

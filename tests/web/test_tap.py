@@ -256,6 +256,7 @@ def test_the_mathematical_functions_of_adql_give_doubles(anonymous):
 
     halves = ["ABS(-n)", "ROUND(n)", "ROUND(n, 1)", "TRUNCATE(n)", "TRUNCATE(n, 1)", "FLOOR(n)"]
     halves += ["CEILING(n)", "POWER(n, 1)", "MOD(n, 10)", "MOD(long_id, 10)", "ABS(SUM(n))"]
+    halves += ["MOD(ABS(-long_id), 10)", "MOD((ABS(long_id)), -10)", "MOD(ABS(ABS(-n)), 10)"]
     halves += ["COORD1(POINT(n, 0))", "COORD2(POINT(0, n))"]
     expected = {f"{value} / 2": 3.5 for value in halves} | {
         "n / 2": 3,

@@ -53,14 +53,28 @@ impl Rewriting {
             let Ok([left, right]) = <[Expr; 2]>::try_from(take_arguments(value)?) else {
                 return Err(invalid!("write MOD(dividend, divisor)"));
             };
-            let [left, right] = [left, right].map(|operand| Box::new(bracket(operand)));
-            // Only the remainder is cast, so that the remainder of a long id is exact.
-            *value = as_double(Expr::BinaryOp { left, op: BinaryOperator::Modulo, right });
+            *value = remainder(left, right)?;
         } else if let Some((_, ours)) = RENAMED.iter().find(|(theirs, _)| *theirs == name) {
             *value = call(ours, take_arguments(value)?);
         }
         Ok(())
     }
+}
+
+/// Only the remainder is cast, so that the remainder of a long id is exact. It has the sign of the
+/// `dividend`, so an `ABS` of that, which would round such an id, can be taken afterwards instead.
+fn remainder(mut dividend: Expr, divisor: Expr) -> Result<Expr> {
+    while let Expr::Nested(inner) = dividend {
+        dividend = *inner;
+    }
+    if called(&dividend).is_some_and(|name| name == "abs") {
+        let Ok([signed]) = <[Expr; 1]>::try_from(take_arguments(&mut dividend)?) else {
+            return Err(invalid!("write ABS(number)"));
+        };
+        return Ok(call("abs", [remainder(signed, divisor)?]));
+    }
+    let [left, right] = [dividend, divisor].map(|operand| Box::new(bracket(operand)));
+    Ok(as_double(Expr::BinaryOp { left, op: BinaryOperator::Modulo, right }))
 }
 
 impl VisitorMut for Rewriting {
