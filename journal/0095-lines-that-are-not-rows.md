@@ -47,3 +47,22 @@ A batch that the last release stored must still get its receipt. A table that is
 the client tries that after a refusal, as it already did for astropy's NaNs. For that reason a doubtful `# ` line is refused when the rows are read, and not when the file is opened.
 
 The tests are in `tests/files/test_text_lines.py` and `tests/web/test_text_uploads.py`.
+
+## Independent check
+
+About 120 small files were written from the manual alone, and read plain and gzipped by this build and by 9d90355. A few went through TAP, and the 63 variants of one table through the command.
+VizieR's layout was typed from memory, with CRLF, a byte-order mark, one column and no rows. It was read rightly. No real file was at hand. These went wrong, and are now tested in `tests/files/test_text_doubts.py`:
+
+| input | what happened | now |
+|---|---|---|
+| VizieR's `#INFO` about a truncated result or an error | It became a comment, so a part was read as the whole. The last release had refused it, by chance | refused, as the VOTable is |
+| a first row with no number above a rule, or with `deg` as a value | It was taken for units, and lost. The last release kept it | refused if it starts with a word above text, unless the rest shows it to be units |
+| `,K` under the names, two lines of headings, units under a rule, or a unit of `1` | They were rows, and their numbers became text | units where that is plain, and otherwise refused |
+| `#units,deg,deg`, a comment that a spreadsheet padded with commas, or `#1,"a` with its value going on in the next line | They were rows, or a row was cut in two | refused |
+| a second header with a byte-order mark, with pandas' unnamed index, or in another order; two ECSVs of text that were joined | It was a row | refused |
+| `=====,=====` among the rows | It was a row | a rule |
+| a first row of limits, such as `<20.5,<21` | It was refused as a header | a row |
+
+The exact words of VizieR's reports in TSV were not seen either. They follow those of its VOTables, and its way of writing an `INFO` as a comment.
+Left as they are: in a TSV or an ECSV an unquoted name such as `#12` is still dropped, as astropy drops it, and `#,rad,rad` above numbers is a comment and gives no units.
+A copy and its gzip are still both read if their names differ in more than the `.gz`, as `a.fit` and `a.fits.gz` do. A row of totals or of empty fields is still a row.

@@ -42,3 +42,11 @@ It leaves out the few comparisons that each row now costs in `blocks.rs` and `su
 | the same, with two fields missing in every other row | 503 M | 497 M |
 | integers and quoted text | 454 M | 451 M |
 | exponents, with `nan` in every other row | 514 M | 518 M |
+
+## Independent check
+
+Some 60 spellings were put among numbers, and 26 mixtures of padding, signs and long ids were compared with 9d90355. A file of 1.4 million rows that starts with 900,000 placeholders, and a folder with one in
+each file, were right. A spreadsheet's `#REF!`, `#NAME?` and `#NULL!` were not known, so in a first column of numbers the whole row was dropped as a comment. They are placeholders now, as are Windows' `-nan(ind)` and
+`1.#QNAN`, and Fortran's exponent may be a small `d`. Words such as `n.d.` still make a column text.
+
+Eight pairs of units were sent as a first and a second batch. None gave a wrong answer. A unit was then refused for a column that had none, even CDS's `---`, and the changelog did not say so. That rule has since been replaced: such a column takes the first unit that it is given. The new rule was not part of this check.

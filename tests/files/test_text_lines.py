@@ -1,7 +1,5 @@
 """Comments, lines of units and rules are not rows, in any text format."""
 
-import gzip
-
 import pytest
 from astropy.table import Table
 
@@ -47,16 +45,6 @@ def vizier(mark="\t", lines=LINES):
 def units_of(table):
     noted = {field.name: (field.metadata or {}).get(b"unit") for field in table.schema}
     return {name: unit.decode() for name, unit in noted.items() if unit}
-
-
-@pytest.fixture
-def read(select, tmp_path):
-    def read(name, text):
-        pack = gzip.compress if name.endswith(".gz") else bytes
-        (tmp_path / name).write_bytes(pack(text.encode()))
-        return select(tmp_path / name).to_arrow()
-
-    return read
 
 
 @pytest.mark.parametrize("name", ["asu.tsv", "asu.tsv.gz", "asu.csv"])

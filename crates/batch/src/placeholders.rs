@@ -1,9 +1,30 @@
 //! The ways in which text files write a missing value.
 
 /// Words for a missing value that no table has as real text, in any case.
-const SURE_PLACEHOLDERS: [&str; 12] = [
-    "nan", "-nan", "+nan", "indef", "\\n", "#n/a", "<na>", "\\nodata", "\\ldots", "#div/0!",
-    "#num!", "#value!",
+const SURE_PLACEHOLDERS: [&str; 23] = [
+    "nan",
+    "-nan",
+    "+nan",
+    "indef",
+    "\\n",
+    "#n/a",
+    "<na>",
+    "\\nodata",
+    "\\ldots",
+    "#div/0!",
+    "#num!",
+    "#value!",
+    "#ref!",
+    "#name?",
+    "#null!",
+    "#spill!",
+    "#calc!",
+    "nan(ind)",
+    "-nan(ind)",
+    "1.#qnan",
+    "-1.#qnan",
+    "1.#ind",
+    "-1.#ind",
 ];
 const DOUBTFUL_PLACEHOLDERS: [&str; 11] =
     ["null", "none", "na", "n/a", "n.a.", "nil", "nat", "missing", "masked", "undef", "undefined"];

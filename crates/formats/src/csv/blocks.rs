@@ -4,10 +4,11 @@ use std::borrow::Cow;
 use std::io::Read;
 use std::iter;
 
+use memchr::memchr_iter;
 use skyweave_error::Result;
 
-use super::layout::{Layout, NOT_TEXT, flawed, newlines};
-use super::records::{Records, is_rule, whole_records_bytes};
+use super::layout::{Layout, NOT_TEXT, flawed, loss_in, newlines};
+use super::records::{Flaw, Records, is_rule, whole_records_bytes};
 use super::{delimiter_of, is_placeholder};
 use crate::input::{Contents, InputFile};
 
@@ -120,11 +121,16 @@ impl Sheet {
             let written = &bytes[records.record_start..records.position];
             // A spreadsheet writes `#N/A` for a missing value.
             let is_hashed = records.is_hashed && !fields.first().is_some_and(|f| is_placeholder(f));
-            if is_hashed && self.is_vizier && written.starts_with(b"#Column\t") {
-                let flaw = "describes a second table; ask VizieR for one table at a time";
+            if is_hashed
+                && let Some(flaw) = self.flaw_in(&text[records.record_start..records.position])
+            {
                 return Err(flawed(&self.file, line(), flaw));
             } else if (is_hashed && found != wanted)
-                || ((found != wanted || self.layout.is_ruled) && is_rule(written))
+                // Dashes may be missing values, but equals signs are not.
+                || (is_rule(written)
+                    && (found != wanted
+                        || self.layout.is_ruled
+                        || (wanted > 1 && written.contains(&b'='))))
             {
                 continue;
             } else if found != wanted {
@@ -138,12 +144,41 @@ impl Sheet {
             visit(&fields, is_hashed, &line)?;
         }
     }
+
+    /// What is wrong with the table, if a `comment` among its rows shows that it is not one whole.
+    fn flaw_in(&self, comment: &str) -> Option<Flaw> {
+        if comment.starts_with("# %ECSV") {
+            Some(
+                "starts a second table, as where two files were joined; keep them apart in a folder",
+            )
+        } else if !self.is_vizier {
+            None
+        } else if comment.starts_with("#Column\t") {
+            Some("describes a second table; ask VizieR for one table at a time")
+        } else {
+            loss_in(comment)
+        }
+    }
 }
 
 impl Block {
     /// It has no more rows than this.
     pub(crate) fn most_rows(&self) -> usize {
         newlines(&self.text) as usize + 1
+    }
+
+    /// The first line that starts as a name such as `#12` does, and leaves a quote open. It was
+    /// ended at its line break, as a comment is, but may be the start of a row.
+    pub(super) fn unclosed_hashed_line(&self) -> Option<u64> {
+        let starts_a_line = |&start: &usize| start == 0 || self.text[start - 1] == b'\n';
+        let is_unclosed = |&start: &usize| {
+            let line = self.text[start..].split(|&byte| byte == b'\n').next().unwrap_or_default();
+            !line.starts_with(b"# ")
+                && line.windows(2).any(|pair| pair == b",\"")
+                && memchr_iter(b'"', line).count() % 2 == 1
+        };
+        let start = memchr_iter(b'#', &self.text).filter(starts_a_line).find(is_unclosed)?;
+        Some(self.first_line + newlines(&self.text[..start]))
     }
 
     /// Reads on to make this a whole block, and returns the start of the next unless it is the last.

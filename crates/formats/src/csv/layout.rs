@@ -9,22 +9,15 @@ use memchr::memchr_iter;
 use skyweave_batch::ColumnNames;
 use skyweave_error::{Error, Result, invalid};
 
-use super::records::{Records, is_rule};
+use super::records::{Flaw, Records, is_rule};
+use super::subheading::{Line, Subheading, holds_numbers, is_number, lines_after, unit_in};
 use super::values::{is_label, is_placeholder};
 use crate::ecsv;
 use crate::input::InputFile;
 use crate::vizier::Declarations;
 
-/// How many rows are looked at to tell whether the line above them is a header.
-const SAMPLE_ROWS: usize = 20;
-
 /// What may separate the fields of a file that does not have the separator of its name.
 pub(super) const DELIMITERS: [u8; 4] = *b"\t,;|";
-
-/// Units that show a line to be one of units even if no rule follows it. None is a single letter,
-/// for that could be a band or a spectral class.
-const USUAL_UNITS: &str = "deg degree degrees rad radian radians hour hours hourangle arcmin \
-    arcsec mas mas/yr arcsec/yr mag Jy mJy uJy nJy pc kpc Mpc km/s m/s yr day days Msun solMass";
 
 /// What the start of a text table says about the rest.
 pub(crate) struct Layout {
@@ -42,13 +35,6 @@ pub(crate) struct Layout {
     /// Where the rows start.
     pub(super) header_bytes: usize,
     pub(super) first_line: u64,
-}
-
-/// A record near the start of a table.
-struct Line<'text> {
-    fields: Vec<Cow<'text, str>>,
-    text: &'text str,
-    end: usize,
 }
 
 impl Layout {
@@ -70,6 +56,13 @@ impl Layout {
         let line = 1 + newlines(&head[..comments_bytes]);
         let comments = String::from_utf8_lossy(&head[..comments_bytes]);
         let comments = comments.trim_start_matches('\u{feff}').to_owned();
+
+        if is_vizier(&comments)
+            && let Some((line, flaw)) =
+                zip(1.., comments.lines()).find_map(|(line, text)| Some((line, loss_in(text)?)))
+        {
+            return Err(flawed(file, line, flaw));
+        }
 
         // Bytes that aren't text are reported with their own line, when their block is parsed.
         let text = rest.utf8_chunks().next().map_or("", |chunk| chunk.valid());
@@ -100,22 +93,23 @@ impl Layout {
         if declared.is_none() {
             let is_vizier = is_vizier(&comments);
             let below = lines_after(records, text, names.len());
-            let (unit_line, rule) = units_and_rule(&below, &names, is_vizier);
-            let last = rule.or(unit_line);
+            let subheading = Subheading::of(&below, &names, is_vizier);
+            let last = below[..subheading.lines].last();
             if last.is_none() && may_be_a_row(&names, &below, &comments, delimiter) {
                 let flaw = "may be a row, under a header that starts with `#`; \
                     remove the `#` if that line names the columns, and otherwise the whole comment";
                 return Err(flawed(file, line, flaw));
             }
-            if let Some(words) = second_header(&names, &below).filter(|_| last.is_none()) {
-                let line = line + newlines(&rest[..words.end - words.text.len()]);
-                let flaw = "has only words above columns of numbers; if it names the columns, \
-                    delete the lines above it, and if it gives units, put a line of dashes under it";
+            // VizieR's rule leaves no doubt.
+            if !(is_vizier && subheading.is_ruled)
+                && let Some((doubted, flaw)) = subheading.doubt(&below, &names)
+            {
+                let line = line + newlines(&rest[..doubted.end - doubted.text.len()]);
                 return Err(flawed(file, line, flaw));
             }
             let unit = |field: &Cow<str>| unit_in(field, is_vizier).to_owned();
-            units.extend(unit_line.iter().flat_map(|line| &line.fields).map(unit));
-            (end, is_ruled) = (last.map_or(end, |line| line.end), rule.is_some());
+            units.extend(subheading.units.iter().flat_map(|line| &line.fields).map(unit));
+            (end, is_ruled) = (last.map_or(end, |line| line.end), subheading.is_ruled);
         }
         // An index that pandas wrote has no name.
         let name = |(position, name): (usize, &Cow<str>)| match name.as_ref() {
@@ -158,6 +152,21 @@ fn is_vizier(comments: &str) -> bool {
     comments.contains("VizieR Astronomical Server") || comments.contains("#Column\t")
 }
 
+/// What is wrong with a table of VizieR's, if this `comment` in it says that rows are missing.
+pub(super) fn loss_in(comment: &str) -> Option<Flaw> {
+    let report = comment.strip_prefix("#INFO").or_else(|| comment.strip_prefix("#++++"))?.trim();
+    if report.contains("truncated result") || report.starts_with("QUERY_STATUS=OVERFLOW") {
+        Some(
+            "says that VizieR gave only the first rows; \
+             ask again with a larger limit, or delete that line to take these alone",
+        )
+    } else if report.starts_with("Error=") || report.starts_with("QUERY_STATUS=ERROR") {
+        Some("says that the query failed, so rows may be missing; ask VizieR again")
+    } else {
+        None
+    }
+}
+
 /// The `expected` delimiter, unless the names have none of it and another divides both them and the
 /// next line alike. VizieR calls its files `.tsv` whichever it has put between the fields.
 fn delimiter_in(text: &str, expected: u8) -> u8 {
@@ -181,111 +190,6 @@ fn delimiter_in(text: &str, expected: u8) -> u8 {
         return expected;
     }
     DELIMITERS.into_iter().find(divides).unwrap_or(expected)
-}
-
-/// The next few records of `text` that are not comments, as far as they are sound.
-fn lines_after<'text>(
-    mut records: Records<'text>,
-    text: &'text str,
-    columns: usize,
-) -> Vec<Line<'text>> {
-    let (mut lines, mut fields) = (Vec::new(), Vec::new());
-    while lines.len() < SAMPLE_ROWS && records.next_into(&mut fields) == Ok(true) {
-        if !records.is_hashed {
-            let (end, fields) = (records.position, std::mem::take(&mut fields));
-            let is_too_long = fields.len() > columns;
-            lines.push(Line { fields, text: &text[records.record_start..end], end });
-            if is_too_long {
-                break;
-            }
-        }
-    }
-    lines
-}
-
-/// Which of the lines `below` the names gives their units, and which is a rule.
-fn units_and_rule<'a, 'text>(
-    below: &'a [Line<'text>],
-    names: &[Cow<str>],
-    is_vizier: bool,
-) -> (Option<&'a Line<'text>>, Option<&'a Line<'text>>) {
-    // VizieR draws a rule no wider than its column.
-    let is_short_rule = |line: &Line| {
-        is_vizier && line.fields.iter().all(|field| matches!(field.as_ref(), "-" | "--"))
-    };
-    let rule_at = |place: usize| {
-        below.get(place).filter(|line| is_rule(line.text.as_bytes()) || is_short_rule(line))
-    };
-    let Some(first) = below.first() else { return (None, None) };
-    if rule_at(0).is_some() {
-        return (None, Some(first));
-    }
-    let has_no_number = !first.fields.iter().any(|field| is_number(field));
-    // An editor may have trimmed the tabs at the end of a line whose last units are blank.
-    if rule_at(1).is_some() && first.fields.len() <= names.len() && (is_vizier || has_no_number) {
-        return (Some(first), rule_at(1));
-    }
-    let is_usual_unit = |(position, field): (usize, &Cow<str>)| {
-        is_usual(unit_in(field, false)) && holds_numbers(&below[1..], position)
-    };
-    let is_units = has_no_number
-        && !may_be_title(names)
-        && first.fields.len() == names.len()
-        && first.fields.iter().enumerate().any(is_usual_unit);
-    (Some(first).filter(|_| is_units), None)
-}
-
-/// A line `below` the `names` that comes before any number, and has words where the rows under it
-/// have numbers. It holds unusual units, or the real names under a title. As a row it would turn
-/// those numbers into text. The same names again are left for the survey to report.
-fn second_header<'a, 'text>(
-    names: &[Cow<str>],
-    below: &'a [Line<'text>],
-) -> Option<&'a Line<'text>> {
-    let place = below.iter().position(|line| line.fields.iter().any(|field| is_number(field)))?;
-    let (line, rows) = (&below[place.checked_sub(1)?], &below[place..]);
-    let tops_numbers = |(position, field): &(usize, &Cow<str>)| {
-        !field.is_empty() && !is_placeholder(field) && holds_numbers(rows, *position)
-    };
-    let columns = line.fields.iter().enumerate().filter(tops_numbers).count();
-    let is_plain = if may_be_title(names) {
-        columns >= 1
-    } else {
-        place == 1 && columns >= 2 && rows.len() >= 2
-    };
-    Some(line).filter(|line| is_plain && line.fields != names)
-}
-
-/// A spreadsheet fills the line of a title with empty fields.
-fn may_be_title(names: &[Cow<str>]) -> bool {
-    names.len() > 1 && names.last().is_some_and(|name| name.is_empty())
-}
-
-fn is_usual(unit: &str) -> bool {
-    USUAL_UNITS.split(' ').any(|usual| usual.eq_ignore_ascii_case(unit))
-}
-
-/// The unit that a field of a line of units gives. People put brackets round it, but those of
-/// VizieR mean a logarithm.
-fn unit_in(field: &str, is_vizier: bool) -> &str {
-    let within = |[open, close]: [char; 2]| {
-        field.strip_prefix(open)?.strip_suffix(close).filter(|unit| !unit.contains(close))
-    };
-    let bare = within(['[', ']']).or_else(|| within(['(', ')'])).filter(|_| !is_vizier);
-    Some(bare.unwrap_or(field).trim()).filter(|unit| !is_placeholder(unit)).unwrap_or_default()
-}
-
-/// Whether `field` is a number or a sexagesimal angle.
-fn is_number(field: &str) -> bool {
-    field.contains(|character: char| character.is_ascii_digit())
-        && field.split([':', ' ']).all(|part| part.parse::<f64>().is_ok())
-}
-
-/// Whether the column at `position` has numbers in these `rows`, and no text.
-fn holds_numbers(rows: &[Line], position: usize) -> bool {
-    let fields = rows.iter().filter_map(|row| row.fields.get(position));
-    let mut values = fields.filter(|field| !field.is_empty() && !is_placeholder(field)).peekable();
-    values.peek().is_some() && values.all(|value| is_number(value))
 }
 
 /// Whether the `first` line after the `comments` may be a row, whose header is among them, as in

@@ -8,6 +8,7 @@ mod layout;
 mod memory;
 mod read;
 mod records;
+mod subheading;
 mod survey;
 mod values;
 mod write;

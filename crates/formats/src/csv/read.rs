@@ -163,7 +163,8 @@ impl Files {
     }
 }
 
-const REPEATED_HEADER: &str = "repeats the names of the columns, as where two files were joined;     delete it, or keep the files apart in a folder";
+const REPEATED_HEADER: &str = "repeats the names of the columns, as where two files were joined; \
+    delete it, or keep the files apart in a folder";
 
 impl Part {
     /// Adds what this file's `own` columns fit to what the table's do.

@@ -16,8 +16,10 @@ pub(super) struct Survey {
     pub(super) plain: Vec<Fit>,
     /// Of the lines that start with `#` and yet have a field for each column. Empty if there are none.
     pub(super) hashed: Vec<Fit>,
-    /// The first such line that has a space after its `#`, as comments have.
-    spaced_line: Option<u64>,
+    first_hashed_line: Option<u64>,
+    /// The first line with a `#` that looks like a comment, and yet may be a row. It has a space
+    /// after its `#`, or nothing in its other fields, or a quote that it does not close.
+    doubtful_line: Option<u64>,
     /// The first line that is the same as the header. Its fields are not in the fits.
     pub(super) repeated_header: Option<u64>,
 }
@@ -38,14 +40,17 @@ impl Survey {
         sheet.parse(block, |fields, is_hashed, line| {
             let fits = if is_hashed {
                 rows.hashed += 1;
-                if fields[0].starts_with("# ") {
-                    survey.spaced_line.get_or_insert_with(line);
+                survey.first_hashed_line.get_or_insert_with(line);
+                let is_padded =
+                    fields.len() > 1 && fields[1..].iter().all(|field| field.is_empty());
+                if fields[0].starts_with("# ") || is_padded {
+                    survey.doubtful_line.get_or_insert_with(line);
                 }
                 survey.hashed.resize(names.len(), Fit::ANY);
                 &mut survey.hashed
             } else {
                 rows.plain += 1;
-                if fields == names.as_slice() {
+                if are_names(fields, names) {
                     survey.repeated_header.get_or_insert_with(line);
                     return Ok(());
                 }
@@ -61,6 +66,7 @@ impl Survey {
             zip(fits, fields).for_each(|(fit, field)| fit.admit(field));
             Ok(())
         })?;
+        survey.doubtful_line = survey.doubtful_line.or_else(|| block.unclosed_hashed_line());
         survey.blocks.push(rows);
         Ok(survey)
     }
@@ -72,7 +78,8 @@ impl Survey {
             zip(fits, more).for_each(|(fit, more)| fit.merge(more));
         }
         self.blocks.extend(next.blocks);
-        self.spaced_line = self.spaced_line.or(next.spaced_line);
+        self.first_hashed_line = self.first_hashed_line.or(next.first_hashed_line);
+        self.doubtful_line = self.doubtful_line.or(next.doubtful_line);
         self.repeated_header = self.repeated_header.or(next.repeated_header);
     }
 
@@ -85,10 +92,40 @@ impl Survey {
         if first.is_typed() || (sheet.layout.delimiter == b'\t' && first.has_text()) {
             return Ok(false);
         }
-        let flaw = "may be a comment or a row; \
+        let spoils_numbers = zip(&self.plain, &self.hashed)
+            .any(|(plain, hashed)| plain.is_typed() && hashed.has_text());
+        let flaw = "may be a comment or a row; wherever a line starts with `#`, \
             delete it if it is a comment, and put its first field in quotes if it is a row";
-        self.spaced_line.map_or(Ok(true), |line| Err(flawed(&sheet.file, line, flaw)))
+        let line = self.doubtful_line.or(self.first_hashed_line.filter(|_| spoils_numbers));
+        line.map_or(Ok(true), |line| Err(flawed(&sheet.file, line, flaw)))
     }
+}
+
+/// Whether `fields` are the header of a file that was joined to this one. It may start with a
+/// byte-order mark, and have the `names` in another case or order.
+fn are_names(fields: &[Cow<str>], names: &[String]) -> bool {
+    fn bare(field: &str) -> &str {
+        field.trim_matches(['\u{feff}', '"'])
+    }
+    // A column that had no name was given one, and is left out of the comparison.
+    let is_given = |&(position, name): &(usize, &String)| {
+        name.strip_prefix("column_").is_none_or(|number| number.parse() != Ok(position))
+    };
+    // Nearly every row is ruled out by its first field that is not empty, and most by one byte.
+    let Some(first) = fields.iter().find(|field| !field.is_empty()) else { return false };
+    if first.starts_with(|first: char| first.is_ascii_digit()) {
+        return fields == names;
+    } else if !names.iter().any(|name| name.eq_ignore_ascii_case(bare(first))) {
+        return false;
+    }
+    let sorted = |words: &mut dyn Iterator<Item = &str>| {
+        let mut words = Vec::from_iter(words.map(str::to_ascii_lowercase));
+        words.sort_unstable();
+        words
+    };
+    fields == names
+        || sorted(&mut fields.iter().map(|field| bare(field)).filter(|field| !field.is_empty()))
+            == sorted(&mut names.iter().enumerate().filter(is_given).map(|(_, name)| name.as_str()))
 }
 
 fn has_decimal_comma(field: &&Cow<str>) -> bool {

@@ -209,6 +209,7 @@ fn respelt(field: &str) -> Option<String> {
     let mut number = field.replace('−', "-");
     if number.contains('.') {
         number = number.replace("D+", "E+").replace("D-", "E-");
+        number = number.replace("d+", "e+").replace("d-", "e-");
     }
     number.parse::<f64>().is_ok_and(f64::is_finite).then_some(number)
 }
