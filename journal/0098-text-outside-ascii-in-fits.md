@@ -22,3 +22,7 @@ Such text is refused, as astropy's own writer refuses it. The message names the 
 The check is in the survey that the writer already makes, before anything is written. FITS files that have such text are still read.
 
 The test is `test_text_outside_ascii_is_refused_by_fits_and_kept_by_a_votable`, in `tests/files/test_formats.py`.
+
+## Independent check
+
+Such text was put in plain, large and dictionary strings, in a list, in a structure, in a name and in the last of 200,001 rows, and written plain and gzipped. Each was refused. A value that had been sliced away or made null did not stop the writing. Nothing was found.

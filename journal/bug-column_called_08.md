@@ -9,3 +9,5 @@
 **Fix.** Every whole number in a header is kept as the text that was written (`load`, in `crates/formats/src/ecsv/header.rs`). Nothing that we read from a header is a whole number, and fractions were kept as text already. Listing the spellings on which the two versions differ was the other choice, and would have been one more list to get wrong.
 
 **Test.** `test_a_column_whose_name_looks_like_a_number_keeps_it`, in `tests/files/test_ways_in.py`, was seen to fail without the fix.
+
+**Independent check.** Thirty-two names that YAML might take for numbers, booleans or nulls were written by astropy to ECSV, Parquet and FITS, with a unit and with both kinds of mask. Each came back whole.

@@ -16,3 +16,5 @@
 **Test.** `test_a_scanner_loses_no_note_whatever_it_calls_its_columns`, in `tests/files/test_ways_in.py`, was seen to fail without the fix.
 
 **Cost.** An innocent scanner over such files is refused too. The path and the dataset itself still work, the latter with a filter. A table or a reader that was made from a scanner looks like any other, so it is not checked. Another unit, such as `Jy`, stays with the column's name, so a scanner that puts other values under that name gives them that label.
+
+**Independent check.** Scanners renamed columns that had a frame in the table's `meta`, a galactic `SkyCoord`, radians in Arrow's own metadata, and NaNs. Each was refused or right. The cost above is real: two columns in `Jy` and `mJy` that swap names swap units, and arcseconds that are renamed to `ra` are taken for degrees. pyarrow shows neither, so the manual gives them as limits.

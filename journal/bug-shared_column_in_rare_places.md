@@ -17,3 +17,5 @@ With integers in `a` and doubles in `b`, `HAVING max(n) / 2 = 1` divided doubles
 **Test.** The statements under "A column that a join shares has the first table's type" in `tests/test_forms.sql`.
 
 **Cost.** Two different values of one column can equal one of the other, as two long ids can equal one double. A statement that groups by the double and uses the id outside an aggregate then gets a group for each id. It has no other meaning. Beside `GROUP BY ALL` no key can be added, so there such a statement is refused. So is `SELECT DISTINCT b.n ... ORDER BY -n`, whose key is now a column that it does not select. Some subqueries that were asked for `a.n` are now answered.
+
+**Independent check.** Fourteen uses of a bare `n` were put over nine joins, among them `NATURAL`, bracketed and of three tables, and [compared with DuckDB](bug-sort_by_an_aggregate_takes_the_group.md). No answer differed.

@@ -11,3 +11,5 @@
 **Test.** `test_an_upload_is_not_confused_with_a_catalog_of_the_same_name`, in `tests/web/test_tap.py`.
 
 **Cost.** Some valid SQL is refused. Whoever did mean the upload must write `TAP_UPLOAD.stars.ra`.
+
+**Independent check.** Through TAP, the short name was tried in another case, in quotes, in a bracketed join, in `ORDER BY`, in `GROUP BY` and inside `DISTANCE`. Each was refused, and the full name and an upload with an `AS` were answered. A catalog that is read only inside a subquery or a `WITH` is out of sight, so there the short name still means the upload.

@@ -15,3 +15,5 @@
 **A second fix.** The comparison of samples did not notice a used stream if every column still had a value. So `SELECT count(*) FROM stream USING SAMPLE 10` gave 10 to one call and 0 to the next, with no word. A `count(*)` with no sample was already refused. The weak comparison is sound only if an empty source gives an empty answer. So it is now used only where every step of the plan is known to make no rows of its own: a scan, a sample, a filter, a projection, a sort or a limit. Any other plan, including one with a step that a later DuckDB adds, must give the same rows again. Listing the steps that do make rows was rejected, because a step left off that list would give a wrong answer, and one left off this list gives only a refusal.
 
 The test is `test_what_is_computed_from_a_used_stream_is_refused_even_if_it_has_a_value`. The cost is that an aggregate or a join over a sample of an Arrow table must be made anew for each call. A new relation over a used stream still cannot be recognised, because it is another object and DuckDB does not show what it reads.
+
+**Independent check.** Eleven statements that count, in subqueries, joins, windows and samples, were each read twice over a pyarrow reader, a scanner and a stream of Polars. No second reading gave another answer. The last release did so for `TABLESAMPLE 100%`.
