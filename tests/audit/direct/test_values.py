@@ -141,7 +141,7 @@ def test_a_key_means_the_same_values_by_either_route_and_however_chunked(cluster
     random = np.random.default_rng(4)
     patches = Patches(random)
     first, second = (visit(random, patches, number, 2**16, "int64")[1] for number in (2, 13))
-    second = second.set_column(1, "ra", pc.subtract(second["ra"], 720))
+    second = second.set_column(1, "ra", pc.subtract(second["ra"], 360))
     sky.ingest(name, first)
     open_the_route(sky, name, second)
     receipt = sky.ingest(name, second, key="second", match=name, radius=5)
