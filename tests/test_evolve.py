@@ -279,3 +279,26 @@ def test_a_load_whose_column_another_sender_has_taken_is_told_what_to_do(sky, na
     with pytest.raises(InvalidInput, match=r"column 'x'.*retract it"):
         sky.ingest(name, star(3, x=2.5), key="load", part=(1, 2), evolve=True)
     assert sky.search(name).count() == 2
+
+
+@pytest.mark.parametrize(
+    ("later", "similar", "options"),
+    [
+        ("x\n2,1.5,2.5,0.5", "x\n1,1.5,2.5,7.5", []),
+        ("x\nB2,1.5,2.5,B7", "x\n1,1.5,2.5,07", []),
+        ("x,y\n2,1.5,2.5,8,9", "x,y\n1,1.5,2.5,7,9", ["--evolve"]),
+    ],
+)
+def test_the_command_knows_rows_that_came_before_a_change(tmp_path, later, similar, options):
+    def ingest(text, *more):
+        (tmp_path / "rows.csv").write_text(f"id,ra,dec,{text}\n")
+        line = [BINARY, "ingest", "stars", "rows.csv", "--store", "sky", *options, *more]
+        return subprocess.run(line, cwd=tmp_path, capture_output=True, text=True)
+
+    first = "x\n1,1.5,2.5,7"
+    assert [ingest(first, "--key", "first").returncode, ingest(later).returncode] == [0, 0]
+    assert "has had these rows since version 1, with the key 'first'" in ingest(first).stderr
+    # The first batch's columns could hold this row only by dropping a part of it.
+    assert ingest(similar).returncode == 0
+    with skyweave.open(tmp_path / "sky") as sky:
+        assert sky.search("stars").count() == 3

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, new_null_array};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::UInt64Type;
 use skyweave_error::Result;
-use skyweave_ledger::Seen;
+use skyweave_ledger::{Fingerprint, Layout, Seen};
 use skyweave_sky::{Cell, Key, rows_in};
 use skyweave_store::{Scratch, ScratchRows};
+
+use crate::{as_type, columns_by_name, fingerprint};
 
 /// Checked rows with the columns of a segment, in order of key.
 #[derive(Clone)]
@@ -35,6 +37,31 @@ impl Run {
     /// Its keys, which are sure to be in order whatever has happened to the disk.
     pub(crate) fn checked_keys(&self) -> Result<ScalarBuffer<Key>> {
         Ok(as_keys(&self.rows.load_column(key_column(self.rows.num_columns()))?))
+    }
+
+    /// The fingerprint that its rows would have with the columns of `layout`, unless those cannot
+    /// hold exactly these values.
+    pub fn fingerprint_as(&self, layout: &Layout) -> Result<Option<Fingerprint>> {
+        let (schema, own, rows) = self.rows.load()?.into_parts();
+        let key = key_column(own.len());
+        let wanted = columns_by_name(&layout.schema);
+        let mut columns = vec![None; layout.key()];
+        for (field, values) in schema.fields().iter().zip(&own[..key]) {
+            if values.logical_null_count() == rows {
+                continue;
+            }
+            let Some(&column) = wanted.get(field.name().as_str()) else { return Ok(None) };
+            let converted = as_type(values, layout.schema.field(column).data_type())?;
+            if as_type(&converted, field.data_type())? != values.clone() {
+                return Ok(None);
+            }
+            columns[column] = Some(converted);
+        }
+        let columns = Vec::from_iter(columns.into_iter().zip(layout.schema.fields()).map(
+            |(values, field)| values.unwrap_or_else(|| new_null_array(field.data_type(), rows)),
+        ));
+        let places = own[key + 1].as_primitive::<UInt64Type>().values().to_vec();
+        Ok(Some(fingerprint::at_places(&columns, layout.id, places)))
     }
 
     /// How much of it is on disk.

@@ -61,7 +61,7 @@ impl Gateway {
             }
             _ => Target::Like(intake.layout.clone()),
         };
-        let overhead_bytes = intake.layout.overhead_bytes();
+        let (layout, overhead_bytes) = (intake.layout.clone(), intake.layout.overhead_bytes());
         let incoming = Incoming {
             intake: Arc::new(intake),
             batches: rows.batches,
@@ -78,7 +78,7 @@ impl Gateway {
                 Error::Conflict(_) => conflict(&ingest.catalog, &ingest.key),
                 other => other,
             })?;
-            self.check_rows_are_new(ingest, sent).await?;
+            self.check_rows_are_new(ingest, (sent, &layout), &[]).await?;
             // A key that was made from the rows vouches for them, in whatever order they come.
             let is_same =
                 sent == fingerprint || (ingest.must_be_new && sent.rows == fingerprint.rows);
@@ -94,7 +94,7 @@ impl Gateway {
             return Err(conflict(&ingest.catalog, &ingest.key));
         }
         let sorted = self.sort(incoming, &self.scratch).await?;
-        self.check_rows_are_new(ingest, sorted.fingerprint).await?;
+        self.check_rows_are_new(ingest, (sorted.fingerprint, &layout), &sorted.runs).await?;
         stopwatch.lap("sort");
         // A slow sender may have taken any time.
         let state = self.roster.ledger.known();

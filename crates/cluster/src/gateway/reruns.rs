@@ -4,8 +4,12 @@
 //! of any number of such runs, even if they race, and the checks here only have to say so. They
 //! also find rows that came in the same order under some other key.
 
+use std::collections::hash_map::{Entry, HashMap};
+use std::sync::Arc;
+
+use skyweave_batch::Run;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Batch, Catalog, Fingerprint, State};
+use skyweave_ledger::{Batch, Catalog, Fingerprint, Layout, State};
 use skyweave_protocol::Ingest;
 
 use super::Gateway;
@@ -21,22 +25,45 @@ pub(super) fn check_key(state: &State, ingest: &Ingest) -> Result<()> {
 }
 
 impl Gateway {
-    /// Refuses a run whose rows have the fingerprint of a batch with another key.
+    /// Refuses a run whose rows are those of a batch with another key. They were `sent` with `layout`.
+    ///
+    /// A fingerprint depends on the columns that it was taken with. So for a batch that was stored
+    /// with other columns, the rows are hashed again as those, if their `runs` have been kept.
     pub(super) async fn check_rows_are_new(
         &self,
         ingest: &Ingest,
-        sent: Fingerprint,
+        (sent, layout): (Fingerprint, &Arc<Layout>),
+        runs: &[Run],
     ) -> Result<()> {
         if !ingest.must_be_new {
             return Ok(());
         }
         let (state, Ingest { catalog, key, .. }) = (self.latest().await?, ingest.clone());
+        let (layout, runs) = (layout.clone(), runs.to_vec());
         let search = move || {
             let Some(catalog) = state.catalogs.get(&catalog) else { return Ok(()) };
-            let is_twin =
-                |(other, batch): &(&String, &Batch)| batch.fingerprint == sent && **other != key;
-            let mut twins = catalog.batches.iter().filter(is_twin);
-            twins.try_for_each(|(other, batch)| check_retracted(catalog, other, batch))
+            let sent_as = |theirs: &Arc<Layout>| -> Result<Option<Fingerprint>> {
+                match &runs[..] {
+                    _ if *theirs == layout => Ok(Some(sent)),
+                    [] => Ok(None),
+                    runs => runs.iter().map(|run| run.fingerprint_as(theirs)).sum(),
+                }
+            };
+            let mut by_shape = HashMap::<_, Option<Fingerprint>>::new();
+            for (other, batch) in &catalog.batches {
+                if batch.fingerprint.rows != sent.rows || *other == key {
+                    continue;
+                }
+                let shape = batch.shapes.first().copied().unwrap_or_default();
+                let comparable = match by_shape.entry(shape) {
+                    Entry::Occupied(known) => *known.get(),
+                    Entry::Vacant(new) => *new.insert(sent_as(catalog.layout_of(shape))?),
+                };
+                if comparable == Some(batch.fingerprint) {
+                    check_retracted(catalog, other, batch)?;
+                }
+            }
+            Ok(())
         };
         self.workers.blocking(search).await
     }

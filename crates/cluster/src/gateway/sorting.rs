@@ -43,7 +43,7 @@ pub(super) struct Incoming {
 
 /// A whole table as sorted runs.
 pub(super) struct Sorted {
-    runs: Vec<Run>,
+    pub(super) runs: Vec<Run>,
     pub(super) fingerprint: Fingerprint,
     pub(super) seen: Vec<Seen>,
     pub(super) is_visit: bool,
