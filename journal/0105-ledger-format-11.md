@@ -26,3 +26,10 @@ that has no `Since` around it and by `DropOfFormat9`. They read no bytes, and we
 
 **Tests.** `tests/backup/test_earlier_build.py` now also opens a store, a back-up and a folded store that 9d90355 wrote, and
 compares every version's rows and every receipt with those of the same history lived by this build.
+
+**Independent check.** A reviewer who wrote none of this had 9d90355 live a history of 46 versions, in a store and on a local cluster of
+six nodes. It had a load in parts, two unfinished loads, one that was given up, a retraction, a name that was dropped and used again, and a saved
+result. The store had a checkpoint, and the cluster a node that was draining. This build gave the same 52 answers and receipts from the store,
+the cluster and the store's old back-up. It still did after 20 batches had changed the columns, after both loads had been finished, after a merge, and after
+a new back-up into the old place had been restored. 9d90355 refuses the store once this build has written to it. No fault was found.
+The review did not try an upgrade after a crash, or old and new gateways at once.

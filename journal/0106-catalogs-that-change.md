@@ -63,3 +63,25 @@ No bug has been planted for that checker yet. The cost of reading converted colu
 - A refusal for other columns is judged when it is given. If a slower attempt of the same call is still on its way, and somebody adds just those
   columns in that moment, it can still commit. The key then gives its receipt.
 - The fields of a struct have no units, so none are compared.
+
+## Independent check
+
+A reviewer who wrote none of this read it for ways to lose a value, and tried them on the real programs.
+
+**One fault was found and fixed.** `skyweave ingest` without a key refuses rows that the catalog has under another key, by comparing fingerprints.
+Those depend on the columns, so after any change the same file was stored a second time without a word. That needed no `--evolve`: one CSV file
+with a fraction in a column of integers was enough. The rows are now hashed again with the columns of each batch of the same length, if those
+columns hold them exactly. Reading the stored batches instead would cost a read of every batch of that length, and this costs one hash for each shape.
+
+**What held.** Thirty random histories of 120 batches mixed integers, floats, decimals, times, text, lists and structs, with empty batches,
+null columns, shuffled columns, loads in parts and replacements. About 700 old versions had exactly the values that were sent, before and after
+merges, and every batch got its receipt again. So did a history of CSV files whose ids became text. On a local cluster, six senders
+raced to widen and add columns, each key twice at once, and 69 of their 94 accepted calls went straight to the nodes. No value or receipt was wrong.
+TAP and cone search had the latest columns, and an export of an old version had its own. The first run of those histories merged nothing, because a store
+is merged only once that saves 256 segments. They were run again beside a catalog of small batches, and some 75 packs then became fewer than 10.
+
+**What may surprise.** Both follow the rules above, and neither loses a value.
+
+- One stray word in a CSV file turns a column of guessed integers into text for good, without `evolve`. Then `max` and `ORDER BY` compare text,
+  `n > 9` is refused, and so is a table that declares integers. 9d90355 refused that one file.
+- With `evolve`, `MAG` is a new column beside `mag`.

@@ -17,3 +17,9 @@ One thing did assume a single change for each version: the comparison of two bac
 | The receipt's matches with its own catalog | The replaced rows are gone | They are a query at the batch's version, like all receipts |
 
 A batch that replaces others is always relayed by a gateway. It is rare, and is usually too large for the direct route anyway.
+
+**Independent check.** A reviewer who wrote none of this found no version with both batches or neither. The trials had two senders that raced
+to replace a reference catalog while six others matched with it, a load that named the old batches only in its first part, an empty batch,
+repeats, and a drop between two parts. `batches` and `follow` gave the retractions and then the arrival, in one version.
+One message misleads. If a batch that a load is to replace is retracted between two parts, the next part is told to leave it out, which a load
+cannot do. The remedy is to retract the load and send it again.
