@@ -16,6 +16,7 @@ from pathlib import Path
 import numpy as np
 
 from tests.audit import logs, nights, tally
+from tests.audit.changes import night as changes
 from tests.audit.direct import nights as direct
 from tests.audit.failing_disks import FAILING_DISKS
 from tests.audit.full_disks import FULL_DISKS
@@ -61,6 +62,7 @@ NIGHTS = {
         f"rough: {name}": (partial(rough.audit, night), list(night.faults))
         for name, night in rough.NIGHTS.items()
     },
+    "changes": (changes.audit, changes.KINDS + changes.MORE_KINDS),
     "full disks": (partial(_small, run_on_small_disks), list(FULL_DISKS)),
     "failing disks": (partial(_small, run_on_ext4), list(FAILING_DISKS)),
     "staging": (partial(_small, run_local), list(STAGING)),
@@ -81,6 +83,8 @@ def account(name, seed, folder):
     upkeep = logs.upkeep((folder / "logs").glob("gateway*"), stretches)
     counts = tally.tally(record)
     counts.update({f"steward's {noun} begun during faults": each for noun, each in upkeep.items()})
+    if name == "changes":
+        counts.update(changes.tally(record))
     if name == "web":
         counts.update(web.tally(record))
     if name.startswith("rough"):
