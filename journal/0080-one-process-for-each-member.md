@@ -78,3 +78,20 @@ The costs below are counted from the code, and were not timed.
 It replaces the look-up of every host name twice a second, and the two seconds that a new machine waited for a silent member.
 
 **Not covered.** A member of an earlier build passes nothing on, so the argument holds once all five are upgraded. Two ledgers that share their secrets and their members' names can stop each other's members if one is given an address of the other.
+
+## Independent check
+
+Someone who wrote none of this read `starts.rs`, `recognition.rs` and `introduction.rs` against the argument above, and found no way to lose an acknowledged entry within the promised faults. These were tried on real members of `c66f848`:
+
+| trial | result |
+|---|---|
+| 14 rounds in which two to five members were killed under a sender. Up to two lost their disks, and were often killed again just after starting | All 114 acknowledged batches were there. No call failed, and no other member stopped |
+| Cold starts with `member-starts` deleted on all five, cut short on all five, and old on two while a third had numbers 30 years ahead | Healthy each time, with every row |
+| A member started on a newer ledger's folder while nobody answered, so that it recalled that ledger's higher numbers, beside a second member that restarted | It refused its folder when the others woke. None of them stopped |
+| A cold start with one member's disk full | The ledger waited until there was room, and lost nothing. 9d90355 does the same, for that member pauses before it answers |
+
+Two narrow cases came from reading, and were not reproduced. `recall` is told only that the folder has *a* ledger, not that it is this one. So a member on another ledger's folder answers with that ledger's numbers until it has heard from three others and exits.
+If a member that is catching up asks it in that time, sound members could stop, and would have to be started again. No entry would be lost. And only the first call of `recall` counts, so a disk that is unreadable at first and sound a little later
+votes in a cold start without its stored numbers. For the argument above, it has to be counted as one of the two damaged disks.
+
+The helper `folders()` in `replacing.rs` now leaves out `member-starts*`. Its three callers are as strict as before about every `etcd*` entry and about any other stray file. They would not notice a leftover `member-starts.incoming`, which the next write replaces.

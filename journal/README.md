@@ -448,6 +448,8 @@ These are the [known issues](../docs/known-issues.md).
 - [Why a cold start waits for a member of the ledger that is gone](bug-lost_machine_stops_a_cold_start.md)
 - [The ledger's old formats are read in one place](0105-ledger-format-11.md)
 - [A catalog's columns change without rewriting anything](0106-catalogs-that-change.md)
+- [An independent check of following, replacing, changing columns and the members of the ledger](0115-the-check-after-9d90355.md)
+- [The audits and nights that were played before 9d90355](0116-the-nights-before-9d90355.md)
 - [A batch replaces others in one version](0107-replacing-batches.md)
 - [One wheel, with the package and the command](0110-one-wheel-with-the-command.md)
 - [Checking the types of new Python files](0111-types-of-new-python.md)

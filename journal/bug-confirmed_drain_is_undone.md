@@ -15,3 +15,6 @@ It is a new kind of entry, so the drains in an old log replay as they did.
 
 **Tests.** `a_drain_that_would_take_a_needed_rack_is_void_and_undoes_no_other`, in `crates/ledger/tests/state.rs`, and
 `test_a_drain_that_was_confirmed_stands_though_others_race_with_it`, in `tests/cluster/test_upkeep.py`. The second is the script that showed the bug, with a stricter check. It fails on 9d90355.
+
+**Independent check.** On `c66f848`, all ten nodes of five racks were drained at once, each by two calls, spread over the five gateways. In each rack, both calls for one node succeeded and both for the other were refused, and `health` agreed.
+The five nodes then left, and all 3,000 rows were still there. The new entry drops the version that the old one carried, but the ledger never looked at that for a drain.

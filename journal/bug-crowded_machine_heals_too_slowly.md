@@ -24,7 +24,7 @@ crowded enough, healing must still be expected to take longer than any fixed lim
 
 ## Seen again, for want of cores
 
-Night 800 of [the independent check](../docs/promises.md#the-nights) flooded a cluster of `32c4edf` with small visits. Its disks were in memory, and all its processes were scheduled as one group,
+Night 800 of [the independent check](0116-the-nights-before-9d90355.md#the-nights) flooded a cluster of `32c4edf` with small visits. Its disks were in memory, and all its processes were scheduled as one group,
 on eight cores that they shared with a compiler. The machine's load average rose to over 1,000. While two members of the ledger came back with damaged disks, the other three kept losing their leader for about 50 s.
 After a later wipe, over 60,000 segments waited for repair, errands timed out, and the steward was replaced twice. Health did not come within 150 s, but did once the flood had ended.
 55 patient calls failed. No answer was wrong, and no row was lost. Starvation is the likely cause, but that is not proved.

@@ -7,7 +7,7 @@ It broke P60 of [the promises](../docs/promises.md).
 **How it showed.** In `python -m tests.audit.rough links --seed 716`, on `f79db1c`, a save of a match with 118,264 pairs timed out at 60 s, and so did its repeat. A rack and one more machine could reach the gateways and the ledger, but not the other nodes.
 Its radius was 600″, and the catalog's margin 5″. Other saves of that match ran beside both tries. The save succeeded when it was sent again at the end of the night. No answer was wrong, and ingests and queries went on.
 
-Night 831 of [the independent check](../docs/promises.md#the-nights) met it too, on `18965ba`. Under the same kind of cut, a match of a tiny cone at 20″ timed out at 30 s, and another took 22 s.
+Night 831 of [the independent check](0116-the-nights-before-9d90355.md#the-nights) met it too, on `18965ba`. Under the same kind of cut, a match of a tiny cone at 20″ timed out at 30 s, and another took 22 s.
 The cores had some time to spare then. A short night of only that cut, on seed 823, did not show it.
 
 **Busy cores are not needed, and the size is not what matters.** These times are from `18965ba`, with ten nodes that had nothing else to do, and a match of 3,000 rows at 600″ that gives 41,861 pairs.

@@ -17,3 +17,6 @@ A new machine could wait for all the other four, but then no machine could be re
 
 **Tests.** [`old_address.rs`](../crates/launcher/tests/ledger_members/old_address.rs) has two schedules with real members, and needs no root.
 The script that first showed the bug is now [`tests/audit/replaced_machine.py`](../tests/audit/replaced_machine.py). It needs root, so `make audit` plays it.
+
+**Independent check.** The script is stricter than it was. It has the same cuts and waits, but it used to stop as soon as the old quorum refused the batch. Now it also needs the new quorum to answer with exactly the first two rows.
+On 9d90355 it still fails: the second batch is acknowledged, and the new quorum's ledger then ends before what a node has seen. It passed on `c66f848` and on `fe2277f`.

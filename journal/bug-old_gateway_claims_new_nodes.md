@@ -19,3 +19,6 @@ A node also takes no rules about senders' passes from a gateway whose greeting i
 **What it cannot see.** If the old ledger is left running too, the old cluster is alive, and an empty node at one of its addresses looks just like a replaced disk. New secrets keep the two apart.
 
 **Test.** `tests/cluster/test_old_gateway.py`. Its case with the same secrets fails on 9d90355.
+
+**Independent check.** The likeliest harm was a deadlock, since a claim now waits for the ledger and a new gateway waits for the nodes. So on `c66f848`, two of five serving nodes were started on empty disks while the whole ledger was down, then all the gateways, and only then the ledger.
+The cluster became healthy with every row. The night `empty disks` held too.

@@ -81,6 +81,6 @@ Two nights of a separately written audit were each played once on the same build
 - Under a flood, 32 patient calls failed, some under no fault, and a rolled-back rack and machine were not healthy 151 s later, until the load ended. The cause was not looked for.
 - With slow machines, eight patient saves failed. All seven that were read had been told that their name had been dropped meanwhile, and to ask again. One version could not be traced to its call.
 
-Both were played again, unchanged but for their seeds, on eight cores of a less crowded machine. They are nights 701 and 702 of [the list](../docs/promises.md#the-nights).
+Both were played again, unchanged but for their seeds, on eight cores of a less crowded machine. They are nights 701 and 702 of [the list](0116-the-nights-before-9d90355.md#the-nights).
 Under the flood, no patient call failed but one save that a drop ended, and health came within 9 s. So starvation is the likely cause of the first failure.
 The slow machines showed [a real bug](bug-parts_wait_for_a_gateway_that_hardly_runs.md), and that night held once it had been mended.
