@@ -49,3 +49,19 @@ being in it. Otherwise it is the table's, and spares only the columns whose name
 ## Tests
 
 `tests/files/test_positions.py`, and one each in `tests/web/test_xmatch.py` and `test_tap.py`.
+
+## Independent check
+
+A tester who wrote none of this gave some 60 headings to this build and to 9d90355, mostly from memory: spellings of units, names,
+descriptions and partial UCDs. The tester also opened a store that 9d90355 had written. Five faults were found. Three are fixed, each with a test that failed first.
+
+- **Half a position in radians, beside a half with no unit,** matched nothing and could be stored. The conversion now only marks the bare half, and `Intake` refuses the mark.
+  Refusing in the reader would have been simpler, but a batch that was stored so would have lost its receipt. An RA in hours leaves no doubt about its declination.
+- **A description that says hours or radians** was ignored, although one that gives a frame was heeded. It now counts as a name does, unless it also speaks of degrees.
+- **An old catalog with degrees in `RArad`** is refused by the sky functions, which the console's map uses too. That is still open: `1 * RArad` passes. The fix must follow a column back to its table,
+  for trusting the name would vouch for an upload's `RArad` too. A first attempt panicked on catalogs that have no position, which the random statements caught.
+- **An old batch with a main-UCD pair in radians beside its `ra` and `dec`** lost its receipt, because that pair was now converted. Before a resend is refused, it is also compared with the columns converted that the names alone choose.
+- **An RA of -999 in a table for SQL or TAP** is joined at 81 degrees. That is [still open](bug-placeholder_ra_in_a_sky_function.md).
+
+These were left as they are. Columns that the caller names are still taken for ICRS degrees if they are called `rad_ra`, `hours_ra`, `ra50`, `lambda` or `az`. A description
+such as "precessed from B1950" is refused, with its remedy. The changelog did not say that descriptions count, or that a main UCD on an RA alone is refused, and now does.

@@ -26,3 +26,8 @@ and it is refused with the remedy. That check looks within each chunk, which is 
 ## Tests
 
 `tests/files/test_guessed_ids.py`.
+
+## Independent check
+
+A tester who wrote none of this matched 19 tables from pandas and dicts: ids that were repeated, empty, blank, null, NaN, fractional, boolean, bytes, categorical or beyond 2^63,
+a `row_number` of the table's own, a shuffled index, a filter, and the table on the right. Every id led back to its row. Numbers count from the top of the table, before any filter, and ignore pandas' index.

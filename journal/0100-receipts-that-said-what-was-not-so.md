@@ -45,3 +45,9 @@ build, the load took 0.57, 0.60 and 0.64 s with a key, and 0.66, 0.69 and 0.84 s
 Not caught: a folder that has gained a file, since only whole batches are compared, and rows that first came under a key of the user's own and now come in another order or came in parts.
 Either would need more in the ledger. Standard input needs nothing, for a pipe is refused as "not a regular file". `--part` has always needed a key.
 Python keeps making a new key for each call, as its interface promises.
+
+## Independent check
+
+A tester who wrote none of this ran the command on an embedded store, and found no fault. A rerun was refused with its rows and columns reordered, with `1` written as `1.0`, `nan` for an empty field, and an RA of 370 for 10.
+Two values swapped between rows counted as new, as they should. A retracted batch and a part of a retracted load each got a receipt that said so, and exit code 5.
+A later catalog was `NotFound` in `match`, `search`, `verify`, a statement and a subquery. Clusters and races were not tried.

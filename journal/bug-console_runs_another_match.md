@@ -17,3 +17,6 @@
 - The map's answer carries the catalog's number of rows at its own version.
 
 **Tests.** `tests/web/console/test_form.py` types and pastes each text in Chromium, and compares what was sent with astropy's reading. `test_the_maps_count_is_that_of_the_version_beside_it` holds the map's request back while a batch commits. They were seen to fail without the fix.
+
+**Independent check.** A tester who wrote none of this typed and pasted 35 more texts in Chromium, among them `-0 30 00`, `17h45`, `17h45m37s.2`, `1'30"`, `500µas`, full-width and invisible characters, and two numbers in one field.
+Each was read rightly or refused. Download and Sky's count were not tried beyond their own tests.

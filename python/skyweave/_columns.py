@@ -50,16 +50,24 @@ def table_of(
     for name, column in columns.items():
         arrays[name], units[name] = array_and_unit(name, column)
     units = {name: unit for name, unit in units.items() if hasattr(unit, "is_equivalent")}
+    unsure: dict[str, dict[str, str]] = {}
     if units and names.unit is None:
         schema = pa.schema((name, array.type) for name, array in arrays.items())
         names = names.completed_by(known := known_names())
-        for name in units.keys() & _native.position_columns(schema, names):
+        position = _native.position_columns(schema, names)
+        bare = [name for name in position if not str(units.get(name, ""))]
+        for name in [name for name in position if name not in bare]:
             if (factor := _degrees_in(name, units[name])) != 1:
                 names.check_may_convert(known)
                 arrays[name] = _scaled(name, arrays[name], factor)
+                # Beside an RA in hours, a declination can only be in degrees.
+                if name != position[0] or round(factor, 9) != 15:
+                    unsure = {half: {"other_half_in": str(units[name])} for half in bare}
             units[name] = "deg"
+        units |= {name: "deg" for name in bare if name in units and name not in unsure}
+    labels = {name: _labels(columns[name], units.get(name)) or {} for name in arrays}
     fields = [
-        pa.field(name, array.type, metadata=_labels(columns[name], units.get(name)))
+        pa.field(name, array.type, metadata=labels[name] | unsure.get(name, {}) or None)
         for name, array in arrays.items()
     ]
     return pa.Table.from_arrays(list(arrays.values()), schema=pa.schema(fields))
@@ -70,7 +78,7 @@ def _labels(column: Any, unit: Any) -> dict[str, str] | None:
     labels = {"unit": None if unit is None else str(unit)}
     if is_instance(column, "numpy", "ndarray") and hasattr(column, "info"):
         labels |= {"description": column.info.description}
-        kept = ("ucd", "utype", "xtype", "other_frame", "stated_frame")
+        kept = ("ucd", "utype", "xtype", "other_frame", "stated_frame", "other_half_in")
         labels |= {key: (column.info.meta or {}).get(key) for key in kept}
     if is_instance(column, "astropy.time", "Time") and column.scale != "utc":
         labels |= {"description": f"In UTC, converted from {column.scale.upper()}"}

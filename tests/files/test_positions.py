@@ -376,3 +376,43 @@ def test_a_partition_that_is_lost_from_a_bucket_is_missed(found, bucket, hats):
     upload(bucket, hats)
     with pytest.raises(InvalidInput, match="its properties say 3"):
         found("s3://vault/hats/catalog/dataset")
+
+
+@pytest.mark.parametrize("ending", [None, "fits", "vot"])
+@pytest.mark.parametrize("units", [("rad", None), (None, "rad"), ("arcmin", None)])
+def test_half_a_position_does_not_borrow_degrees_beside_another_unit(
+    sky, found, tmp_path, units, ending
+):
+    given = Table([Column([1, 2, 3], "id"), *pair("ra dec", np.radians([RA, DEC]), units=units)])
+    if ending:
+        given.write(path := tmp_path / f"a.{ending}", format={"vot": "votable"}.get(ending))
+        given = path
+    sky.ingest("halves", STARS, key="first")
+    for call in [
+        lambda: found(given),
+        lambda: sky.ingest("halves", given),
+        lambda: sky.sql("SELECT healpix(3, ra, dec) FROM t", tables={"t": given}).count(),
+    ]:
+        with pytest.raises(InvalidInput, match="the other half of the position is in"):
+            call()
+    assert found(given, unit="rad") == [1, 2, 3]
+
+
+def test_a_declination_beside_hours_is_in_degrees(found, tmp_path):
+    table = Table(pair("ra dec", [RA / 15, DEC], units=("hourangle", None)))
+    table.write(tmp_path / "a.ecsv")
+    assert found(table) == found(tmp_path / "a.ecsv") == [1, 2, 3]
+
+
+@pytest.mark.parametrize(
+    ("description", "unit"), [("Right ascension (hours)", "hour"), ("RA in radians", "rad")]
+)
+def test_a_description_that_gives_another_unit_must_be_settled(found, description, unit):
+    table = Table(pair("ra dec", [RA / 15, DEC] if unit == "hour" else np.radians([RA, DEC])))
+    table["ra"].description = description
+    with pytest.raises(InvalidInput, match=f"set unit to '{unit}'"):
+        found(table)
+    assert found(table, unit=unit) == [1, 2, 3]
+    table = Table(pair("ra dec"))
+    table["ra"].description = "RA in degrees, converted from hours"
+    assert found(table) == [1, 2, 3]

@@ -25,15 +25,31 @@ const LEAST_ROWS_TO_JUDGE: u64 = 100;
 /// A field that is this tall and only 24 degrees wide is more likely to be the sky in hours.
 const LEAST_HEIGHT_DEG: f64 = 40.0;
 
+/// The key of a field's metadata that marks half of a position that has no unit. It names the unit
+/// from which the other half was converted.
+pub const OTHER_HALF_IN: &str = "other_half_in";
+
+/// Refuses half of a position that may as well be in the unit of the other half as in degrees.
+fn check_is_not_unsure(half: &Field) -> Result<()> {
+    let other = half.metadata().get(OTHER_HALF_IN).filter(|_| unit_of(half).is_none());
+    let Some(unit) = other else { return Ok(()) };
+    Err(invalid!(
+        "column '{}' has no unit, while the other half of the position is in '{unit:.40}'; \
+         declare its unit too, or set unit to 'rad' if both are in radians",
+        half.name()
+    ))
+}
+
 /// Refuses two columns as a position if they are not in degrees, or are named as if they were not.
 pub fn check_degrees(position: [&Field; 2]) -> Result<()> {
+    position.into_iter().try_for_each(check_is_not_unsure)?;
     if let Some(field) = position.into_iter().find(|field| degrees_per_unit(field).is_some()) {
         let (name, unit) = (field.name(), unit_of(field).unwrap_or_default());
         return Err(invalid!("column '{name}' is in '{unit}'; convert it to degrees"));
     }
     let Some((field, unit)) = unit_in_name(position) else { return Ok(()) };
     Err(invalid!(
-        "column '{}' has no unit, and is named as if it were in {}; {}",
+        "column '{}' has no unit, and is named or described as if it were in {}; {}",
         field.name(),
         unit.plural(),
         unit.remedy()
@@ -143,6 +159,7 @@ impl Doubts {
 fn check_later_position(given: [&Field; 2], stored: [&Field; 2]) -> Result<()> {
     for (given, stored) in given.into_iter().zip(stored) {
         check_frame(given)?;
+        check_is_not_unsure(given)?;
         // A frame that the first batch implied too was settled then.
         let unstated = Field::clone(stored).with_metadata(
             (stored.metadata().clone().into_iter())

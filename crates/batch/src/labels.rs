@@ -49,7 +49,8 @@ pub(crate) fn words_in(name: &str) -> Vec<String> {
     words.filter(|word| !word.is_empty()).map(str::to_lowercase).collect()
 }
 
-/// The half of a position that has no unit but is named as if in hours or radians, with that unit.
+/// The half of a position that has no unit but is named or described as if in hours or radians,
+/// with that unit.
 ///
 /// A name is never enough to convert by: VizieR serves Hipparcos' `RArad` in degrees.
 pub(crate) fn unit_in_name([ra, dec]: [&Field; 2]) -> Option<(&Field, PositionUnit)> {
@@ -67,9 +68,19 @@ pub(crate) fn unit_in_name([ra, dec]: [&Field; 2]) -> Option<(&Field, PositionUn
         (ra, PositionUnit::Hours, is_in(&ra_ending, HOURS) && ra_ending != dec_ending),
         (ra, PositionUnit::Radians, is_in(&ra_ending, RADIANS)),
         (dec, PositionUnit::Radians, is_in(&dec_ending, RADIANS)),
+        (ra, PositionUnit::Hours, is_described_in(ra, &["hours"])),
+        (ra, PositionUnit::Radians, is_described_in(ra, &["radians", "radian", "rad"])),
+        (dec, PositionUnit::Radians, is_described_in(dec, &["radians", "radian", "rad"])),
     ];
     let mut named = named.into_iter();
     named.find(|(field, _, is_named)| *is_named && unit_of(field).is_none()).map(|of| (of.0, of.1))
+}
+
+/// Whether a column's description has one of these words for a unit, and none for degrees.
+fn is_described_in(field: &Field, units: &[&str]) -> bool {
+    let words = field.metadata().get("description").map(|text| words_in(text)).unwrap_or_default();
+    let has = |wanted: &[&str]| words.iter().any(|word| wanted.contains(&word.as_str()));
+    has(units) && !has(&["deg", "degs", "degree", "degrees"])
 }
 
 /// What follows the word for the axis in a name, apart from the frame: `hours` in `RA_J2000 (hours)`.

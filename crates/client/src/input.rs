@@ -48,6 +48,16 @@ impl Input {
         Ok(Self { table: table.with_degrees_in(&names.positions(&schema), stated)?, names })
     }
 
+    /// Each other way in which an earlier release may have read the table. Those releases chose the
+    /// columns to convert by their names alone.
+    pub(crate) fn as_read_earlier(&self) -> Vec<Table> {
+        let by_name = (self.names.ra.is_none() && self.names.dec.is_none())
+            .then(|| ColumnNames::positions_by_name(&self.table.schema()))
+            .and_then(|columns| self.table.converting_instead(&columns));
+        let both = by_name.as_ref().and_then(Table::as_read_earlier);
+        [self.table.as_read_earlier(), by_name, both].into_iter().flatten().collect()
+    }
+
     fn without_filing(table: Table, names: ColumnNames) -> Result<Self> {
         let Some(hats) = table.hats() else { return Ok(Self { table, names }) };
         let [id, ra, dec] = hats.roles();

@@ -145,8 +145,10 @@ impl Sky {
         mut input: Input,
         mut call: Call,
     ) -> Result<Receipt> {
-        let as_earlier = |input: &Input| input.table.as_read_earlier().filter(|_| may_be_resent);
-        if matches!(self.0.session.gateways, Gateways::Remote(..)) || as_earlier(&input).is_some() {
+        let as_earlier =
+            |input: &Input| if may_be_resent { input.as_read_earlier() } else { Vec::new() };
+        if matches!(self.0.session.gateways, Gateways::Remote(..)) || !as_earlier(&input).is_empty()
+        {
             input.table = self.wait_for_copy(|| input.table.repeatable(), &mut call)?;
         }
         let is_refusal = |of: &Error| matches!(of, Error::Conflict(_) | Error::InvalidInput(_));

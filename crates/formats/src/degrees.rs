@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Float64Type, Schema, SchemaRef};
-use skyweave_batch::{Stated, degrees_per_unit};
+use skyweave_batch::{OTHER_HALF_IN, Stated, degrees_per_unit, unit_of};
 use skyweave_error::{Error, Result};
 
 use crate::batch::{Batches, assemble};
@@ -39,8 +39,21 @@ impl InDegrees {
             field.metadata_mut().insert("unit".into(), "deg".into());
             (Arc::new(field), Some(factor))
         };
-        let (fields, factors): (Vec<_>, Vec<_>) =
+        let (mut fields, factors): (Vec<_>, Vec<_>) =
             source.schema().fields().iter().enumerate().map(convert).unzip();
+        if let [ra, dec] = *columns {
+            // Beside an RA in hours, a declination can only be in degrees.
+            let halves = [(dec, ra), (ra, dec)].into_iter();
+            for (half, other) in halves.skip(usize::from(factors[ra] == Some(15.0))) {
+                let is_bare =
+                    fields[half].data_type().is_numeric() && unit_of(&fields[half]).is_none();
+                if is_bare && factors[other].is_some() {
+                    let unit = unit_of(source.schema().field(other)).unwrap_or_default().to_owned();
+                    let labels = Arc::make_mut(&mut fields[half]).metadata_mut();
+                    labels.insert(OTHER_HALF_IN.into(), unit);
+                }
+            }
+        }
         for &column in columns.iter().filter(|&&at| factors[at].is_some() && stated.unit.is_none())
         {
             check_unit_is_shared(source.files(), column)?;
@@ -96,6 +109,11 @@ impl Source for InDegrees {
     fn as_parsed_earlier(&self) -> Option<Arc<dyn Source>> {
         let earlier = Self::new(self.source.as_parsed_earlier()?, &self.columns, self.stated);
         Some(Arc::new(earlier.ok()?))
+    }
+
+    fn converting_instead(&self, columns: &[usize]) -> Option<Arc<dyn Source>> {
+        let other = Self::new(self.source.clone(), columns, Stated::default()).ok()?;
+        (other.factors != self.factors).then(|| Arc::new(other) as _)
     }
 
     fn with_blanks(&self) -> Option<Arc<dyn Source>> {

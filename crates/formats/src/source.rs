@@ -49,6 +49,11 @@ pub(crate) trait Source: Send + Sync {
         None
     }
 
+    /// The same rows with these columns converted to degrees instead of its own, if that differs.
+    fn converting_instead(&self, _columns: &[usize]) -> Option<Arc<dyn Source>> {
+        None
+    }
+
     /// The same rows with their NaNs and empty strings as values, if this makes nulls of those.
     fn with_blanks(&self) -> Option<Arc<dyn Source>> {
         None

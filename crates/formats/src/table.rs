@@ -142,6 +142,15 @@ impl Table {
             .or_else(|| self.as_plain_files())
     }
 
+    /// The same table with these columns converted to degrees instead of those that were, if that
+    /// differs and it can be read again.
+    pub fn converting_instead(&self, columns: &[usize]) -> Option<Self> {
+        let columns: Vec<_> = columns.iter().map(|&at| self.selection.columns[at]).collect();
+        let source = self.source.converting_instead(&columns).filter(|of| of.is_repeatable())?;
+        let selection = Selection::of(&source.schema(), self.selection.columns.clone()).ok()?;
+        Some(Self { source, selection, ..self.clone() })
+    }
+
     fn as_plain_files(&self) -> Option<Self> {
         let hats = self.hats.as_ref().filter(|hats| !hats.is_whole_on_disk());
         hats.map(|_| Self::whole(self.source.clone()))
