@@ -21,7 +21,6 @@ These are the [known issues](../docs/known-issues.md).
 - [Two kinds of CSV with no text in their ids are refused](bug-csv_ids_that_are_empty.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
-- [A sky function takes a table's RA of -999 for 81 degrees](bug-placeholder_ra_in_a_sky_function.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A refused relation of DuckDB can keep its connection busy for a moment](bug-refused_relation_holds_connection.md)
 - [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
@@ -337,6 +336,7 @@ These are the [known issues](../docs/known-issues.md).
 
 ### Fixed or looked into, and not yet checked independently
 
+- [A sky function took a table's RA of -999 for 81 degrees](bug-placeholder_ra_in_a_sky_function.md)
 - [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
 - [A column that began without a unit took janskys and then millijanskys](bug-column_without_a_unit_takes_any.md)
 - [A comment that ended in a carriage return swallowed the rest of a statement](bug-comment_swallows_the_next_line.md)

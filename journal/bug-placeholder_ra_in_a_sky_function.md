@@ -1,15 +1,18 @@
-# A sky function takes a table's RA of -999 for 81 degrees
+# A sky function took a table's RA of -999 for 81 degrees
 
 **Found by** the independent check of [what a table says of its positions](0090-what-a-table-says-of-its-positions.md).
 
-**How it shows.** `SELECT * FROM t WHERE in_cone(ra, dec, 81, 20, 1)` finds a row of an uploaded `t` whose RA is -999.
-A join on distance pairs it too. `match` refuses such a row.
+**How it showed.** `SELECT * FROM t WHERE in_cone(ra, dec, 81, 20, 1)` found a row of an uploaded `t` whose RA is -999.
+A join on distance paired it too. `match` refuses such a row.
 
-**Cause.** The sky functions see only numbers, and wrap any RA because it may have been computed.
+**Cause.** The sky functions see only numbers, and wrapped any RA because it may have been computed.
 
-**Why it is open.** The column cannot be checked as it arrives, because `WHERE ra >= 0` must be able to leave the row out.
-A strict form of each function, for bare columns of an upload, has the same trouble: the conditions of one `AND` are not tried in order.
-A likely fix is a form that gives null for such an RA, as it does for NaN.
+**Fix.** The sky functions check an RA as they already checked a declination, and as `match` does: one that is over a turn outside 0 to 360 is an error. That is one line.
 
-For joins there is a fix, which refuses such an RA as the rows are fed to the match, if it comes unchanged from the upload. It was held back because the random statements
-upload RAs that are two turns out and expect them to be wrapped. Their world also serves a test that kills nodes, so a change to it needs a second reader.
+**What was tried first.** To let a computed RA go on wrapping, one version followed the column back through the plan, and refused it only if it came unchanged from an upload.
+It covered joins but not `in_cone`, and needed a second rule to explain. A computed RA that is two turns out is rare, and `ra % 360` is the remedy.
+
+**A test's data changed.** The random statements uploaded two RAs that were two turns out, and their world also serves a test that kills nodes. They are now one turn out, which still makes
+the functions wrap them. That change was read by someone who did not write it.
+
+**Tests.** `test_a_placeholder_in_a_table_for_sql_is_not_joined` in `tests/files/test_positions.py`, and one in `tests/web/test_tap.py`.

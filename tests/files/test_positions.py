@@ -416,3 +416,21 @@ def test_a_description_that_gives_another_unit_must_be_settled(found, descriptio
     table = Table(pair("ra dec"))
     table["ra"].description = "RA in degrees, converted from hours"
     assert found(table) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("kind", [pa.float64(), pa.float32(), pa.int64()])
+@pytest.mark.parametrize("rows", ["t", "(SELECT ra AS ra, dec FROM t) AS u"])
+def test_a_placeholder_in_a_table_for_sql_is_not_joined(sky, rows, kind):
+    sky.ingest("wrapped", {"id": [1], "x": [81.0], "y": [20.0]}, ra="x", dec="y", key="first")
+    tables = {"t": pa.table({"ra": pa.array([-999, 81, None], kind), "dec": [20.0] * 3})}
+
+    def count(ra, rest=""):
+        near = f"separation_arcsec({ra}, dec, x, y) < 1"
+        return sky.sql(f"SELECT 1 FROM {rows} JOIN wrapped ON {near} {rest}", tables=tables).count()
+
+    with pytest.raises(InvalidInput, match="RA is -999"):
+        count("ra")
+    assert count("ra", "WHERE ra >= 0") == 1
+    assert count("ra % 360") == 2
+    with pytest.raises(InvalidInput, match="RA is -999"):
+        sky.sql(f"SELECT 1 FROM {rows} WHERE in_cone(ra, dec, 81, 20, 1)", tables=tables).count()

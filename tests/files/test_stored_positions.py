@@ -27,7 +27,21 @@ def sky(tmp_path):
         yield sky
 
 
-def test_a_catalog_with_degrees_named_as_radians_is_added_to(sky):
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "named",
+        "(SELECT * FROM named ORDER BY id LIMIT 3) n",
+        "(SELECT RArad, DErad FROM named GROUP BY RArad, DErad) n",
+        "(SELECT * FROM named UNION ALL SELECT * FROM named WHERE id = 2) n",
+        "named JOIN main m ON separation_arcsec(RArad, DErad, m.ra, m.dec) < 1",
+    ],
+)
+def test_a_catalogs_own_position_is_in_degrees_whatever_its_name(sky, rows):
+    assert sky.sql(f"SELECT 1 FROM {rows} WHERE in_cone(RArad, DErad, 150, 20, 1)").count() == 1
+
+
+def test_such_a_catalog_is_added_to(sky):
     sky.ingest("named", {"id": [4, 5, 6], "RArad": RA, "DErad": DEC})
     assert sky.match("named", "main", 1).count() == 6
 

@@ -113,7 +113,7 @@ class World:
     def _targets(self):
         rows = self._rows(self.random.integers(0, 60, 60)).to_pydict()
         rows["ra"][:3], rows["dec"][2:5] = [None, np.nan, None], [None, np.nan, None]
-        rows["ra"][5:9] = self._scatter(4)[:, 0] + [-360, 360, 720, -720]
+        rows["ra"][5:9] = self._scatter(4)[:, 0] + [-360, 360, 360, -360]
         return pa.table(rows)
 
     def _bands(self):

@@ -331,3 +331,11 @@ def test_an_upload_in_radians_is_not_taken_for_degrees(anonymous):
         pyvo_tap(anonymous).run_sync(adql.format("ra, dec"), uploads=uploads)
     found = pyvo_tap(anonymous).run_sync(adql.format("DEGREES(ra), 0"), uploads=uploads)
     assert found["far"][0] == pytest.approx(28.6479, abs=1e-4)
+
+
+def test_a_placeholder_for_an_uploaded_ra_is_not_joined(anonymous):
+    uploads = {"t": Table({"ra": [-999.0], "dec": [0.5]})}
+    adql = """SELECT o.id FROM TAP_UPLOAD.t AS t JOIN optical AS o
+        ON 1 = CONTAINS(POINT('ICRS', o.ra, o.dec), CIRCLE('ICRS', t.ra, t.dec, 0.001))"""
+    with pytest.raises(Exception, match="RA is -999"):
+        pyvo_tap(anonymous).run_sync(adql, uploads=uploads)

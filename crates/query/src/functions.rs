@@ -165,7 +165,8 @@ impl Positions {
         Self([ra_deg, dec_deg].map(|degrees| degrees.as_primitive::<Float64Type>().clone()))
     }
 
-    /// The position of `row`, if it has one. A declination beyond a pole is an error.
+    /// The position of `row`, if it has one. A declination beyond a pole is an error, and so is
+    /// an RA that is over a turn out.
     #[inline]
     pub fn at(&self, row: usize) -> Result<Option<Position>> {
         let Self([ra, dec]) = self;
@@ -173,7 +174,7 @@ impl Positions {
         {
             return Ok(None);
         }
-        Position::new(ra.value(row), dec.value(row)).map(Some)
+        Position::of_row(ra.value(row), dec.value(row)).map(Some)
     }
 }
 

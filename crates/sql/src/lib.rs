@@ -21,6 +21,7 @@ mod fractions;
 mod guard;
 mod joins;
 mod kept;
+mod lineage;
 mod listing;
 mod null_keys;
 mod planned;

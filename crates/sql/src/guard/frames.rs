@@ -10,6 +10,8 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use skyweave_batch::{check_degrees, check_frame, check_implied_frame, implied_frame};
 use skyweave_query::{SkyFunction, carry};
 
+use crate::lineage::{bare_column, is_stored_position};
+
 /// Refuses a plan that gives such a column to a sky function as RA or declination.
 pub(crate) fn check_frames(plan: &LogicalPlan) -> Result<()> {
     let check = |operator: &LogicalPlan| {
@@ -20,7 +22,7 @@ pub(crate) fn check_frames(plan: &LogicalPlan) -> Result<()> {
             }
             let mut fields = positions_in(part).iter().filter_map(|it| it.to_field(&*schema).ok());
             fields.try_for_each(|(_, field)| check_frame(&field)).map_err(carry)?;
-            check_labels(positions_in(part), &schema).map_err(carry).map(|()| Continue)
+            check_labels(positions_in(part), operator, &schema).map_err(carry).map(|()| Continue)
         };
         operator.apply_expressions(|whole| whole.apply(check))
     };
@@ -29,11 +31,25 @@ pub(crate) fn check_frames(plan: &LogicalPlan) -> Result<()> {
 
 /// Judges the columns among `positions` by their units, names and UCDs. Galactic columns may be
 /// compared with constants or with each other, for the geometry is the same in every frame.
-fn check_labels(positions: &[Expr], schema: &DFSchema) -> skyweave_error::Result<()> {
+fn check_labels(
+    positions: &[Expr],
+    operator: &LogicalPlan,
+    schema: &DFSchema,
+) -> skyweave_error::Result<()> {
     let computed = Field::new("", DataType::Float64, true);
-    let field = |of: &Expr| column_in(of, schema).unwrap_or(&computed);
-    let pairs = positions.as_chunks().0.iter().map(|[ra, dec]| [field(ra), field(dec)]);
-    let pairs: Vec<_> = pairs.filter(|[ra, dec]| *ra != &computed || *dec != &computed).collect();
+    let field = |of: &Expr| {
+        let column = bare_column(of)?;
+        let mut field = Field::clone(schema.field(schema.maybe_index_of_column(column)?));
+        // An earlier release may have stored a catalog's degrees under a name such as `RArad`.
+        if operator.inputs().into_iter().any(|input| is_stored_position(input, column)) {
+            field.metadata_mut().insert("unit".into(), "deg".into());
+        }
+        Some(field)
+    };
+    let fields: Vec<_> = positions.iter().map(field).collect();
+    let pairs = fields.as_chunks::<2>().0.iter().filter(|pair| pair.iter().any(Option::is_some));
+    let pairs: Vec<_> =
+        pairs.map(|pair| pair.each_ref().map(|half| half.as_ref().unwrap_or(&computed))).collect();
     for &pair in &pairs {
         check_degrees(pair).map_err(|error| {
             error.within(
@@ -46,15 +62,6 @@ fn check_labels(positions: &[Expr], schema: &DFSchema) -> skyweave_error::Result
             check_implied_frame(one).and(check_implied_frame(other))
         }
         _ => Ok(()),
-    }
-}
-
-/// The column that `value` is, whatever type it has been given.
-fn column_in<'a>(value: &Expr, schema: &'a DFSchema) -> Option<&'a Field> {
-    match value {
-        Expr::Column(column) => Some(schema.field(schema.maybe_index_of_column(column)?)),
-        Expr::Cast(cast) => column_in(&cast.expr, schema),
-        _ => None,
     }
 }
 
