@@ -62,7 +62,6 @@ No bug has been planted for that checker yet. The cost of reading converted colu
 
 - A refusal for other columns is judged when it is given. If a slower attempt of the same call is still on its way, and somebody adds just those
   columns in that moment, it can still commit. The key then gives its receipt.
-- The fields of a struct have no units, so none are compared.
 
 ## Independent check
 

@@ -111,3 +111,22 @@ def test_a_union_of_periods_has_plain_counts_if_their_frequencies_differ(sky):
 
     assert both("M", "M") == ["1970-02", "1970-02"]
     assert both("M", "D") == ["1", "31"]
+
+
+def alerts(unit, is_in_a_list):
+    """A flux inside a struct, as an alert has it, or inside a list of structs."""
+    kind, value = pa.struct([pa.field("flux", pa.float64(), metadata=unit and {"unit": unit})]), {}
+    column = pa.array([[value]], pa.list_(kind)) if is_in_a_list else pa.array([value], kind)
+    return pa.table({"id": [1], "ra": [1.0], "dec": [1.0], "candidate": column})
+
+
+@pytest.mark.parametrize("first", ["Jy", None])
+@pytest.mark.parametrize("is_in_a_list", [False, True])
+@pytest.mark.parametrize("evolve", [False, True])
+def test_a_field_inside_a_column_keeps_one_unit_too(sky, name, first, is_in_a_list, evolve):
+    for key, unit in enumerate([first, "Jy", None]):
+        sky.ingest(name, alerts(unit, is_in_a_list), key=str(key), evolve=evolve)
+    with pytest.raises(InvalidInput, match="'mJy', but the catalog's is in 'Jy'"):
+        sky.ingest(name, alerts("mJy", is_in_a_list), evolve=evolve)
+    assert sky.ingest(name, alerts(first, is_in_a_list), key="0").rows == 1
+    assert sky.search(name).count() == 3

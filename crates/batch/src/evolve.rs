@@ -11,7 +11,9 @@ use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Amendment, Catalogs, Commit, Fit, Layout, Owner, Seen};
 
 use crate::intake::MOST_COLUMNS;
-use crate::units::{clashing_units, unit_of, unrecorded_unit};
+use crate::units::{
+    clashing_units, inner_measures_of, measure_of, stored_metadata, unit_of, unrecorded_unit,
+};
 use crate::widen::wider;
 use crate::{check_heading, columns_by_name, fixed_bytes, is_placeholder};
 
@@ -160,16 +162,14 @@ pub(crate) fn joined_field(ours: Column<'_>, theirs: &Field, kind: DataType) -> 
             "column '{name}' is in '{new}', but the catalog's is in '{known}'; convert it, or use a new catalog"
         ));
     }
-    let (new_unit, is_retyped) =
-        (unrecorded_unit(theirs, ours.field), kind != *ours.field.data_type());
-    if new_unit.is_none() && !is_retyped {
+    if unrecorded_unit(theirs, ours.field).is_none() && kind == *ours.field.data_type() {
         return Ok(ours.field.clone());
     }
     let mut metadata = ours.field.metadata().clone();
     if ours.is_empty() {
         metadata.retain(|key, _| !key.starts_with("ARROW:extension:"));
-        metadata.extend(theirs.metadata().clone());
-    } else if let Some(unit) = new_unit {
+        metadata.extend(stored_metadata(theirs));
+    } else if let Some(unit) = measure_of(theirs).filter(|_| measure_of(ours.field).is_none()) {
         // Plain integers do not become the periods of pandas.
         if unit_of(theirs) != Some(unit) {
             return Err(invalid!(
@@ -177,6 +177,9 @@ pub(crate) fn joined_field(ours: Column<'_>, theirs: &Field, kind: DataType) -> 
             ));
         }
         metadata.insert("unit".into(), unit.into());
+    }
+    for (key, unit) in inner_measures_of(theirs) {
+        metadata.entry(key).or_insert_with(|| unit.into());
     }
     Ok(Arc::new(Field::new(name, kind, true).with_metadata(metadata)))
 }

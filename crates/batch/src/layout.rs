@@ -13,7 +13,7 @@ use crate::evolve::{
 use crate::ids::{is_row_number, row_number_name};
 use crate::names::Role;
 use crate::types::{id_type, stored_type};
-use crate::units::{is_degrees, unit_of};
+use crate::units::{is_degrees, stored_metadata, unit_of};
 use crate::{ColumnNames, check_heading, columns_by_name};
 
 /// The remedy for positions that are text.
@@ -50,7 +50,7 @@ pub(crate) fn new_layout(
     }
     for (column, field) in fields.iter_mut().enumerate() {
         let stored = column_type(field, column == id, column == ra || column == dec)?;
-        *field = Field::new(field.name(), stored, true).with_metadata(field.metadata().clone());
+        *field = Field::new(field.name(), stored, true).with_metadata(stored_metadata(field));
     }
     Ok(Layout { schema: Arc::new(Schema::new(fields)), id, ra, dec, margin })
 }
@@ -91,7 +91,7 @@ pub(crate) fn fitted_layout(
     check_names(given, layout, may_evolve)?;
     let stored = |field: &Field, is_id, is_position| {
         let stored = Field::new(field.name(), column_type(field, is_id, is_position)?, true);
-        Ok::<_, Error>(Arc::new(stored.with_metadata(field.metadata().clone())))
+        Ok::<_, Error>(Arc::new(stored.with_metadata(stored_metadata(field))))
     };
     let declared = if is_guessed { Seen::NOTHING } else { Seen::DECLARED };
     let seen = Seen::VALUE.with(Seen::WORD).with(declared);

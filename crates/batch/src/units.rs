@@ -1,10 +1,10 @@
 //! Whether two spellings are of one unit. Only positions are ever converted, so the only units
 //! that are known by name are those of angle.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::f64::consts::PI;
 
-use arrow::datatypes::Field;
+use arrow::datatypes::{DataType, Field};
 
 /// A longer unit is compared only as text.
 const LONGEST_BYTES: usize = 200;
@@ -13,23 +13,76 @@ const LONGEST_BYTES: usize = 200;
 const BESIDE_DEGREES: &str = "angle angular arc dec decimal east fk5 icrs in j2000 j2000.0 \
     latitude longitude north of ra";
 
-/// The units of two columns, if both have one and their values cannot stand together.
+/// The way to a field inside a column is known by this many characters, which bounds what deep
+/// structs with long names can cost.
+const LONGEST_PATH_CHARS: usize = 200;
+
+/// The units of two columns, or of the same field inside both, if their values cannot stand together.
 pub fn clashing_units<'a>(ours: &'a Field, theirs: &'a Field) -> Option<[&'a str; 2]> {
-    let (ours, theirs) = (measure_of(ours)?, measure_of(theirs)?);
-    let is_same = ours == theirs
-        || (is_degrees(ours) && is_degrees(theirs))
-        || factors(ours).is_some_and(|ours| Some(ours) == factors(theirs));
-    (!is_same).then_some([ours, theirs])
+    let (ours, theirs) = (measures_of(ours), measures_of(theirs));
+    let mut both = ours.into_iter().filter_map(|(key, ours)| Some([ours, *theirs.get(&key)?]));
+    both.find(|&[ours, theirs]| {
+        let is_same = ours == theirs
+            || (is_degrees(ours) && is_degrees(theirs))
+            || factors(ours).is_some_and(|ours| Some(ours) == factors(theirs));
+        !is_same
+    })
 }
 
-/// The unit of `given`, if the column `known` that it is to join has none.
+/// A unit of `given`, or of a field inside it, that the column `known` which it is to join lacks.
 ///
 /// To drop that unit would let the next values come in any other.
 pub fn unrecorded_unit<'a>(given: &'a Field, known: &Field) -> Option<&'a str> {
-    measure_of(given).filter(|_| measure_of(known).is_none())
+    let known = measures_of(known);
+    measures_of(given).into_iter().find(|(key, _)| !known.contains_key(key)).map(|(_, unit)| unit)
 }
 
-fn measure_of(field: &Field) -> Option<&str> {
+/// A column's metadata as it is stored. A stored type has no metadata inside it, so the unit of a
+/// field such as `flux` in a struct moves up to the column, under the key `unit.flux`.
+pub(crate) fn stored_metadata(field: &Field) -> HashMap<String, String> {
+    let mut metadata = field.metadata().clone();
+    metadata.extend(inner_measures_of(field).into_iter().map(|(key, unit)| (key, unit.into())));
+    metadata
+}
+
+/// Every unit of a column, by the key that it has in the stored metadata.
+fn measures_of(field: &Field) -> BTreeMap<String, &str> {
+    let mut all = inner_measures_of(field);
+    all.extend(measure_of(field).map(|own| ("unit".to_owned(), own)));
+    all
+}
+
+/// The units of the fields inside a column, whether or not it has been stored.
+pub(crate) fn inner_measures_of(field: &Field) -> BTreeMap<String, &str> {
+    let stored = field.metadata().iter().filter(|(key, _)| key.starts_with("unit."));
+    let mut all = stored.map(|(key, unit)| (key.clone(), unit.as_str())).collect();
+    add_measures_within(field.data_type(), "unit", &mut all);
+    all
+}
+
+fn add_measures_within<'a>(kind: &'a DataType, path: &str, all: &mut BTreeMap<String, &'a str>) {
+    use DataType as T;
+    let mut add = |name: &str, inner: &'a Field| {
+        let path = path.chars().chain(['.']).chain(name.chars()).take(LONGEST_PATH_CHARS);
+        let path = String::from_iter(path);
+        add_measures_within(inner.data_type(), &path, all);
+        all.extend(measure_of(inner).map(|unit| (path, unit)));
+    };
+    match kind {
+        T::Struct(members) => members.iter().for_each(|member| add(member.name(), member)),
+        // Libraries differ in what they call a list's items.
+        T::List(item)
+        | T::LargeList(item)
+        | T::ListView(item)
+        | T::LargeListView(item)
+        | T::FixedSizeList(item, _)
+        | T::Map(item, _) => add("item", item),
+        _ => {}
+    }
+}
+
+/// The unit of a column or a field itself.
+pub(crate) fn measure_of(field: &Field) -> Option<&str> {
     frequency_of(field).or(unit_of(field))
 }
 
