@@ -1,14 +1,10 @@
 //! Following a log: proposing entries, reading the state, and folding it into checkpoints.
 
 use std::collections::BTreeMap;
-use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::Poll;
-use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use skyweave_error::{Error, Result};
-use tokio::time::{Instant, sleep};
 
 use crate::codec::{decode, encode, is_of_format_9};
 use crate::{Change, Checkpoint, Entry, Log, Mark, Position, State, Version, WriteError};
@@ -19,10 +15,6 @@ const MOST_VERDICTS: usize = 1 << 14;
 /// About what the log spends on an entry besides its bytes.
 const BYTES_PER_ENTRY: usize = 200;
 
-/// A follower that has not heard from its log for this long makes sure that it is still the same log.
-/// Founding another in its place takes longer.
-const SAME_LOG_FOR: Duration = Duration::from_secs(2);
-
 /// A log, and as much of its state as this process has read.
 pub struct Ledger {
     log: Arc<dyn Log>,
@@ -31,10 +23,6 @@ pub struct Ledger {
     /// What became of the latest entries.
     verdicts: Mutex<BTreeMap<Position, Result<Version>>>,
     growth: Mutex<Growth>,
-    /// The last entry that was applied, by which the log can be recognised.
-    last_entry: Mutex<Option<(Position, Vec<u8>)>>,
-    /// When the log was last known to be the one that the state came from.
-    last_recognised: Mutex<Instant>,
 }
 
 /// The size of the last checkpoint that this process read or wrote, and of the entries since.
@@ -47,16 +35,14 @@ struct Growth {
 impl Ledger {
     /// Starts to follow `log` from its newest checkpoint.
     pub fn new(log: Arc<dyn Log>) -> Self {
-        let (state, reading, verdicts, growth, last_entry) = Default::default();
-        let last_recognised = Mutex::new(Instant::now());
-        Self { log, state, reading, verdicts, growth, last_entry, last_recognised }
+        let (state, reading, verdicts, growth) = Default::default();
+        Self { log, state, reading, verdicts, growth }
     }
 
     /// Appends `entry`. Gives the first version that shows its effect, and a state that has it.
     pub async fn propose(&self, entry: &Entry) -> Result<(Version, State), WriteError> {
-        self.check_before_writing().await.map_err(WriteError::Refused)?;
         let known = self.state.read().position;
-        let position = self.append(encode(entry).map_err(WriteError::Refused)?).await?;
+        let position = self.log.append(encode(entry).map_err(WriteError::Refused)?).await?;
         if position <= known {
             let cause = format!("the ledger has gone back from position {known}");
             return Err(WriteError::InDoubt(Error::Unavailable(cause)));
@@ -65,36 +51,6 @@ impl Ledger {
         let verdict = self.verdicts.lock().remove(&position);
         let verdict = verdict.ok_or_else(|| Error::Unavailable("the log has moved on".into()))?;
         Ok((verdict.map_err(WriteError::Refused)?, state))
-    }
-
-    /// An append may wait for its turn, or be sent again. So it is given up if this process has been
-    /// paused meanwhile, for long enough that it could go to another log.
-    async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
-        let mut append = self.log.append(entry);
-        if !self.log.can_be_replaced() {
-            return append.await;
-        }
-        loop {
-            let mut tick = std::pin::pin!(sleep(SAME_LOG_FOR / 2));
-            let step = poll_fn(|context| {
-                if tick.deadline().elapsed() > SAME_LOG_FOR {
-                    let cause = "the gateway was paused while it wrote to the ledger";
-                    let doubt = WriteError::InDoubt(Error::Unavailable(cause.into()));
-                    return Poll::Ready(Some(Err(doubt)));
-                }
-                match append.as_mut().poll(context) {
-                    Poll::Pending => tick.as_mut().poll(context).map(|()| None),
-                    ended => ended.map(Some),
-                }
-            });
-            if let Some(outcome) = step.await {
-                return outcome;
-            }
-        }
-    }
-
-    async fn check_before_writing(&self) -> Result<()> {
-        if self.may_be_another_log() { self.latest().await.map(drop) } else { Ok(()) }
     }
 
     /// The state as far as it has been read, which may be behind the log.
@@ -111,45 +67,7 @@ impl Ledger {
                 "the ledger has gone back from position {known} to {pinned}; restore its newest copy"
             )));
         }
-        if self.may_be_another_log() {
-            let _alone = self.reading.lock().await;
-            self.recognise_log().await?;
-        }
-        *self.last_recognised.lock() = Instant::now();
         self.through(pinned).await
-    }
-
-    fn may_be_another_log(&self) -> bool {
-        self.log.can_be_replaced()
-            && self.last_recognised.lock().elapsed() > SAME_LOG_FOR
-            && self.state.read().position > Position(0)
-    }
-
-    /// Succeeds if the log still has the last entry that was applied. If that has been folded away,
-    /// the checkpoint must be of the same cluster. Positions alone prove nothing, for any log grows.
-    ///
-    /// The caller holds the lock for reading.
-    async fn recognise_log(&self) -> Result<()> {
-        if !self.may_be_another_log() {
-            return Ok(());
-        }
-        let State { position, cluster, .. } = self.known();
-        let last_entry = self.last_entry.lock().clone().filter(|(at, _)| *at == position);
-        // A state that has had no entry since its checkpoint asks for the checkpoint again.
-        let after = Position(if last_entry.is_some() { position.0 - 1 } else { 0 });
-        let mut stretch = self.log.read(after, position).await?;
-        let is_same = match stretch.checkpoint {
-            Some(checkpoint) => {
-                let folded: State = decode(&checkpoint.state, "the ledger's checkpoint")?;
-                cluster.is_none() || folded.cluster == cluster
-            }
-            None => last_entry.is_some() && stretch.entries.pop() == last_entry,
-        };
-        if !is_same {
-            return Err(another_log(position));
-        }
-        *self.last_recognised.lock() = Instant::now();
-        Ok(())
     }
 
     /// The log's members that are not serving it just now.
@@ -177,7 +95,6 @@ impl Ledger {
     /// Stores a checkpoint, which lets the entries before it go.
     pub async fn fold(&self, checkpoint: Checkpoint) -> Result<()> {
         let checkpoint_bytes = checkpoint.state.len();
-        self.check_before_writing().await?;
         self.log.fold(checkpoint).await?;
         *self.growth.lock() = Growth { checkpoint_bytes, entry_bytes: 0 };
         Ok(())
@@ -199,11 +116,7 @@ impl Ledger {
     async fn read(&self, mut state: State, through: Position) -> Result<State> {
         let stretch = self.log.read(state.position, through).await?;
         if let Some(Checkpoint { position, state: bytes }) = stretch.checkpoint {
-            let (followed, cluster) = (state.position, state.cluster);
             state = decode(&bytes, "the ledger's checkpoint")?;
-            if self.log.can_be_replaced() && cluster.is_some() && state.cluster != cluster {
-                return Err(another_log(followed));
-            }
             // The log chose the entries by the position that it had filed, which has no checksum.
             if state.position != position {
                 return Err(Error::Unavailable(format!(
@@ -212,9 +125,6 @@ impl Ledger {
                 )));
             }
             *self.growth.lock() = Growth { checkpoint_bytes: bytes.len(), entry_bytes: 0 };
-        } else {
-            // This process may have been paused since it last made sure.
-            self.recognise_log().await?;
         }
         for &(position, ref bytes) in &stretch.entries {
             let entry = Entry::decode(position, bytes)?;
@@ -231,16 +141,8 @@ impl Ledger {
                 "the ledger has lost entry {through}; restore its newest copy"
             )));
         }
-        *self.last_entry.lock() = stretch.entries.into_iter().last();
         Ok(state)
     }
-}
-
-fn another_log(followed: Position) -> Error {
-    Error::Unavailable(format!(
-        "this is not the ledger that the gateway followed to position {followed}; \
-         if it has been founded anew, restart the gateway, or else restore its newest copy"
-    ))
 }
 
 impl Entry {

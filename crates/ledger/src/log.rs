@@ -58,11 +58,6 @@ pub trait Log: Send + Sync {
     async fn has_had(&self, _: Mark) -> Result<bool> {
         Ok(false)
     }
-
-    /// Whether another log could come to answer in this one's place, without this handle's knowing.
-    fn can_be_replaced(&self) -> bool {
-        false
-    }
 }
 
 /// Refuses a checkpoint that would hide entries yet to be appended.

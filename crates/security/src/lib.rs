@@ -17,7 +17,7 @@ pub use exposure::check_exposure;
 pub use gate::{Gate, Place, tune};
 pub use layout::LEDGER_NAME;
 pub use passes::{PassRules, Passes};
-pub use role::Role;
+pub use role::{Role, is_ledger_member};
 pub use secrets::{
     Credentials, GatewaySecrets, LedgerSecrets, NodeSecrets, client_tls, sender_tls,
 };

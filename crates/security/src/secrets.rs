@@ -7,9 +7,9 @@ use std::{fmt, fs};
 use rustls_pki_types::pem::PemObject;
 use rustls_pki_types::{CertificateDer, PrivateKeyDer};
 use skyweave_error::{Error, Result, invalid};
-use tokio_rustls::rustls::crypto::ring;
+use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
-use tokio_rustls::rustls::{RootCertStore, ServerConfig};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tonic::transport::{Certificate, ClientTlsConfig, Identity};
 
 use crate::layout::{
@@ -29,12 +29,24 @@ pub struct Credentials {
     pub key_pem: Vec<u8>,
 }
 
+/// The same, as rustls takes it.
+struct Parsed {
+    provider: Arc<CryptoProvider>,
+    roots: RootCertStore,
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+}
+
 impl Credentials {
     fn load(dir: &Path, holder: Holder) -> Result<Self> {
+        Self::read(&holder.authority(dir), &holder.certificate(dir), &holder.key(dir))
+    }
+
+    fn read(authority: &Path, certificate: &Path, key: &Path) -> Result<Self> {
         Ok(Self {
-            authority_pem: read(&holder.authority(dir), holds::<CertificateDer>)?,
-            certificate_pem: read(&holder.certificate(dir), holds::<CertificateDer>)?,
-            key_pem: read(&holder.key(dir), holds::<PrivateKeyDer>)?,
+            authority_pem: read(authority, holds::<CertificateDer>)?,
+            certificate_pem: read(certificate, holds::<CertificateDer>)?,
+            key_pem: read(key, holds::<PrivateKeyDer>)?,
         })
     }
 
@@ -48,31 +60,61 @@ impl Credentials {
 
     /// For a listener, which verifies the certificates of those callers that have one, if it `asks`.
     fn server(&self, asks: bool) -> Result<ServerConfig> {
-        let build = || -> Result<_, Box<dyn std::error::Error>> {
-            #[allow(
-                deprecated,
-                reason = "our clients have the same provider, which needs no C++ tools"
-            )]
-            let provider = Arc::new(ring::default_provider());
+        self.configure(|Parsed { provider, roots, chain, key }| {
             let callers = if asks {
-                let mut roots = RootCertStore::empty();
-                for root in CertificateDer::pem_slice_iter(&self.authority_pem) {
-                    roots.add(root?)?;
-                }
                 WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone())
                     .allow_unauthenticated()
                     .build()?
             } else {
                 WebPkiClientVerifier::no_client_auth()
             };
-            let chain = CertificateDer::pem_slice_iter(&self.certificate_pem);
-            let key = PrivateKeyDer::from_pem_slice(&self.key_pem)?;
             Ok(ServerConfig::builder_with_provider(provider)
                 .with_safe_default_protocol_versions()?
                 .with_client_cert_verifier(callers)
-                .with_single_cert(chain.collect::<Result<_, _>>()?, key)?)
+                .with_single_cert(chain, key)?)
+        })
+    }
+
+    /// For a listener that serves only callers with a certificate from this authority.
+    pub fn mutual_server(&self) -> Result<ServerConfig> {
+        self.configure(|Parsed { provider, roots, chain, key }| {
+            let callers = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
+            Ok(ServerConfig::builder_with_provider(provider)
+                .with_safe_default_protocol_versions()?
+                .with_client_cert_verifier(callers.build()?)
+                .with_single_cert(chain, key)?)
+        })
+    }
+
+    /// For calling such a listener.
+    pub fn mutual_client(&self) -> Result<ClientConfig> {
+        self.configure(|Parsed { provider, roots, chain, key }| {
+            Ok(ClientConfig::builder_with_provider(provider)
+                .with_safe_default_protocol_versions()?
+                .with_root_certificates(roots)
+                .with_client_auth_cert(chain, key)?)
+        })
+    }
+
+    fn configure<T>(
+        &self,
+        build: impl FnOnce(Parsed) -> Result<T, Box<dyn std::error::Error>>,
+    ) -> Result<T> {
+        let parse_and_build = || {
+            #[allow(
+                deprecated,
+                reason = "our clients have the same provider, which needs no C++ tools"
+            )]
+            let provider = Arc::new(ring::default_provider());
+            let mut roots = RootCertStore::empty();
+            for root in CertificateDer::pem_slice_iter(&self.authority_pem) {
+                roots.add(root?)?;
+            }
+            let chain = CertificateDer::pem_slice_iter(&self.certificate_pem);
+            let key = PrivateKeyDer::from_pem_slice(&self.key_pem)?;
+            build(Parsed { provider, roots, chain: chain.collect::<Result<_, _>>()?, key })
         };
-        build().map_err(|cause| {
+        parse_and_build().map_err(|cause| {
             invalid!("cannot use this server's certificate and key ({cause}); make them again")
         })
     }
@@ -201,7 +243,7 @@ impl GatewaySecrets {
     }
 }
 
-/// What a member of the ledger holds, as paths for etcd's flags.
+/// What a member of the ledger holds, as the paths of its files.
 #[derive(Clone, Debug)]
 pub struct LedgerSecrets {
     /// The authority of the members and of the gateways that call them.
@@ -221,6 +263,11 @@ impl LedgerSecrets {
             certificate: LEDGER.certificate(dir),
             key: LEDGER.key(dir),
         })
+    }
+
+    /// What those files hold.
+    pub fn credentials(&self) -> Result<Credentials> {
+        Credentials::read(&self.authority, &self.certificate, &self.key)
     }
 }
 

@@ -48,10 +48,6 @@ pub(crate) enum Command {
     Node(servers::Node),
     Gateway(servers::Gateway),
     Ledger(servers::Ledger),
-    #[command(hide = true)]
-    LedgerFront(servers::LedgerFront),
-    #[command(hide = true)]
-    LedgerGuard(servers::LedgerGuard),
     Secrets(secrets::Secrets),
     Token(secrets::Token),
     #[command(subcommand)]
@@ -84,8 +80,6 @@ impl Command {
             Self::Node(command) => command.run()?,
             Self::Gateway(command) => command.run()?,
             Self::Ledger(command) => command.run()?,
-            Self::LedgerFront(command) => command.run()?,
-            Self::LedgerGuard(command) => command.run()?,
             Self::Secrets(command) => command.run()?,
             Self::Token(command) => command.run()?,
             Self::Bench(command) => return command.run(),

@@ -1,10 +1,10 @@
 //! Runs the ledger member that its one argument describes in JSON. Tests need it as a process.
 
 use std::env;
-use std::process::{Command, ExitCode};
+use std::process::ExitCode;
 
-use skyweave_error::{Error, Result, invalid};
-use skyweave_launcher::ledger_member::{LedgerMember, front};
+use skyweave_error::{Result, invalid};
+use skyweave_launcher::ledger_member::LedgerMember;
 
 fn main() -> ExitCode {
     tracing_subscriber::fmt().with_writer(std::io::stderr).init();
@@ -14,14 +14,9 @@ fn main() -> ExitCode {
 }
 
 fn run() -> Result<()> {
-    let argument = |number| env::args().nth(number).unwrap_or_default();
-    if argument(1) == "front" {
-        return front(&argument(2));
-    }
-    let member: LedgerMember = serde_json::from_str(&argument(1)).map_err(|cause| {
+    let argument = env::args().nth(1).unwrap_or_default();
+    let member: LedgerMember = serde_json::from_str(&argument).map_err(|cause| {
         invalid!("the argument must describe a ledger member in JSON ({cause})")
     })?;
-    let mut front = Command::new(env::current_exe().map_err(Error::internal)?);
-    front.arg("front");
-    match member.run(front)? {}
+    match member.run()? {}
 }

@@ -1,72 +1,52 @@
-//! One member of the ledger: deciding how it may safely join the others, and then becoming etcd.
+//! The process of one member of the ledger, and the way to the members from outside.
 //!
-//! Raft trusts a member to remember what it acknowledged. A disk that was wiped or rolled back
-//! breaks that trust, and an old disk looks just like a good one. So a member that finds a quorum
-//! running never uses its disk: it takes a copy of theirs (`catch_up.rs`). Only when there is no
-//! quorum do disks count, and then all the members compare theirs first (`plan.rs`).
+//! What a member does is in `skyweave_consensus`. Here it gets its ports, its folder and its links.
 
-mod absence;
-mod alias;
-mod catch_up;
-mod census;
-mod consent;
-mod disk;
-mod etcd;
-mod front;
-mod guard;
-mod hang_up;
-mod introduction;
-mod leader;
-mod plan;
-mod proxy;
-mod tls;
+mod calling;
+mod frames;
+mod link;
+mod ports;
 
 use std::convert::Infallible;
-use std::net::SocketAddr;
-use std::os::unix::process::CommandExt;
+use std::fs::{DirBuilder, File, TryLockError};
+use std::net::{SocketAddr, TcpListener};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
-use std::process::Command;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use skyweave_consensus::{Folder, Settings, Tuning};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_security::LedgerSecrets;
+use skyweave_security::{Credentials, LedgerSecrets};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::time::sleep;
+use tokio_rustls::TlsAcceptor;
+use uuid::Uuid;
 
-use self::absence::Absence;
-use self::catch_up::Others;
-use self::census::Census;
-pub use self::census::voters;
-use self::consent::Consent;
-use self::disk::Disk;
-pub use self::etcd::find_etcd;
-pub use self::front::front;
-pub use self::guard::guard;
-use self::introduction::{Introductions, new_password};
-pub use self::leader::leader;
-use self::plan::{Plan, Seen, Situation};
-use self::tls::Credentials;
+pub use self::calling::{connect, leader, statuses, voters};
+use self::ports::{Port, keep_accepting};
 
 const POLL: Duration = Duration::from_millis(50);
-/// How often a copy is tried on one barrier. The quorum may be gone, and not give another.
-const COPY_TRIES: usize = 3;
+/// A process that has been killed may hold its folder a moment longer than its ports.
+const LOCK_TRIES: usize = 100;
 
 /// How to run one member of the ledger.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LedgerMember {
     /// Which of `members` this is.
     pub name: String,
-    /// Its folder. Only `etcd` and `etcd.*` within it are ever deleted.
+    /// Its folder. Nothing in it is ever deleted but the ledger's own files.
     pub dir: PathBuf,
     /// Where it listens for clients.
     pub listen: SocketAddr,
     /// Where it listens for the other members.
     pub peer_listen: SocketAddr,
-    /// All the members, this one included. Every member must be given the same ones.
+    /// All the members, this one included. Every member must be given the same names.
     pub members: Vec<Member>,
     /// Its credentials. Both ports serve only callers with a certificate from the same authority.
     pub tls: TlsFiles,
-    /// The etcd to run, if not the one that [`find_etcd`] would choose.
-    pub etcd: Option<PathBuf>,
     /// Whether it may help to found a new, empty ledger. Set it for the first start only.
     pub found: bool,
     /// Members that a cold start is not to wait for. Their disks then count as lost, and if more
@@ -94,7 +74,7 @@ pub struct Member {
 pub struct TlsFiles {
     /// The authority that signed every certificate.
     pub authority: PathBuf,
-    /// The certificate, which names the hosts of all the members.
+    /// The certificate.
     pub certificate: PathBuf,
     /// Its private key.
     pub key: PathBuf,
@@ -106,126 +86,103 @@ impl From<LedgerSecrets> for TlsFiles {
     }
 }
 
+impl TlsFiles {
+    fn credentials(&self) -> Result<Credentials> {
+        let Self { authority, certificate, key } = self.clone();
+        LedgerSecrets { authority, certificate, key }.credentials()
+    }
+}
+
 impl LedgerMember {
-    /// Waits until the member may start, and then replaces this process with etcd.
+    /// Runs the member, until it finds that its folder must be left as it is.
     ///
-    /// The `front` is a command that hands one more argument to [`front()`].
     /// It blocks, and must not be called from async code.
-    pub fn run(self, front: Command) -> Result<Infallible> {
-        hang_up::ignore();
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        let runtime = runtime.map_err(Error::internal)?;
-        let (me, disk) = (self.me()?, Disk::at(&self.dir)?);
-        let mut etcd = etcd::command(&self, me, &disk)?;
-        let password = new_password();
-        let found = runtime.block_on(self.prepare(me, &password, &disk, &mut etcd))?;
-        // This frees the peer port. A name look-up that hangs is not worth waiting for.
+    pub fn run(mut self) -> Result<Infallible> {
+        ignore_hang_ups();
+        self.members.sort_by(|one, other| one.name.cmp(&other.name));
+        // All of a member's work is small steps under one lock, so more threads would only wake each other.
+        let runtime = new_runtime()?;
+        let ended = runtime.block_on(self.serve());
+        // A name look-up or a disk that hangs is not worth waiting for.
         runtime.shutdown_background();
-        front::start(&Self { found, ..self }, password, front, &mut etcd)?;
-        let cause = etcd.exec();
-        Err(invalid!("cannot run {} ({cause}); check the path", etcd.get_program().display()))
+        ended
     }
 
-    /// Returns once it is safe to run `etcd` on the disk, and says whether that is to found a ledger.
-    async fn prepare(
-        &self,
-        me: &Member,
-        password: &str,
-        disk: &Disk,
-        etcd: &mut Command,
-    ) -> Result<bool> {
-        let credentials = Credentials::read(&self.tls)?;
-        let others = Others::connect(self, me, &credentials).await?;
-        let introductions = Introductions::new(self, password, &credentials)?;
-        let census = Census::open(self, me, &credentials, disk, password).await?;
-        let mut last_reason = String::new();
-        let mut absence = Absence::new(self.presume_lost_after);
-        let mut consent = Consent::in_folder(&self.dir);
-        loop {
-            census.retry_disk(me, disk)?;
-            let members = &census.take().await?;
-            let Self { name, found, presumed_lost, .. } = self;
-            let overdue = absence.overdue(members, Instant::now());
-            let overdue = overdue.as_deref();
-            let (may_found, consent_file) = (*found, consent.awaited_file());
-            let situation =
-                Situation { name, may_found, presumed_lost, consent_file, overdue, members };
-            let awaited = match situation.plan() {
-                Plan::Found(token) => {
-                    self.say("founding a new ledger");
-                    etcd::found(etcd, &token);
-                    return disk.wipe().map(|()| true);
-                }
-                Plan::CatchUp => {
-                    match self.catch_up(&census, &introductions, &others, disk).await {
-                        Ok(()) => return disk.adopt().map(|()| false),
-                        Err(obstacle) => format!("a copy of the ledger ({obstacle})"),
-                    }
-                }
-                Plan::Resume | Plan::LendVote
-                    if others.may_send_as_leader(census.end_of_log()).await =>
-                {
-                    "the leader to step down".into()
-                }
-                Plan::LendVote => match census.identity(me).await {
-                    Some(identity) => {
-                        self.warn("most disks are presumed lost; the ledger goes on from the rest");
-                        disk.prepare_empty(identity)?;
-                        return disk.adopt().map(|()| false);
-                    }
-                    None => "the running members to agree on who this one is".into(),
-                },
-                Plan::Resume => {
-                    if let Some(lost) = overdue {
-                        self.warn(&format!("presuming {lost} lost, by --presume-lost-after"));
-                    }
-                    self.say("no quorum is running; starting from this disk, one of the newest");
-                    return Ok(false);
-                }
-                Plan::Disown => {
-                    self.warn("this database differs from the others', and will be replaced");
-                    census.publish(Seen::Damaged);
-                    continue;
-                }
-                Plan::Wait(awaited) => awaited,
+    async fn serve(&self) -> Result<Infallible> {
+        let (me, credentials) = (self.me()?, self.tls.credentials()?);
+        let ports = [
+            (self.listen_on(self.listen, me).await?, Port::Gateways),
+            (self.listen_on(self.peer_listen, me).await?, Port::Members),
+        ];
+        let _lock = self.lock_folder().await?;
+        let names = Vec::from_iter(self.members.iter().map(|member| member.name.clone()));
+        let place_of = |name| names.iter().position(|listed| listed == name).unwrap_or_default();
+        let settings = Settings {
+            place: place_of(&self.name),
+            may_found: self.found,
+            presumed_lost: self.presumed_lost.iter().map(place_of).collect(),
+            presume_lost_after: self.presume_lost_after,
+            seed: Uuid::new_v4().as_u128(),
+            heritage: None,
+            tuning: Tuning::default(),
+            names,
+        };
+        let links = link::links(self.members.iter().map(|of| &of.peer_address), &credentials)?;
+        let folder = Folder::new(&self.dir).map_err(|cause| Error::writing(&self.dir, &cause))?;
+        let member = skyweave_consensus::Member::new(settings, links, Arc::new(folder));
+
+        let acceptor = TlsAcceptor::from(Arc::new(credentials.mutual_server()?));
+        let handshakes = new_runtime()?;
+        for (listener, port) in ports {
+            let listener = {
+                let _entered = handshakes.enter();
+                listener.set_nonblocking(true).and_then(|()| listener.try_into())
             };
-            let states = members.iter().map(|(name, seen)| format!("{name} is {seen}"));
-            let reason =
-                format!("waiting for {awaited} ({})", states.collect::<Vec<_>>().join(", "));
-            if reason != last_reason {
-                self.say(&reason);
+            let (listener, home) = (listener.map_err(Error::internal)?, Handle::current());
+            handshakes.spawn(keep_accepting(listener, port, acceptor.clone(), member.clone(), home));
+        }
+        let thread = thread::Builder::new().name("handshakes".into());
+        thread.spawn(move || handshakes.block_on(std::future::pending::<()>())).map_err(Error::internal)?;
+        // As a task it takes its turn among those of the connections. A panic in it ends the process.
+        let ended = tokio::spawn(async move { member.run().await }).await.map_err(Error::internal)?;
+        Err(invalid!("{ended}"))
+    }
+
+    /// The port may be held by a process that is dying, or the address may have yet to be given to this
+    /// machine. So only an answer from this very member is a reason to give up.
+    async fn listen_on(&self, address: SocketAddr, me: &Member) -> Result<TcpListener> {
+        let mut has_said = false;
+        loop {
+            let cause = match TcpListener::bind(address) {
+                Ok(listener) => return Ok(listener),
+                Err(cause) => cause,
+            };
+            let is_taken = cause.kind() == std::io::ErrorKind::AddrInUse;
+            if is_taken && statuses(std::slice::from_ref(me), &self.tls).await?[0].is_some() {
+                return Err(Error::Unavailable(format!(
+                    "this member is running already, at {}; end it before starting it again",
+                    me.peer_address
+                )));
             }
-            last_reason = reason;
-            tokio::time::sleep(POLL).await;
+            if !std::mem::replace(&mut has_said, true) {
+                tracing::warn!(member = self.name, "waiting to listen on {address} ({cause})");
+            }
+            sleep(POLL).await;
         }
     }
 
-    async fn catch_up(
-        &self,
-        census: &Census<'_>,
-        introductions: &Introductions,
-        others: &Others,
-        disk: &Disk,
-    ) -> Result<()> {
-        // Every try has the others write, and read their whole databases, so none is made in vain.
-        disk.probe().map_err(|cause| Error::writing(&self.dir, &cause))?;
-        // The barrier must be made without the help of a machine that this one replaces.
-        introductions.be_recognised(census.is_blank()).await?;
-        // A cold start must count this member as running from before its barrier, or it could
-        // start one member more than a bare quorum.
-        let before = census.publish(Seen::CatchingUp);
-        let catch_up = async {
-            let barrier = others.commit_barrier().await?;
-            self.say("a quorum is running; taking a copy of the ledger");
-            for _ in 1..COPY_TRIES {
-                if others.copy(barrier, disk).await.is_ok() {
-                    return Ok(());
-                }
-                tokio::time::sleep(POLL).await;
+    /// A folder that cannot be made is no reason to end, for a cold start needs this member's answer.
+    async fn lock_folder(&self) -> Result<Option<File>> {
+        let _ = DirBuilder::new().recursive(true).mode(0o700).create(&self.dir);
+        let _ = File::open(self.dir.join("..")).and_then(|parent| parent.sync_all());
+        let Ok(folder) = File::open(&self.dir) else { return Ok(None) };
+        for _ in 0..LOCK_TRIES {
+            if !matches!(folder.try_lock(), Err(TryLockError::WouldBlock)) {
+                return Ok(Some(folder));
             }
-            others.copy(barrier, disk).await
-        };
-        catch_up.await.inspect_err(|_| drop(census.publish(before)))
+            sleep(POLL).await;
+        }
+        Err(invalid!("another process is using {}; give each a --dir of its own", self.dir.display()))
     }
 
     fn me(&self) -> Result<&Member> {
@@ -246,16 +203,15 @@ impl LedgerMember {
         self.presumed_lost.iter().try_for_each(|name| named(name).map(drop))?;
         named(&self.name)
     }
-
-    fn say(&self, news: &str) {
-        tracing::info!(member = self.name, "{news}");
-    }
-
-    fn warn(&self, news: &str) {
-        tracing::warn!(member = self.name, "{news}");
-    }
 }
 
-fn url(address: impl std::fmt::Display) -> String {
-    format!("https://{address}")
+fn new_runtime() -> Result<Runtime> {
+    Builder::new_current_thread().enable_all().build().map_err(Error::internal)
+}
+
+/// When a shell ends, the kernel sends SIGHUP to the jobs that it leaves paused.
+#[expect(unsafe_code, reason = "the standard library has no way to ignore a signal")]
+fn ignore_hang_ups() {
+    // SAFETY: no handler is installed, so no code of ours runs on the signal.
+    unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
 }

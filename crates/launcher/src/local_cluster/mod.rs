@@ -24,7 +24,6 @@ use self::folder::Folder;
 use self::ports::Ports;
 use self::readiness::wait_until;
 pub use self::shape::{Process, Role, Shape};
-use crate::ledger_member::find_etcd;
 
 /// A process that was killed a moment ago is not taken for a live one if it ends within this.
 const DYING: Duration = Duration::from_secs(3);
@@ -44,7 +43,6 @@ pub struct LocalCluster {
 struct Record {
     shape: Shape,
     processes: Vec<Process>,
-    etcd: PathBuf,
     /// Whether it has ever been ready. From then on, no ledger may be founded in place of its own.
     is_founded: bool,
 }
@@ -197,7 +195,7 @@ impl LocalCluster {
         if let Some(taken) = processes.iter().map(|it| folder.data(it)).find(|dir| dir.exists()) {
             return Err(invalid!("{} is in the way; choose an empty --dir", taken.display()));
         }
-        let record = Record { shape, processes, etcd: find_etcd(None)?, is_founded: false };
+        let record = Record { shape, processes, is_founded: false };
         if !folder.secrets().exists() {
             create_secrets(&folder.secrets(), &[])?;
         }

@@ -180,7 +180,7 @@ fn is_awaited(node: &NodeHealth) -> bool {
     node.trouble.is_some() && node.status != Status::Left
 }
 
-/// A gateway opens its second port last, and a member that waits for a quorum has no other.
+/// A gateway and a member both open their second port last.
 fn is_listening(process: &Process) -> Result<()> {
     let address = process.second_address.as_ref().unwrap_or(&process.address);
     let address = address.parse().map_err(Error::internal)?;

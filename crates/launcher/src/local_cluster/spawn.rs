@@ -8,7 +8,7 @@ use skyweave_error::{Error, Result};
 
 use super::life::Life;
 use super::{LocalCluster, Process, Role, folder};
-use crate::ledger_member::{Member, find_etcd};
+use crate::ledger_member::Member;
 
 impl LocalCluster {
     /// Starts `process` as this same program. The caller holds the lock.
@@ -67,9 +67,7 @@ impl LocalCluster {
                     let Member { name, client_address, peer_address } = as_member(other);
                     format!("--member={name}={client_address},{peer_address}")
                 }))
-                .args((!self.record.is_founded).then_some("--found"))
-                .arg("--etcd")
-                .arg(find_etcd(Some(&self.record.etcd)).or_else(|_| find_etcd(None))?),
+                .args((!self.record.is_founded).then_some("--found")),
         };
         Ok(command)
     }

@@ -1,17 +1,16 @@
 //! `skyweave gateway`: a process that serves clients, over gRPC and HTTP.
 
-use std::fs;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use skyweave_client::TilingPolicy;
 use skyweave_cluster::{DirectRoute, Settings, Upkeep, Workers};
-use skyweave_error::{Result, invalid};
-use skyweave_ledger::{EtcdAccess, EtcdLog, EtcdTls, Ledger};
+use skyweave_error::Result;
+use skyweave_launcher::ledger_member::connect;
+use skyweave_ledger::Ledger;
 use skyweave_protocol::Seal;
-use skyweave_security::{Credentials, GatewaySecrets, LEDGER_NAME, check_exposure};
+use skyweave_security::{GatewaySecrets, check_exposure};
 use skyweave_store::{Scratch, watch_own_disk};
 use skyweave_web::{Readers, serve_web};
 use skyweave_wire::{connect_as_gateway, listen, serve_gateway};
@@ -49,25 +48,6 @@ pub(crate) struct Gateway {
     options: GatewayOptions,
     #[command(flatten)]
     limits: LimitOptions,
-    #[command(flatten)]
-    etcd: EtcdOptions,
-}
-
-#[derive(clap::Args)]
-#[command(next_help_heading = "A site's own etcd")]
-struct EtcdOptions {
-    /// Keep the ledger's keys under this prefix
-    #[arg(long, value_name = "PREFIX", default_value = "skyweave")]
-    ledger_prefix: String,
-    /// The authority of etcd's certificates
-    #[arg(long, value_name = "PEM", requires = "ledger_certificate")]
-    ledger_authority: Option<PathBuf>,
-    /// The certificate to show to etcd
-    #[arg(long, value_name = "PEM", requires = "ledger_key")]
-    ledger_certificate: Option<PathBuf>,
-    /// That certificate's key
-    #[arg(long, value_name = "PEM", requires = "ledger_authority")]
-    ledger_key: Option<PathBuf>,
 }
 
 impl Gateway {
@@ -79,12 +59,7 @@ impl Gateway {
     }
 
     async fn serve(&self, secrets: GatewaySecrets) -> Result<()> {
-        let log = EtcdLog::connect(EtcdAccess {
-            endpoints: self.ledger.clone(),
-            prefix: self.etcd.ledger_prefix.clone(),
-            tls: Some(self.etcd.tls(&secrets)?),
-        });
-        let ledger = Ledger::new(Arc::new(log.await?));
+        let ledger = Ledger::new(Arc::new(connect(&self.ledger, &secrets.ledger())?));
         let settings = self.settings(&secrets);
         let nodes = connect_as_gateway(&secrets, settings.direct.is_some());
         watch_own_disk(&self.server.dir)?;
@@ -136,28 +111,5 @@ impl Gateway {
                 authority_pem: secrets.nodes_authority_pem(),
             }),
         }
-    }
-}
-
-impl EtcdOptions {
-    fn tls(&self, secrets: &GatewaySecrets) -> Result<EtcdTls> {
-        let (Some(authority), Some(certificate), Some(key)) =
-            (&self.ledger_authority, &self.ledger_certificate, &self.ledger_key)
-        else {
-            let Credentials { authority_pem, certificate_pem, key_pem } = secrets.ledger();
-            let server_name = Some(LEDGER_NAME.into());
-            return Ok(EtcdTls { authority_pem, certificate_pem, key_pem, server_name });
-        };
-        let read = |path: &Path| {
-            fs::read(path).map_err(|cause| {
-                invalid!("cannot read {} ({cause}); check the path", path.display())
-            })
-        };
-        Ok(EtcdTls {
-            authority_pem: read(authority)?,
-            certificate_pem: read(certificate)?,
-            key_pem: read(key)?,
-            server_name: None,
-        })
     }
 }

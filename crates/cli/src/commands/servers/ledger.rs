@@ -1,13 +1,11 @@
-//! `skyweave ledger`: a process that becomes one member of the ledger's etcd.
+//! `skyweave ledger`: a process that is one member of a cluster's ledger.
 
-use std::env;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::process::{self, Command, Stdio};
 use std::time::Duration;
 
-use skyweave_error::{Error, Result, invalid};
-use skyweave_launcher::ledger_member::{LedgerMember, Member, front, guard};
+use skyweave_error::{Result, invalid};
+use skyweave_launcher::ledger_member::{LedgerMember, Member};
 use skyweave_security::LedgerSecrets;
 
 use super::{LevelFilter, ServerOptions, prepare_process};
@@ -63,8 +61,8 @@ pub(crate) struct Ledger {
     /// [default: wait for ever]
     #[arg(long, value_name = "SECONDS", value_parser = values::seconds)]
     presume_lost_after: Option<Duration>,
-    /// The etcd to run [default: SKYWEAVE_ETCD, or the one beside this program or on PATH]
-    #[arg(long, value_name = "PATH")]
+    /// Has no effect. The ledger once ran on etcd, and sites' command lines still name one
+    #[arg(long, value_name = "PATH", hide = true)]
     etcd: Option<PathBuf>,
     #[command(flatten)]
     server: ServerOptions,
@@ -72,14 +70,9 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     pub(crate) fn run(self) -> Result<()> {
-        let Self { name, listen, peer_listen, members, found, etcd, server, .. } = self;
+        let Self { name, listen, peer_listen, members, found, server, .. } = self;
         let (dir, tls) = (server.dir, LedgerSecrets::load(&server.secrets)?.into());
         prepare_process(LevelFilter::INFO)?;
-        let program = env::current_exe().map_err(Error::internal)?;
-        let (mut front, mut guard) = (Command::new(&program), Command::new(&program));
-        front.arg("ledger-front");
-        guard.arg("ledger-guard").arg(&dir).arg(process::id().to_string());
-        guard.stdin(Stdio::null()).stdout(Stdio::null()).spawn().map_err(Error::internal)?;
         let member = LedgerMember {
             name,
             dir,
@@ -87,37 +80,11 @@ impl Ledger {
             peer_listen,
             members,
             tls,
-            etcd,
             found,
             presumed_lost: self.presume_lost,
             presume_lost_after: self.presume_lost_after,
         };
-        match member.run(front)? {}
-    }
-}
-
-/// Hold the ports of a member of the ledger, and check its callers. The member starts this itself
-#[derive(clap::Args)]
-pub(crate) struct LedgerFront {
-    orders: String,
-}
-
-impl LedgerFront {
-    pub(crate) fn run(self) -> Result<()> {
-        prepare_process(LevelFilter::INFO).and_then(|()| front(&self.orders))
-    }
-}
-
-/// Pause a member of the ledger while its disk is nearly full. The member starts this itself
-#[derive(clap::Args)]
-pub(crate) struct LedgerGuard {
-    dir: PathBuf,
-    member: u32,
-}
-
-impl LedgerGuard {
-    pub(crate) fn run(self) -> Result<()> {
-        prepare_process(LevelFilter::INFO).map(|()| guard(&self.dir, self.member))
+        match member.run()? {}
     }
 }
 

@@ -22,7 +22,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
 pub(super) use self::gateway::Gateway;
-pub(super) use self::ledger::{Ledger, LedgerFront, LedgerGuard};
+pub(super) use self::ledger::Ledger;
 use self::log::Log;
 pub(super) use self::node::Node;
 pub(super) use self::serve::Serve;

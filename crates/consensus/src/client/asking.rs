@@ -1,0 +1,126 @@
+//! Getting an answer from whichever member can give one.
+//!
+//! A request goes to the member that last answered its kind. If that one fails or is silent, a copy
+//! goes to the next, and none is withdrawn. All members share one log, so copies do not help while
+//! that is merely slow. The wait before a copy therefore grows with the time that answers take.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use crate::member::HOLD;
+use crate::protocol::{Ask, Failure, Link, Request, Said};
+
+pub(super) const PATIENCE: Duration = Duration::from_secs(5);
+const HEDGE: Duration = Duration::from_millis(100);
+const LONGEST_HEDGE: Duration = Duration::from_secs(1);
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(5);
+/// No copy is sent this near the deadline. It would be cut off unanswered, and so leave in doubt a
+/// request that every member had refused.
+const LAST_ANSWERS: Duration = HOLD.saturating_add(Duration::from_millis(500));
+
+/// A request that no member answered.
+pub(super) struct Unanswered {
+    pub(super) reason: String,
+    /// Whether some copy of it may have taken effect, or may yet.
+    pub(super) is_in_doubt: bool,
+}
+
+pub(super) fn no_quorum(last_failure: &str) -> String {
+    format!(
+        "no quorum of the ledger served a request in {PATIENCE:?} ({last_failure}); \
+         check that most of its members are running and can be reached"
+    )
+}
+
+/// The members, and which of them is asked first.
+pub(super) struct Route {
+    links: Vec<Arc<dyn Link>>,
+    first: Mutex<usize>,
+    /// When a request was last answered, and how long others are given because of that.
+    last_answer: Mutex<Option<(Instant, Duration)>>,
+}
+
+impl Route {
+    pub(super) fn new(links: Vec<Arc<dyn Link>>, first: usize) -> Self {
+        Self { links, first: first.into(), last_answer: Mutex::default() }
+    }
+
+    pub(super) fn links(&self) -> &[Arc<dyn Link>] {
+        &self.links
+    }
+
+    pub(super) fn prefer(&self, member: usize) {
+        *self.first.lock() = member;
+    }
+
+    /// Twice as long as answers have lately taken, unless there has been none for as long.
+    fn hedge(&self) -> Duration {
+        let recent = self.last_answer.lock().filter(|(at, hedge)| at.elapsed() < *hedge);
+        recent.map_or(HEDGE, |(_, hedge)| hedge.max(HEDGE))
+    }
+
+    /// The first answer, and whether another copy may have taken effect as well.
+    pub(super) async fn ask(&self, ask: Ask, deadline: Instant) -> Result<(Said, bool), Unanswered> {
+        let (request, began, first) = (&Request(ask), Instant::now(), *self.first.lock());
+        if self.links.is_empty() {
+            let reason = "the ledger has no members; give their addresses".into();
+            return Err(Unanswered { reason, is_in_doubt: false });
+        }
+        let send = async |turn: usize| {
+            let (member, sent) = ((first + turn) % self.links.len(), Instant::now());
+            (member, self.links[member].call(request).await, sent.elapsed())
+        };
+        let mut copies = FuturesUnordered::from_iter([send(0)]);
+        // From when the silence counts, and when a copy is due that replaces one which has failed.
+        let (mut turn, mut silent_since, mut next_retry) = (1, began, deadline);
+        let (mut is_in_doubt, mut last_failure) = (false, "none answered".to_owned());
+        let mut hopeless = None;
+        let reason = loop {
+            let now = Instant::now();
+            let is_winding_up = now + LAST_ANSWERS >= deadline;
+            if now >= deadline || (is_winding_up && copies.is_empty()) {
+                break hopeless.unwrap_or_else(|| no_quorum(&last_failure));
+            }
+            // Waits lengthen, so that copies do not bury a ledger that is only slow.
+            let backoff = (now - began) / 16;
+            let next_copy =
+                if is_winding_up { deadline } else { next_retry.min(silent_since + self.hedge()) };
+            if now >= next_copy {
+                copies.push(send(turn));
+                (turn, silent_since, next_retry) = (turn + 1, now + backoff, deadline);
+                continue;
+            }
+            let (member, reply, waited) = tokio::select! {
+                biased;
+                Some(answered) = copies.next() => answered,
+                () = sleep_until(next_copy) => continue,
+            };
+            let cause = match reply {
+                Ok(answer) => {
+                    let hedge = (2 * waited).clamp(self.hedge() * 3 / 4, LONGEST_HEDGE);
+                    *self.last_answer.lock() = Some((Instant::now(), hedge));
+                    if member != first {
+                        self.prefer(member);
+                    }
+                    return Ok((answer.0, is_in_doubt || !copies.is_empty()));
+                }
+                // One member may be all that is left of another ledger, so a second is asked too.
+                Err(Failure::Hopeless(reason)) if hopeless.is_some() => break reason,
+                Err(Failure::Hopeless(reason)) => hopeless.insert(reason).clone(),
+                Err(Failure::Refused(cause)) => cause,
+                Err(Failure::Lost(cause)) => {
+                    is_in_doubt = true;
+                    cause
+                }
+            };
+            last_failure = format!("{}: {cause}", self.links[member].name());
+            next_retry = next_retry.min(Instant::now() + PAUSE_AFTER_REFUSAL + backoff);
+        };
+        Err(Unanswered { reason, is_in_doubt: is_in_doubt || !copies.is_empty() })
+    }
+}

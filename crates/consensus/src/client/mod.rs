@@ -1,0 +1,318 @@
+//! What a gateway holds: appending at most once, pinning, reading and storing checkpoints.
+//!
+//! Proposals go to the leader, and bring back the entries that the client lacks. Pins and reads go
+//! to a member that each client picks at random, so that following the log is spread over all five.
+
+mod asking;
+mod window;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::stream::{self, FuturesUnordered};
+use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use self::asking::{PATIENCE, Route, no_quorum};
+use self::window::Window;
+use crate::protocol::{Ask, Link, News, Outcome, Proposal, Request, Said, Seen, Value, Wanted};
+use crate::record::Content;
+
+/// How many of a client's proposals are with the members at once.
+const TURNS: usize = 256;
+/// Only this many of them ask for entries. In a crowd, each would bring back those of all the others.
+const TURNS_THAT_READ: usize = 4;
+const PIECES_AT_ONCE: usize = 4;
+/// What was seen longer ago than this may have been trimmed, and a proposal that names it could end
+/// in needless doubt.
+const SEEN_KEEPS_FOR: Duration = Duration::from_secs(10);
+const LOOK_FOR_THE_LEADER_EVERY: Duration = Duration::from_secs(1);
+const ROLL_CALL: Duration = Duration::from_secs(2);
+/// After each piece of a checkpoint, the client rests twice as long as that took, but at most this.
+const LONGEST_REST: Duration = Duration::from_millis(100);
+/// Only a checkpoint that is stored in the course of a try can spoil it.
+const MOST_TRIES: usize = 16;
+
+/// Why an append did not succeed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AppendError {
+    /// The entry is not in the log, and never will be.
+    Refused(String),
+    /// It may be in the log, or may yet get there.
+    InDoubt(String),
+}
+
+impl AppendError {
+    fn reason(self) -> String {
+        let (Self::Refused(reason) | Self::InDoubt(reason)) = self;
+        reason
+    }
+}
+
+/// What a follower must apply, in order, to catch up. Each part comes with its position.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stretch {
+    /// If present, this replaces all that the follower knew.
+    pub checkpoint: Option<(u64, Vec<u8>)>,
+    /// The entries that come next.
+    pub entries: Vec<(u64, Vec<u8>)>,
+}
+
+/// A handle on a ledger. A call moves from member to member, and gives up after five seconds.
+///
+/// It belongs to the first ledger that answers it, and refuses any other, or an older copy of that one.
+pub struct Client {
+    writes: Arc<Route>,
+    reads: Route,
+    identity: u128,
+    piece_bytes: usize,
+    names_made: AtomicU64,
+    turns: Semaphore,
+    is_quorum_missed: AtomicBool,
+    /// The newest entry that it has heard of, and when a member last told it of the newest.
+    seen: Mutex<Option<(Seen, Instant)>>,
+    window: Mutex<Window>,
+    pins_sent: AtomicU64,
+    /// The last pin to succeed: its number among those sent, its answer and the checkpoint's position.
+    last_pin: tokio::sync::Mutex<(u64, u64, u64)>,
+    last_search: Mutex<Option<Instant>>,
+}
+
+impl Client {
+    /// A client of these members. No other client may ever have the same `identity`.
+    pub fn new(links: Vec<Arc<dyn Link>>, identity: u128, tuning: crate::Tuning) -> Self {
+        let home = (identity % links.len().max(1) as u128) as usize;
+        Self {
+            writes: Route::new(links.clone(), home).into(),
+            reads: Route::new(links, home),
+            identity,
+            piece_bytes: tuning.piece_bytes,
+            names_made: AtomicU64::default(),
+            turns: Semaphore::new(TURNS),
+            is_quorum_missed: AtomicBool::default(),
+            seen: Mutex::default(),
+            window: Mutex::default(),
+            pins_sent: AtomicU64::default(),
+            last_pin: tokio::sync::Mutex::default(),
+            last_search: Mutex::default(),
+        }
+    }
+
+    /// Appends an entry at most once, and gives its position.
+    pub async fn append(&self, entry: Vec<u8>) -> Result<u64, AppendError> {
+        let (pieces, rest) = self.cut(entry);
+        let pieces = stream::iter(pieces).map(|piece| self.propose(Content::Piece, piece));
+        // Nothing that becomes of the pieces can put the entry in the log.
+        let pieces = pieces.buffered(PIECES_AT_ONCE).try_collect().await;
+        let pieces = pieces.map_err(|failure| AppendError::Refused(failure.reason()))?;
+        self.propose(Content::Entry { pieces }, rest).await
+    }
+
+    /// The position of an entry (0 if there is none) no older than any append that returned before
+    /// this call began. It writes nothing.
+    pub async fn pin(&self) -> Result<u64, String> {
+        Ok(self.pin_by(Instant::now() + PATIENCE).await?.0)
+    }
+
+    /// Every entry later than `after` and no later than `through`, which the log must have reached.
+    ///
+    /// If some have been trimmed, or `after` is 0, it begins with the newest checkpoint, if there is one.
+    pub async fn read(&self, after: u64, through: u64) -> Result<Stretch, String> {
+        if through <= after {
+            return Ok(Stretch::default());
+        } else if let Some(entries) = self.window.lock().read(after, through) {
+            return Ok(Stretch { checkpoint: None, entries });
+        }
+        let (mut stretch, mut reached, mut spoiled) = (Stretch::default(), after, 0);
+        while reached < through {
+            let news = self.ask_to_read(Wanted::Between(reached, through), Instant::now() + PATIENCE).await?;
+            let Some(page) = news.page else { break };
+            let values = page.checkpoint.iter().chain(&page.entries).map(|of| self.fetch(of));
+            let values: Vec<_> = stream::iter(Vec::from_iter(values)).buffered(PIECES_AT_ONCE).try_collect().await?;
+            let Some(mut values) = values.into_iter().collect::<Option<Vec<_>>>() else {
+                spoiled += 1;
+                if spoiled == MOST_TRIES {
+                    return Err("folds of the ledger kept overtaking a read; try again".into());
+                }
+                continue;
+            };
+            if page.checkpoint.is_some() {
+                stretch = Stretch { checkpoint: Some(values.remove(0)), entries: Vec::new() };
+            }
+            stretch.entries.extend(values);
+            reached = page.through;
+            if reached >= news.seen.head {
+                break;
+            }
+        }
+        self.window.lock().advance(reached);
+        Ok(stretch)
+    }
+
+    /// Stores the state after `position` as a checkpoint, unless there is one as new. The members
+    /// then drop the entries through the checkpoint before it.
+    pub async fn fold(&self, position: u64, state: Vec<u8>) -> Result<(), String> {
+        let (head, newest) = self.pin_by(Instant::now() + PATIENCE).await?;
+        if position > head {
+            return Err(format!(
+                "the ledger has gone back from position {position} to {head}; restore its newest copy"
+            ));
+        } else if position <= newest {
+            return Ok(());
+        }
+        let ((parts, rest), mut pieces) = (self.cut(state), Vec::new());
+        for piece in parts {
+            let began = Instant::now();
+            pieces.push(self.propose(Content::Piece, piece).await.map_err(AppendError::reason)?);
+            // Commits wait while the leader sends a piece, and nobody waits for a checkpoint.
+            sleep(LONGEST_REST.min(began.elapsed() * 2)).await;
+        }
+        let published = self.propose(Content::Checkpoint { position, pieces }, rest).await;
+        published.map(drop).map_err(AppendError::reason)
+    }
+
+    /// The names of the members that do not vote, or cannot keep up with the log.
+    pub async fn absent_members(&self) -> Vec<String> {
+        let read = &Request(Ask::Read { seen: self.last_seen(), wanted: Wanted::Nothing });
+        let name_if_absent = async |link: &Arc<dyn Link>| {
+            let serves = async {
+                link.call(read).await.ok()?;
+                link.call(&Request::status()).await.ok()?.into_status().filter(|of| of.is_voting())
+            };
+            timeout(ROLL_CALL, serves).await.ok().flatten().is_none().then(|| link.name().to_owned())
+        };
+        let calls = Vec::from_iter(self.reads.links().iter().map(name_if_absent));
+        join_all(calls).await.into_iter().flatten().collect()
+    }
+
+    /// The pieces of a value, and the rest, which goes with the slot that names them.
+    fn cut(&self, value: Vec<u8>) -> (Vec<Bytes>, Bytes) {
+        let (mut pieces, mut rest) = (Vec::new(), Bytes::from(value));
+        while rest.len() > self.piece_bytes {
+            pieces.push(rest.split_to(self.piece_bytes));
+        }
+        (pieces, rest)
+    }
+
+    /// Commits one slot, and gives its index.
+    async fn propose(&self, content: Content, data: Bytes) -> Result<u64, AppendError> {
+        let patience = Instant::now() + PATIENCE;
+        let _turn = self.turns.acquire().await;
+        if self.is_quorum_missed.load(Relaxed) {
+            // A member that is paused or cut off keeps what it is sent, and says nothing. So a pin goes
+            // first, whose fate does not matter. The wait for a turn counts against its patience.
+            self.pin_by(patience).await.map_err(AppendError::Refused)?;
+        } else if self.seen.lock().is_none_or(|(_, at)| at.elapsed() > SEEN_KEEPS_FOR) {
+            self.pin().await.map_err(AppendError::Refused)?;
+        }
+        let overtaken = || "the ledger kept overtaking an append; try again".to_owned();
+        for _ in 0..MOST_TRIES {
+            let Some(seen) = self.last_seen() else { break };
+            let name = (self.identity, self.names_made.fetch_add(1, Relaxed));
+            let may_read = self.turns.available_permits() + TURNS_THAT_READ >= TURNS;
+            let wanted = if may_read { self.window.lock().wanted() } else { Wanted::Nothing };
+            let proposal = Proposal { name, seen, content: content.clone(), data: data.clone(), wanted };
+            let answered = self.writes.ask(Ask::Propose(proposal), Instant::now() + PATIENCE).await;
+            self.is_quorum_missed.store(answered.is_err(), Relaxed);
+            let (said, is_in_doubt) = answered.map_err(|failure| match failure.is_in_doubt {
+                true => AppendError::InDoubt(failure.reason),
+                false => AppendError::Refused(failure.reason),
+            })?;
+            let Said::Proposed { outcome, mut news, was_forwarded } = said else {
+                return Err(AppendError::InDoubt(ANOTHER_BUILD.into()));
+            };
+            self.hear(wanted, &mut news);
+            if was_forwarded {
+                self.look_for_the_leader();
+            }
+            match outcome {
+                Outcome::Placed(index) => return Ok(index),
+                Outcome::Void => break,
+                Outcome::Overtaken if is_in_doubt => {
+                    return Err(AppendError::InDoubt("the ledger was folded while an answer was lost".into()));
+                }
+                Outcome::Overtaken => {}
+            }
+        }
+        Err(AppendError::Refused(overtaken()))
+    }
+
+    /// The newest entry's position and the newest checkpoint's. Callers that wait together share a call.
+    async fn pin_by(&self, deadline: Instant) -> Result<(u64, u64), String> {
+        let sent_before = self.pins_sent.load(std::sync::atomic::Ordering::SeqCst);
+        let last_pin = timeout_at(deadline, self.last_pin.lock()).await;
+        let mut last_pin = last_pin.map_err(|_| no_quorum("none answered"))?;
+        if last_pin.0 <= sent_before {
+            let number = self.pins_sent.fetch_add(1, std::sync::atomic::Ordering::SeqCst) + 1;
+            let wanted = self.window.lock().wanted();
+            let news = self.ask_to_read(wanted, deadline).await?;
+            *last_pin = (number, news.seen.head, news.checkpoint_position);
+        }
+        Ok((last_pin.1, last_pin.2))
+    }
+
+    async fn ask_to_read(&self, wanted: Wanted, deadline: Instant) -> Result<News, String> {
+        let answered = self.reads.ask(Ask::Read { seen: self.last_seen(), wanted }, deadline).await;
+        self.is_quorum_missed.store(answered.is_err(), Relaxed);
+        let (Said::Read(mut news), _) = answered.map_err(|failure| failure.reason)? else {
+            return Err(ANOTHER_BUILD.into());
+        };
+        self.hear(wanted, &mut news);
+        Ok(news)
+    }
+
+    /// The whole of a value, unless some of its pieces have been cut away.
+    async fn fetch(&self, value: &Value) -> Result<Option<(u64, Vec<u8>)>, String> {
+        let ask = |mark| self.reads.ask(Ask::Piece(mark), Instant::now() + PATIENCE);
+        let mut pieces = stream::iter(value.pieces.clone()).map(ask).buffered(PIECES_AT_ONCE);
+        let mut whole = Vec::with_capacity(value.pieces.len() * self.piece_bytes + value.data.len());
+        while let Some(answered) = pieces.next().await {
+            let (Said::Piece(Some(piece)), _) = answered.map_err(|failure| failure.reason)? else {
+                return Ok(None);
+            };
+            whole.extend_from_slice(&piece.data);
+        }
+        whole.extend_from_slice(&value.data);
+        Ok(Some((value.position, whole)))
+    }
+
+    fn last_seen(&self) -> Option<Seen> {
+        self.seen.lock().map(|(seen, _)| seen)
+    }
+
+    fn hear(&self, wanted: Wanted, news: &mut News) {
+        let mut seen = self.seen.lock();
+        let newest = seen.map(|(old, _)| old).filter(|old| old.head > news.seen.head);
+        *seen = Some((newest.unwrap_or(news.seen), Instant::now()));
+        if let Some(page) = news.page.take_if(|_| matches!(wanted, Wanted::After(_))) {
+            self.window.lock().extend(wanted, page);
+        }
+    }
+
+    /// Has later proposals go straight to the leader, if that answers this client.
+    fn look_for_the_leader(&self) {
+        let mut last_search = self.last_search.lock();
+        if last_search.is_some_and(|at| at.elapsed() < LOOK_FOR_THE_LEADER_EVERY) {
+            return;
+        }
+        *last_search = Some(Instant::now());
+        let route = self.writes.clone();
+        tokio::spawn(timeout(LOOK_FOR_THE_LEADER_EVERY, async move {
+            let leads = async |member: usize| {
+                let status = route.links()[member].call(&Request::status()).await.ok()?.into_status()?;
+                status.is_leader().then_some(member)
+            };
+            let mut answers = FuturesUnordered::from_iter((0..route.links().len()).map(leads));
+            while let Some(answer) = answers.next().await {
+                answer.into_iter().for_each(|leader| route.prefer(leader));
+            }
+        }));
+    }
+}
+
+const ANOTHER_BUILD: &str = "a member of the ledger gave an answer of the wrong kind; run one build everywhere";

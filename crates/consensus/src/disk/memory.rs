@@ -1,0 +1,157 @@
+//! A disk in memory for simulations, which can be slow, full, copied, damaged and robbed of power.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::Disk;
+
+/// A loss of power keeps or loses each stretch of this many bytes that was not synced.
+const SECTOR_BYTES: usize = 64;
+
+/// A [`Disk`] for simulations. Its clones are the same disk.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<Mutex<Contents>>);
+
+#[derive(Clone, Default)]
+struct Contents {
+    files: BTreeMap<String, File>,
+    delay: Duration,
+    is_full: bool,
+    is_stuck: bool,
+}
+
+#[derive(Clone, Default)]
+struct File {
+    bytes: Vec<u8>,
+    /// Where there have been writes since the last sync, and what was there before each.
+    unsynced: Vec<(usize, Vec<u8>)>,
+}
+
+impl MemoryDisk {
+    /// Another disk with the same files, as a snapshot of a volume would be.
+    #[must_use]
+    pub fn copy(&self) -> Self {
+        let files = self.0.lock().files.clone();
+        Self(Arc::new(Mutex::new(Contents { files, ..Contents::default() })))
+    }
+
+    /// Makes every sync take this long.
+    pub fn set_delay(&self, delay: Duration) {
+        self.0.lock().delay = delay;
+    }
+
+    /// Makes every write fail, or succeed again.
+    pub fn set_full(&self, is_full: bool) {
+        self.0.lock().is_full = is_full;
+    }
+
+    /// Makes every sync wait, or go on again.
+    pub fn set_stuck(&self, is_stuck: bool) {
+        self.0.lock().is_stuck = is_stuck;
+    }
+
+    /// Undoes each sector of the unsynced writes of which `is_lost` says so.
+    pub fn lose_power(&self, mut is_lost: impl FnMut() -> bool) {
+        for File { bytes, unsynced } in self.0.lock().files.values_mut() {
+            for (offset, before) in unsynced.drain(..).rev() {
+                let now = bytes.get_mut(offset..).unwrap_or_default().chunks_mut(SECTOR_BYTES);
+                for (now, before) in now.zip(before.chunks(SECTOR_BYTES)).filter(|_| is_lost()) {
+                    now.iter_mut().zip(before).for_each(|(now, before)| *now = *before);
+                }
+            }
+        }
+    }
+
+    /// Flips a bit in a part of a file that is in use. `choose` gives a number below its argument.
+    pub fn flip_a_bit(&self, mut choose: impl FnMut(usize) -> usize) {
+        let mut contents = self.0.lock();
+        let files = contents.files.values_mut().map(|file| &mut file.bytes);
+        let mut used = Vec::from_iter(files.filter_map(|bytes| {
+            let last = bytes.iter().rposition(|byte| *byte != 0)?;
+            Some(&mut bytes[..=last])
+        }));
+        if !used.is_empty() {
+            let bytes = used.swap_remove(choose(used.len()));
+            bytes[choose(bytes.len())] ^= 1 << choose(8);
+        }
+    }
+
+    /// How much its files take.
+    pub fn bytes_used(&self) -> usize {
+        self.0.lock().files.values().map(|file| file.bytes.len()).sum()
+    }
+
+    async fn sync(&self) -> io::Result<()> {
+        while self.0.lock().is_stuck {
+            sleep(Duration::from_millis(100)).await;
+        }
+        let delay = self.0.lock().delay;
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
+        if self.0.lock().is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn with<T>(&self, name: &str, work: impl FnOnce(&mut File) -> T) -> io::Result<T> {
+        self.0.lock().files.get_mut(name).map(work).ok_or(io::ErrorKind::NotFound.into())
+    }
+}
+
+#[async_trait]
+impl Disk for MemoryDisk {
+    fn describe(&self, name: &str) -> String {
+        name.into()
+    }
+
+    async fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.0.lock().files.keys().cloned().collect())
+    }
+
+    async fn read(&self, name: &str) -> io::Result<Vec<u8>> {
+        self.with(name, |file| file.bytes.clone())
+    }
+
+    async fn create(&self, name: &str, bytes: usize) -> io::Result<()> {
+        self.replace(name, vec![0; bytes]).await
+    }
+
+    async fn write(
+        &self,
+        name: &str,
+        offset: usize,
+        bytes: Vec<u8>,
+        syncs: bool,
+    ) -> io::Result<()> {
+        self.with(name, |file| {
+            let end = offset + bytes.len();
+            file.bytes.resize(file.bytes.len().max(end), 0);
+            file.unsynced.push((offset, file.bytes[offset..end].to_vec()));
+            file.bytes[offset..end].copy_from_slice(&bytes);
+        })?;
+        if syncs {
+            self.sync().await?;
+            self.with(name, |file| file.unsynced.clear())?;
+        }
+        Ok(())
+    }
+
+    async fn replace(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        self.sync().await?;
+        self.0.lock().files.insert(name.into(), File { bytes, unsynced: Vec::new() });
+        Ok(())
+    }
+
+    async fn shorten(&self, name: &str, bytes: usize) -> io::Result<()> {
+        self.with(name, |file| file.bytes.truncate(bytes))
+    }
+
+    async fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.lock().files.remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into())
+    }
+}

@@ -1,0 +1,254 @@
+//! Making a member's files follow its log.
+//!
+//! The files are a chain, each of which names the one before it and where that one ends. Records are
+//! only ever added, to files that are already full of zeros, so one sync of data makes any number of
+//! slots durable. After a restart or a failed write the next record goes into a new file, so nothing
+//! that a crash left behind is ever written next to.
+
+mod format;
+mod recover;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use tokio::sync::{Mutex, Notify};
+
+pub(crate) use self::format::{Extent, Label};
+use self::format::{Batch, Body, LABEL, Reader, damage, encode_label, file_name, file_number};
+pub(crate) use self::recover::{Found, recover};
+use crate::Disk;
+use crate::record::Slot;
+
+const PROBE: &str = "probe";
+
+/// What the files lack.
+pub(crate) struct Changes {
+    pub(crate) label: Label,
+    pub(crate) slots: Vec<Slot>,
+    pub(crate) scope: Scope,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Scope {
+    /// The slots continue those that the files have.
+    Later,
+    /// They are the whole log, of which the files have nothing.
+    Replacing,
+    /// They are the whole log, and the files that have it are kept until it is written again.
+    Mending,
+}
+
+/// The supply of zeroed files.
+pub(crate) struct Spares {
+    disk: Arc<dyn Disk>,
+    file_bytes: usize,
+    /// The number of the next file, and whether that has been made.
+    next: Mutex<(u64, bool)>,
+    taken: Notify,
+}
+
+impl Spares {
+    pub(crate) fn new(disk: Arc<dyn Disk>, file_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { disk, file_bytes, next: Mutex::new((1, false)), taken: Notify::new() })
+    }
+
+    async fn take(&self) -> io::Result<u64> {
+        let mut next = self.next.lock().await;
+        let (number, is_made) = *next;
+        if !is_made {
+            self.disk.create(&file_name(number), self.file_bytes).await?;
+        }
+        *next = (number + 1, false);
+        self.taken.notify_one();
+        Ok(number)
+    }
+
+    /// Makes each file ahead of its use. If that fails, it is tried again when the file is needed.
+    pub(crate) async fn keep_ready(&self) {
+        loop {
+            self.taken.notified().await;
+            let mut next = self.next.lock().await;
+            next.1 = next.1 || self.disk.create(&file_name(next.0), self.file_bytes).await.is_ok();
+        }
+    }
+}
+
+/// A member's files, as the one task that writes them knows them.
+pub(crate) struct Files {
+    spares: Arc<Spares>,
+    /// The label as it is on the disk, with the number of the first file.
+    label: Option<(Label, u64)>,
+    /// Each file of the log, with the highest index that it has a slot for.
+    chain: VecDeque<(Extent, u64)>,
+    tail: Tail,
+}
+
+/// What may be done with the last file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Tail {
+    /// An earlier process wrote it, and may not have synced it.
+    Inherited,
+    Closed,
+    /// Records can be added, at this offset. That is beyond its extent after a `Body::Synced`.
+    Open(usize),
+}
+
+impl Files {
+    pub(crate) fn new(spares: Arc<Spares>) -> Self {
+        Self { spares, label: None, chain: VecDeque::new(), tail: Tail::Closed }
+    }
+
+    fn disk(&self) -> &dyn Disk {
+        &*self.spares.disk
+    }
+
+    /// Succeeds if the disk takes writes, and all that was found on it is durable. It alters nothing.
+    pub(crate) async fn probe(&mut self) -> io::Result<()> {
+        self.disk().replace(PROBE, vec![0]).await?;
+        self.disk().remove(PROBE).await?;
+        if let (Tail::Inherited, Some((last, _))) = (self.tail, self.chain.back()) {
+            self.disk().write(&file_name(last.number), 0, Vec::new(), true).await?;
+            self.tail = Tail::Closed;
+        }
+        Ok(())
+    }
+
+    /// Makes the changes durable. If it fails, they or later ones can be saved again.
+    pub(crate) async fn save(&mut self, Changes { label, slots, scope }: Changes) -> io::Result<()> {
+        if self.tail == Tail::Inherited {
+            self.probe().await?;
+        }
+        let mut first_file = self.label.as_ref().map_or(0, |(_, first_file)| *first_file);
+        if scope != Scope::Later {
+            self.tail = Tail::Closed;
+            first_file = self.skip_used_numbers().await?;
+        }
+        if scope == Scope::Replacing {
+            self.chain.clear();
+            self.relabel(&label, first_file).await?;
+        }
+        self.append(label.ledger, slots).await?;
+        let is_cut = |(_, highest): &&(Extent, u64)| *highest <= label.base.mark.index;
+        let cut = self.chain.iter().rev().skip(1).rev().take_while(is_cut).last();
+        first_file = first_file.max(cut.map_or(0, |(extent, _)| extent.number + 1));
+        self.relabel(&label, first_file).await
+    }
+
+    /// Gives a number that is above those of all the files that have been written to.
+    async fn skip_used_numbers(&self) -> io::Result<u64> {
+        let mut next = self.spares.next.lock().await;
+        let names = self.disk().list().await?;
+        let highest = names.iter().filter_map(|name| file_number(name)).max().unwrap_or(0);
+        *next = (next.0.max(highest + 1), false);
+        Ok(next.0)
+    }
+
+    /// Writes the label if it has changed, and then deletes the files that it has given up.
+    async fn relabel(&mut self, label: &Label, first_file: u64) -> io::Result<()> {
+        if self.label.as_ref().is_some_and(|old| (&old.0, old.1) == (label, first_file)) {
+            return Ok(());
+        }
+        self.disk().replace(LABEL, encode_label(label, first_file)).await?;
+        self.label = Some((label.clone(), first_file));
+        self.chain.retain(|(extent, _)| extent.number >= first_file);
+        for name in self.disk().list().await? {
+            if file_number(&name).is_some_and(|number| number < first_file) {
+                self.disk().remove(&name).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn append(&mut self, ledger: u64, slots: Vec<Slot>) -> io::Result<()> {
+        let (mut slots, file_bytes) = (slots.into_iter().peekable(), self.spares.file_bytes);
+        while let Some(first) = slots.peek() {
+            let previous = self.chain.back().map(|(extent, _)| *extent);
+            let bytes = Vec::new();
+            // It stays closed if this write fails, for nobody knows what a failed sync has kept.
+            let mut batch = match (std::mem::replace(&mut self.tail, Tail::Closed), previous) {
+                (Tail::Open(offset), Some(last)) if offset + first.bytes() <= file_bytes => {
+                    let after = Extent { bytes: offset, ..last };
+                    Batch { ledger, after, synced_bytes: last.bytes, bytes }
+                }
+                _ => {
+                    let after = Extent { number: self.spares.take().await?, bytes: 0 };
+                    let mut batch = Batch { ledger, after, synced_bytes: 0, bytes };
+                    batch.push(&Body::Header(previous));
+                    batch
+                }
+            };
+            let (after, mut highest) = (batch.after, 0);
+            while let Some(slot) = slots.next_if(|slot| {
+                highest == 0 || after.bytes + batch.bytes.len() + slot.bytes() <= file_bytes
+            }) {
+                highest = slot.mark.index;
+                batch.push(&Body::Slot(slot));
+            }
+            let written = Extent { bytes: after.bytes + batch.bytes.len(), ..after };
+            let (name, syncs) = (file_name(after.number), !planted!(SkipsSync));
+            if let Err(cause) = self.disk().write(&name, after.bytes, batch.bytes, syncs).await {
+                if after.bytes == 0 {
+                    // A disk that keeps failing must not fill up with these.
+                    let _ = self.disk().remove(&name).await;
+                }
+                return Err(cause);
+            }
+            let same_file = self.chain.pop_back_if(|(last, _)| last.number == after.number);
+            self.chain.push_back((written, same_file.map_or(highest, |old| old.1.max(highest))));
+            self.tail = Tail::Open(written.bytes);
+            if let Some(closed) = previous.filter(|it| same_file.is_none() && it.bytes < file_bytes / 2) {
+                // This only saves room, so it may fail.
+                let _ = self.disk().shorten(&file_name(closed.number), closed.bytes).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes that the last records have been synced, so that damage to them will not pass for a torn write.
+    pub(crate) async fn note_synced(&mut self) {
+        if let (Some((label, _)), Some(&(after, _))) = (&self.label, self.chain.back())
+            && self.tail == Tail::Open(after.bytes)
+        {
+            let ledger = label.ledger;
+            let mut batch = Batch { ledger, after, synced_bytes: after.bytes, bytes: Vec::new() };
+            batch.push(&Body::Synced);
+            let (name, end) = (file_name(after.number), after.bytes + batch.bytes.len());
+            let written = self.disk().write(&name, after.bytes, batch.bytes, false).await;
+            self.tail = written.map_or(Tail::Closed, |()| Tail::Open(end));
+        }
+    }
+
+    /// What should be on the disk now.
+    pub(crate) fn inventory(&self) -> Option<Inventory> {
+        let (label, _) = self.label.as_ref()?;
+        let extents = self.chain.iter().map(|(extent, _)| *extent).collect();
+        Some(Inventory { ledger: label.ledger, extents })
+    }
+}
+
+/// The files that have been synced, for checking them while others are written.
+#[derive(Clone)]
+pub(crate) struct Inventory {
+    ledger: u64,
+    pub(crate) extents: Vec<Extent>,
+}
+
+impl Inventory {
+    /// Reads the label and one file back.
+    pub(crate) async fn check(&self, disk: &dyn Disk, extent: Extent) -> io::Result<()> {
+        if format::decode_label(&disk.read(LABEL).await?)?.0.ledger != self.ledger {
+            return Err(damage("the label is another ledger's"));
+        }
+        let name = file_name(extent.number);
+        let bytes = &disk.read(&name).await?;
+        let mut records = Reader { ledger: self.ledger, number: extent.number, bytes }.records();
+        let is_sound = records.any(|(_, end)| end == extent.bytes);
+        if is_sound { Ok(()) } else { Err(damage(format!("{name} fails its checksums"))) }
+    }
+
+    /// Whether this file is still a part of the log.
+    pub(crate) fn has(&self, extent: Extent) -> bool {
+        self.extents.iter().any(|kept| kept.number == extent.number)
+    }
+}

@@ -1,0 +1,64 @@
+//! Beginning from the files of an earlier kind of ledger.
+//!
+//! A member whose own log is not whole offers its old files to a cold start instead. The usual rule
+//! then picks the newest, and only that member converts them. The others copy the result.
+
+use std::io;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use crate::Stretch;
+use crate::log::Log;
+use crate::record::{Base, Content, End, Mark, Record, first_term};
+
+/// The files that an earlier kind of ledger left in a member's folder.
+#[async_trait]
+pub trait Heritage: Send + Sync {
+    /// What they hold, or `None` if there are none. It changes nothing.
+    ///
+    /// Damage is an error of the kind `InvalidData`. The disk then counts as one of the bad ones.
+    async fn examine(&self) -> io::Result<Option<HeritageSummary>>;
+
+    /// The newest checkpoint, and every later entry through the end of the old log, whether or not
+    /// that was known to be committed. It changes nothing, and may be called again.
+    async fn load(&self) -> io::Result<Stretch>;
+
+    /// Says that this member votes in the new ledger, so that the old files are no longer needed.
+    async fn retire(&self) -> io::Result<()>;
+}
+
+/// What a cold start compares of a [`Heritage`].
+#[derive(Clone, Copy, Debug)]
+pub struct HeritageSummary {
+    /// The same on all the members of one old ledger, and on no others.
+    pub ledger: u64,
+    /// The term and index of the last entry of the old consensus. The term is below 2^32.
+    pub end: End,
+}
+
+/// A log that gives `stretch` its old positions, and puts all later entries after them.
+pub(crate) fn log_of(ledger: u64, epoch: u32, stretch: Stretch, piece_bytes: usize) -> Log {
+    let trimmed = stretch.checkpoint.as_ref().map_or(0, |(position, _)| *position);
+    let index = stretch.entries.last().map_or(trimmed, |(position, _)| *position);
+    let mark = Mark { index, checksum: ledger };
+    let mut log = Log::on(ledger, Base { mark, trimmed, ..Base::default() });
+    let mut inherit = |position, bytes: Vec<u8>, content: &dyn Fn(Vec<u64>) -> Content| {
+        let mut push = |content, data| {
+            log.push(first_term(epoch), &Record::Inherited { position, content }, data)
+        };
+        let (mut rest, mut pieces) = (Bytes::from(bytes), Vec::new());
+        while rest.len() > piece_bytes {
+            pieces.push(push(Content::Piece, rest.split_to(piece_bytes)));
+        }
+        push(content(pieces), rest);
+    };
+    if let Some((position, state)) = stretch.checkpoint {
+        inherit(position, state, &|pieces| Content::Checkpoint { position, pieces });
+    }
+    for (position, entry) in stretch.entries {
+        inherit(position, entry, &|pieces| Content::Entry { pieces });
+    }
+    log.base.needs = log.last().index;
+    log
+}

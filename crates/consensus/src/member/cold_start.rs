@@ -1,0 +1,103 @@
+//! Beginning a new epoch, when the last one has no quorum and never will.
+//!
+//! The founder has every waiting member pledge itself, and then asks them all again. A process that
+//! drops a pledge also drops its identity. So if the answers are the same, there was an instant at
+//! which all were waiting at once, and after which no earlier epoch can have a quorum.
+
+use bytes::Bytes;
+use futures::future::join_all;
+
+use super::Member;
+use super::waiting::LONG_PATIENCE;
+use crate::heritage::log_of;
+use crate::plan::{Census, Plan};
+use crate::protocol::{Ask, Failure, Pledge, Status, refused};
+use crate::record::{Identity, Record, Roster, first_term};
+
+impl Member {
+    /// Begins an epoch of `ledger`, or of a new one, with those that are in the census.
+    pub(super) async fn begin_epoch(&self, census: &Census<'_>, ledger: Option<u64>) -> Result<(), String> {
+        let identity_at = |place: usize| census.statuses[place].as_ref().map(|of| of.identity);
+        let highest = |status: &Status| {
+            let of_log = status.disk.end.map_or(0, |end| (end.term >> 32) as u32);
+            status.pledge.map_or(0, |pledge| pledge.epoch).max(status.disk.promised).max(of_log)
+        };
+        let pledge = Pledge {
+            ledger: ledger.unwrap_or_else(|| self.draw(&mut self.core.lock())),
+            epoch: 1 + census.present().map(|(_, status)| highest(status)).max().unwrap_or(0),
+            founder: identity_at(self.settings.place).ok_or("this disk to be examined")?,
+            is_founding: ledger.is_none(),
+        };
+        let round = async |ask: fn(Identity, Pledge) -> Ask| {
+            let answers = (0..self.links.len()).map(async |place| {
+                let Some(identity) = identity_at(place) else { return Ok(None) };
+                let status = self.status_of(place, ask(identity, pledge), LONG_PATIENCE).await;
+                let holds = |of: &Status| of.identity == identity && of.pledge == Some(pledge);
+                let missing = || format!("{} to pledge itself", self.settings.names[place]);
+                status.filter(holds).map(Some).ok_or_else(missing)
+            });
+            join_all(answers).await.into_iter().collect::<Result<Vec<_>, _>>()
+        };
+        round(|identity, pledge| Ask::Pledge { identity, pledge }).await?;
+        let pledged = self.census_of(round(|_, _| Ask::Status).await?);
+
+        let is_on_disk = |of: &&Status| of.disk.is_writable && of.disk.promised == pledge.epoch;
+        let able = Vec::from_iter(pledged.statuses.iter().map(|of| of.as_ref().filter(is_on_disk)));
+        if pledged.plan(None) != Plan::Begin(ledger) || able.iter().flatten().count() < pledged.quorum() {
+            return Err("the members to agree on the newest disk".into());
+        }
+        let absent = pledged.named(self.others().filter(|place| identity_at(*place).is_none()));
+        if !absent.is_empty() {
+            self.warn(&format!("presuming {absent} lost"));
+        }
+        self.say(match ledger {
+            Some(_) => "no quorum is running; starting from this disk, which is the newest",
+            None => "founding a new ledger",
+        });
+
+        let is_whole = self.core.lock().disk.is_whole;
+        let inherited = match self.settings.heritage.as_ref().filter(|_| !is_whole) {
+            Some(old) => Some(old.load().await.map_err(|cause| format!("the old files ({cause})"))?),
+            None => None,
+        };
+        let (ticket, mut roster) = ((pledge.founder, Some(pledge)), Roster::default());
+        {
+            let core = &mut *self.core.lock();
+            core.check(ticket)?;
+            if let Some(stretch) = inherited {
+                let piece_bytes = self.settings.tuning.piece_bytes;
+                *core.log_mut() = log_of(pledge.ledger, pledge.epoch, stretch, piece_bytes);
+            }
+            // The others get identities that nobody has, which they can later replace like any other.
+            let voter = |of: &Option<&Status>| of.map_or_else(|| self.draw(core), |of| of.identity);
+            let record = Record::Epoch { epoch: pledge.epoch, voters: able.iter().map(voter).collect() };
+            roster.apply(core.log_mut().push(first_term(pledge.epoch), &record, Bytes::new()), &record);
+            self.save_soon(core);
+        }
+        let index = roster.began;
+        self.take_seat(ticket, roster, index).await
+    }
+
+    /// Promises that this identity will run in no epoch below the pledge's, and puts that on disk.
+    pub(super) async fn pledge(&self, identity: Identity, pledge: Pledge) -> Result<(), Failure> {
+        {
+            let core = &mut *self.core.lock();
+            let disk = core.disk.status(core.log());
+            let is_foreign = disk.ledger.is_some_and(|own| own != pledge.ledger);
+            if core.ticket().is_none_or(|(own, _)| own != identity) {
+                return refused("it is not the process that was waiting");
+            } else if pledge.epoch <= core.disk.promised {
+                return refused("it has pledged itself to an epoch as high");
+            } else if disk.has_history && (is_foreign || pledge.is_founding) {
+                return refused("it belongs to another ledger");
+            }
+            self.adopt(core, pledge.ledger);
+            (core.pledge, core.disk.promised) = (Some(pledge), pledge.epoch);
+            core.disk.is_whole |= pledge.is_founding;
+            self.save_soon(core);
+        }
+        // A disk that cannot be written shows as that, and its pledge still binds the process.
+        let _ = self.flush().await;
+        Ok(())
+    }
+}

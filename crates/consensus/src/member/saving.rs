@@ -1,0 +1,272 @@
+//! The member's disk: examining it, keeping it up to date, and finding and mending damage.
+//!
+//! Each change of the log begins a new *generation*, and whatever must be durable waits for its
+//! generation to be saved. All the changes that come during one sync share the next. To Raft, a disk
+//! that is full or stuck is only a slow one: the member acknowledges nothing until it works again.
+
+use std::io;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Core, Member};
+use crate::HeritageSummary;
+use crate::disk::is_damage;
+use crate::files::{Changes, Files, Found, Inventory, Label, Scope, recover};
+use crate::log::Log;
+use crate::protocol::DiskStatus;
+use crate::record::End;
+
+/// A disk that has not finished a save in this long counts as one that cannot be written.
+const STUCK_AFTER: Duration = Duration::from_secs(2);
+const RETRY_WRITING_AFTER: Duration = Duration::from_millis(250);
+/// A disk that could not be read is tried again, for a quorum may be waiting for it.
+const RETRY_READING_AFTER: Duration = Duration::from_secs(3);
+const IDLE_AFTER: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(super) struct DiskState {
+    /// What the label is to say.
+    pub(super) promised: u32,
+    pub(super) is_whole: bool,
+    pub(super) generation: u64,
+    pub(super) saved: Saved,
+    pub(super) saving_since: Option<Instant>,
+    /// The label, if the disk is damaged and has not been given up yet.
+    damaged: Option<Option<Label>>,
+    pub(super) heritage: Option<HeritageSummary>,
+    is_failing: bool,
+    needs_mending: bool,
+    inventory: Option<Inventory>,
+}
+
+/// What is known to be on the disk.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Saved {
+    pub(super) generation: u64,
+    /// There is none unless the log is whole.
+    end: Option<End>,
+    promised: u32,
+}
+
+impl DiskState {
+    pub(super) fn is_writable(&self) -> bool {
+        !self.is_failing && self.saving_since.is_none_or(|since| since.elapsed() < STUCK_AFTER)
+    }
+
+    pub(super) fn status(&self, log: &Log) -> DiskStatus {
+        let heritage = self.heritage.filter(|_| self.saved.end.is_none());
+        let labelled = self.damaged.iter().flatten().map(|label| label.ledger).next();
+        DiskStatus {
+            ledger: heritage.map(|old| old.ledger).or(log.ledger).or(labelled),
+            end: self.saved.end.or(heritage.map(|old| old.end)),
+            has_history: self.damaged.is_some() || heritage.is_some() || log.has_history(),
+            is_damaged: self.damaged.is_some(),
+            is_writable: self.is_writable(),
+            promised: self.saved.promised,
+        }
+    }
+}
+
+impl Member {
+    pub(super) async fn examine(&self, files: &mut Files) -> io::Result<()> {
+        let refusal = |what: &dyn std::fmt::Display| {
+            io::Error::other(format!("{} was left as it is: {what}", self.disk.describe("")))
+        };
+        let mut found = recover(files).await.map_err(|cause| refusal(&cause))?;
+        if let Found::Sound(label, _) | Found::Damaged(Some(label), _) = &found {
+            if label.names != self.settings.names {
+                let names = label.names.join(",");
+                return Err(refusal(&format!("its members are {names}; list just those")));
+            } else if label.place != self.settings.place {
+                let cause = io::Error::other("it is a copy of another member's");
+                found = Found::Damaged(Some(label.clone()), cause);
+            }
+        }
+        let heritage = match &self.settings.heritage {
+            Some(heritage) => heritage.examine().await,
+            None => Ok(None),
+        };
+        let heritage = match heritage {
+            Ok(heritage) => heritage,
+            Err(cause) if !is_damage(&cause) => return Err(refusal(&cause)),
+            Err(cause) => {
+                if matches!(found, Found::Nothing) {
+                    found = Found::Damaged(None, cause);
+                }
+                None
+            }
+        };
+        let probed = files.probe().await;
+
+        let core = &mut *self.core.lock();
+        if core.log().ledger.is_some() {
+            // The damaged disk was given up while it was being read again.
+            return Ok(());
+        }
+        let had_said = core.disk.damaged.take().is_some();
+        (core.disk.heritage, core.disk.is_failing) = (heritage, probed.is_err());
+        match found {
+            Found::Nothing => {}
+            Found::Damaged(label, cause) => {
+                if !had_said {
+                    self.warn(&format!("this disk is damaged ({cause}), and will be replaced"));
+                }
+                core.disk.promised = label.as_ref().map_or(0, |label| label.promised);
+                core.disk.damaged = Some(label);
+            }
+            Found::Sound(label, log) => {
+                (core.disk.promised, core.disk.is_whole) = (label.promised, label.is_whole);
+                core.disk.saved.end = label.is_whole.then(|| log.usable_end());
+                core.disk.inventory = files.inventory();
+                *core.log_mut() = *log;
+            }
+        }
+        core.disk.saved.promised = core.disk.promised;
+        Ok(())
+    }
+
+    /// Makes this the folder of `ledger`. Unless it is that already, what it holds is given up.
+    pub(super) fn adopt(&self, core: &mut Core, ledger: u64) {
+        if core.log().ledger != Some(ledger) {
+            *core.log_mut() = Log::empty(ledger);
+            let disk = &mut core.disk;
+            (disk.is_whole, disk.saved.end, disk.damaged) = (false, None, None);
+            self.save_soon(core);
+        }
+    }
+
+    /// Begins a new generation.
+    pub(super) fn save_soon(&self, core: &mut Core) {
+        core.disk.generation += 1;
+        self.unsaved.notify_one();
+    }
+
+    /// Waits until every change so far is durable. It gives up if the disk fails or is stuck.
+    pub(super) async fn flush(&self) -> Result<(), String> {
+        let generation = self.core.lock().disk.generation;
+        loop {
+            let outcome = self.until(|core| {
+                let is_saved = core.disk.saved.generation >= generation;
+                (is_saved || !core.disk.is_writable()).then_some(is_saved)
+            });
+            match timeout(STUCK_AFTER / 4, outcome).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => return Err("this disk to be writable".into()),
+                Err(_) => {}
+            }
+        }
+    }
+
+    pub(super) async fn keep_saving(&self, mut files: Files) -> io::Error {
+        let mut examined = Instant::now();
+        loop {
+            let changes = self.take_changes(&mut self.core.lock());
+            let (is_damaged, is_failing) = {
+                let disk = &self.core.lock().disk;
+                (disk.damaged.is_some(), disk.is_failing)
+            };
+            if let Some((changes, saved)) = changes {
+                self.save(&mut files, changes, saved).await;
+            } else if is_damaged && examined.elapsed() > RETRY_READING_AFTER {
+                if let Err(cause) = self.examine(&mut files).await {
+                    return cause;
+                }
+                examined = Instant::now();
+            } else if is_failing {
+                sleep(RETRY_WRITING_AFTER).await;
+                let probed = files.probe().await;
+                self.core.lock().disk.is_failing = probed.is_err();
+            } else if timeout(IDLE_AFTER, self.unsaved.notified()).await.is_err() {
+                files.note_synced().await;
+            }
+        }
+    }
+
+    fn take_changes(&self, core: &mut Core) -> Option<(Changes, Saved)> {
+        let DiskState { promised, is_whole, generation, needs_mending, .. } = core.disk;
+        if generation == core.disk.saved.generation {
+            return None;
+        }
+        let log = core.log_mut();
+        let (names, place) = (self.settings.names.clone(), self.settings.place);
+        let label =
+            Label { ledger: log.ledger?, names, place, promised, is_whole, base: log.base.clone() };
+        let (scope, after) = match log.unsaved_from {
+            from if from <= log.base.mark.index => (Scope::Replacing, 0),
+            _ if needs_mending => (Scope::Mending, 0),
+            from => (Scope::Later, from - 1),
+        };
+        let slots = log.slots_after(after).cloned().collect();
+        let saved = Saved { generation, promised, end: is_whole.then(|| log.usable_end()) };
+        log.unsaved_from = log.last().index + 1;
+        (core.disk.needs_mending, core.disk.saving_since) = (false, Some(Instant::now()));
+        Some((Changes { label, slots, scope }, saved))
+    }
+
+    async fn save(&self, files: &mut Files, changes: Changes, saved: Saved) {
+        let (ledger, scope) = (changes.label.ledger, changes.scope);
+        let first = changes.slots.first().map_or(u64::MAX, |slot| slot.mark.index);
+        let outcome = files.save(changes).await;
+        {
+            let core = &mut *self.core.lock();
+            let was_failing = std::mem::replace(&mut core.disk.is_failing, outcome.is_err());
+            (core.disk.saving_since, core.disk.inventory) = (None, files.inventory());
+            match &outcome {
+                Ok(()) => {
+                    let end = saved.end.filter(|_| core.log().ledger == Some(ledger));
+                    core.disk.saved = Saved { end, ..saved };
+                    if was_failing {
+                        self.say("the disk takes writes again");
+                    } else if scope == Scope::Mending {
+                        self.say("the damaged files have been written again");
+                    }
+                }
+                Err(cause) => {
+                    let unsaved_from = &mut core.log_mut().unsaved_from;
+                    match scope {
+                        Scope::Later => *unsaved_from = first.min(*unsaved_from),
+                        Scope::Replacing => *unsaved_from = 0,
+                        Scope::Mending => core.disk.needs_mending = true,
+                    }
+                    if !was_failing {
+                        let folder = self.disk.describe("");
+                        self.warn(&format!(
+                            "cannot write to {folder} ({cause}); this member stops until it can"
+                        ));
+                    }
+                }
+            }
+            if core.running().is_none() {
+                self.changed.notify_waiters();
+            }
+        }
+        self.stirred.notify_one();
+        if outcome.is_err() {
+            sleep(RETRY_WRITING_AFTER).await;
+        }
+    }
+
+    /// Reads the files back in turn. The whole log is in memory too, so damage is mended from there.
+    pub(super) async fn keep_scrubbing(&self) {
+        for turn in 0.. {
+            sleep(self.settings.tuning.scrub_every).await;
+            let Some(inventory) = self.core.lock().disk.inventory.clone() else { continue };
+            let Some(extent) = inventory.extents.iter().cycle().nth(turn % inventory.extents.len().max(1))
+            else {
+                continue;
+            };
+            let checked = inventory.check(&*self.disk, *extent).await;
+            let Some(cause) = checked.err().filter(is_damage) else { continue };
+            // A save that is under way may have deleted the file on purpose.
+            let _ = self.flush().await;
+            let core = &mut *self.core.lock();
+            let is_kept = core.disk.inventory.as_ref().is_some_and(|now| now.has(*extent));
+            if is_kept && core.disk.is_writable() && !planted!(NeverMends) {
+                self.warn(&format!("this disk is damaged ({cause}), and is being mended"));
+                core.disk.needs_mending = true;
+                self.save_soon(core);
+            }
+        }
+    }
+}

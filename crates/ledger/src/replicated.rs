@@ -1,0 +1,45 @@
+//! The log of a cluster, which its members keep by Raft. Its positions have gaps.
+
+use async_trait::async_trait;
+use skyweave_consensus::{AppendError, Client};
+use skyweave_error::{Error, Result};
+
+use crate::{Checkpoint, Log, Position, Stretch, WriteError};
+
+/// A [`Log`] on a cluster's members. A call moves from one to another, and gives up after five seconds.
+pub struct ReplicatedLog(Client);
+
+impl From<Client> for ReplicatedLog {
+    fn from(client: Client) -> Self {
+        Self(client)
+    }
+}
+
+#[async_trait]
+impl Log for ReplicatedLog {
+    async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
+        self.0.append(entry).await.map(Position).map_err(|failure| match failure {
+            AppendError::Refused(reason) => WriteError::Refused(Error::Unavailable(reason)),
+            AppendError::InDoubt(cause) => WriteError::InDoubt(Error::Unavailable(cause)),
+        })
+    }
+
+    async fn pin(&self) -> Result<Position> {
+        self.0.pin().await.map(Position).map_err(Error::Unavailable)
+    }
+
+    async fn read(&self, after: Position, through: Position) -> Result<Stretch> {
+        let read = self.0.read(after.0, through.0).await.map_err(Error::Unavailable)?;
+        let checkpoint = |(position, state)| Checkpoint { position: Position(position), state };
+        let entries = read.entries.into_iter().map(|(position, entry)| (Position(position), entry));
+        Ok(Stretch { checkpoint: read.checkpoint.map(checkpoint), entries: entries.collect() })
+    }
+
+    async fn fold(&self, Checkpoint { position, state }: Checkpoint) -> Result<()> {
+        self.0.fold(position.0, state).await.map_err(Error::Unavailable)
+    }
+
+    async fn absent_members(&self) -> Vec<String> {
+        self.0.absent_members().await
+    }
+}
