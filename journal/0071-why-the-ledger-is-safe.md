@@ -37,7 +37,7 @@ So within an epoch, safety is Raft's, for voters that never lose anything.
 
 If restarts leave fewer than three identities of the roster, the epoch can never commit again. Then:
 
-1. A waiting member that hears from **all five** tells those that still run to halt. They take new identities, and wait too.
+1. A member that still runs, and hears from **all five** that this is so, takes a new identity and waits too.
 2. The member with the newest disk is the founder. It picks an epoch above any that a disk has promised, and asks all for a **pledge**.
    A process pledges only to an epoch above its last. It writes the number to its disk, and its identity will never run in a lower one.
 3. When all have pledged, the founder **asks them all again**, and goes on only if the same identities still hold the same pledge, at

@@ -29,12 +29,25 @@ pub trait Heritage: Send + Sync {
 }
 
 /// What a cold start compares of a [`Heritage`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct HeritageSummary {
     /// The same on all the members of one old ledger, and on no others.
     pub ledger: u64,
     /// The term and index of the last entry of the old consensus. The term is below 2^32.
     pub end: End,
+    /// For some moments of the old ledger, a digest of all that it then held. Its files had no
+    /// checksums, so only the other members' digests can show them to be damaged.
+    pub digests: Vec<(u64, u64)>,
+}
+
+/// Whether, at some moment, two of `all` agree and these digests agree with none but themselves.
+pub(crate) fn are_outvoted(own: &[(u64, u64)], all: &[&[(u64, u64)]]) -> bool {
+    own.iter().any(|(moment, own)| {
+        let at_moment = all.iter().copied().flatten().filter(|other| other.0 == *moment);
+        let digests = Vec::from_iter(at_moment.map(|(_, digest)| digest));
+        let votes = |digest| digests.iter().filter(|other| **other == digest).count();
+        votes(own) == 1 && digests.iter().any(|digest| votes(digest) > 1)
+    })
 }
 
 /// A log that gives `stretch` its old positions, and puts all later entries after them.

@@ -61,7 +61,10 @@ pub(crate) enum Ask {
     Status,
     Propose(Proposal),
     /// Confirms that the member is up to date, and reads from it.
-    Read { seen: Option<Seen>, wanted: Wanted },
+    Read {
+        seen: Option<Seen>,
+        wanted: Wanted,
+    },
     /// The data of one slot of a large value.
     Piece(Mark),
 
@@ -76,17 +79,31 @@ pub(crate) enum Ask {
     /// A client's proposal, which a follower passes to its leader.
     Forwarded(Proposal),
     /// Asks the leader for an index that covers everything committed before now.
-    Confirm { ledger: u64 },
+    Confirm {
+        ledger: u64,
+    },
     /// Asks for the slots after the last of these `marks` that the member has too.
-    Copy { ledger: u64, marks: Vec<Mark>, pledged: Option<u32> },
+    Copy {
+        ledger: u64,
+        marks: Vec<Mark>,
+        pledged: Option<u32>,
+    },
     /// Asks a member to call the address that it has for a place, and see who answers.
-    Vouch { place: usize, identity: Identity },
+    Vouch {
+        place: usize,
+        identity: Identity,
+    },
     /// Asks the leader to put one identity in the place of another.
-    Admit { place: usize, old: Identity, new: Identity },
-    /// Tells a running member to leave its epoch, which has no quorum any more.
-    Halt(Identity),
+    Admit {
+        place: usize,
+        old: Identity,
+        new: Identity,
+    },
     /// Asks a waiting member to take part in a new epoch.
-    Pledge { identity: Identity, pledge: Pledge },
+    Pledge {
+        identity: Identity,
+        pledge: Pledge,
+    },
 }
 
 /// How far a client has seen which ledger get.
@@ -135,7 +152,11 @@ impl Answer {
 pub(crate) enum Said {
     Done,
     Status(Box<Status>),
-    Proposed { outcome: Outcome, news: News, was_forwarded: bool },
+    Proposed {
+        outcome: Outcome,
+        news: News,
+        was_forwarded: bool,
+    },
     Read(News),
     /// The piece is gone if it is `None`.
     Piece(Option<Value>),
@@ -213,6 +234,8 @@ pub struct Status {
     pub(crate) running: Option<RunningStatus>,
     pub(crate) may_found: bool,
     pub(crate) excuse: Excuse,
+    /// Those of its [`Heritage`](crate::Heritage), if that is what its disk offers.
+    pub(crate) digests: Vec<(u64, u64)>,
 }
 
 impl Status {

@@ -98,14 +98,26 @@ impl Slot {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Record {
     /// An epoch begins, with one voter for each member.
-    Epoch { epoch: u32, voters: Vec<Identity> },
+    Epoch {
+        epoch: u32,
+        voters: Vec<Identity>,
+    },
     /// A member gets a new identity. Until the next `Settle`, a quorum is needed with either.
-    Swap { place: usize, identity: Identity },
+    Swap {
+        place: usize,
+        identity: Identity,
+    },
     Settle,
     /// What a client proposed.
-    Proposed { name: Name, content: Content },
+    Proposed {
+        name: Name,
+        content: Content,
+    },
     /// What an earlier kind of ledger held. An entry is at `position`, and not at its slot's index.
-    Inherited { position: u64, content: Content },
+    Inherited {
+        position: u64,
+        content: Content,
+    },
 }
 
 impl Record {

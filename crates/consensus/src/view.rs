@@ -58,7 +58,9 @@ impl Log {
             let index = self.view.applied;
             match self.slot(index).and_then(|slot| slot.record()) {
                 Some(Record::Proposed { content, .. }) => self.file(index, index, content),
-                Some(Record::Inherited { position, content }) => self.file(index, position, content),
+                Some(Record::Inherited { position, content }) => {
+                    self.file(index, position, content)
+                }
                 Some(change) => self.view.roster.apply(index, &change),
                 None => {}
             }

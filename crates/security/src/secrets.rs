@@ -78,7 +78,8 @@ impl Credentials {
     /// For a listener that serves only callers with a certificate from this authority.
     pub fn mutual_server(&self) -> Result<ServerConfig> {
         self.configure(|Parsed { provider, roots, chain, key }| {
-            let callers = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
+            let callers =
+                WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
             Ok(ServerConfig::builder_with_provider(provider)
                 .with_safe_default_protocol_versions()?
                 .with_client_cert_verifier(callers.build()?)

@@ -15,7 +15,7 @@ use crate::holdups::Waylaid;
 use crate::process::Process;
 use crate::setup::{CLIENTS, Host};
 use crate::world::{Ambush, World};
-use crate::{etcd, links};
+use crate::{ledger, links};
 
 type Deed = Box<dyn FnOnce(&mut Cluster)>;
 
@@ -63,21 +63,22 @@ impl Cluster {
                 node.keep_house().boxed()
             }
             Host::Gateway(number) => {
-                let log = Waylaid { world: world.clone(), log: etcd::log(world, host) };
+                let log = Waylaid { world: world.clone(), log: ledger::log(world, host) };
                 let ledger = Ledger::new(Arc::new(log));
                 let settings = Settings { name, ..world.setup.settings.clone() };
                 let gateway = Gateway::new(ledger, connect, scratch, Workers::inline(), settings);
                 world.gateways.lock().insert(number, gateway.clone());
                 gateway.keep_watch().boxed()
             }
-            Host::Etcd(_) | Host::Client(_) => pending().boxed(),
+            Host::Member(place) => ledger::start(world, place),
+            Host::Client(_) => pending().boxed(),
         };
         tracing::info!("{host} starts");
         world.network.lock().silent.remove(&host);
         self.processes.insert(host, Process::start(host, self.now_ms(), main));
     }
 
-    /// Kills a process. A node's unsynced writes are at stake only if the machine `loses_power`.
+    /// Kills a process. Unsynced writes are at stake only if the machine `loses_power`.
     pub(crate) fn crash(&mut self, host: Host, loses_power: bool) {
         let world = &self.world;
         world.network.lock().silent.insert(host);
@@ -88,7 +89,13 @@ impl Cluster {
                 world.disks.lock().bays[number].stop(loses_power, &world.dice);
             }
             Host::Gateway(number) => drop(world.gateways.lock().remove(&number)),
-            Host::Etcd(_) => world.etcd.lock().crash_in_compaction(),
+            Host::Member(place) => {
+                let machine = &mut world.ledger.lock()[place];
+                machine.member = None;
+                if loses_power {
+                    machine.disk.lose_power(|| world.dice.one_in(2));
+                }
+            }
             Host::Client(_) => {}
         }
     }
@@ -140,6 +147,9 @@ impl Cluster {
         if process.has_ended() {
             world.trace.violate(Promise::Composure, format_args!("{host} panicked"));
         }
+        if let Host::Member(place) = host {
+            ledger::follow(&world, place);
+        }
         if let Host::Node(number) = host
             && has_lost_power(&world.nodes.lock()[&number].1)
         {
@@ -161,6 +171,7 @@ impl Drop for Cluster {
         self.processes.clear();
         self.world.nodes.lock().clear();
         self.world.gateways.lock().clear();
+        *self.world.ledger.lock() = Default::default();
         self.world.reset_connections(|_| true);
     }
 }

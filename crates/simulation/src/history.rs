@@ -74,6 +74,8 @@ pub(crate) struct History {
     pub(crate) acknowledged: Version,
     pub(crate) last_work_ms: u64,
     pub(crate) rolled_back_ms: Option<u64>,
+    /// Once the ledger has been rolled back, the highest position that it can still have.
+    pub(crate) last_kept: Option<Position>,
     /// When each node was last draining, if it has been called back since.
     pub(crate) recalled: BTreeMap<NodeId, Epoch>,
     /// From version 1 on.

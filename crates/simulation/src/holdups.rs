@@ -9,7 +9,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use skyweave_error::Result;
 use skyweave_ledger::{
-    Checkpoint, Decision, Entry, EtcdLog, Holders, Log, Position, Segment, Stretch, WriteError,
+    Checkpoint, Decision, Entry, Holders, Log, Position, ReplicatedLog, Segment, Stretch,
+    WriteError,
 };
 use tokio::time::sleep;
 
@@ -36,7 +37,7 @@ pub(crate) enum Holdup {
 /// A gateway's log, whose appends can be held up.
 pub(crate) struct Waylaid {
     pub(crate) world: Arc<World>,
-    pub(crate) log: EtcdLog,
+    pub(crate) log: ReplicatedLog,
 }
 
 fn first_new(entry: &Entry) -> Option<(Kind, &Segment)> {
@@ -73,18 +74,16 @@ impl Log for Waylaid {
     }
 
     async fn read(&self, after: Position, through: Position) -> Result<Stretch> {
-        self.log.read(after, through).await
+        let stretch = self.log.read(after, through).await?;
+        self.world.trace.count("checkpoints loaded", stretch.checkpoint.is_some().into());
+        Ok(stretch)
     }
 
     async fn fold(&self, checkpoint: Checkpoint) -> Result<()> {
-        self.log.fold(checkpoint).await
+        self.log.fold(checkpoint).await.inspect(|()| self.world.trace.count("folds", 1))
     }
 
     async fn absent_members(&self) -> Vec<String> {
         self.log.absent_members().await
-    }
-
-    fn can_be_replaced(&self) -> bool {
-        self.log.can_be_replaced()
     }
 }

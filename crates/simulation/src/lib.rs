@@ -1,7 +1,7 @@
 //! A whole cluster under faults, on one thread and from one seed.
 //!
-//! The nodes, the gateways with their steward, the log on etcd and the client's retries are the
-//! production code. The network, the disks, the clocks and etcd itself are models. The same seed
+//! The nodes, the gateways with their steward, the ledger's members and the client's retries are the
+//! production code. The network, the disks and the clocks are models. The same seed
 //! always gives the same run, so whatever a checker finds can be looked at again, with a trace:
 //!
 //! ```sh
@@ -16,10 +16,10 @@ mod checkers;
 mod cluster;
 mod dice;
 mod disks;
-mod etcd;
 mod faults;
 mod history;
 mod holdups;
+mod ledger;
 mod links;
 mod network;
 mod process;

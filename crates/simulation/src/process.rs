@@ -9,6 +9,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, advance, sleep, sleep_until};
 
+use crate::ledger::TICK_MS;
 use crate::network::Delivery;
 use crate::setup::Host;
 
@@ -39,7 +40,11 @@ impl Process {
             due_ms: now_ms,
             paused_until_ms: 0,
             jump_ms: 0,
-            lateness_ms: if matches!(host, Host::Gateway(_) | Host::Client(_)) { 40 } else { 200 },
+            lateness_ms: match host {
+                Host::Gateway(_) | Host::Client(_) => 40,
+                Host::Member(_) => TICK_MS,
+                Host::Node(_) => 200,
+            },
             last_step: (now_ms, runtime.block_on(async { Instant::now() })),
             mail: Vec::new(),
             main: runtime.spawn(main),

@@ -9,7 +9,7 @@ use skyweave_sky::{Radius, TilingPolicy};
 
 use crate::dice::Dice;
 
-pub(crate) const ETCD_MEMBERS: usize = 5;
+pub(crate) const LEDGER_MEMBERS: usize = 5;
 pub(crate) const CLIENTS: usize = 2;
 
 /// From this seed on, clusters are greeted in turns, and have two pods or are one node short.
@@ -20,7 +20,7 @@ pub const FIRST_LARGE_SEED: u64 = 1_000_000;
 pub(crate) enum Host {
     Node(usize),
     Gateway(usize),
-    Etcd(usize),
+    Member(usize),
     Client(usize),
 }
 
@@ -29,7 +29,7 @@ impl fmt::Display for Host {
         match self {
             Self::Node(number) => write!(out, "node{number}"),
             Self::Gateway(number) => write!(out, "gateway{number}"),
-            Self::Etcd(number) => write!(out, "etcd{number}"),
+            Self::Member(number) => write!(out, "member{number}"),
             Self::Client(number) => write!(out, "client{number}"),
         }
     }
@@ -118,13 +118,13 @@ impl Setup {
     pub(crate) fn servers(&self) -> Vec<Host> {
         let (nodes, gateways) = (0..self.nodes, 0..self.gateways);
         let ours = nodes.map(Host::Node).chain(gateways.map(Host::Gateway));
-        ours.chain((0..ETCD_MEMBERS).map(Host::Etcd)).collect()
+        ours.chain((0..LEDGER_MEMBERS).map(Host::Member)).collect()
     }
 
     pub(crate) fn rack(&self, host: Host) -> usize {
         let (Host::Node(number)
         | Host::Gateway(number)
-        | Host::Etcd(number)
+        | Host::Member(number)
         | Host::Client(number)) = host;
         number % self.racks
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use skyweave_ledger::Position;
 
 use crate::Bug;
 use crate::checkers::{Promise, collection, durability, healing};
@@ -10,7 +11,7 @@ use crate::cluster::Cluster;
 use crate::disks::Bay;
 use crate::faults::{FAULTS, Fault};
 use crate::holdups::{Holdup, Kind};
-use crate::setup::{CLIENTS, ETCD_MEMBERS, Host, Scenario, node_called};
+use crate::setup::{CLIENTS, Host, LEDGER_MEMBERS, Scenario, node_called};
 use crate::stars::Stars;
 use crate::workload::Client;
 use crate::world::{Ambush, World};
@@ -144,8 +145,11 @@ impl Story {
     fn roll_back(&mut self, span_ms: u64) {
         let world = self.world.clone();
         self.work(span_ms / 2, &[]);
-        let (old, last_kept) =
-            (world.etcd.lock().keys.clone(), world.history.lock().state.position);
+        let old = world.ledger.lock().each_ref().map(|machine| machine.disk.copy());
+        // Entries that were still on their way are in the copy too.
+        let members = world.ledger.lock().each_ref().map(|machine| machine.member.clone());
+        let last_kept =
+            Position(members.iter().flatten().map(|of| of.last_index()).max().unwrap_or(0));
         let lost_ms = world.dice.within(5000..15_000);
         if world.dice.one_in(2) {
             // This gateway never hears of the entries that are lost.
@@ -160,13 +164,13 @@ impl Story {
         self.work(HEARING_MS, &[]);
         let has_heard = world.disks.lock().highest_position() > last_kept.0;
         assert!(has_heard || world.trace.has_violation(), "no node heard of the ledger's progress");
-        world.trace.note("rollbacks", old.revision);
-        for member in 0..ETCD_MEMBERS {
-            self.cluster.take_down(Host::Etcd(member), true, RESTORING_MS);
+        world.trace.note("rollbacks", last_kept);
+        for member in 0..LEDGER_MEMBERS {
+            self.cluster.take_down(Host::Member(member), true, RESTORING_MS);
         }
-        world.reset_connections(|to| matches!(to, Host::Etcd(_)));
-        world.etcd.lock().copies.fill(old.clone());
-        world.etcd.lock().keys = old;
+        world.reset_connections(|to| matches!(to, Host::Member(_)));
+        world.ledger.lock().iter_mut().zip(old).for_each(|(machine, old)| machine.disk = old);
+        world.history.lock().last_kept = Some(last_kept);
         world.history.lock().rolled_back_ms = Some(self.cluster.now_ms());
         for gateway in (1..world.setup.gateways).filter(|_| !world.dice.one_in(3)) {
             self.cluster.take_down(Host::Gateway(gateway), true, world.dice.within(1..5000));

@@ -10,12 +10,12 @@ use skyweave_store::memory::Memory;
 use crate::Bug;
 use crate::dice::Dice;
 use crate::disks::Disks;
-use crate::etcd::Etcd;
 use crate::history::History;
 use crate::holdups::Holdup;
+use crate::ledger::Machine;
 use crate::network::Network;
 use crate::requests::Requests;
-use crate::setup::{FIRST_LARGE_SEED, Host, Setup};
+use crate::setup::{FIRST_LARGE_SEED, Host, LEDGER_MEMBERS, Setup};
 use crate::trace::Trace;
 
 /// There is only one thread. The locks are for the sake of traits that demand `Sync`.
@@ -25,7 +25,7 @@ pub(crate) struct World {
     pub(crate) dice: Dice,
     pub(crate) trace: Arc<Trace>,
     pub(crate) network: Mutex<Network>,
-    pub(crate) etcd: Mutex<Etcd>,
+    pub(crate) ledger: Mutex<[Machine; LEDGER_MEMBERS]>,
     pub(crate) disks: Mutex<Disks>,
     pub(crate) history: Mutex<History>,
     /// The nodes that are running, each with the disk that it was started on.
@@ -61,7 +61,7 @@ impl World {
             requests: Mutex::default(),
             routed: Mutex::default(),
             network: Mutex::default(),
-            etcd: Mutex::default(),
+            ledger: Mutex::default(),
             history: Mutex::default(),
             nodes: Mutex::default(),
             gateways: Mutex::default(),

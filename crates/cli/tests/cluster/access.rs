@@ -5,7 +5,8 @@ use std::net::TcpStream;
 use std::sync::Arc;
 
 use skyweave_client::{Call, Error, Sky};
-use skyweave_ledger::{EtcdAccess, EtcdLog, EtcdTls, Log};
+use skyweave_launcher::ledger_member::connect;
+use skyweave_ledger::Log;
 use skyweave_protocol::{SegmentList, Stage, Sweep};
 use skyweave_security::{Credentials, GatewaySecrets, NodeSecrets};
 use skyweave_store::{Epoch, StagingId};
@@ -132,16 +133,14 @@ fn a_nodes_certificate_brings_no_plan_or_batch_to_a_node_and_does_not_open_the_l
         let refusal = as_node.answer(work).await.err().unwrap().to_string();
         assert!(refusal.contains("from gateways only"), "{refusal}");
 
-        let Credentials { authority_pem, certificate_pem, key_pem } = gateway_secrets.ledger();
-        let own = EtcdTls { authority_pem, certificate_pem, key_pem, server_name: None };
+        let own = gateway_secrets.ledger();
         let [certificate_pem, key_pem] = ["pem", "key"]
             .map(|kind| std::fs::read(site.path(&format!("c/secrets/node/node.{kind}"))).unwrap());
         for (tls, is_served) in
-            [(own.clone(), true), (EtcdTls { certificate_pem, key_pem, ..own }, false)]
+            [(own.clone(), true), (Credentials { certificate_pem, key_pem, ..own }, false)]
         {
-            let endpoints = vec![text(&member, "address").into()];
-            let access = EtcdAccess { endpoints, prefix: "other".into(), tls: Some(tls) };
-            assert_eq!(EtcdLog::connect(access).await.unwrap().pin().await.is_ok(), is_served);
+            let log = connect(&[text(&member, "address").into()], &tls).unwrap();
+            assert_eq!(log.pin().await.is_ok(), is_served);
         }
     });
 }

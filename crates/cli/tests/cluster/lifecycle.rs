@@ -3,13 +3,12 @@
 use std::collections::HashSet;
 use std::fs;
 use std::net::TcpListener;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::{Outcome, SMALL, Site, command_line, eventually, processes, run, signal, text};
+use crate::{SMALL, Site, command_line, eventually, processes, run, signal, text};
 
 fn kill(process: &Value) {
     signal(process, Signal::KILL);
@@ -132,27 +131,12 @@ fn too_few_racks_are_refused_unless_the_weaker_promise_is_accepted() {
     assert_eq!(["node", "gateway", "ledger"].map(count), [6, 2, 3]);
 }
 
-/// `cluster up`, with a script that claims this `version` in etcd's place.
-fn up_with_an_etcd_that_dies(site: &Site, version: &str) -> Outcome {
-    let folder = tempfile::tempdir().unwrap();
-    let etcd = folder.path().join("etcd");
-    let claim = format!("[ \"$1\" = --version ] && echo 'etcd Version: {version}'");
-    fs::write(&etcd, format!("#!/bin/sh\n{claim}\n")).unwrap();
-    fs::set_permissions(&etcd, fs::Permissions::from_mode(0o755)).unwrap();
-    run(site.command(&format!("cluster up --dir c {SMALL}")).env("SKYWEAVE_ETCD", etcd))
-}
-
-#[test]
-fn up_refuses_an_untested_version_of_etcd_and_says_which_to_install() {
-    let outcome = up_with_an_etcd_that_dies(&Site::new(), "3.5.16");
-    let names_the_remedy = outcome.errors.contains("install etcd 3.4.23");
-    assert!(outcome.code == Some(2) && names_the_remedy, "{}", outcome.errors);
-}
-
 #[test]
 fn a_failed_up_shows_the_log_and_leaves_nothing_running() {
     let mut site = Site::new();
-    let outcome = up_with_an_etcd_that_dies(&site, "3.4.23");
+    // Every server refuses to start with this.
+    let outcome =
+        run(site.command(&format!("cluster up --dir c {SMALL}")).env("SKYWEAVE_LOG", "a=b=c"));
     assert!(outcome.code == Some(6) && outcome.errors.contains("has died"), "{}", outcome.errors);
     site.up(SMALL);
 

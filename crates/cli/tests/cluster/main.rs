@@ -1,4 +1,4 @@
-//! Clusters of real processes. etcd is found through `SKYWEAVE_ETCD`.
+//! Clusters of real processes.
 
 #![cfg(test)]
 
@@ -66,7 +66,7 @@ impl Site {
     fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_skyweave"));
         command.args(arguments.split_whitespace()).current_dir(&self.folder).env_clear();
-        command.envs(env::vars_os().filter(|(name, _)| name == "SKYWEAVE_ETCD" || name == "PATH"));
+        command.envs(env::vars_os().filter(|(name, _)| name == "PATH"));
         for field in ["url", "token", "authority"] {
             let name = format!("SKYWEAVE_{}", field.to_uppercase());
             command.envs(self.cluster[field].as_str().map(|value| (name, value)));

@@ -16,8 +16,10 @@ use crate::member::HOLD;
 use crate::protocol::{Ask, Failure, Link, Request, Said};
 
 pub(super) const PATIENCE: Duration = Duration::from_secs(5);
-const HEDGE: Duration = Duration::from_millis(100);
+pub(super) const HEDGE: Duration = Duration::from_millis(100);
 const LONGEST_HEDGE: Duration = Duration::from_secs(1);
+/// It may be only the first member that is slow. So this often, one request waits no longer than usual.
+const SCOUT_EVERY: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(5);
 /// No copy is sent this near the deadline. It would be cut off unanswered, and so leave in doubt a
 /// request that every member had refused.
@@ -43,11 +45,17 @@ pub(super) struct Route {
     first: Mutex<usize>,
     /// When a request was last answered, and how long others are given because of that.
     last_answer: Mutex<Option<(Instant, Duration)>>,
+    last_scout: Mutex<Option<Instant>>,
 }
 
 impl Route {
     pub(super) fn new(links: Vec<Arc<dyn Link>>, first: usize) -> Self {
-        Self { links, first: first.into(), last_answer: Mutex::default() }
+        Self {
+            links,
+            first: first.into(),
+            last_answer: Mutex::default(),
+            last_scout: Mutex::default(),
+        }
     }
 
     pub(super) fn links(&self) -> &[Arc<dyn Link>] {
@@ -65,12 +73,22 @@ impl Route {
     }
 
     /// The first answer, and whether another copy may have taken effect as well.
-    pub(super) async fn ask(&self, ask: Ask, deadline: Instant) -> Result<(Said, bool), Unanswered> {
+    pub(super) async fn ask(
+        &self,
+        ask: Ask,
+        deadline: Instant,
+    ) -> Result<(Said, bool), Unanswered> {
         let (request, began, first) = (&Request(ask), Instant::now(), *self.first.lock());
         if self.links.is_empty() {
             let reason = "the ledger has no members; give their addresses".into();
             return Err(Unanswered { reason, is_in_doubt: false });
         }
+        let is_scout = {
+            let mut last_scout = self.last_scout.lock();
+            last_scout.take_if(|at| at.elapsed() >= SCOUT_EVERY);
+            last_scout.is_none() && last_scout.replace(began).is_none()
+        };
+        let hedge = || if is_scout { HEDGE } else { self.hedge() };
         let send = async |turn: usize| {
             let (member, sent) = ((first + turn) % self.links.len(), Instant::now());
             (member, self.links[member].call(request).await, sent.elapsed())
@@ -89,7 +107,7 @@ impl Route {
             // Waits lengthen, so that copies do not bury a ledger that is only slow.
             let backoff = (now - began) / 16;
             let next_copy =
-                if is_winding_up { deadline } else { next_retry.min(silent_since + self.hedge()) };
+                if is_winding_up { deadline } else { next_retry.min(silent_since + hedge()) };
             if now >= next_copy {
                 copies.push(send(turn));
                 (turn, silent_since, next_retry) = (turn + 1, now + backoff, deadline);

@@ -7,7 +7,7 @@ mod asking;
 mod window;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,13 +18,16 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use self::asking::{PATIENCE, Route, no_quorum};
+use self::asking::{HEDGE, PATIENCE, Route, Unanswered, no_quorum};
 use self::window::Window;
 use crate::protocol::{Ask, Link, News, Outcome, Proposal, Request, Said, Seen, Value, Wanted};
 use crate::record::Content;
 
-/// How many of a client's proposals are with the members at once.
+/// How many of a client's proposals are with the members at once. A large one counts as several.
 const TURNS: usize = 256;
+const BYTES_IN_A_TURN: usize = 16 << 10;
+/// After this long without an answer, no new proposal is sent until a pin has had one.
+const SILENCE: Duration = Duration::from_millis(250);
 /// Only this many of them ask for entries. In a crowd, each would bring back those of all the others.
 const TURNS_THAT_READ: usize = 4;
 const PIECES_AT_ONCE: usize = 4;
@@ -73,7 +76,8 @@ pub struct Client {
     piece_bytes: usize,
     names_made: AtomicU64,
     turns: Semaphore,
-    is_quorum_missed: AtomicBool,
+    /// When the oldest request was sent that has had no answer, and none since.
+    unanswered_since: Mutex<Option<Instant>>,
     /// The newest entry that it has heard of, and when a member last told it of the newest.
     seen: Mutex<Option<(Seen, Instant)>>,
     window: Mutex<Window>,
@@ -94,7 +98,7 @@ impl Client {
             piece_bytes: tuning.piece_bytes,
             names_made: AtomicU64::default(),
             turns: Semaphore::new(TURNS),
-            is_quorum_missed: AtomicBool::default(),
+            unanswered_since: Mutex::default(),
             seen: Mutex::default(),
             window: Mutex::default(),
             pins_sent: AtomicU64::default(),
@@ -130,10 +134,13 @@ impl Client {
         }
         let (mut stretch, mut reached, mut spoiled) = (Stretch::default(), after, 0);
         while reached < through {
-            let news = self.ask_to_read(Wanted::Between(reached, through), Instant::now() + PATIENCE).await?;
+            let news = self
+                .ask_to_read(Wanted::Between(reached, through), Instant::now() + PATIENCE)
+                .await?;
             let Some(page) = news.page else { break };
             let values = page.checkpoint.iter().chain(&page.entries).map(|of| self.fetch(of));
-            let values: Vec<_> = stream::iter(Vec::from_iter(values)).buffered(PIECES_AT_ONCE).try_collect().await?;
+            let values: Vec<_> =
+                stream::iter(Vec::from_iter(values)).buffered(PIECES_AT_ONCE).try_collect().await?;
             let Some(mut values) = values.into_iter().collect::<Option<Vec<_>>>() else {
                 spoiled += 1;
                 if spoiled == MOST_TRIES {
@@ -184,7 +191,12 @@ impl Client {
                 link.call(read).await.ok()?;
                 link.call(&Request::status()).await.ok()?.into_status().filter(|of| of.is_voting())
             };
-            timeout(ROLL_CALL, serves).await.ok().flatten().is_none().then(|| link.name().to_owned())
+            timeout(ROLL_CALL, serves)
+                .await
+                .ok()
+                .flatten()
+                .is_none()
+                .then(|| link.name().to_owned())
         };
         let calls = Vec::from_iter(self.reads.links().iter().map(name_if_absent));
         join_all(calls).await.into_iter().flatten().collect()
@@ -201,24 +213,26 @@ impl Client {
 
     /// Commits one slot, and gives its index.
     async fn propose(&self, content: Content, data: Bytes) -> Result<u64, AppendError> {
-        let patience = Instant::now() + PATIENCE;
-        let _turn = self.turns.acquire().await;
-        if self.is_quorum_missed.load(Relaxed) {
+        let (arrived, turns) = (Instant::now(), 1 + data.len() / BYTES_IN_A_TURN);
+        let _turn = self.turns.acquire_many(turns.min(TURNS) as u32).await;
+        let silent_since = self.unanswered_since.lock().filter(|since| since.elapsed() > SILENCE);
+        if let Some(since) = silent_since {
             // A member that is paused or cut off keeps what it is sent, and says nothing. So a pin goes
-            // first, whose fate does not matter. The wait for a turn counts against its patience.
-            self.pin_by(patience).await.map_err(AppendError::Refused)?;
+            // first, whose fate does not matter. A long queue is refused as soon as a short one.
+            self.pin_by(arrived.max(since) + PATIENCE).await.map_err(AppendError::Refused)?;
         } else if self.seen.lock().is_none_or(|(_, at)| at.elapsed() > SEEN_KEEPS_FOR) {
             self.pin().await.map_err(AppendError::Refused)?;
         }
         let overtaken = || "the ledger kept overtaking an append; try again".to_owned();
         for _ in 0..MOST_TRIES {
             let Some(seen) = self.last_seen() else { break };
-            let name = (self.identity, self.names_made.fetch_add(1, Relaxed));
+            let name = (self.identity, self.names_made.fetch_add(1, SeqCst));
             let may_read = self.turns.available_permits() + TURNS_THAT_READ >= TURNS;
             let wanted = if may_read { self.window.lock().wanted() } else { Wanted::Nothing };
-            let proposal = Proposal { name, seen, content: content.clone(), data: data.clone(), wanted };
-            let answered = self.writes.ask(Ask::Propose(proposal), Instant::now() + PATIENCE).await;
-            self.is_quorum_missed.store(answered.is_err(), Relaxed);
+            let proposal =
+                Proposal { name, seen, content: content.clone(), data: data.clone(), wanted };
+            let answered =
+                self.ask(&self.writes, Ask::Propose(proposal), Instant::now() + PATIENCE).await;
             let (said, is_in_doubt) = answered.map_err(|failure| match failure.is_in_doubt {
                 true => AppendError::InDoubt(failure.reason),
                 false => AppendError::Refused(failure.reason),
@@ -234,7 +248,9 @@ impl Client {
                 Outcome::Placed(index) => return Ok(index),
                 Outcome::Void => break,
                 Outcome::Overtaken if is_in_doubt => {
-                    return Err(AppendError::InDoubt("the ledger was folded while an answer was lost".into()));
+                    return Err(AppendError::InDoubt(
+                        "the ledger was folded while an answer was lost".into(),
+                    ));
                 }
                 Outcome::Overtaken => {}
             }
@@ -244,11 +260,11 @@ impl Client {
 
     /// The newest entry's position and the newest checkpoint's. Callers that wait together share a call.
     async fn pin_by(&self, deadline: Instant) -> Result<(u64, u64), String> {
-        let sent_before = self.pins_sent.load(std::sync::atomic::Ordering::SeqCst);
+        let sent_before = self.pins_sent.load(SeqCst);
         let last_pin = timeout_at(deadline, self.last_pin.lock()).await;
         let mut last_pin = last_pin.map_err(|_| no_quorum("none answered"))?;
         if last_pin.0 <= sent_before {
-            let number = self.pins_sent.fetch_add(1, std::sync::atomic::Ordering::SeqCst) + 1;
+            let number = self.pins_sent.fetch_add(1, SeqCst) + 1;
             let wanted = self.window.lock().wanted();
             let news = self.ask_to_read(wanted, deadline).await?;
             *last_pin = (number, news.seen.head, news.checkpoint_position);
@@ -256,9 +272,19 @@ impl Client {
         Ok((last_pin.1, last_pin.2))
     }
 
+    async fn ask(
+        &self,
+        route: &Route,
+        ask: Ask,
+        deadline: Instant,
+    ) -> Result<(Said, bool), Unanswered> {
+        self.unanswered_since.lock().get_or_insert_with(Instant::now);
+        route.ask(ask, deadline).await.inspect(|_| *self.unanswered_since.lock() = None)
+    }
+
     async fn ask_to_read(&self, wanted: Wanted, deadline: Instant) -> Result<News, String> {
-        let answered = self.reads.ask(Ask::Read { seen: self.last_seen(), wanted }, deadline).await;
-        self.is_quorum_missed.store(answered.is_err(), Relaxed);
+        let answered =
+            self.ask(&self.reads, Ask::Read { seen: self.last_seen(), wanted }, deadline).await;
         let (Said::Read(mut news), _) = answered.map_err(|failure| failure.reason)? else {
             return Err(ANOTHER_BUILD.into());
         };
@@ -270,7 +296,8 @@ impl Client {
     async fn fetch(&self, value: &Value) -> Result<Option<(u64, Vec<u8>)>, String> {
         let ask = |mark| self.reads.ask(Ask::Piece(mark), Instant::now() + PATIENCE);
         let mut pieces = stream::iter(value.pieces.clone()).map(ask).buffered(PIECES_AT_ONCE);
-        let mut whole = Vec::with_capacity(value.pieces.len() * self.piece_bytes + value.data.len());
+        let mut whole =
+            Vec::with_capacity(value.pieces.len() * self.piece_bytes + value.data.len());
         while let Some(answered) = pieces.next().await {
             let (Said::Piece(Some(piece)), _) = answered.map_err(|failure| failure.reason)? else {
                 return Ok(None);
@@ -294,7 +321,7 @@ impl Client {
         }
     }
 
-    /// Has later proposals go straight to the leader, if that answers this client.
+    /// Has later proposals go straight to the leader, if that answers this client quickly.
     fn look_for_the_leader(&self) {
         let mut last_search = self.last_search.lock();
         if last_search.is_some_and(|at| at.elapsed() < LOOK_FOR_THE_LEADER_EVERY) {
@@ -302,9 +329,10 @@ impl Client {
         }
         *last_search = Some(Instant::now());
         let route = self.writes.clone();
-        tokio::spawn(timeout(LOOK_FOR_THE_LEADER_EVERY, async move {
+        tokio::spawn(timeout(HEDGE, async move {
             let leads = async |member: usize| {
-                let status = route.links()[member].call(&Request::status()).await.ok()?.into_status()?;
+                let status =
+                    route.links()[member].call(&Request::status()).await.ok()?.into_status()?;
                 status.is_leader().then_some(member)
             };
             let mut answers = FuturesUnordered::from_iter((0..route.links().len()).map(leads));
@@ -315,4 +343,5 @@ impl Client {
     }
 }
 
-const ANOTHER_BUILD: &str = "a member of the ledger gave an answer of the wrong kind; run one build everywhere";
+const ANOTHER_BUILD: &str =
+    "a member of the ledger gave an answer of the wrong kind; run one build everywhere";

@@ -33,7 +33,8 @@ fn write_new(path: &Path, bytes: &[u8]) -> io::Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         sync_name(folder)?;
     }
-    let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+    let mut file =
+        OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path)?;
     let written = file.write_all(bytes).and_then(|()| file.sync_all());
     // Half a file would only take the last of a full disk's room.
     written.inspect_err(|_| drop(fs::remove_file(path)))
@@ -99,8 +100,10 @@ impl Disk for Folder {
     }
 
     async fn shorten(&self, name: &str, bytes: usize) -> io::Result<()> {
-        self.with(name, move |path| OpenOptions::new().write(true).open(path)?.set_len(bytes as u64))
-            .await
+        self.with(name, move |path| {
+            OpenOptions::new().write(true).open(path)?.set_len(bytes as u64)
+        })
+        .await
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {

@@ -43,7 +43,8 @@ pub trait Disk: Send + Sync {
 pub(crate) fn is_damage(cause: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
     // The last is Linux's "structure needs cleaning".
-    let faults = [rustix::io::Errno::IO.raw_os_error(), rustix::io::Errno::BADMSG.raw_os_error(), 117];
+    let faults =
+        [rustix::io::Errno::IO.raw_os_error(), rustix::io::Errno::BADMSG.raw_os_error(), 117];
     matches!(cause.kind(), InvalidData | NotFound | UnexpectedEof)
         || cause.raw_os_error().is_some_and(|code| faults.contains(&code))
 }

@@ -14,8 +14,8 @@ use std::sync::Arc;
 
 use tokio::sync::{Mutex, Notify};
 
-pub(crate) use self::format::{Extent, Label};
 use self::format::{Batch, Body, LABEL, Reader, damage, encode_label, file_name, file_number};
+pub(crate) use self::format::{Extent, Label};
 pub(crate) use self::recover::{Found, recover};
 use crate::Disk;
 use crate::record::Slot;
@@ -115,7 +115,10 @@ impl Files {
     }
 
     /// Makes the changes durable. If it fails, they or later ones can be saved again.
-    pub(crate) async fn save(&mut self, Changes { label, slots, scope }: Changes) -> io::Result<()> {
+    pub(crate) async fn save(
+        &mut self,
+        Changes { label, slots, scope }: Changes,
+    ) -> io::Result<()> {
         if self.tail == Tail::Inherited {
             self.probe().await?;
         }
@@ -197,7 +200,9 @@ impl Files {
             let same_file = self.chain.pop_back_if(|(last, _)| last.number == after.number);
             self.chain.push_back((written, same_file.map_or(highest, |old| old.1.max(highest))));
             self.tail = Tail::Open(written.bytes);
-            if let Some(closed) = previous.filter(|it| same_file.is_none() && it.bytes < file_bytes / 2) {
+            if let Some(closed) =
+                previous.filter(|it| same_file.is_none() && it.bytes < file_bytes / 2)
+            {
                 // This only saves room, so it may fail.
                 let _ = self.disk().shorten(&file_name(closed.number), closed.bytes).await;
             }

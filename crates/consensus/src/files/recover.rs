@@ -33,7 +33,9 @@ struct Parsed {
 pub(crate) async fn recover(files: &mut Files) -> io::Result<Found> {
     let mut label = None;
     match read(files, &mut label).await {
-        Ok(log) => Ok(label.zip(log).map_or(Found::Nothing, |(of, log)| Found::Sound(of, log.into()))),
+        Ok(log) => {
+            Ok(label.zip(log).map_or(Found::Nothing, |(of, log)| Found::Sound(of, log.into())))
+        }
         Err(cause) if is_damage(&cause) => Ok(Found::Damaged(label, cause)),
         Err(cause) => Err(cause),
     }

@@ -49,19 +49,17 @@ impl Member {
         match ask {
             Ask::Status => {}
             Ask::Pledge { identity, pledge } => self.pledge(identity, pledge).await?,
-            Ask::Halt(identity) => {
-                let core = &mut *self.core.lock();
-                if core.identity == identity && core.running().is_some() {
-                    self.warn("the quorum is lost for good; halting, to compare disks");
-                    self.renew(core);
-                }
-            }
             _ => return refused("that request has no answer"),
         }
         self.status().map_or(refused("it is starting"), |status| Ok(Said::Status(status.into())))
     }
 
-    fn give_copy(&self, ledger: u64, mut marks: Vec<Mark>, pledged: Option<u32>) -> Result<Said, Failure> {
+    fn give_copy(
+        &self,
+        ledger: u64,
+        mut marks: Vec<Mark>,
+        pledged: Option<u32>,
+    ) -> Result<Said, Failure> {
         let core = self.core.lock();
         let Some(running) = core.running().filter(|_| core.log().ledger == Some(ledger)) else {
             return refused("it is not running");
@@ -82,7 +80,9 @@ impl Member {
         let slots = Vec::from_iter(page(later, most_bytes).cloned());
         let is_all = after.index + slots.len() as u64 == running.applied;
         let (base, roster) = (shared.is_none().then(|| log.base.clone()), running.roster.clone());
-        Ok(Said::Copy(Copy { base, after, slots, committed, roster: is_all.then_some(roster) }.into()))
+        Ok(Said::Copy(
+            Copy { base, after, slots, committed, roster: is_all.then_some(roster) }.into(),
+        ))
     }
 
     async fn vouch(&self, place: usize, identity: Identity) -> Result<Said, Failure> {

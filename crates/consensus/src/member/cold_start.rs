@@ -16,7 +16,11 @@ use crate::record::{Identity, Record, Roster, first_term};
 
 impl Member {
     /// Begins an epoch of `ledger`, or of a new one, with those that are in the census.
-    pub(super) async fn begin_epoch(&self, census: &Census<'_>, ledger: Option<u64>) -> Result<(), String> {
+    pub(super) async fn begin_epoch(
+        &self,
+        census: &Census<'_>,
+        ledger: Option<u64>,
+    ) -> Result<(), String> {
         let identity_at = |place: usize| census.statuses[place].as_ref().map(|of| of.identity);
         let highest = |status: &Status| {
             let of_log = status.disk.end.map_or(0, |end| (end.term >> 32) as u32);
@@ -43,7 +47,9 @@ impl Member {
 
         let is_on_disk = |of: &&Status| of.disk.is_writable && of.disk.promised == pledge.epoch;
         let able = Vec::from_iter(pledged.statuses.iter().map(|of| of.as_ref().filter(is_on_disk)));
-        if pledged.plan(None) != Plan::Begin(ledger) || able.iter().flatten().count() < pledged.quorum() {
+        if pledged.plan(None) != Plan::Begin(ledger)
+            || able.iter().flatten().count() < pledged.quorum()
+        {
             return Err("the members to agree on the newest disk".into());
         }
         let absent = pledged.named(self.others().filter(|place| identity_at(*place).is_none()));
@@ -55,9 +61,11 @@ impl Member {
             None => "founding a new ledger",
         });
 
-        let is_whole = self.core.lock().disk.is_whole;
-        let inherited = match self.settings.heritage.as_ref().filter(|_| !is_whole) {
-            Some(old) => Some(old.load().await.map_err(|cause| format!("the old files ({cause})"))?),
+        let is_heir = self.core.lock().disk.offered_heritage().is_some();
+        let inherited = match self.settings.heritage.as_ref().filter(|_| is_heir) {
+            Some(old) => {
+                Some(old.load().await.map_err(|cause| format!("the old files ({cause})"))?)
+            }
             None => None,
         };
         let (ticket, mut roster) = ((pledge.founder, Some(pledge)), Roster::default());
@@ -70,8 +78,12 @@ impl Member {
             }
             // The others get identities that nobody has, which they can later replace like any other.
             let voter = |of: &Option<&Status>| of.map_or_else(|| self.draw(core), |of| of.identity);
-            let record = Record::Epoch { epoch: pledge.epoch, voters: able.iter().map(voter).collect() };
-            roster.apply(core.log_mut().push(first_term(pledge.epoch), &record, Bytes::new()), &record);
+            let record =
+                Record::Epoch { epoch: pledge.epoch, voters: able.iter().map(voter).collect() };
+            roster.apply(
+                core.log_mut().push(first_term(pledge.epoch), &record, Bytes::new()),
+                &record,
+            );
             self.save_soon(core);
         }
         let index = roster.began;

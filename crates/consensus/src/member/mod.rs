@@ -10,6 +10,7 @@ mod running;
 mod saving;
 mod serving;
 mod waiting;
+mod watching;
 
 use std::io;
 use std::pin::pin;
@@ -20,9 +21,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-pub(crate) use self::serving::HOLD;
 use self::running::Running;
 use self::saving::DiskState;
+pub(crate) use self::serving::HOLD;
 use crate::files::{Files, Spares};
 use crate::log::Log;
 use crate::protocol::{Excuse, Pledge, Status};
@@ -167,9 +168,8 @@ impl Member {
         }
         self.renew(&mut self.core.lock());
         let live = async {
-            let mut operator = waiting::Operator::new(self);
             loop {
-                if let Err(cause) = self.wait_for_a_seat(&mut operator).await {
+                if let Err(cause) = self.wait_for_a_seat().await {
                     return cause;
                 }
                 tokio::select! {
@@ -200,6 +200,7 @@ impl Member {
             running: core.running().map(|running| running.status(self.settings.place)),
             may_found: self.settings.may_found,
             excuse: core.excuse.clone(),
+            digests: core.disk.offered_heritage().map_or(Vec::new(), |old| old.digests.clone()),
         })
     }
 
@@ -217,6 +218,11 @@ impl Member {
             (value.position, Vec::from_iter(parts).concat())
         });
         whole.collect()
+    }
+
+    /// The index of the last slot in its log, committed or not. No entry there has a higher position.
+    pub fn last_index(&self) -> u64 {
+        self.core.lock().log().last().index
     }
 
     /// How many entries it still holds.

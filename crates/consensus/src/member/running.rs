@@ -1,19 +1,16 @@
 //! Driving the Raft library: its ticks, its messages, and what it asks to have stored.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use protobuf::Message as _;
 use raft::eraftpb::{
     ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, Entry, EntryType,
     HardState, Message, MessageType,
 };
 use raft::{Config, RaftState, RawNode, SnapshotStatus, StateRole};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
-use super::waiting::PATIENCE;
 use super::{Core, Member, Seat};
 use crate::log::Log;
 use crate::protocol::{Ask, Request, RunningStatus};
@@ -49,7 +46,7 @@ pub(super) struct Running {
     /// The context and the result of the last read index.
     pub(super) confirmed: (u64, u64),
     /// Raft gets one tick in so many, for elections must be slower than the network.
-    pace: u32,
+    pub(super) pace: u32,
 }
 
 /// The leader, as one member knows it.
@@ -134,14 +131,16 @@ impl Running {
 
     /// Begins one joint change. [`Self::feed`] ends it, under this leader or the next.
     pub(super) fn swap(&mut self, place: usize, identity: Identity) {
-        let single = |change_type, node_id| ConfChangeSingle { change_type, node_id, ..Default::default() };
+        let single =
+            |change_type, node_id| ConfChangeSingle { change_type, node_id, ..Default::default() };
         let changes = vec![
             single(ConfChangeType::RemoveNode, self.roster.voters[place]),
             single(ConfChangeType::AddNode, identity),
         ];
         let transition = ConfChangeTransition::Explicit;
         let change = ConfChangeV2 { transition, changes: changes.into(), ..Default::default() };
-        let _ = self.node.propose_conf_change(Record::Swap { place, identity }.encode().into(), change);
+        let _ =
+            self.node.propose_conf_change(Record::Swap { place, identity }.encode().into(), change);
     }
 
     /// Hands the library all that has come since it was last asked for its orders.
@@ -185,7 +184,8 @@ impl Running {
             let change = ConfChangeV2::parse_from_bytes(&entry.data).ok();
             let change = change.and_then(|change| self.node.apply_conf_change(&change).ok());
             #[allow(clippy::expect_used, reason = "to go on could count the wrong votes")]
-            let record = change.and(Record::decode(&entry.context)).expect("a committed change fits");
+            let record =
+                change.and(Record::decode(&entry.context)).expect("a committed change fits");
             self.roster.apply(entry.index, &record);
         }
     }
@@ -193,7 +193,12 @@ impl Running {
 
 impl Member {
     /// Starts the library on the log, which it is to take as committed through `applied`.
-    pub(super) fn start_raft(&self, core: &mut Core, roster: Roster, applied: u64) -> raft::Result<()> {
+    pub(super) fn start_raft(
+        &self,
+        core: &mut Core,
+        roster: Roster,
+        applied: u64,
+    ) -> raft::Result<()> {
         let election_ticks = ELECTION_TICKS + 2 * self.settings.place;
         let config = Config {
             id: core.identity,
@@ -241,7 +246,8 @@ impl Member {
                 () = self.stirred.notified() => {}
             }
             let core = &mut *self.core.lock();
-            let is_slow = core.disk.saving_since.is_some_and(|at| at.elapsed() > tick * HANDOVER_TICKS);
+            let is_slow =
+                core.disk.saving_since.is_some_and(|at| at.elapsed() > tick * HANDOVER_TICKS);
             let is_slow = is_slow || !core.disk.is_writable();
             let Some(running) = core.running_mut() else { return };
             running.feed();
@@ -265,7 +271,8 @@ impl Member {
     fn obey(&self, core: &mut Core) {
         let Core { seat: Seat::Running(running), disk, .. } = core else { return };
         loop {
-            let saved = if planted!(AcknowledgesUnsaved) { u64::MAX } else { disk.saved.generation };
+            let saved =
+                if planted!(AcknowledgesUnsaved) { u64::MAX } else { disk.saved.generation };
             while let Some((_, number, messages)) = running.held.pop_front_if(|of| of.0 <= saved) {
                 running.node.on_persist_ready(number);
                 self.send(running, messages);
@@ -275,7 +282,10 @@ impl Member {
                 running.node.advance_apply_to(running.applied);
             }
             let raft = &running.node.raft;
-            if running.roster.outgoing.is_some() && running.is_in_office() && !raft.has_pending_conf() {
+            if running.roster.outgoing.is_some()
+                && running.is_in_office()
+                && !raft.has_pending_conf()
+            {
                 let settle = Record::Settle.encode().into();
                 let _ = running.node.propose_conf_change(settle, ConfChangeV2::default());
             }
@@ -289,7 +299,8 @@ impl Member {
             self.send(running, ready.take_messages());
             if !ready.snapshot().is_empty() {
                 #[allow(clippy::expect_used, reason = "the library has already dropped its log")]
-                let base = postcard::from_bytes(&ready.snapshot().data).expect("a leader sends a base");
+                let base =
+                    postcard::from_bytes(&ready.snapshot().data).expect("a leader sends a base");
                 running.log_mut().restore(base);
                 running.roster = running.log().base.roster.clone();
                 running.applied = running.log().base.mark.index;
@@ -307,7 +318,10 @@ impl Member {
             // No vote is ever stored, so only what speaks of the log has to wait for the disk.
             let (at_once, later) = ready.take_persisted_messages().into_iter().partition(|of| {
                 use MessageType::*;
-                matches!(of.msg_type, MsgHeartbeatResponse | MsgRequestVoteResponse | MsgRequestPreVoteResponse)
+                matches!(
+                    of.msg_type,
+                    MsgHeartbeatResponse | MsgRequestVoteResponse | MsgRequestPreVoteResponse
+                )
             });
             self.send(running, at_once);
             let number = ready.number();
@@ -341,43 +355,13 @@ impl Member {
             }
             let place = running.place_of(message.to).filter(|place| *place != from);
             if let Some((place, bytes)) = place.zip(message.write_to_bytes().ok()) {
-                self.links[place].send(Request(Ask::Raft { ledger, epoch, from, message: bytes.into() }));
+                self.links[place].send(Request(Ask::Raft {
+                    ledger,
+                    epoch,
+                    from,
+                    message: bytes.into(),
+                }));
             }
-        }
-    }
-
-    /// Leaves Raft if the others have gone on without this identity. Nobody else would tell it.
-    /// It also measures the network, and lets go of an earlier ledger's files.
-    pub(super) async fn watch_the_others(&self) {
-        let tick = self.settings.tuning.tick;
-        loop {
-            let ask = async |place| {
-                let began = Instant::now();
-                Some((self.status_of(place, Ask::Status, PATIENCE).await?, began.elapsed()))
-            };
-            let answers = Vec::from_iter(join_all(self.others().map(ask)).await.into_iter().flatten());
-            let mut waits = Vec::from_iter(answers.iter().map(|(_, wait)| *wait));
-            waits.sort_unstable();
-            let of_a_quorum = waits.get((self.links.len() / 2).saturating_sub(1)).copied();
-            let may_retire = {
-                let core = &mut *self.core.lock();
-                let (identity, ledger) = (core.identity, core.log().ledger);
-                let Some(running) = core.running_mut() else { return };
-                running.pace = 1 + of_a_quorum.unwrap_or(Duration::ZERO).div_duration_f32(tick * 3) as u32;
-                let others = answers.iter().filter(|(status, _)| status.disk.ledger == ledger);
-                let mut rosters = others.filter_map(|(of, _)| Some(&of.running.as_ref()?.roster));
-                if rosters.any(|of| of.age() > running.roster.age() && !of.has(identity)) {
-                    self.warn("the others have gone on without this process");
-                    return self.renew(core);
-                }
-                running.is_serving() && core.disk.heritage.is_some()
-            };
-            if let Some(heritage) = self.settings.heritage.as_ref().filter(|_| may_retire)
-                && heritage.retire().await.is_ok()
-            {
-                self.core.lock().disk.heritage = None;
-            }
-            sleep(tick * 25).await;
         }
     }
 }

@@ -54,8 +54,13 @@ impl DiskState {
         !self.is_failing && self.saving_since.is_none_or(|since| since.elapsed() < STUCK_AFTER)
     }
 
+    /// The old files count only until the new log is whole.
+    pub(super) fn offered_heritage(&self) -> Option<&HeritageSummary> {
+        self.heritage.as_ref().filter(|_| self.saved.end.is_none())
+    }
+
     pub(super) fn status(&self, log: &Log) -> DiskStatus {
-        let heritage = self.heritage.filter(|_| self.saved.end.is_none());
+        let heritage = self.offered_heritage();
         let labelled = self.damaged.iter().flatten().map(|label| label.ledger).next();
         DiskStatus {
             ledger: heritage.map(|old| old.ledger).or(log.ledger).or(labelled),
@@ -89,6 +94,8 @@ impl Member {
         };
         let heritage = match heritage {
             Ok(heritage) => heritage,
+            // Once they have been moved, nothing that is wrong with the old files matters.
+            Err(_) if matches!(&found, Found::Sound(label, _) if label.is_whole) => None,
             Err(cause) if !is_damage(&cause) => return Err(refusal(&cause)),
             Err(cause) => {
                 if matches!(found, Found::Nothing) {
@@ -252,7 +259,8 @@ impl Member {
         for turn in 0.. {
             sleep(self.settings.tuning.scrub_every).await;
             let Some(inventory) = self.core.lock().disk.inventory.clone() else { continue };
-            let Some(extent) = inventory.extents.iter().cycle().nth(turn % inventory.extents.len().max(1))
+            let Some(extent) =
+                inventory.extents.iter().cycle().nth(turn % inventory.extents.len().max(1))
             else {
                 continue;
             };

@@ -9,9 +9,7 @@ use super::running::{Leader, Running};
 use super::waiting::{LONG_PATIENCE, PATIENCE};
 use super::{Core, Member};
 use crate::log::Log;
-use crate::protocol::{
-    Ask, Failure, News, Outcome, Proposal, Said, Seen, Value, Wanted, refused,
-};
+use crate::protocol::{Ask, Failure, News, Outcome, Proposal, Said, Seen, Value, Wanted, refused};
 use crate::record::{Content, Identity, Mark, Record};
 
 /// A request waits this long for an election, so that it goes on the moment that there is a leader.
@@ -51,7 +49,12 @@ impl Member {
         found.ok_or(Failure::Lost("the leader has changed".into()))
     }
 
-    async fn ask_leader(&self, leader: Leader, ask: Ask, patience: Duration) -> Result<Said, Failure> {
+    async fn ask_leader(
+        &self,
+        leader: Leader,
+        ask: Ask,
+        patience: Duration,
+    ) -> Result<Said, Failure> {
         tokio::select! {
             biased;
             said = self.ask(leader.place, ask, patience) => said,
@@ -61,7 +64,11 @@ impl Member {
 
     /// Has the proposal committed. It may be sent to any number of leaders, for each looks for its
     /// name in the log before appending it.
-    pub(super) async fn propose(&self, proposal: Proposal, is_forwarded: bool) -> Result<Said, Failure> {
+    pub(super) async fn propose(
+        &self,
+        proposal: Proposal,
+        is_forwarded: bool,
+    ) -> Result<Said, Failure> {
         let (deadline, mut doubt) = (Instant::now() + HOLD, None);
         loop {
             let outcome = match self.leader_by(deadline).await {
@@ -75,7 +82,8 @@ impl Member {
                 Err(failure) => return Err(doubt.unwrap_or(failure)),
             };
             match outcome {
-                Ok(Said::Proposed { outcome: Outcome::Overtaken, .. }) | Err(Failure::Hopeless(_)) => {
+                Ok(Said::Proposed { outcome: Outcome::Overtaken, .. })
+                | Err(Failure::Hopeless(_)) => {
                     return doubt.map_or(outcome, Err);
                 }
                 Ok(said) => return Ok(said),
@@ -88,9 +96,18 @@ impl Member {
         }
     }
 
-    async fn propose_here(&self, leader: Leader, proposal: &Proposal, was_forwarded: bool) -> Result<Said, Failure> {
+    async fn propose_here(
+        &self,
+        leader: Leader,
+        proposal: &Proposal,
+        was_forwarded: bool,
+    ) -> Result<Said, Failure> {
         let Proposal { name, seen, ref content, ref data, wanted } = *proposal;
-        let said = |log: &Log, outcome| Said::Proposed { outcome, news: self.news(log, wanted), was_forwarded };
+        let said = |log: &Log, outcome| Said::Proposed {
+            outcome,
+            news: self.news(log, wanted),
+            was_forwarded,
+        };
         if self.core.lock().log().view.applied < seen.mark.index {
             // Either this is no longer the leader, or the log has gone back.
             self.catch_up().await?;
@@ -114,7 +131,11 @@ impl Member {
             } else if running.backlog_bytes() > MOST_BACKLOG_BYTES {
                 return refused("it has too much to commit");
             } else {
-                running.enqueue(name, &Record::Proposed { name, content: content.clone() }, data.clone());
+                running.enqueue(
+                    name,
+                    &Record::Proposed { name, content: content.clone() },
+                    data.clone(),
+                );
                 self.stirred.notify_one();
             }
         }
@@ -124,7 +145,9 @@ impl Member {
             let index = match log.index_of(name) {
                 None if running.queued.contains(&name) => return None,
                 None => return Some(None),
-                Some(index) if index > log.view.applied && !planted!(ServesUncommitted) => return None,
+                Some(index) if index > log.view.applied && !planted!(ServesUncommitted) => {
+                    return None;
+                }
                 Some(index) => index,
             };
             Some(match has_pieces && !log.view.has_entry(index) {
@@ -144,7 +167,8 @@ impl Member {
             Wanted::Between(after, through) => Some(log.read(after, through, 4 * most_bytes)),
             Wanted::After(_) | Wanted::Nothing => None,
         };
-        let seen = Seen { ledger: log.ledger.unwrap_or(0), mark: log.head_mark(), head: log.view.head() };
+        let seen =
+            Seen { ledger: log.ledger.unwrap_or(0), mark: log.head_mark(), head: log.view.head() };
         News { seen, checkpoint_position: log.view.checkpoint_position(), page }
     }
 
@@ -163,7 +187,8 @@ impl Member {
         let look = |core: &mut Core| {
             let (log, is_running) = (core.log(), core.running().is_some());
             let slot = log.slot(mark.index).filter(|slot| slot.mark == mark);
-            let value = slot.map(|of| Value { position: 0, pieces: Vec::new(), data: of.data.clone() });
+            let value =
+                slot.map(|of| Value { position: 0, pieces: Vec::new(), data: of.data.clone() });
             match value.is_some() || mark.index <= log.base.mark.index {
                 true => Some(Ok(Said::Piece(value))),
                 false => (!is_running).then(|| refused(NOT_RUNNING)),
@@ -183,7 +208,9 @@ impl Member {
     }
 
     pub(super) async fn confirm_for_a_follower(&self, ledger: u64) -> Result<Said, Failure> {
-        let leads = |core: &Core| core.log().ledger == Some(ledger) && core.running().is_some_and(Running::is_leader);
+        let leads = |core: &Core| {
+            core.log().ledger == Some(ledger) && core.running().is_some_and(Running::is_leader)
+        };
         if !leads(&self.core.lock()) {
             return refused("it does not lead");
         }
@@ -235,21 +262,28 @@ impl Member {
             running.read_index(context);
         }
         self.stirred.notify_one();
-        let confirmed = |of: &mut Running| (of.confirmed.0 == context).then_some((number, of.confirmed.1));
+        let confirmed =
+            |of: &mut Running| (of.confirmed.0 == context).then_some((number, of.confirmed.1));
         self.under(leader, confirmed).await
     }
 
     /// Has `new` take the place of `old`, and returns once this member knows that it has.
-    pub(super) async fn admit(&self, place: usize, old: Identity, new: Identity) -> Result<Said, Failure> {
+    pub(super) async fn admit(
+        &self,
+        place: usize,
+        old: Identity,
+        new: Identity,
+    ) -> Result<Said, Failure> {
         let leader = self.leader_by(Instant::now() + HOLD).await?;
         if leader.place == self.settings.place {
             let begin = |running: &mut Running| match running.roster.voters.get(place) {
                 Some(now) if *now == new => Some(Ok(())),
-                Some(now) if *now == old => (running.is_in_office() && !running.is_changing()).then(|| {
-                    running.swap(place, new);
-                    self.stirred.notify_one();
-                    Ok(())
-                }),
+                Some(now) if *now == old => (running.is_in_office() && !running.is_changing())
+                    .then(|| {
+                        running.swap(place, new);
+                        self.stirred.notify_one();
+                        Ok(())
+                    }),
                 _ => Some(refused("the member's identity has changed meanwhile")),
             };
             self.under(leader, begin).await??;

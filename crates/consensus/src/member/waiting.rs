@@ -4,7 +4,6 @@ use std::io;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,16 +21,16 @@ pub(super) const LONG_PATIENCE: Duration = Duration::from_secs(5);
 pub(super) type Ticket = (Identity, Option<Pledge>);
 
 /// What a person has said about members that are lost.
-pub(super) struct Operator {
+struct Operator {
     /// The flag that names a majority may have been left on. So a person must also create this file,
-    /// whose name is new at every start. There is none if it is not needed, or has been created.
+    /// whose name is new for every wait. There is none if it is not needed, or has been created.
     awaited_file: Option<String>,
     /// The only member that is absent, and since when it has been the only one.
     alone: Option<(usize, Instant)>,
 }
 
 impl Operator {
-    pub(super) fn new(member: &Member) -> Self {
+    fn new(member: &Member) -> Self {
         let file = format!("accept-loss-{:08x}", member.draw(&mut member.core.lock()) as u32);
         let is_majority = 2 * member.settings.presumed_lost.len() > member.links.len();
         Self { awaited_file: is_majority.then_some(file), alone: None }
@@ -50,13 +49,12 @@ impl Core {
 
 impl Member {
     /// Returns once this member is running in Raft.
-    pub(super) async fn wait_for_a_seat(&self, operator: &mut Operator) -> io::Result<()> {
-        let (mut last_reason, mut last_plan) = (String::new(), None);
+    pub(super) async fn wait_for_a_seat(&self) -> io::Result<()> {
+        let (operator, mut last_reason) = (&mut Operator::new(self), String::new());
         let mut named = self.settings.presumed_lost.clone();
         named.sort_unstable();
         named.dedup();
         let named = Excuse { named, overdue: None };
-        operator.alone = None;
         loop {
             if let Some(file) = &operator.awaited_file
                 && self.disk.remove(file).await.is_ok()
@@ -85,25 +83,23 @@ impl Member {
                 Plan::Enter(source) | Plan::Join(source) => {
                     let is_joining = matches!(plan, Plan::Join(_));
                     let joined = self.join(&census, *source, is_joining).await;
-                    joined.map_err(|obstacle| format!("a copy of the ledger, and so for {obstacle}"))
+                    joined
+                        .map_err(|obstacle| format!("a copy of the ledger, and so for {obstacle}"))
                 }
                 Plan::Begin(ledger) => self.begin_epoch(&census, *ledger).await,
-                Plan::Halt(running) => {
-                    // A census takes time, and may have caught the members in the middle of a change.
-                    if last_plan.as_ref() == Some(&plan) {
-                        let halt = |&(place, of)| self.ask(place, Ask::Halt(of), PATIENCE);
-                        join_all(running.iter().map(halt)).await;
-                    }
-                    Err("the members that have lost their quorum to halt".into())
-                }
+                Plan::Halt => Err("the members that have lost their quorum to halt".into()),
                 Plan::Wait(awaited) => Err(awaited.clone()),
             };
             let Err(awaited) = outcome else { return Ok(()) };
-            let reason = format!("waiting for {awaited} ({})", census.describe());
+            let reason = match plan {
+                // Beside a quorum, the census ends before all have answered.
+                Plan::Enter(_) | Plan::Join(_) => format!("waiting for {awaited}"),
+                _ => format!("waiting for {awaited} ({})", census.describe()),
+            };
             if reason != last_reason {
                 self.say(&reason);
             }
-            (last_reason, last_plan) = (reason, Some(plan));
+            last_reason = reason;
             let ticks = 2 + self.draw(&mut self.core.lock()) % 3;
             sleep(self.settings.tuning.tick * ticks as u32).await;
         }
@@ -116,7 +112,12 @@ impl Member {
     }
 
     /// One call to a member, which may be this one.
-    pub(super) async fn ask(&self, place: usize, ask: Ask, patience: Duration) -> Result<Said, Failure> {
+    pub(super) async fn ask(
+        &self,
+        place: usize,
+        ask: Ask,
+        patience: Duration,
+    ) -> Result<Said, Failure> {
         let request = Request(ask);
         let reply = if place == self.settings.place {
             timeout(patience, Box::pin(self.answer_about_itself(request.0))).await
@@ -127,7 +128,12 @@ impl Member {
     }
 
     /// The status in the answer of the member at `place`, if that really is the one that answers.
-    pub(super) async fn status_of(&self, place: usize, ask: Ask, patience: Duration) -> Option<Status> {
+    pub(super) async fn status_of(
+        &self,
+        place: usize,
+        ask: Ask,
+        patience: Duration,
+    ) -> Option<Status> {
         let Ok(Said::Status(status)) = self.ask(place, ask, patience).await else { return None };
         (status.place == place && status.names == self.names_hash).then_some(*status)
     }
@@ -153,7 +159,12 @@ impl Member {
     }
 
     /// Copies the log from `source`, has itself admitted if need be, and starts Raft.
-    async fn join(&self, census: &Census<'_>, source: usize, is_joining: bool) -> Result<(), String> {
+    async fn join(
+        &self,
+        census: &Census<'_>,
+        source: usize,
+        is_joining: bool,
+    ) -> Result<(), String> {
         let place = self.settings.place;
         let own = census.statuses[place].as_ref().ok_or("this disk to be examined")?;
         let ledger = census.ledger.ok_or("a member that knows the ledger")?;
@@ -178,7 +189,9 @@ impl Member {
         let mut copied = self.copy(source, ledger, ticket).await?;
         if let Some(old) = old.filter(|_| is_joining && !copied.0.has(ticket.0)) {
             let admit = Ask::Admit { place, old, new: ticket.0 };
-            self.ask(source, admit, LONG_PATIENCE).await.map_err(|of| obstacle("the leader", of))?;
+            self.ask(source, admit, LONG_PATIENCE)
+                .await
+                .map_err(|of| obstacle("the leader", of))?;
             copied = self.copy(source, ledger, ticket).await?;
         }
         let (roster, index) = copied;
@@ -191,13 +204,18 @@ impl Member {
 
     /// Succeeds if a quorum of the others find this very process at the address that they have for it.
     /// So a machine that has been replaced is not admitted again, whatever it believes itself.
-    async fn be_vouched_for(&self, census: &Census<'_>, identity: Identity, is_new: bool) -> Result<(), String> {
+    async fn be_vouched_for(
+        &self,
+        census: &Census<'_>,
+        identity: Identity,
+        is_new: bool,
+    ) -> Result<(), String> {
         let vouch = Ask::Vouch { place: self.settings.place, identity };
         let ask = async |place| (place, self.ask(place, vouch.clone(), LONG_PATIENCE).await);
         let mut replies = FuturesUnordered::from_iter(self.others().map(ask));
         let (mut vouched, mut misled) = (0, Vec::new());
-        // A new machine also gives the rest a moment, so that a wrong address is noticed at once.
-        let grace = if is_new { self.settings.tuning.tick * 10 } else { Duration::ZERO };
+        // A new machine also waits for the rest, so that a wrong address is noticed at once.
+        let grace = if is_new { PATIENCE } else { Duration::ZERO };
         loop {
             let patience = if vouched >= census.quorum() { grace } else { 2 * LONG_PATIENCE };
             match timeout(patience, replies.next()).await {
@@ -211,15 +229,24 @@ impl Member {
         match (vouched >= census.quorum(), misled.is_empty()) {
             (true, is_agreed) if is_agreed || !is_new => Ok(()),
             (_, true) => Err("a quorum to answer".into()),
-            _ => Err(format!(
-                "the others to have its address ({} cannot reach this member there)",
-                census.named(misled.into_iter())
-            )),
+            _ => {
+                // Each try makes the others connect again to whoever has the address.
+                sleep(self.settings.tuning.tick * 50).await;
+                let misled = census.named(misled.into_iter());
+                Err(format!(
+                    "the others to have its address ({misled} cannot reach this member there)"
+                ))
+            }
         }
     }
 
     /// Copies all that `source` has to give. Gives the last index of that, and the roster there.
-    async fn copy(&self, source: usize, ledger: u64, ticket: Ticket) -> Result<(Roster, u64), String> {
+    async fn copy(
+        &self,
+        source: usize,
+        ledger: u64,
+        ticket: Ticket,
+    ) -> Result<(Roster, u64), String> {
         let mut reached = None;
         loop {
             let marks = {
@@ -264,9 +291,16 @@ impl Member {
     }
 
     /// Starts Raft under `roster`, once the log is durable through `index`, where that holds.
-    pub(super) async fn take_seat(&self, ticket: Ticket, roster: Roster, index: u64) -> Result<(), String> {
+    pub(super) async fn take_seat(
+        &self,
+        ticket: Ticket,
+        roster: Roster,
+        index: u64,
+    ) -> Result<(), String> {
         if planted!(VotesBeforeItHasCaughtUp) {
-            return self.start_raft(&mut self.core.lock(), roster, index).map_err(|_| String::new());
+            return self
+                .start_raft(&mut self.core.lock(), roster, index)
+                .map_err(|_| String::new());
         }
         self.flush().await?;
         {
@@ -279,6 +313,8 @@ impl Member {
         self.flush().await?;
         let core = &mut *self.core.lock();
         core.check(ticket)?;
+        // What a person has said holds for one start only.
+        core.excuse = Excuse::default();
         self.say(&format!("running in epoch {} as {:x}", roster.epoch, ticket.0));
         self.start_raft(core, roster, index).map_err(|cause| format!("Raft to start ({cause})"))
     }

@@ -8,6 +8,7 @@
 //! A disk that is read-only cannot begin one, but it may hold that last copy. So the others go on
 //! only if one of them is as new.
 
+use crate::heritage::are_outvoted;
 use crate::protocol::{Excuse, Status};
 use crate::record::{End, Identity, Roster};
 
@@ -17,8 +18,8 @@ pub(crate) enum Plan {
     Enter(usize),
     /// Copy the log from the member at this place, and ask to be admitted.
     Join(usize),
-    /// Tell these members to leave their epoch.
-    Halt(Vec<(usize, Identity)>),
+    /// Those that still run are to leave their epoch, for a new one can then begin.
+    Halt,
     /// Begin an epoch of this ledger, or found a new ledger if none is given.
     Begin(Option<u64>),
     /// Wait for this.
@@ -38,7 +39,11 @@ pub(crate) struct Census<'a> {
 }
 
 impl<'a> Census<'a> {
-    pub(crate) fn new(names: &'a [String], place: usize, mut statuses: Vec<Option<Status>>) -> Self {
+    pub(crate) fn new(
+        names: &'a [String],
+        place: usize,
+        mut statuses: Vec<Option<Status>>,
+    ) -> Self {
         let allegiance = |status: &Status| status.disk.ledger.filter(|_| status.disk.has_history);
         let holders = |ledger| {
             statuses.iter().flatten().filter(|status| allegiance(status) == Some(ledger)).count()
@@ -55,6 +60,12 @@ impl<'a> Census<'a> {
                 status.disk.end = None;
             }
         }
+        let digests = Vec::from_iter(statuses.iter().flatten().map(|of| of.digests.clone()));
+        let digests = Vec::from_iter(digests.iter().map(Vec::as_slice));
+        for status in statuses.iter_mut().flatten().filter(|of| are_outvoted(&of.digests, &digests))
+        {
+            (status.disk.end, status.disk.is_damaged) = (None, true);
+        }
         Self { names, place, ledger, statuses, foreign }
     }
 
@@ -64,9 +75,7 @@ impl<'a> Census<'a> {
         if let Some(plan) = self.plan_beside_a_quorum() {
             return plan;
         }
-        // Any one member's word is enough, for those that were running were not restarted to give it.
-        let mut excuses = self.present().map(|(_, status)| &status.excuse);
-        if let Some(plan) = excuses.find_map(|excuse| self.plan_cold_start(excuse).ok()) {
+        if let Some(plan) = self.plan_any_cold_start() {
             return plan;
         }
         if let Some((excuse, file)) = unconfirmed
@@ -88,6 +97,21 @@ impl<'a> Census<'a> {
         }
     }
 
+    /// Whether a member that is running should leave its epoch. Each judges that for itself, so a
+    /// machine that has been replaced, and that nobody asks, can stop no one.
+    pub(crate) fn should_halt(&self) -> bool {
+        self.voting() < self.quorum() && self.plan_any_cold_start() == Some(Plan::Halt)
+    }
+
+    fn voting(&self) -> usize {
+        self.running().filter(|(_, status, _)| status.is_voting()).count()
+    }
+
+    /// Any one member's excuse will do, for those that were running were not restarted to give it.
+    fn plan_any_cold_start(&self) -> Option<Plan> {
+        self.present().find_map(|(_, status)| self.plan_cold_start(&status.excuse).ok())
+    }
+
     /// The plan, if it is one that no further answer could change.
     pub(crate) fn plan_beside_a_quorum(&self) -> Option<Plan> {
         let own = self.statuses[self.place].as_ref()?;
@@ -95,8 +119,7 @@ impl<'a> Census<'a> {
         if let Some(source) = self.source(|of| of.has(own.identity) && is_pledged_to(of)) {
             return Some(Plan::Enter(source));
         }
-        let voting = self.running().filter(|(_, status, _)| status.is_voting()).count();
-        self.source(|_| true).filter(|_| voting >= self.quorum()).map(Plan::Join)
+        self.source(|_| true).filter(|_| self.voting() >= self.quorum()).map(Plan::Join)
     }
 
     /// Fails with what must be waited for, unless a new epoch can begin without those excused.
@@ -128,10 +151,8 @@ impl<'a> Census<'a> {
         } else {
             Some(self.founder(excuse)?)
         };
-        let running = self.present().filter(|(_, status)| status.running.is_some());
-        let running = Vec::from_iter(running.map(|(place, status)| (place, status.identity)));
-        Ok(if !running.is_empty() {
-            Plan::Halt(running)
+        Ok(if self.newest_roster().is_some() {
+            Plan::Halt
         } else if founder.unwrap_or(0) == self.place {
             Plan::Begin(founder.and(self.ledger))
         } else {
@@ -147,8 +168,10 @@ impl<'a> Census<'a> {
         // naming just the members that have lost theirs.
         let is_enough = self.names.len() - lost.len() >= self.quorum() || excuse.named == lost;
         let is_writable = |place| self.writable().any(|writable| writable == place);
-        let disks = self.places().filter_map(|place| Some((end_of(place)?, is_writable(place), place)));
-        let newest = if planted!(BeginsFromAnyDisk) { disks.max_by_key(|of| of.2) } else { disks.max() };
+        let disks =
+            self.places().filter_map(|place| Some((end_of(place)?, is_writable(place), place)));
+        let newest =
+            if planted!(BeginsFromAnyDisk) { disks.max_by_key(|of| of.2) } else { disks.max() };
         match newest.filter(|(end, ..)| is_enough && *end > End::default()) {
             None => Err("a quorum of sound disks. If they are gone, restore from a back-up. Or, to \
                  accept that acknowledged writes may have gone with them, restart the waiting members \
@@ -189,7 +212,9 @@ impl<'a> Census<'a> {
     /// The members that run in the newest epoch.
     fn running(&self) -> impl Iterator<Item = (usize, &Status, &Roster)> {
         let epoch = self.newest_roster().map(|roster| roster.epoch);
-        let all = self.present().filter_map(|(place, of)| Some((place, of, &of.running.as_ref()?.roster)));
+        let all = self
+            .present()
+            .filter_map(|(place, of)| Some((place, of, &of.running.as_ref()?.roster)));
         all.filter(move |(.., roster)| Some(roster.epoch) == epoch)
     }
 
@@ -203,7 +228,10 @@ impl<'a> Census<'a> {
     }
 
     pub(crate) fn present(&self) -> impl Iterator<Item = (usize, &Status)> {
-        self.statuses.iter().enumerate().filter_map(|(place, status)| Some((place, status.as_ref()?)))
+        self.statuses
+            .iter()
+            .enumerate()
+            .filter_map(|(place, status)| Some((place, status.as_ref()?)))
     }
 
     fn writable(&self) -> impl Iterator<Item = usize> {

@@ -72,10 +72,12 @@ fn nobody_begins_while_a_member_is_absent_and_not_presumed_lost() {
 fn running_members_are_halted_only_if_they_cannot_recover_and_all_have_answered() {
     let plan = |seen, lost| plans(seen, lost, "").remove(0).1;
     let (voter, stranded) = (|| running(true), || running(false));
-    let halt = Plan::Halt(vec![(0, 1), (1, 2)]);
-    assert_eq!(plan([stranded(), stranded(), at(2, 1), at(2, 1), damaged()], ""), halt);
-    assert_eq!(plan([stranded(), stranded(), at(2, 1), ABSENT, ABSENT], "de"), halt);
-    assert!(matches!(plan([stranded(), stranded(), at(2, 1), at(2, 1), ABSENT], ""), Plan::Wait(_)));
+    assert_eq!(plan([stranded(), stranded(), at(2, 1), at(2, 1), damaged()], ""), Plan::Halt);
+    assert_eq!(plan([stranded(), stranded(), at(2, 1), ABSENT, ABSENT], "de"), Plan::Halt);
+    assert!(matches!(
+        plan([stranded(), stranded(), at(2, 1), at(2, 1), ABSENT], ""),
+        Plan::Wait(_)
+    ));
     assert_eq!(plan([stranded(), stranded(), stranded(), at(9, 9), at(9, 9)], ""), Plan::Join(2));
     assert_eq!(plan([voter(), voter(), voter(), at(9, 9), ABSENT], "abc"), Plan::Join(2));
 }

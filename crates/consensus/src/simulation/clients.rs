@@ -55,13 +55,23 @@ impl History {
         Ok(())
     }
 
-    fn note_append(&mut self, number: u32, outcome: &Result<u64, AppendError>, floor: u64) -> Result<(), String> {
+    fn note_append(
+        &mut self,
+        number: u32,
+        outcome: &Result<u64, AppendError>,
+        floor: u64,
+    ) -> Result<(), String> {
         match *outcome {
             Ok(position) => {
                 let is_passed = self.log.last().is_some_and(|last| last.0 >= position);
                 let is_missing = is_passed && self.log.binary_search(&(position, number)).is_err();
-                if position <= floor || is_missing || self.acknowledged.insert(position, number).is_some() {
-                    return Err(format!("entry {number} was acknowledged at {position}, which was taken"));
+                if position <= floor
+                    || is_missing
+                    || self.acknowledged.insert(position, number).is_some()
+                {
+                    return Err(format!(
+                        "entry {number} was acknowledged at {position}, which was taken"
+                    ));
                 }
             }
             Err(AppendError::Refused(_)) if self.read.contains(&number) => {
@@ -75,7 +85,11 @@ impl History {
 }
 
 fn entry(number: u32) -> Vec<u8> {
-    number.to_le_bytes().repeat(if number.is_multiple_of(16) { 300 } else { 1 + number as usize % 9 })
+    number.to_le_bytes().repeat(if number.is_multiple_of(16) {
+        300
+    } else {
+        1 + number as usize % 9
+    })
 }
 
 /// One client, with the log as far as it has read.
@@ -113,8 +127,12 @@ impl Follower {
         self.check(noted);
         match &outcome {
             Ok(_) => self.world.count("acknowledged"),
-            Err(AppendError::Refused(reason)) => (self.world.count("refused"), self.check_failure(reason)).0,
-            Err(AppendError::InDoubt(reason)) => (self.world.count("in doubt"), self.check_failure(reason)).0,
+            Err(AppendError::Refused(reason)) => {
+                (self.world.count("refused"), self.check_failure(reason)).0
+            }
+            Err(AppendError::InDoubt(reason)) => {
+                (self.world.count("in doubt"), self.check_failure(reason)).0
+            }
         }
         outcome.ok()
     }
@@ -159,7 +177,10 @@ impl Follower {
     async fn fold(&self) -> Option<()> {
         let log = self.log.lock().await.clone();
         let folded = self.client.fold(log.last()?.0, postcard::to_stdvec(&log).unwrap()).await;
-        folded.inspect_err(|reason| self.check_failure(reason)).ok().map(|()| self.world.count("folds"))
+        folded
+            .inspect_err(|reason| self.check_failure(reason))
+            .ok()
+            .map(|()| self.world.count("folds"))
     }
 
     /// Two tasks share the client, as a gateway's do, and never end.
@@ -167,7 +188,8 @@ impl Follower {
         let task = async || {
             loop {
                 sleep(ms(self.world.within(1..pause_ms))).await;
-                let reached = if self.world.one_in(2) { self.append().await } else { self.pin().await };
+                let reached =
+                    if self.world.one_in(2) { self.append().await } else { self.pin().await };
                 if let Some(reached) = reached.filter(|_| !self.world.one_in(4)) {
                     self.read(reached).await;
                 }

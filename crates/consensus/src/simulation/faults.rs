@@ -44,7 +44,10 @@ impl Nemesis {
 
     fn has_stale_address(&self, place: usize) -> bool {
         let state = self.world.state.lock();
-        state.machines.iter().any(|of| of.place != place && of.addresses[place] != state.current[place])
+        state
+            .machines
+            .iter()
+            .any(|of| of.place != place && of.addresses[place] != state.current[place])
     }
 
     /// Counts the place's disk as bad from now on, if the promise allows that.
@@ -56,7 +59,8 @@ impl Nemesis {
         }
         let lost = self.world.state.lock().presumed_lost.clone();
         let is_bad = |other: &usize| *other == place || self.spoiled[*other].is_some();
-        let may = (0..PLACES).filter(|of| is_bad(of) && !lost.contains(of)).count() <= self.allowance;
+        let may =
+            (0..PLACES).filter(|of| is_bad(of) && !lost.contains(of)).count() <= self.allowance;
         self.spoiled[place] = self.spoiled[place].filter(|_| !may).or(may.then(Instant::now));
         may
     }
@@ -113,7 +117,9 @@ impl Nemesis {
         }
         let (world, copies) = (&self.world, &self.copies[place]);
         let (what, disk) = match world.below(8) {
-            0 => ("copies of another's disk", world.disk(self.machine((place + 1) % PLACES)).copy()),
+            0 => {
+                ("copies of another's disk", world.disk(self.machine((place + 1) % PLACES)).copy())
+            }
             1 | 2 => ("damaged disks", world.disk(self.machine(place)).copy()),
             3..6 if !copies.is_empty() => ("old disks", copies[world.below(copies.len())].copy()),
             _ => ("empty disks", MemoryDisk::default()),
@@ -148,7 +154,8 @@ impl Nemesis {
     }
 
     pub(super) fn correct_addresses(&mut self) {
-        for place in (0..PLACES).filter(|place| self.has_stale_address(*place)).collect::<Vec<_>>() {
+        for place in (0..PLACES).filter(|place| self.has_stale_address(*place)).collect::<Vec<_>>()
+        {
             // The old machine may have been the member until now.
             self.spoiled[place] = Some(Instant::now());
         }
@@ -165,8 +172,13 @@ impl Nemesis {
             0 | 1 => self.restart(first, 3000),
             2 => places[..2 + world.below(2)].iter().for_each(|place| self.restart(*place, 3000)),
             3 => self.pause(first, world.span(4000)),
-            4 | 5 => self.cut([&machines[..1], &some(3)].concat(), world.span(8000), world.one_in(2)),
-            6 => world.state.lock().weather = Some((Instant::now() + world.span(6000), world.within(4..30))),
+            4 | 5 => {
+                self.cut([&machines[..1], &some(3)].concat(), world.span(8000), world.one_in(2))
+            }
+            6 => {
+                world.state.lock().weather =
+                    Some((Instant::now() + world.span(6000), world.within(4..30)))
+            }
             7 => places.into_iter().for_each(|place| self.copy_disk(place)),
             8 | 9 => {
                 self.ruin(first);
@@ -176,7 +188,9 @@ impl Nemesis {
                 world.count("losses of all power");
                 machines.into_iter().for_each(|machine| world.kill(machine, true));
                 places[..world.below(3)].iter().for_each(|place| self.ruin(*place));
-                machines.into_iter().for_each(|machine| self.start_after(machine, world.span(2000)));
+                machines
+                    .into_iter()
+                    .for_each(|machine| self.start_after(machine, world.span(2000)));
             }
             12 => drop(self.replace(first, &some(3))),
             13 => {
@@ -190,7 +204,8 @@ impl Nemesis {
             }
             14 => {
                 let (disk, span) = (world.disk(machines[0]), world.span(8000));
-                let set = if world.one_in(2) { MemoryDisk::set_full } else { MemoryDisk::set_stuck };
+                let set =
+                    if world.one_in(2) { MemoryDisk::set_full } else { MemoryDisk::set_stuck };
                 tracing::info!("the disk of m{first} fails for {span:?}");
                 world.count("full or stuck disks");
                 set(&disk, true);
@@ -223,13 +238,19 @@ impl Nemesis {
             }
         }
         let most_ms = |place| if place == holder { 6000 } else { 200 };
-        (0..PLACES).for_each(|place| self.start_after(self.machine(place), world.span(most_ms(place))));
+        (0..PLACES)
+            .for_each(|place| self.start_after(self.machine(place), world.span(most_ms(place))));
     }
 
     /// The old machine, a member that has not heard of its replacement and one more are cut off together.
-    async fn split_around_an_old_machine(&mut self, [misled, replaced, third, ..]: [usize; PLACES]) {
+    async fn split_around_an_old_machine(
+        &mut self,
+        [misled, replaced, third, ..]: [usize; PLACES],
+    ) {
         let (misled, third) = (self.machine(misled), self.machine(third));
-        let Some(old) = self.replace(replaced, &[misled, third][..1 + self.world.below(2)]) else { return };
+        let Some(old) = self.replace(replaced, &[misled, third][..1 + self.world.below(2)]) else {
+            return;
+        };
         let new = self.machine(replaced);
         let until = Instant::now() + ms(3000);
         self.world.state.lock().cuts.push((until, vec![misled, new], vec![misled, new]));
@@ -242,11 +263,16 @@ impl Nemesis {
         let span = ms(self.world.within(400..900));
         if let Some(process) = self.world.process(machine) {
             *process.paused_until.lock() = Instant::now() + span;
+            process.echo(self.world.clone());
         }
         let members = Vec::from_iter(CLIENTS..self.world.state.lock().machines.len());
         let (now, mut state) = (Instant::now(), self.world.state.lock());
         state.cuts.push((now + span, members.clone(), vec![machine]));
-        state.cuts.push((now + span + ms(200), vec![0], members.into_iter().filter(|of| *of != machine).collect()));
+        state.cuts.push((
+            now + span + ms(200),
+            vec![0],
+            members.into_iter().filter(|of| *of != machine).collect(),
+        ));
     }
 
     /// Members are killed, paused and cut off in the middle of beginning an epoch.

@@ -47,11 +47,17 @@ pub(crate) fn is_planted(fault: Planted) -> bool {
 }
 
 /// Plays the seeds on every core, and hands each report to `goes_on`.
-fn play_all(seeds: Range<u64>, planted: Option<Planted>, goes_on: impl Fn(u64, Report) -> bool + Sync) {
+fn play_all(
+    seeds: Range<u64>,
+    planted: Option<Planted>,
+    goes_on: impl Fn(u64, Report) -> bool + Sync,
+) {
     let next = AtomicU64::new(seeds.start);
     let work = || {
         PLANTED.set(planted);
-        while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|of| *of < seeds.end) {
+        while let Some(seed) =
+            Some(next.fetch_add(1, Ordering::Relaxed)).filter(|of| *of < seeds.end)
+        {
             if !goes_on(seed, play(seed)) {
                 next.store(seeds.end, Ordering::Relaxed);
             }
@@ -70,7 +76,11 @@ fn no_seed_breaks_a_promise() {
     let seeds = match seeds.split_once("..") {
         Some((first, end)) => first.parse().unwrap()..end.parse().unwrap(),
         None => {
-            tracing_subscriber::fmt().with_timer(world::Clock).with_target(false).with_ansi(false).init();
+            tracing_subscriber::fmt()
+                .with_timer(world::Clock)
+                .with_target(false)
+                .with_ansi(false)
+                .init();
             seeds.parse().unwrap()..seeds.parse::<u64>().unwrap() + 1
         }
     };
@@ -89,7 +99,9 @@ fn no_seed_breaks_a_promise() {
     println!("{totals:#?}");
     assert!(failures.is_empty(), "{failures:#?}");
     if seeds.end - seeds.start >= 300 {
-        for what in ["acknowledged", "in doubt", "refused", "checkpoints read", "epochs", "old machines"] {
+        for what in
+            ["acknowledged", "in doubt", "refused", "checkpoints read", "epochs", "old machines"]
+        {
             assert!(totals.get(what).is_some_and(|count| *count > 0), "no seed had {what}");
         }
     }
@@ -104,7 +116,8 @@ fn a_seed_gives_the_same_run_every_time() {
 fn is_caught(planted: Planted, harms: &[&str]) {
     let caught = Mutex::new(BTreeMap::new());
     play_all(0..4000, Some(planted), |seed, report| {
-        let violation = report.violations.into_iter().find(|of| harms.iter().any(|harm| of.contains(harm)));
+        let violation =
+            report.violations.into_iter().find(|of| harms.iter().any(|harm| of.contains(harm)));
         let mut caught = caught.lock();
         caught.extend(violation.map(|violation| (seed, violation)));
         caught.is_empty()

@@ -35,11 +35,17 @@ pub(super) fn play(seed: u64) -> Report {
 }
 
 async fn tell(world: &Arc<World>) -> Result<(), String> {
-    let mut nemesis =
-        Nemesis { world: world.clone(), spoiled: [None; PLACES], allowance: 2, copies: Default::default() };
+    let mut nemesis = Nemesis {
+        world: world.clone(),
+        spoiled: [None; PLACES],
+        allowance: 2,
+        copies: Default::default(),
+    };
     // Each member that may be presumed lost uses up one of the two disks.
     match world.below(8) {
-        0 => (world.state.lock().presume_lost_after, nemesis.allowance) = (Some(world.span(3000)), 1),
+        0 => {
+            (world.state.lock().presume_lost_after, nemesis.allowance) = (Some(world.span(3000)), 1)
+        }
         lost @ (1 | 2) => {
             let places = nemesis.shuffled()[..lost].to_vec();
             (world.state.lock().presumed_lost, nemesis.allowance) = (places, 2 - lost);
@@ -60,7 +66,8 @@ async fn tell(world: &Arc<World>) -> Result<(), String> {
     until_all_vote(&nemesis).await?;
 
     let (pause_ms, folds_one_in) = (world.within(20..400), 2 << world.below(6));
-    let clients = (0..CLIENTS).map(|machine| Follower::new(world, machine).work(pause_ms, folds_one_in));
+    let clients =
+        (0..CLIENTS).map(|machine| Follower::new(world, machine).work(pause_ms, folds_one_in));
     let clients = Vec::from_iter(clients.map(tokio::spawn));
     let gap_ms = world.within(200..2500);
     for _ in 0..world.within(4..14) {
@@ -128,7 +135,10 @@ async fn examine(disk: &MemoryDisk) -> Found {
 async fn check_mending(nemesis: &Nemesis) -> Result<(), String> {
     let began = Instant::now();
     for place in 0..PLACES {
-        while !matches!(examine(&nemesis.world.disk(nemesis.machine(place))).await, Found::Sound(..)) {
+        while !matches!(
+            examine(&nemesis.world.disk(nemesis.machine(place))).await,
+            Found::Sound(..)
+        ) {
             if began.elapsed() > Duration::from_secs(60) {
                 return Err(format!("the disk of m{place} was never mended"));
             }
@@ -189,7 +199,9 @@ async fn watch(world: &World) {
                 Found::Sound(..) | Found::Nothing => 0,
                 Found::Damaged(..) => continue,
             };
-            if reached < process.acknowledged_before && !world.state.lock().flipped.contains(&machine) {
+            if reached < process.acknowledged_before
+                && !world.state.lock().flipped.contains(&machine)
+            {
                 world.violate(format!("m{} votes before it has caught up", status.place));
             }
         }

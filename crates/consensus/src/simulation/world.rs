@@ -1,6 +1,6 @@
 //! Machines, their processes, and a network that delays, loses, doubles and misdirects.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::future::{pending, poll_fn};
 use std::ops::Range;
 use std::panic::AssertUnwindSafe;
@@ -74,11 +74,25 @@ pub(super) struct Process {
     pub(super) acknowledged_before: u64,
     pub(super) began: Instant,
     pub(super) paused_until: Mutex<Instant>,
+    /// The last messages that it was sent.
+    heard: Mutex<VecDeque<Request>>,
     is_dead: AtomicBool,
     died: Notify,
 }
 
 impl Process {
+    /// Has it hear its last messages again, a moment after it next runs.
+    pub(super) fn echo(self: Arc<Self>, world: Arc<World>) {
+        let echoes = self.heard.lock().clone();
+        tokio::spawn(async move {
+            let echo = async {
+                sleep(ms(2)).await;
+                echoes.into_iter().rev().for_each(|request| self.member.receive(request));
+            };
+            self.run(&world, echo).await
+        });
+    }
+
     /// Does some of its work, but not while it is paused, and only until it is killed.
     async fn run<T>(&self, world: &World, work: impl Future<Output = T>) -> Option<T> {
         let mut work = pin!(AssertUnwindSafe(work).catch_unwind());
@@ -89,7 +103,9 @@ impl Process {
             }
             let until = *self.paused_until.lock();
             if until > Instant::now() {
-                std::task::ready!(pause.insert(Box::pin(sleep_until(until))).as_mut().poll(context));
+                std::task::ready!(
+                    pause.insert(Box::pin(sleep_until(until))).as_mut().poll(context)
+                );
             }
             work.as_mut().poll(context).map(Some)
         });
@@ -152,7 +168,8 @@ impl World {
     }
 
     pub(super) fn links(self: &Arc<Self>, from: usize) -> Vec<Arc<dyn Link>> {
-        let link = |place| Wire { world: Arc::downgrade(self), from, place, name: format!("m{place}") };
+        let link =
+            |place| Wire { world: Arc::downgrade(self), from, place, name: format!("m{place}") };
         (0..PLACES).map(|place| Arc::new(link(place)) as _).collect()
     }
 
@@ -160,7 +177,8 @@ impl World {
     pub(super) fn start(self: &Arc<Self>, machine: usize, may_found: bool) {
         let (seed, links) = (self.within(0..u64::MAX).into(), self.links(machine));
         let state = &mut *self.state.lock();
-        let Machine { place, ref disk, process: ref mut slot @ None, .. } = state.machines[machine] else {
+        let Machine { place, ref disk, process: ref mut slot @ None, .. } = state.machines[machine]
+        else {
             return;
         };
         tracing::info!("machine {machine} starts as m{place}");
@@ -179,6 +197,7 @@ impl World {
             acknowledged_before: self.history.lock().newest_acknowledged(),
             began: Instant::now(),
             paused_until: Instant::now().into(),
+            heard: Mutex::default(),
             is_dead: false.into(),
             died: Notify::new(),
         });
@@ -216,7 +235,8 @@ impl World {
             let cut = {
                 let (state, now) = (self.state.lock(), Instant::now());
                 let mut cuts = state.cuts.iter();
-                cuts.find(|cut| now < cut.0 && cut.1.contains(&from) && cut.2.contains(&to)).map(|cut| cut.0)
+                cuts.find(|cut| now < cut.0 && cut.1.contains(&from) && cut.2.contains(&to))
+                    .map(|cut| cut.0)
             };
             match cut {
                 None => return !self.is_unlucky(),
@@ -275,8 +295,12 @@ impl Link for Wire {
 
     fn send(&self, request: Request) {
         let (world, to, Some(process)) = self.ends() else { return };
+        let mut heard = process.heard.lock();
+        heard.push_front(request.clone());
+        heard.truncate(48);
         for _ in 0..1 + u8::from(world.is_unlucky()) {
-            let (from, world, process, request) = (self.from, world.clone(), process.clone(), request.clone());
+            let (from, world, process, request) =
+                (self.from, world.clone(), process.clone(), request.clone());
             tokio::spawn(async move {
                 if world.travel(from, to).await {
                     process.run(&world, async { process.member.receive(request) }).await;
@@ -294,7 +318,10 @@ thread_local! {
 pub(super) struct Clock;
 
 impl tracing_subscriber::fmt::time::FormatTime for Clock {
-    fn format_time(&self, out: &mut tracing_subscriber::fmt::format::Writer<'_>) -> std::fmt::Result {
+    fn format_time(
+        &self,
+        out: &mut tracing_subscriber::fmt::format::Writer<'_>,
+    ) -> std::fmt::Result {
         write!(out, "{:6}", BEGAN.get().map_or(0, |began| began.elapsed().as_millis()))
     }
 }

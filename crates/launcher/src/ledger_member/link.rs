@@ -83,7 +83,8 @@ impl TlsLink {
                 calls: Mutex::default(),
                 unanswered_pings: AtomicU32::default(),
             });
-            self.runtime.spawn(connection.clone().run(self.address.clone(), self.connector.clone()));
+            self.runtime
+                .spawn(connection.clone().run(self.address.clone(), self.connector.clone()));
             connection
         };
         current.get_or_insert_with(begin).clone()
@@ -187,7 +188,10 @@ impl Connection {
 }
 
 /// A fixed name is verified and not the address, so that a member can move without a new certificate.
-async fn open(address: &str, connector: &TlsConnector) -> io::Result<(TlsStream<TcpStream>, SocketAddr)> {
+async fn open(
+    address: &str,
+    connector: &TlsConnector,
+) -> io::Result<(TlsStream<TcpStream>, SocketAddr)> {
     let mut connected = Err(io::Error::other("its name has no address"));
     for candidate in lookup_host(address).await? {
         connected = async { timeout(CONNECT_TIMEOUT, TcpStream::connect(candidate)).await? }.await;

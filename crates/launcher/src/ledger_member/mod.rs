@@ -3,6 +3,7 @@
 //! What a member does is in `skyweave_consensus`. Here it gets its ports, its folder and its links.
 
 mod calling;
+mod etcd_files;
 mod frames;
 mod link;
 mod ports;
@@ -26,6 +27,7 @@ use tokio_rustls::TlsAcceptor;
 use uuid::Uuid;
 
 pub use self::calling::{connect, leader, statuses, voters};
+use self::etcd_files::EtcdFiles;
 use self::ports::{Port, keep_accepting};
 
 const POLL: Duration = Duration::from_millis(50);
@@ -123,7 +125,7 @@ impl LedgerMember {
             presumed_lost: self.presumed_lost.iter().map(place_of).collect(),
             presume_lost_after: self.presume_lost_after,
             seed: Uuid::new_v4().as_u128(),
-            heritage: None,
+            heritage: Some(Arc::new(EtcdFiles::new(&self.dir, &self.name))),
             tuning: Tuning::default(),
             names,
         };
@@ -139,12 +141,21 @@ impl LedgerMember {
                 listener.set_nonblocking(true).and_then(|()| listener.try_into())
             };
             let (listener, home) = (listener.map_err(Error::internal)?, Handle::current());
-            handshakes.spawn(keep_accepting(listener, port, acceptor.clone(), member.clone(), home));
+            handshakes.spawn(keep_accepting(
+                listener,
+                port,
+                acceptor.clone(),
+                member.clone(),
+                home,
+            ));
         }
         let thread = thread::Builder::new().name("handshakes".into());
-        thread.spawn(move || handshakes.block_on(std::future::pending::<()>())).map_err(Error::internal)?;
+        thread
+            .spawn(move || handshakes.block_on(std::future::pending::<()>()))
+            .map_err(Error::internal)?;
         // As a task it takes its turn among those of the connections. A panic in it ends the process.
-        let ended = tokio::spawn(async move { member.run().await }).await.map_err(Error::internal)?;
+        let ended =
+            tokio::spawn(async move { member.run().await }).await.map_err(Error::internal)?;
         Err(invalid!("{ended}"))
     }
 
@@ -182,7 +193,10 @@ impl LedgerMember {
             }
             sleep(POLL).await;
         }
-        Err(invalid!("another process is using {}; give each a --dir of its own", self.dir.display()))
+        Err(invalid!(
+            "another process is using {}; give each a --dir of its own",
+            self.dir.display()
+        ))
     }
 
     fn me(&self) -> Result<&Member> {

@@ -44,7 +44,8 @@ pub(super) async fn keep_accepting(
         let (socket, place) = gate.accept(&listener).await;
         let (acceptor, member, runtime) = (acceptor.clone(), member.clone(), runtime.clone());
         tokio::spawn(async move {
-            let verified = place.unless_evicted(timeout(HANDSHAKE_TIMEOUT, verify(&acceptor, socket, port)));
+            let verified =
+                place.unless_evicted(timeout(HANDSHAKE_TIMEOUT, verify(&acceptor, socket, port)));
             if let Some(Ok(Ok((stream, greeting)))) = verified.await {
                 place.admit_member();
                 runtime.spawn(serve(stream, greeting, port, member));

@@ -4,24 +4,26 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, symlink};
 use std::process::Command;
 
-use futures::future::join_all;
-use skyweave_ledger::Log;
+use skyweave_ledger::{Checkpoint, Log, Position};
 
-use crate::members::{ALL, Members, TESTED_VERSION, connect, until};
+use crate::members::{ALL, Members, until};
 
-/// Flips a bit in every occurrence of `text`, in the member's newest file with this `ending`.
+/// Flips a bit in every occurrence of `text`, in the member's files with this `ending`.
 fn spoil(members: &Members, member: usize, ending: &str, text: &str) {
-    let path = members.file(member, ending).unwrap();
-    let (bytes, file) = (fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());
-    let places: Vec<_> =
-        (0..bytes.len()).filter(|at| bytes[*at..].starts_with(text.as_bytes())).collect();
-    assert!(!places.is_empty());
-    places.into_iter().for_each(|at| file.write_all_at(&[bytes[at] ^ 1], at as u64).unwrap());
+    let mut flips = 0;
+    for path in members.files(member, ending) {
+        let (bytes, file) =
+            (fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());
+        for at in (0..bytes.len()).filter(|at| bytes[*at..].starts_with(text.as_bytes())) {
+            file.write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
+            flips += 1;
+        }
+    }
+    assert!(flips > 0);
 }
 
 async fn until_stored(members: &Members, member: usize, text: &str) {
-    let database = || fs::read(members.file(member, "db").unwrap()).unwrap();
-    until(text, async || String::from_utf8_lossy(&database()).contains(text)).await;
+    until(text, async || members.has_stored(member, text)).await;
 }
 
 async fn all_are_sound(members: &mut Members) {
@@ -35,7 +37,7 @@ async fn all_are_sound(members: &mut Members) {
 /// Damages two of the three newest disks, which a cold start would otherwise choose.
 async fn start_cold_with_two_spoiled(ending: &str, texts: [&str; 2]) {
     let mut members = Members::founded().await;
-    // A member that has returned has a snapshot.
+    // A member that has returned has several files.
     members.kill(&[3, 4]);
     members.start(&[3, 4], false);
     members.until_voting(&ALL).await;
@@ -54,30 +56,31 @@ async fn start_cold_with_two_spoiled(ending: &str, texts: [&str; 2]) {
 
 #[tokio::test]
 async fn two_damaged_logs_do_not_block_a_cold_start() {
-    start_cold_with_two_spoiled(".wal", ["entry 30;", "entry 59;"]).await;
+    start_cold_with_two_spoiled(".log", ["entry 30;", "entry 59;"]).await;
 }
 
 #[tokio::test]
-async fn two_damaged_snapshots_do_not_block_a_cold_start() {
-    start_cold_with_two_spoiled(".snap", ["Root", "peerURLs"]).await;
+async fn two_damaged_labels_do_not_block_a_cold_start() {
+    start_cold_with_two_spoiled("label", ["m1", "m4"]).await;
 }
 
 #[tokio::test]
-async fn two_damaged_databases_are_outvoted_in_a_cold_start() {
-    start_cold_with_two_spoiled("db", ["entry 7;", "entry 8;"]).await;
+async fn two_logs_that_are_damaged_in_their_oldest_files_do_not_block_a_cold_start() {
+    start_cold_with_two_spoiled(".log", ["entry 7;", "entry 8;"]).await;
 }
 
 #[tokio::test]
-async fn a_returning_member_does_not_copy_a_damaged_database() {
+async fn a_returning_member_does_not_copy_a_damaged_log() {
     let mut members = Members::founded().await;
     members.kill(&[0]);
     for (member, text) in [(1, "entry 7;"), (2, "entry 8;")] {
         until_stored(&members, member, "entry 19;").await;
-        spoil(&members, member, "db", text);
+        spoil(&members, member, ".log", text);
     }
     // Whichever member answers first, it is sometimes a damaged one.
     for _ in 0..6 {
         members.kill(&[0]);
+        let _ = fs::remove_dir_all(&members.settings[0].dir);
         members.start(&[0], false);
         members.until_voting(&[0]).await;
         assert_eq!(members.read_from(0).await, members.acknowledged);
@@ -85,6 +88,33 @@ async fn a_returning_member_does_not_copy_a_damaged_database() {
     members.kill(&[1, 2]);
     members.start(&[1, 2], false);
     all_are_sound(&mut members).await;
+}
+
+/// All five disks are damaged, so the ledger starts again only if they have been mended.
+#[tokio::test]
+async fn damaged_entries_checkpoints_and_labels_are_found_and_mended_while_members_run() {
+    let mut members = Members::founded().await;
+    let position = members.acknowledged.last().unwrap().0;
+    let checkpoint = Checkpoint { position, state: b"the state;".to_vec() };
+    members.log.fold(checkpoint.clone()).await.unwrap();
+    members.acknowledged.clear();
+    members.append().await;
+    for member in ALL {
+        until_stored(&members, member, "the state;").await;
+    }
+    spoil(&members, 0, ".log", "entry 7;");
+    spoil(&members, 1, ".log", "the state;");
+    spoil(&members, 2, "label", "m1");
+    fs::remove_file(&members.files(3, ".log")[0]).unwrap();
+    members.wipe(4);
+    for member in ALL {
+        members.until_said(member, "have been written again").await;
+    }
+    members.kill(&ALL);
+    members.start(&ALL, false);
+    all_are_sound(&mut members).await;
+    assert!(ALL.iter().all(|member| members.times_said(*member, "will be replaced") == 0));
+    assert_eq!(members.log.read(Position(0), position).await.unwrap().checkpoint, Some(checkpoint));
 }
 
 /// Stops all five, of which the last three have the newest disks, and so would be chosen to start.
@@ -96,13 +126,13 @@ async fn stopped() -> Members {
     members
 }
 
-/// Makes every read of the member's database fail as a bad sector does, until the result is called.
+/// Makes every read of the member's newest file fail as a bad sector does, until the result is called.
 fn fail_reads(members: &Members, member: usize) -> impl FnOnce() + use<> {
-    let database = members.file(member, "db").unwrap();
-    let sound = database.with_extension("sound");
-    fs::rename(&database, &sound).unwrap();
-    symlink("/proc/self/mem", &database).unwrap();
-    move || fs::rename(sound, database).unwrap()
+    let file = members.files(member, ".log").pop().unwrap();
+    let sound = file.with_extension("sound");
+    fs::rename(&file, &sound).unwrap();
+    symlink("/proc/self/mem", &file).unwrap();
+    move || fs::rename(sound, file).unwrap()
 }
 
 #[tokio::test]
@@ -127,14 +157,14 @@ async fn a_cold_start_goes_on_when_disks_that_failed_can_be_read_again() {
     all_are_sound(&mut members).await;
 }
 
-/// No file can be made where the member tries its disk, and its etcd would die as it started.
-fn make_read_only(members: &mut Members, member: usize) -> impl FnOnce() + use<> {
-    let probe = members.settings[member].dir.join("etcd.probe");
-    fs::create_dir(&probe).unwrap();
-    let real = members.settings[member].etcd.clone().unwrap();
-    let script = format!("[ ! -d {} ] && exec {} \"$@\"", probe.display(), real.display());
-    members.replace_etcd(member, TESTED_VERSION, &script);
-    move || fs::remove_dir(probe).unwrap()
+/// No file can be made where the member tries its disk, nor where it writes its label.
+pub(crate) fn make_read_only(members: &Members, member: usize) -> impl FnOnce() + use<> {
+    let drafts = ["probe.new", "label.new"].map(|name| members.settings[member].dir.join(name));
+    for draft in &drafts {
+        let _ = fs::remove_file(draft);
+        fs::create_dir_all(draft).unwrap();
+    }
+    move || drafts.iter().for_each(|draft| fs::remove_dir(draft).unwrap())
 }
 
 #[tokio::test]
@@ -147,7 +177,7 @@ async fn a_read_only_disk_neither_blocks_a_cold_start_nor_asks_for_copies() {
     members.append().await;
     members.kill(&ALL);
     roll_back();
-    let mend = make_read_only(&mut members, 4);
+    let mend = make_read_only(&members, 4);
     members.start(&ALL, false);
     members.until_voting(&ALL[..4]).await;
     members.check().await;
@@ -165,95 +195,11 @@ async fn a_cold_start_waits_for_a_read_only_disk_that_has_the_last_copy_of_a_wri
     members.append().await;
     members.kill(&ALL);
     roll_backs.into_iter().for_each(|roll_back| roll_back());
-    let mend = make_read_only(&mut members, 4);
+    let mend = make_read_only(&members, 4);
     members.start(&ALL, false);
     for member in ALL {
         members.until_said(member, "the disk of m4 to be writable").await;
     }
     mend();
-    all_are_sound(&mut members).await;
-}
-
-/// Where the kind of each record is, in one of etcd's log files.
-fn places_of_kinds(log: &[u8]) -> Vec<usize> {
-    let (mut offset, mut places) = (0, Vec::new());
-    while let header @ 1.. = u64::from_le_bytes(log[offset..][..8].try_into().unwrap()) {
-        places.push(offset + 9);
-        offset += 8 + (header << 8 >> 8) as usize + (header >> 56 & 7) as usize;
-    }
-    places
-}
-
-#[tokio::test]
-async fn a_record_of_the_log_that_passes_for_another_kind_is_damage() {
-    let mut members = stopped().await;
-    let path = members.file(4, ".wal").unwrap();
-    let (log, file) = (fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());
-    let places = places_of_kinds(&log);
-    // These are all the ways in which one bit turns one of the five kinds into another.
-    let flips = [(1, 3), (1, 5), (2, 3), (3, 1), (3, 2), (4, 5), (5, 1), (5, 4)];
-    for (done, (kind, other)) in flips.into_iter().enumerate() {
-        let place = *places.iter().rfind(|place| log[**place] == kind).unwrap() as u64;
-        file.write_all_at(&[other], place).unwrap();
-        members.start(&[4], false);
-        until("it waits", async || members.times_said(4, "m4 is damaged") > done).await;
-        members.kill(&[4]);
-        file.write_all_at(&[kind], place).unwrap();
-    }
-}
-
-#[tokio::test]
-async fn all_start_cold_though_each_has_lost_the_name_of_its_newest_snapshot() {
-    let mut members = Members::founded().await;
-    // The first time there is no earlier snapshot, and the second time there is.
-    for snapshots in [1, 2] {
-        for _ in 0..snapshots {
-            let before = ALL.map(|member| members.file(member, ".snap"));
-            while ALL.into_iter().any(|member| members.file(member, ".snap") == before[member]) {
-                let entry = b"filler".to_vec();
-                let appends = join_all((0..50).map(|_| members.log.append(entry.clone()))).await;
-                members
-                    .acknowledged
-                    .extend(appends.into_iter().map(|at| (at.unwrap(), entry.clone())));
-            }
-        }
-        members.acknowledged.sort();
-        members.append().await;
-        members.kill(&ALL);
-        for member in ALL {
-            fs::remove_file(members.file(member, ".snap").unwrap()).unwrap();
-        }
-        members.start(&ALL, false);
-        all_are_sound(&mut members).await;
-    }
-}
-
-/// Nothing checks a database's note of the last entry that it applied. If that is too low, the member
-/// applies some entries twice, and its revisions run ahead of the others'.
-#[tokio::test]
-async fn a_member_that_starts_cold_and_applies_entries_twice_is_outvoted() {
-    const NOTE: &[u8] = b"consistent_index";
-    let mut members = Members::founded().await;
-    members.kill(&[0, 1]);
-    // An append takes effect only once, but a pin makes a revision each time that it is applied.
-    for _ in 0..100 {
-        members.log.pin().await.unwrap();
-    }
-    members.append().await;
-    until_stored(&members, 4, "entry 39;").await;
-    members.kill(&ALL);
-    let path = members.file(4, "db").unwrap();
-    let (bytes, file) = (fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());
-    for at in (NOTE.len()..bytes.len()).filter(|at| bytes[..*at].ends_with(NOTE)) {
-        let index = u64::from_be_bytes(bytes[at..][..8].try_into().unwrap());
-        file.write_all_at(&(index / 2).to_be_bytes(), at as u64).unwrap();
-    }
-    members.start(&ALL, false);
-    members.until_voting(&ALL).await;
-    let damaged_first = Vec::from_iter(members.settings[0].members.iter().rev().cloned());
-    members.log = connect(&damaged_first, &members.tls).await;
-    members.append().await;
-    members.kill(&[4]);
-    members.start(&[4], false);
     all_are_sound(&mut members).await;
 }

@@ -1,61 +1,59 @@
-//! What is deleted from the ledger leaves its members' disks.
+//! What is folded away leaves the members' disks, and large values stop nothing.
 
 use std::fs;
 
-use crate::members::{ALL, Members, TESTED_VERSION, until};
+use skyweave_ledger::{Checkpoint, Log, Position};
 
-#[tokio::test]
-async fn deleted_values_leave_the_database_and_old_entries_leave_the_log() {
-    let members = Members::founded().await;
-    let mut client = members.client(0).await;
-    let checkpoint_bytes = 16 << 20;
-    for chunk in 0..checkpoint_bytes >> 18 {
-        client.put(format!("checkpoint/{chunk}"), vec![7; 1 << 18], None).await.unwrap();
-    }
-    let all = etcd_client::DeleteOptions::new().with_prefix();
-    client.delete("checkpoint/", Some(all)).await.unwrap();
-    let pins = (0..8).map(async |_| {
-        let mut client = client.clone();
-        for _ in 0..200 {
-            client.put("pin", [], None).await.unwrap();
-        }
-    });
-    futures::future::join_all(pins).await;
+use crate::members::{ALL, Members, until};
 
-    // Only a snapshot lets etcd drop entries, from its memory and from its disk.
-    until("a snapshot", async || members.file(0, ".snap").is_some()).await;
-    let database = members.file(0, "db").unwrap();
-    assert!(fs::metadata(database).unwrap().len() > checkpoint_bytes);
-    until("the space is free again", async || {
-        client.put("pin", [], None).await.unwrap();
-        (client.status().await.unwrap().raft_used_db_size() as u64) < checkpoint_bytes / 4
-    })
-    .await;
+fn bytes_on_disk(members: &Members, member: usize) -> u64 {
+    let files = fs::read_dir(&members.settings[member].dir).unwrap().flatten();
+    files.flat_map(|file| file.metadata()).map(|file| file.len()).sum()
 }
 
-/// A database that outgrows its quota raises an alarm, which refuses every write until it is
-/// disarmed. No member can even restart meanwhile, for that begins with a write.
+async fn fold(members: &mut Members, bytes: usize) -> Checkpoint {
+    let position = members.log.append("last".into()).await.unwrap();
+    let checkpoint = Checkpoint { position, state: vec![7; bytes] };
+    members.log.fold(checkpoint.clone()).await.unwrap();
+    members.acknowledged.clear();
+    checkpoint
+}
+
 #[tokio::test]
-async fn a_database_that_has_been_large_does_not_stop_the_ledger() {
-    let mut members = Members::unstarted().await;
-    // To be quick, this makes any quota a small one, as it does the one that etcd has by default.
-    let script = format!(
-        "case \"$*\" in *--quota-backend-bytes=-*) ;; *) small=--quota-backend-bytes=1000000; esac\n\
-         exec {} \"$@\" $small",
-        members.settings[0].etcd.as_ref().unwrap().display()
-    );
-    for member in ALL {
-        members.replace_etcd(member, TESTED_VERSION, &script);
-    }
-    members.start(&ALL, true);
+async fn old_entries_and_checkpoints_leave_the_disks_and_a_member_that_was_away_does_without_them()
+{
+    let (mut members, large_bytes) = (Members::founded().await, 32 << 20);
+    members.pause(&[3]);
+    members.kill(&[4]);
+    members.log.append(vec![1; large_bytes]).await.unwrap();
+    fold(&mut members, large_bytes).await;
+    assert!(bytes_on_disk(&members, 0) > 2 * large_bytes as u64);
+    fold(&mut members, 9).await;
+    let checkpoint = fold(&mut members, 9).await;
+
+    members.signal(&[3], rustix::process::Signal::CONT);
+    members.start(&[4], false);
     members.until_voting(&ALL).await;
-    let mut client = members.client(0).await;
-    for _ in 0..20 {
-        let _ = client.put("large", vec![7; 1 << 18], None).await;
+    members.kill(&[0, 1]);
+    members.check().await;
+    let read = members.log.read(Position(0), checkpoint.position).await.unwrap();
+    assert_eq!(read.checkpoint, Some(checkpoint));
+    members.start(&[0, 1], false);
+    for member in ALL {
+        until("the space is free again", async || bytes_on_disk(&members, member) < 14 << 20).await;
     }
-    let _ = client.delete("large", None).await;
+}
+
+#[tokio::test]
+async fn a_ledger_that_is_large_starts_cold() {
+    let mut members = Members::founded().await;
+    let checkpoint = fold(&mut members, 20 << 20).await;
+    members.append().await;
     members.kill(&ALL);
+    members.wipe(0);
     members.start(&ALL, false);
     members.until_voting(&ALL).await;
     members.check().await;
+    let read = members.log.read(Position(0), checkpoint.position).await.unwrap();
+    assert!(read.checkpoint == Some(checkpoint));
 }

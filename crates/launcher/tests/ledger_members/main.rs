@@ -3,12 +3,14 @@
 #![allow(clippy::unwrap_used, clippy::expect_used)]
 
 mod damage;
-mod front;
 mod growth;
+mod leaders;
 mod members;
 mod replaced_machine;
-mod replacing;
+mod returning;
 mod soak;
+mod speed;
+mod strangers;
 mod writers;
 
 use std::fs;
@@ -27,15 +29,15 @@ use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
-use crate::members::{ALL, CREATE_THE_FILE, Members, TESTED_VERSION, until};
+use crate::members::{ALL, CREATE_THE_FILE, Members, until};
 
 /// Longer than anyone would think of waiting for an absent member.
 const LONG_ABSENCE: Duration = Duration::from_secs(14);
 
 #[tokio::test]
-async fn a_restarted_wiped_or_rolled_back_member_returns_as_itself() {
+async fn a_restarted_wiped_or_rolled_back_member_returns_under_a_new_identity() {
     let mut members = Members::founded().await;
-    assert!(ALL.iter().all(|member| members.is_etcd(*member)));
+    assert!(ALL.iter().all(|member| members.has_run(*member)));
     let before = members.until_voting(&ALL).await;
     let mut roll_back = Some(members.back_up(2));
     for (member, id) in before.into_iter().enumerate().take(3) {
@@ -47,7 +49,7 @@ async fn a_restarted_wiped_or_rolled_back_member_returns_as_itself() {
             _ => {}
         }
         members.start(&[member], false);
-        assert_eq!(members.until_voting(&[member]).await, [id]);
+        assert_ne!(members.until_voting(&[member]).await, [id]);
     }
     members.kill(&[3, 4]);
     members.check().await;
@@ -72,21 +74,23 @@ async fn a_member_does_not_vote_on_its_own_old_disk() {
 }
 
 async fn catches_up_before_it_votes(mut members: Members) {
-    // In etcd's place, a script that holds the member back until it is let go.
-    let script = format!(
-        "echo held back >&2\nwhile [ -e $0 ]; do sleep 0.05; done\nexec {} \"$@\"",
-        members.settings[0].etcd.as_ref().unwrap().display()
-    );
-    let gate = members.replace_etcd(0, TESTED_VERSION, &script);
+    // While it can store nothing, it must not run.
+    let mend = damage::make_read_only(&members, 0);
     members.start(&[0], false);
-    members.until_said(0, "held back").await;
-    let database = fs::read(members.file(0, "db").unwrap()).unwrap();
-    assert!(String::from_utf8_lossy(&database).contains("entry 39;"));
-    let mode = fs::metadata(members.settings[0].dir.join("etcd")).unwrap().permissions().mode();
-    assert_eq!(mode & 0o777, 0o700);
-    members.kill(&[1, 2]);
-    fs::remove_file(gate).unwrap();
+    members.until_said(0, "this disk to be writable").await;
+    assert!(!members.has_run(0) && !members.has_stored(0, "entry 39;"));
+    mend();
+    while !members.has_run(0) {
+        tokio::task::yield_now().await;
+    }
+    members.pause(&[0]);
+    assert!(members.has_stored(0, "entry 39;"));
+    for file in [members.files(0, "label"), members.files(0, ".log")].concat() {
+        assert_eq!(fs::metadata(file).unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    members.signal(&[0], Signal::CONT);
     members.until_voting(&[0]).await;
+    members.kill(&[1, 2]);
     members.check().await;
 }
 
@@ -119,11 +123,9 @@ async fn two_wiped_members_return_at_once_even_if_told_to_found() {
 async fn a_member_that_dies_while_returning_does_not_block_the_next() {
     let mut members = Members::founded().await;
     members.kill(&[0, 1]);
-    members.replace_etcd(0, TESTED_VERSION, "exit 1");
-    members.command(0, false).output().unwrap();
+    returning::start_and_kill_in_mid_return(&mut members, 0, 1).await;
     members.start(&[1], false);
     members.until_voting(&[1]).await;
-    members.settings[0].etcd = members.settings[1].etcd.clone();
     members.start(&[0], false);
     members.until_voting(&ALL).await;
     members.kill(&[2, 3]);
@@ -211,10 +213,10 @@ async fn three_names_that_were_left_in_the_flag_lose_no_write_when_only_one_disk
     members.start(&[0, 3, 4], false);
     for member in [3, 4] {
         until("it asks for a person, or starts", async || {
-            members.times_said(member, CREATE_THE_FILE) > 0 || members.is_etcd(member)
+            members.times_said(member, CREATE_THE_FILE) > 0 || members.has_run(member)
         })
         .await;
-        assert!(!members.is_etcd(member));
+        assert!(!members.has_run(member));
     }
     members.start(&[1, 2], false);
     members.until_voting(&ALL).await;
@@ -283,7 +285,7 @@ async fn members_cut_off_from_the_running_ones_do_not_start_cold() {
     roll_back();
     members.start(&[2, 3, 4], false);
     tokio::time::sleep(LONG_ABSENCE).await;
-    assert!((2..5).all(|member| !members.is_etcd(member)));
+    assert!((2..5).all(|member| !members.has_run(member)));
     members.signal(&[0, 1], Signal::CONT);
     members.until_voting(&ALL).await;
     members.check().await;
@@ -318,10 +320,10 @@ async fn a_folder_from_another_ledger_is_refused_and_kept() {
     members.until_voting(&ALL).await;
     members.kill(&[0]);
     bring_foreign_folder();
-    let database = fs::read(members.file(0, "db").unwrap()).unwrap();
+    let stored = members.stored(0);
     members.start(&[0], false);
     members.until_said(0, "belongs to another ledger").await;
-    assert!(fs::read(members.file(0, "db").unwrap()).unwrap() == database);
+    assert!(members.stored(0) == stored);
 }
 
 #[tokio::test]
@@ -331,7 +333,7 @@ async fn a_wiped_majority_founds_nothing_beside_the_old_ledger() {
     (0..3).for_each(|member| members.wipe(member));
     members.start(&[0, 1, 2], true);
     assert!(members.log.pin().await.is_err());
-    assert!((0..3).all(|member| !members.settings[member].dir.join("etcd").exists()));
+    assert!((0..3).all(|member| members.stored(member).is_empty()));
     // Nor when those who remember the ledger are not there to object.
     members.kill(&ALL);
     members.start(&[0, 1, 2], true);
@@ -343,7 +345,7 @@ async fn empty_members_found_nothing_unless_told_to() {
     let mut members = Members::unstarted().await;
     members.start(&ALL, false);
     assert!(members.log.pin().await.is_err());
-    assert!(ALL.iter().all(|member| !members.is_etcd(*member)));
+    assert!(ALL.iter().all(|member| !members.has_run(*member)));
 }
 
 #[tokio::test]
@@ -375,7 +377,7 @@ async fn a_member_waits_for_a_port_that_something_else_holds() {
 
 /// The kernel does this to a paused process when the shell that started it ends.
 #[tokio::test]
-async fn a_paused_member_outlives_a_hang_up_both_before_and_after_it_becomes_etcd() {
+async fn a_paused_member_outlives_a_hang_up_both_before_and_after_it_votes() {
     let mut members = Members::unstarted().await;
     let hang_up = |members: &Members| {
         members.pause(&ALL);
@@ -409,7 +411,7 @@ async fn no_port_serves_a_caller_without_a_certificate() {
         roots
             .add(CertificateDer::from_pem_slice(members.tls.authority_pem.as_slice()).unwrap())
             .unwrap();
-        #[allow(deprecated, reason = "it lacks post-quantum key exchange, and so does etcd 3.4")]
+        #[allow(deprecated, reason = "it is the provider that the members have")]
         let anonymous =
             ClientConfig::builder_with_provider(Arc::new(crypto::ring::default_provider()))
                 .with_safe_default_protocol_versions()

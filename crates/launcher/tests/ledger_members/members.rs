@@ -2,30 +2,32 @@
 
 use std::fs::{self, File};
 use std::net::TcpListener;
-use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
-use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
-use skyweave_launcher::ledger_member::{LedgerMember, Member, TlsFiles, find_etcd};
-use skyweave_ledger::{EtcdAccess, EtcdLog, EtcdTls, Log, Position};
+use skyweave_consensus::Status;
+use skyweave_launcher::ledger_member::{self, LedgerMember, Member, TlsFiles, statuses};
+use skyweave_ledger::{Log, Position, ReplicatedLog};
 use skyweave_security::{Credentials, GatewaySecrets, LedgerSecrets, create_secrets};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
 pub(crate) const ALL: [usize; 5] = [0, 1, 2, 3, 4];
-pub(crate) const TESTED_VERSION: &str = "3.4.23";
+pub(crate) const RUNNING: &str = "running in epoch";
 /// How a member asks a person to confirm that most disks are lost.
 pub(crate) const CREATE_THE_FILE: &str = "create the file ";
 
 pub(crate) struct Members {
     pub(crate) settings: Vec<LedgerMember>,
-    pub(crate) log: EtcdLog,
-    pub(crate) tls: EtcdTls,
+    pub(crate) log: ReplicatedLog,
+    /// A gateway's.
+    pub(crate) tls: Credentials,
     processes: [Option<Child>; 5],
+    /// How often each had said that it was running before it was last started.
+    runs_before: [usize; 5],
     pub(crate) acknowledged: Vec<(Position, Vec<u8>)>,
     folder: TempDir,
 }
@@ -69,25 +71,18 @@ impl Members {
             peer_listen: addresses[5 + member],
             members: members.to_vec(),
             tls: files.clone(),
-            etcd: Some(find_etcd(None).unwrap()),
             found: false,
             presumed_lost: Vec::new(),
             presume_lost_after: None,
         });
-        let Credentials { authority_pem, certificate_pem, key_pem } =
-            GatewaySecrets::load(&secrets).unwrap().ledger();
-        let tls = EtcdTls {
-            authority_pem,
-            certificate_pem,
-            key_pem,
-            server_name: Some("localhost".into()),
-        };
-        let log = connect(&members, &tls).await;
+        let tls = GatewaySecrets::load(&secrets).unwrap().ledger();
+        let log = connect(&members, &tls);
         Self {
             settings: settings.into(),
             log,
             tls,
             processes: Default::default(),
+            runs_before: [0; 5],
             acknowledged: Vec::new(),
             folder,
         }
@@ -100,24 +95,11 @@ impl Members {
         command
     }
 
-    /// Gives the member a shell `script` in etcd's place, which claims to be of this `version`.
-    pub(crate) fn replace_etcd(&mut self, member: usize, version: &str, script: &str) -> PathBuf {
-        let path = self.settings[member].dir.with_extension("sh");
-        let claim = format!("[ \"$1\" = --version ] && echo 'etcd Version: {version}' && exit");
-        // Another process writes it. A fork in another test could inherit a descriptor of ours, and
-        // a file that is open for writing cannot be run.
-        let mut write = Command::new("sh");
-        write.args(["-c", r#"printf '#!/bin/sh\n%s\n%s\n' "$1" "$2" >"$0""#]).arg(&path);
-        assert!(write.args([&claim, script]).status().unwrap().success());
-        fs::set_permissions(&path, fs::Permissions::from_mode(0o755)).unwrap();
-        self.settings[member].etcd = Some(path.clone());
-        path
-    }
-
     pub(crate) fn start(&mut self, members: &[usize], found: bool) {
         for &member in members {
             let output = File::options().create(true).append(true).open(self.output(member));
             let output = output.unwrap();
+            self.runs_before[member] = self.times_said(member, RUNNING);
             self.processes[member] =
                 Some(self.command(member, found).stderr(output).spawn().unwrap());
         }
@@ -145,7 +127,7 @@ impl Members {
         }
     }
 
-    fn output(&self, member: usize) -> PathBuf {
+    pub(crate) fn output(&self, member: usize) -> PathBuf {
         self.folder.path().join(format!("{member}.log"))
     }
 
@@ -175,21 +157,51 @@ impl Members {
         tokio::select! { _ = self.until_voting(&ALL) => {}, () = consent => {} }
     }
 
-    /// The member's newest file with this ending: `.wal`, `.snap` or `db`.
-    pub(crate) fn file(&self, member: usize, ending: &str) -> Option<PathBuf> {
-        let folder = self.settings[member].dir.join("etcd/member");
-        let files = ["wal", "snap"].into_iter().flat_map(|part| fs::read_dir(folder.join(part)));
-        let paths = files.flatten().map(|file| file.unwrap().path());
-        paths.filter(|path| path.to_str().unwrap().ends_with(ending)).max()
+    /// The member's files with this ending, `.log` or `label`, oldest first. Spare ones are left out.
+    pub(crate) fn files(&self, member: usize, ending: &str) -> Vec<PathBuf> {
+        let files = fs::read_dir(&self.settings[member].dir).into_iter().flatten();
+        let mut paths = Vec::from_iter(files.map(|file| file.unwrap().path()));
+        let is_used = |bytes: Vec<u8>| bytes.iter().take(64).any(|byte| *byte != 0);
+        paths
+            .retain(|of| of.to_str().unwrap().ends_with(ending) && fs::read(of).is_ok_and(is_used));
+        paths.sort();
+        paths
+    }
+
+    /// All that those files hold.
+    pub(crate) fn stored(&self, member: usize) -> Vec<u8> {
+        let files = [self.files(member, "label"), self.files(member, ".log")].concat();
+        Vec::from_iter(files.iter().flat_map(fs::read)).concat()
+    }
+
+    pub(crate) fn has_stored(&self, member: usize, text: &str) -> bool {
+        String::from_utf8_lossy(&self.stored(member)).contains(text)
     }
 
     pub(crate) fn pid(&self, member: usize) -> u32 {
         self.processes[member].as_ref().unwrap().id()
     }
 
-    pub(crate) fn is_etcd(&self, member: usize) -> bool {
-        let process = self.processes[member].as_ref().unwrap().id();
-        fs::read_link(format!("/proc/{process}/exe")).ok() == find_etcd(None).ok()
+    /// What the member says that it is doing, asked at the port where it really listens.
+    pub(crate) async fn status(&self, member: usize) -> Option<Status> {
+        status(&self.settings[member]).await
+    }
+
+    /// Waits until one of them says that it leads.
+    pub(crate) async fn leader(&self) -> usize {
+        let mut candidates = ALL.into_iter().cycle();
+        let mut leader = 0;
+        until("a leader", async || {
+            leader = candidates.next().unwrap();
+            self.status(leader).await.is_some_and(|status| status.is_leader())
+        })
+        .await;
+        leader
+    }
+
+    /// Whether the member's process has ever run in Raft.
+    pub(crate) fn has_run(&self, member: usize) -> bool {
+        self.times_said(member, RUNNING) > self.runs_before[member]
     }
 
     pub(crate) fn wipe(&self, member: usize) {
@@ -209,20 +221,9 @@ impl Members {
         }
     }
 
-    pub(crate) async fn client(&self, member: usize) -> Client {
-        let tls = TlsOptions::new()
-            .ca_certificate(Certificate::from_pem(&self.tls.authority_pem))
-            .identity(Identity::from_pem(&self.tls.certificate_pem, &self.tls.key_pem));
-        let options = ConnectOptions::new().with_tls(tls);
-        let address = self.settings[member].listen.to_string();
-        Client::connect([address], Some(options)).await.unwrap()
-    }
-
     /// The member's id, if it is running with a vote and a leader.
     async fn voting_id(&self, member: usize) -> Option<u64> {
-        let mut client = self.client(member).await;
-        let status = timeout(Duration::from_secs(1), client.status()).await.ok()?.ok()?;
-        (!status.is_learner() && status.leader() != 0).then_some(status.header()?.member_id())
+        self.status(member).await.filter(Status::is_voting)?.running_identity()
     }
 
     /// Waits until these members vote, and returns their ids.
@@ -257,15 +258,20 @@ impl Members {
 
     /// The whole log, as this member alone tells it.
     pub(crate) async fn read_from(&self, member: usize) -> Vec<(Position, Vec<u8>)> {
-        let log = connect(&self.settings[0].members[member..=member], &self.tls).await;
+        let log = connect(&self.settings[0].members[member..=member], &self.tls);
         log.read(Position(0), self.log.pin().await.unwrap()).await.unwrap().entries
     }
 }
 
-pub(crate) async fn connect(members: &[Member], tls: &EtcdTls) -> EtcdLog {
-    let endpoints = members.iter().map(|member| member.client_address.clone()).collect();
-    let access = EtcdAccess { endpoints, prefix: "sky".into(), tls: Some(tls.clone()) };
-    EtcdLog::connect(access).await.unwrap()
+pub(crate) fn connect(members: &[Member], tls: &Credentials) -> ReplicatedLog {
+    let addresses = Vec::from_iter(members.iter().map(|member| member.client_address.clone()));
+    ledger_member::connect(&addresses, tls).unwrap()
+}
+
+pub(crate) async fn status(settings: &LedgerMember) -> Option<Status> {
+    let peer_address = settings.peer_listen.to_string();
+    let member = Member { peer_address, ..settings.members[0].clone() };
+    statuses(&[member], &settings.tls).await.unwrap().remove(0)
 }
 
 pub(crate) async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
@@ -286,13 +292,7 @@ impl Drop for Members {
                 None => "the test has killed or not started".into(),
             };
             eprintln!("m{member}, which {state}, said:");
-            // etcd repeats its warnings, so only the last are of use.
-            let output = fs::read_to_string(self.output(member)).unwrap_or_default();
-            let recent = output.lines().count().saturating_sub(20);
-            let lines = output.lines().enumerate();
-            let wanted =
-                lines.filter(|(place, line)| *place >= recent || !line.contains("\"warn\""));
-            wanted.for_each(|(_, line)| eprintln!("{line}"));
+            eprintln!("{}", fs::read_to_string(self.output(member)).unwrap_or_default());
         }
         self.kill(&ALL);
     }

@@ -41,7 +41,7 @@ fn setting(name: &str, default: u64) -> u64 {
 async fn no_acknowledged_write_is_lost_whatever_befalls_two_disks() {
     let mut random = ChaCha8Rng::seed_from_u64(setting("SKYWEAVE_SOAK_SEED", 0));
     let mut members = Members::founded().await;
-    let writers = Writers::start(&members).await;
+    let writers = Writers::start(&members);
     let (mut faults, mut stalls) = (BTreeMap::new(), BTreeMap::new());
 
     for _ in 0..setting("SKYWEAVE_SOAK_ROUNDS", 12) {
@@ -83,7 +83,7 @@ async fn a_member_returns_whichever_other_is_dead_or_paused() {
 async fn harry(awaits_returns: bool) {
     let mut random = ChaCha8Rng::seed_from_u64(setting("SKYWEAVE_SOAK_SEED", 0));
     let mut members = Members::founded().await;
-    let writers = Writers::start(&members).await;
+    let writers = Writers::start(&members);
     let (mut down, mut faults) = (BTreeMap::new(), BTreeMap::new());
     let revive = |members: &mut Members, member, fault| match fault {
         Fault::Pause => members.signal(&[member], Signal::CONT),
@@ -157,11 +157,9 @@ async fn dawdle(random: &mut ChaCha8Rng, most_ms: u64) {
 fn flip_bytes(members: &Members, member: usize, seed: u64) {
     // Sizes depend on timing, and must not sway the choice of later faults.
     let mut random = ChaCha8Rng::seed_from_u64(seed);
-    let Some(path) = members.file(member, [".wal", ".snap", "db"].choose(&mut random).unwrap())
-    else {
-        return;
-    };
-    let bytes = std::fs::read(&path).unwrap();
+    let files = members.files(member, [".log", ".log", "label"].choose(&mut random).unwrap());
+    let Some(path) = files.choose(&mut random) else { return };
+    let bytes = std::fs::read(path).unwrap();
     let used = bytes.iter().rposition(|byte| *byte != 0).unwrap();
     let file = File::options().write(true).open(path).unwrap();
     for _ in 0..5 {

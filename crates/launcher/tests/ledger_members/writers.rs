@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use skyweave_ledger::{EtcdLog, Log, Position};
+use skyweave_ledger::{Log, Position, ReplicatedLog};
 use tokio::task::JoinSet;
 
 use crate::members::{ALL, Members, connect, until};
@@ -17,8 +17,8 @@ pub(crate) struct Writers {
 }
 
 impl Writers {
-    pub(crate) async fn start(members: &Members) -> Self {
-        let log = Arc::new(connect(&members.settings[0].members, &members.tls).await);
+    pub(crate) fn start(members: &Members) -> Self {
+        let log = Arc::new(connect(&members.settings[0].members, &members.tls));
         let record = Record::default();
         Self {
             tasks: (0..4).map(|name| write(name, log.clone(), record.clone())).collect(),
@@ -51,7 +51,7 @@ impl Writers {
     }
 }
 
-async fn write(name: usize, log: Arc<EtcdLog>, record: Record) {
+async fn write(name: usize, log: Arc<ReplicatedLog>, record: Record) {
     for number in 0.. {
         let entry = format!("{name} {number:200}").into_bytes();
         if let Ok(position) = log.append(entry.clone()).await {

@@ -8,7 +8,7 @@ use skyweave_error::Error;
 use skyweave_ledger::{Checkpoint, EmbeddedLog, Log, Position, Stretch, WriteError};
 
 use crate::checkpoint_at;
-use crate::etcd_members::{Etcd, log_at};
+use crate::members::Members;
 
 type Handles = [Arc<dyn Log>; 2];
 
@@ -25,9 +25,9 @@ macro_rules! on_both_logs {
             }
 
             #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-            async fn etcd() {
-                let etcd = Etcd::start(3).await;
-                $promise([etcd.log().await, log_at(&etcd.endpoints[1..], "sky").await]).await;
+            async fn replicated() {
+                let members = Members::start(3).await;
+                $promise([members.log().0, members.log_at(&[1, 2]).0]).await;
             }
         }
     )*};

@@ -1,20 +1,14 @@
-//! What every log promises, tested on each of them, and what etcd's must survive besides.
+//! What every log promises, tested on each of them, and what a cluster's must survive besides.
 
 #![allow(clippy::unwrap_used, clippy::expect_used, clippy::panic)]
 
 mod contract;
 mod embedded_file;
-mod etcd_crowds;
-mod etcd_damage;
-mod etcd_faults;
-mod etcd_folding;
-mod etcd_members;
-mod etcd_overload;
-mod etcd_replaced;
-mod etcd_roll_call;
-mod etcd_sharing;
-mod gate;
-mod relay;
+mod members;
+mod replicated_faults;
+mod replicated_folding;
+mod replicated_load;
+mod replicated_replaced;
 
 use skyweave_ledger::{Checkpoint, Position};
 

@@ -68,8 +68,8 @@ fn garbage(world: &World, state: &State) -> Option<String> {
 fn unfolded(world: &World, state: &State) -> Option<String> {
     let checkpoint_bytes = Checkpoint::of(state).expect("a state can be encoded").state.len();
     let fold_bytes = checkpoint_bytes.max(world.setup.settings.upkeep.least_fold_bytes);
-    let keys = world.etcd.lock().keys.values.clone();
-    let entries = keys.keys().filter(|key| key.contains("/entries/")).count();
+    let members = world.ledger.lock().each_ref().map(|machine| machine.member.clone());
+    let entries = members.iter().flatten().map(|member| member.entry_count()).max().unwrap_or(0);
     (entries > ENTRIES_LEFT_BY_A_FOLD + 2 * fold_bytes / BYTES_PER_ENTRY)
         .then(|| format!("the log still has {entries} entries"))
 }

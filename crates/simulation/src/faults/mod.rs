@@ -1,11 +1,13 @@
-//! Faults of processes, clocks, the network and etcd. Each ends by itself.
+//! Faults of processes, clocks, the network and the ledger. Each ends by itself.
 
 mod disks;
 
 use std::collections::BTreeSet;
 
+use skyweave_consensus::MemoryDisk;
+
 use crate::cluster::Cluster;
-use crate::setup::{CLIENTS, ETCD_MEMBERS, Host};
+use crate::setup::{CLIENTS, Host, LEDGER_MEMBERS};
 use crate::world::Ambush;
 
 /// Something that goes wrong for about this many milliseconds.
@@ -31,7 +33,7 @@ pub(crate) const FAULTS: [Fault; 27] = [
     Cluster::partition,
     Cluster::partition,
     Cluster::spoil_weather,
-    Cluster::upset_etcd,
+    Cluster::upset_ledger,
     Cluster::cut_power_in_mid_write,
     Cluster::hamper_disk,
     Cluster::mount_stranger,
@@ -77,7 +79,7 @@ impl Cluster {
         }
         match kind {
             0 => self.take_down(host, true, span_ms / 4),
-            1 => self.cut([host].into(), (0..ETCD_MEMBERS).map(Host::Etcd).collect(), span_ms),
+            1 => self.cut([host].into(), (0..LEDGER_MEMBERS).map(Host::Member).collect(), span_ms),
             _ => self.pause(host, span_ms),
         }
     }
@@ -96,7 +98,7 @@ impl Cluster {
     /// Excuses the gateways that a fault of `host` may keep from renewing their leases.
     fn trouble(&mut self, host: Host, span_ms: u64) {
         for (number, until_ms) in self.world.troubled_until_ms.lock().iter_mut().enumerate() {
-            if matches!(host, Host::Etcd(_)) || host == Host::Gateway(number) {
+            if matches!(host, Host::Member(_)) || host == Host::Gateway(number) {
                 *until_ms = (*until_ms).max(self.world.trace.now_ms() + span_ms);
             }
         }
@@ -220,7 +222,7 @@ impl Cluster {
     }
 
     fn cut(&mut self, from: BTreeSet<Host>, to: BTreeSet<Host>, span_ms: u64) {
-        self.trouble(Host::Etcd(0), span_ms);
+        self.trouble(Host::Member(0), span_ms);
         let now_ms = self.now_ms();
         let cuts = &mut self.world.network.lock().cuts;
         cuts.retain(|(until_ms, ..)| now_ms < *until_ms);
@@ -230,22 +232,40 @@ impl Cluster {
     fn spoil_weather(&mut self, span_ms: u64) {
         let one_in = self.world.dice.pick(&[4, 15, 60]);
         self.world.trace.note("bad weather", format_args!("1 in {one_in} for {span_ms} ms"));
-        self.trouble(Host::Etcd(0), span_ms);
+        self.trouble(Host::Member(0), span_ms);
         self.world.network.lock().weather = (self.now_ms() + span_ms, one_in);
     }
 
-    fn upset_etcd(&mut self, span_ms: u64) {
-        self.trouble(Host::Etcd(0), span_ms);
-        let (world, now_ms) = (&self.world, self.now_ms());
-        let mut etcd = world.etcd.lock();
-        if world.dice.one_in(2) {
-            world.trace.note("elections", format_args!("for {} ms", span_ms / 3));
-            etcd.leaderless_until_ms = now_ms + span_ms / 3;
-        } else {
-            world.trace.note("lags of etcd", format_args!("for {span_ms} ms"));
-            for _ in 0..3 {
-                etcd.lags_until_ms[world.dice.within(0..ETCD_MEMBERS)] = now_ms + span_ms;
+    /// Kills the leader, makes some members' disks stick, or gives a member an old or empty disk.
+    fn upset_ledger(&mut self, span_ms: u64) {
+        self.trouble(Host::Member(0), span_ms);
+        let (world, any) = (self.world.clone(), self.world.dice.within(0..LEDGER_MEMBERS));
+        let leads = |place: &usize| {
+            let member = world.ledger.lock()[*place].member.clone();
+            member.and_then(|member| member.status()).is_some_and(|status| status.is_leader())
+        };
+        let place = (0..LEDGER_MEMBERS).find(leads).filter(|_| world.dice.one_in(2)).unwrap_or(any);
+        let (host, kind) = (Host::Member(place), world.dice.within(0..4));
+        if kind == 0 {
+            world.trace.note("stuck disks of the ledger", format_args!("for {span_ms} ms"));
+            for place in [place, any, world.dice.within(0..LEDGER_MEMBERS)] {
+                let disk = world.ledger.lock()[place].disk.clone();
+                disk.set_stuck(true);
+                self.after(span_ms, move |_| disk.set_stuck(false));
             }
+            return;
+        }
+        world.trace.note("crashes of a member", format_args!("{host} for {} ms", span_ms / 3));
+        self.take_down(host, true, span_ms / 3);
+        let machines = &mut *world.ledger.lock();
+        let may_spoil = machines.iter().filter(|machine| machine.is_spoiled).count() < 2;
+        let machine = &mut machines[place];
+        if kind == 1 || !may_spoil {
+            machine.copy = machine.disk.copy();
+        } else {
+            world.trace.note("old or empty disks of the ledger", host);
+            machine.disk = if kind == 2 { machine.copy.copy() } else { MemoryDisk::default() };
+            machine.is_spoiled = true;
         }
     }
 }

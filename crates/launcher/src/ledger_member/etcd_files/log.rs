@@ -1,17 +1,17 @@
-//! etcd's write-ahead log: checking it to its end, and beginning a new one.
+//! etcd's write-ahead log: checking it to its end, and keeping its entries.
 //!
 //! A frame is a 56-bit length, a byte that counts the padding, a record and the padding. Each record
 //! bears the checksum of all the data so far.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
 use std::path::Path;
 
 use crc32c::crc32c_append;
 use prost::Message;
-use serde::{Deserialize, Serialize};
 
-use super::{damage, require, write_durably};
+use super::{damage, require};
 
 const IDENTITY: i64 = 1;
 const ENTRY: i64 = 2;
@@ -27,21 +27,21 @@ const SECTOR_BYTES: u64 = 512;
 const MOST_TERM: u64 = 1 << 28;
 
 /// A place in a Raft log. Of two logs, Raft calls the one with the greater end more up to date.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Message)]
-pub(crate) struct Position {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Message)]
+pub(super) struct Position {
     #[prost(uint64, tag = 2)]
-    pub(crate) term: u64,
+    pub(super) term: u64,
     #[prost(uint64, tag = 1)]
-    pub(crate) index: u64,
+    pub(super) index: u64,
 }
 
 /// Whose log it is. Both numbers are drawn when a ledger is founded, and never change.
 #[derive(Clone, Copy, PartialEq, Eq, Message)]
-pub(crate) struct Identity {
+pub(super) struct Identity {
     #[prost(uint64, tag = 1)]
-    pub(crate) member: u64,
+    pub(super) member: u64,
     #[prost(uint64, tag = 2)]
-    pub(crate) ledger: u64,
+    pub(super) ledger: u64,
 }
 
 /// What has been read of a log.
@@ -52,8 +52,10 @@ pub(super) struct Summary {
     last_entry: Position,
     /// Every entry from this index to the last is here.
     unbroken_from: u64,
-    committed_index: u64,
+    pub(super) committed_index: u64,
     snapshots: Vec<Position>,
+    /// The request of each entry, by its index. It is empty for an entry that changes no key.
+    pub(super) requests: BTreeMap<u64, Vec<u8>>,
 }
 
 impl Summary {
@@ -135,7 +137,7 @@ impl Summary {
             (CHECKSUM, 0) => {}
             (IDENTITY, 1) => self.identity = Some(Identity::decode(&**data)?),
             (ENTRY, 2..) => {
-                let Entry { term, index } = Entry::decode(&**data)?;
+                let Entry { kind, term, index, request } = Entry::decode(&**data)?;
                 // An entry has its term where a state has the member that was voted for.
                 require((1..=MOST_TERM).contains(&term), misfit)?;
                 let snapshot_index = self.snapshots.last().map_or(0, |snapshot| snapshot.index);
@@ -146,6 +148,9 @@ impl Summary {
                     self.unbroken_from = index;
                 }
                 self.last_entry = Position { term, index };
+                // A leader's entry replaces one with the same index, and all after that.
+                self.requests.split_off(&index);
+                self.requests.insert(index, if kind == 0 { request } else { Vec::new() });
             }
             (STATE, 2..) => {
                 let State { vote, committed_index, .. } = State::decode(&**data)?;
@@ -167,27 +172,6 @@ fn is_torn(frame: &[u8], offset: u64) -> bool {
     sectors.any(|sector| !sector.is_empty() && sector.iter().all(|byte| *byte == 0))
 }
 
-/// Writes a log that holds nothing but a snapshot at `position`.
-pub(super) fn create(folder: &Path, identity: Identity, position: Position) -> io::Result<()> {
-    let state = State { term: position.term, vote: 0, committed_index: position.index };
-    let (mut bytes, mut checksum) = (Vec::new(), 0);
-    for (kind, data) in [
-        (CHECKSUM, Vec::new()),
-        (IDENTITY, identity.encode_to_vec()),
-        (SNAPSHOT, position.encode_to_vec()),
-        (STATE, state.encode_to_vec()),
-    ] {
-        checksum = crc32c_append(checksum, &data);
-        let record = Record { kind, checksum, data }.encode_to_vec();
-        let padding = record.len().next_multiple_of(8) - record.len();
-        let padding_byte = if padding == 0 { 0 } else { 0x80 | padding as u64 };
-        bytes.extend((record.len() as u64 | padding_byte << 56).to_le_bytes());
-        bytes.extend(record);
-        bytes.resize(bytes.len() + padding, 0);
-    }
-    write_durably(&folder.join(format!("{0:016x}-{0:016x}.wal", 0)), &bytes)
-}
-
 #[derive(Message)]
 struct Record {
     #[prost(int64, tag = 1)]
@@ -200,10 +184,15 @@ struct Record {
 
 #[derive(Message)]
 struct Entry {
+    /// It is 0 unless the entry changes the list of members.
+    #[prost(int64, tag = 1)]
+    kind: i64,
     #[prost(uint64, tag = 2)]
     term: u64,
     #[prost(uint64, tag = 3)]
     index: u64,
+    #[prost(bytes, tag = 4)]
+    request: Vec<u8>,
 }
 
 #[derive(Message)]

@@ -1,20 +1,17 @@
-//! Folds on etcd, put between every two steps of the other calls and cut off at each of their own.
+//! Folds of a cluster's log, put between every two steps of the other calls and cut off at each of their own.
 
 use std::pin::pin;
 
-use etcd_client::GetOptions;
 use futures::future::join_all;
-use skyweave_error::Error;
 use skyweave_ledger::{Log, Position, Stretch, WriteError};
 
 use crate::checkpoint_at;
-use crate::etcd_members::Etcd;
-use crate::gate::Gate;
+use crate::members::Members;
 
-/// Two chunks.
+/// Two pieces.
 const LARGE_BYTES: usize = 300_000;
 
-/// Appends enough to leave a shelf behind, and returns the last position.
+/// Appends some entries, and returns the last position.
 async fn advance(log: &dyn Log) -> Position {
     let appends = join_all((0..140).map(|_| log.append("filler".into()))).await;
     appends.into_iter().map(Result::unwrap).max().unwrap()
@@ -28,26 +25,24 @@ async fn overtake(log: &dyn Log) -> Position {
     last
 }
 
-async fn count(etcd: &Etcd, folder: &str) -> i64 {
-    let options = GetOptions::new().with_prefix().with_count_only();
-    etcd.client(0).await.get(folder, Some(options)).await.unwrap().count()
+/// Checks that what [`overtake`] leaves is one entry, and none of the large values.
+async fn assert_nothing_is_left(members: &Members) {
+    let (log, _) = members.log();
+    let last = log.pin().await.unwrap();
+    assert_eq!(members.member(0).entry_count(), 1);
+    assert_eq!(log.read(Position(0), last).await.unwrap().checkpoint, Some(checkpoint_at(last, 0)));
+    // The files are the one that is being written, the one before it at most, and a spare.
+    assert!(members.disks[0].bytes_used() < 13 << 20, "{}", members.disks[0].bytes_used());
 }
 
-/// Checks that what [`overtake`] leaves is two empty checkpoints and a margin of entries.
-async fn assert_nothing_is_left(etcd: &Etcd) {
-    assert_eq!(count(etcd, "sky/chunks/").await, 0);
-    assert_eq!(count(etcd, "sky/revoked/").await, 0);
-    assert!(count(etcd, "sky/entries/").await <= 141);
-}
-
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn an_append_that_folds_overtake_at_any_step_tells_the_truth() {
-    let etcd = Etcd::start(1).await;
-    let other = etcd.log().await;
+    let members = Members::start(1).await;
+    let (other, _) = members.log();
     let (mut refused, mut unknown) = (0, 0);
     for bytes in [9, LARGE_BYTES] {
         for passes in 0.. {
-            let (gate, log) = Gate::before(&etcd).await;
+            let (log, gate) = members.log();
             let before = other.append("before".into()).await.unwrap();
             let mut append = pin!(log.append(vec![7; bytes]));
             if gate.run(passes, &mut append).await.is_some() {
@@ -73,13 +68,13 @@ async fn an_append_that_folds_overtake_at_any_step_tells_the_truth() {
     }
     assert!(refused > 0 && unknown >= 2, "{refused} refused and {unknown} unknown");
     overtake(&*other).await;
-    assert_nothing_is_left(&etcd).await;
+    assert_nothing_is_left(&members).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_read_that_folds_overtake_at_any_step_has_no_gap() {
-    let etcd = Etcd::start(1).await;
-    let other = etcd.log().await;
+    let members = Members::start(1).await;
+    let (other, _) = members.log();
     for is_new in [false, true] {
         for passes in 0.. {
             let first = checkpoint_at(other.append("first".into()).await.unwrap(), LARGE_BYTES);
@@ -88,7 +83,7 @@ async fn a_read_that_folds_overtake_at_any_step_has_no_gap() {
             for entry in [vec![1], vec![2; LARGE_BYTES], vec![3]] {
                 entries.push((other.append(entry.clone()).await.unwrap(), entry));
             }
-            let (gate, log) = Gate::before(&etcd).await;
+            let (log, gate) = members.log();
             let after = if is_new { Position(0) } else { first.position };
             let mut read = pin!(log.read(after, entries[2].0));
             if let Some(read) = gate.run(passes, &mut read).await {
@@ -101,10 +96,10 @@ async fn a_read_that_folds_overtake_at_any_step_has_no_gap() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_fold_that_halts_at_any_step_harms_nothing_and_leaves_nothing() {
-    let etcd = Etcd::start(1).await;
-    let other = etcd.log().await;
+    let members = Members::start(1).await;
+    let (other, _) = members.log();
     for passes in 0.. {
         let mut is_done = false;
         for resumes in [false, true] {
@@ -113,11 +108,11 @@ async fn a_fold_that_halts_at_any_step_harms_nothing_and_leaves_nothing() {
             other.fold(old.clone()).await.unwrap();
             let entry = (other.append(vec![2; LARGE_BYTES]).await.unwrap(), vec![2; LARGE_BYTES]);
             let new = checkpoint_at(entry.0, LARGE_BYTES);
-            let (gate, log) = Gate::before(&etcd).await;
+            let (log, gate) = members.log();
             let mut fold = pin!(log.fold(new.clone()));
             is_done = gate.run(passes, &mut fold).await.map(Result::unwrap).is_some();
 
-            let reader = etcd.log().await;
+            let (reader, _) = members.log();
             let entries = vec![entry];
             assert!(reader.read(old.position, new.position).await.unwrap().entries == entries);
             let read = reader.read(Position(0), new.position).await.unwrap();
@@ -131,38 +126,11 @@ async fn a_fold_that_halts_at_any_step_harms_nothing_and_leaves_nothing() {
                 let read = reader.read(Position(0), last).await.unwrap();
                 assert_eq!(read.checkpoint, Some(checkpoint_at(last, 0)));
             } else {
-                assert_nothing_is_left(&etcd).await;
+                assert_nothing_is_left(&members).await;
             }
         }
         if is_done {
             break;
         }
     }
-}
-
-#[tokio::test]
-async fn no_revision_holds_only_deletions() {
-    let etcd = Etcd::start(1).await;
-    let log = etcd.log().await;
-    log.append(vec![1; LARGE_BYTES]).await.unwrap();
-    overtake(&*log).await;
-    assert_nothing_is_left(&etcd).await;
-    let mut client = etcd.client(0).await;
-    for revision in 2..=client.status().await.unwrap().header().unwrap().revision() {
-        let then = GetOptions::new().with_prefix().with_keys_only().with_revision(revision);
-        let written = client.get("sky/", Some(then.with_min_mod_revision(revision))).await.unwrap();
-        assert!(!written.kvs().is_empty(), "revision {revision}");
-    }
-}
-
-#[tokio::test]
-async fn a_damaged_checkpoint_is_refused() {
-    let etcd = Etcd::start(1).await;
-    let (log, mut client) = (etcd.log().await, etcd.client(0).await);
-    let position = log.append("a".into()).await.unwrap();
-    log.fold(checkpoint_at(position, LARGE_BYTES)).await.unwrap();
-    let chunks = client.get("sky/chunks/", Some(GetOptions::new().with_prefix())).await.unwrap();
-    client.delete(chunks.kvs()[1].key(), None).await.unwrap();
-    let read = log.read(Position(0), position).await;
-    assert!(matches!(read, Err(Error::Unavailable(why)) if why.contains("damaged")));
 }

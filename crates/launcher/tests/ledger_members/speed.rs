@@ -1,0 +1,109 @@
+//! Measurements of five real members, which assert no time and so run only when asked for.
+//!
+//! `cargo test --workspace --release --test ledger_members speed -- --ignored --nocapture --test-threads 1`
+
+use std::fs;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+use skyweave_ledger::{Checkpoint, Log, Position};
+use tokio::task::JoinSet;
+
+use crate::members::{ALL, Members, connect};
+use crate::writers::Writers;
+
+/// The processor time that all five have used, by the kernel's count.
+fn processor_time(members: &Members) -> Duration {
+    let ticks = ALL.map(|member| {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", members.pid(member))).unwrap();
+        let fields = stat.rsplit_once(") ").unwrap().1.split(' ');
+        fields.skip(11).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum::<u64>()
+    });
+    Duration::from_millis(10 * ticks.iter().sum::<u64>())
+}
+
+#[tokio::test]
+#[ignore = "it only measures"]
+async fn one_commit_of_4_kib_at_a_time() {
+    let members = Members::founded().await;
+    let (before, mut known, mut waits) = (processor_time(&members), Position(0), Vec::new());
+    for _ in 0..2000 {
+        let began = Instant::now();
+        let position = members.log.append(vec![7; 4096]).await.unwrap();
+        members.log.read(std::mem::replace(&mut known, position), position).await.unwrap();
+        waits.push(began.elapsed());
+    }
+    waits.sort();
+    let each = (processor_time(&members) - before) / 2000;
+    println!("{each:?} of processor time a commit; p50 {:?}, p99 {:?}", waits[1000], waits[1980]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it only measures"]
+async fn small_entries_from_four_gateways() {
+    let members = Members::founded().await;
+    let logs = [(); 4].map(|()| Arc::new(connect(&members.settings[0].members, &members.tls)));
+    let (before, began) = (processor_time(&members), Instant::now());
+    let sender = |number: usize| {
+        let log = logs[number % 4].clone();
+        async move {
+            for _ in 0..400 {
+                log.append(vec![7; 200]).await.unwrap();
+            }
+        }
+    };
+    JoinSet::from_iter((0..500).map(sender)).join_all().await;
+    let each = (processor_time(&members) - before) / 200_000;
+    println!("{:.0} entries a second, at {each:?} each", 200_000.0 / began.elapsed().as_secs_f64());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it only measures"]
+async fn writes_after_the_leader_is_killed_or_paused() {
+    let mut members = Members::founded().await;
+    let writers = Writers::start(&members);
+    for is_killed in [true, false].repeat(5) {
+        let (leader, first) = (members.leader().await, writers.count().saturating_sub(1));
+        if is_killed {
+            members.kill(&[leader])
+        } else {
+            members.pause(&[leader])
+        }
+        println!("killed: {is_killed}; stalled for {:?}", writers.longest_stall_since(first).await);
+        if is_killed {
+            members.start(&[leader], false)
+        } else {
+            members.signal(&[leader], Signal::CONT)
+        }
+        members.until_voting(&ALL).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it only measures"]
+async fn writes_beside_an_entry_and_a_checkpoint_of_200_mb() {
+    let members = Members::founded().await;
+    let (writers, leader) = (Writers::start(&members), members.leader().await);
+    let report = async |what: &str, began: Instant, first| {
+        let (took, stall) = (began.elapsed(), writers.longest_stall_since(first).await);
+        let is_same = members.leader().await == leader;
+        println!("{what} took {took:?}; others stalled for {stall:?}; the same leader: {is_same}");
+        (Instant::now(), writers.count())
+    };
+    let began = Instant::now();
+    let position = members.log.append(vec![7; 200 << 20]).await.unwrap();
+    let (began, first) = report("the entry", began, 0).await;
+    members.log.fold(Checkpoint { position, state: vec![8; 200 << 20] }).await.unwrap();
+    let (began, first) = report("the checkpoint", began, first).await;
+    let position =
+        members.log.read(Position(0), position).await.unwrap().checkpoint.unwrap().position;
+    let (began, first) = report("reading it", began, first).await;
+    for _ in 0..2 {
+        let later = members.log.pin().await.unwrap().max(position);
+        members.log.fold(Checkpoint { position: later, state: Vec::new() }).await.unwrap();
+        writers.longest_stall_since(first).await;
+    }
+    report("dropping them", began, first).await;
+}

@@ -1,0 +1,135 @@
+//! What a cluster's log costs in calls and writes, and how it bears crowds. The clock is simulated.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use skyweave_ledger::{Entry, Ledger, Log, WriteError};
+use skyweave_store::ClusterId;
+use tokio::time::{Instant, sleep};
+
+use crate::members::Members;
+
+const NEVER: Duration = Duration::from_hours(1);
+
+/// How long it takes so many `senders` to append so many entries `each`.
+async fn append(log: &dyn Log, senders: u32, each: u32) -> Duration {
+    let began = Instant::now();
+    let send = async |_| {
+        for _ in 0..each {
+            log.append(Vec::new()).await?;
+        }
+        Ok::<_, WriteError>(())
+    };
+    try_join_all((0..senders).map(send)).await.unwrap();
+    began.elapsed()
+}
+
+async fn with_syncs_of(count: usize, sync_ms: u64) -> Members {
+    let members = Members::start(count).await;
+    members.disks.iter().for_each(|disk| disk.set_delay(Duration::from_millis(sync_ms)));
+    members
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_takes_one_call_which_brings_back_the_entries_that_its_gateway_lacked() {
+    let members = Members::start(5).await;
+    let ((log, gate), other) = (members.log_at(&[members.leader()]), Ledger::new(members.log().0));
+    let (ledger, entry) = (Ledger::new(log), Entry::Found(ClusterId::fresh()));
+    ledger.propose(&entry).await.unwrap();
+    let calls = gate.calls.load(Relaxed);
+    for _ in 0..10 {
+        let (_, theirs) = other.propose(&entry).await.unwrap();
+        assert!(ledger.propose(&entry).await.unwrap().1.position > theirs.position);
+        let (_, theirs) = other.propose(&entry).await.unwrap();
+        assert_eq!(ledger.latest().await.unwrap().position, theirs.position);
+    }
+    assert_eq!(gate.calls.load(Relaxed) - calls, 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_entries_share_a_sync() {
+    let members = with_syncs_of(5, 10).await;
+    assert!(append(&*members.log().0, 200, 1).await < Duration::from_millis(50));
+}
+
+#[tokio::test(start_paused = true)]
+async fn pins_write_nothing_and_those_that_wait_together_share_a_call() {
+    let members = Members::start(5).await;
+    let ((log, gate), leader) = (members.log(), members.member(members.leader()));
+    let last_index = leader.last_index();
+    assert!(join_all((0..500).map(|_| log.pin())).await.iter().all(Result::is_ok));
+    assert_eq!((leader.last_index(), gate.calls.load(Relaxed)), (last_index, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn forty_followers_of_one_member_cost_the_leader_two_calls() {
+    let members = Members::start(5).await;
+    let follower = (members.leader() + 1) % 5;
+    let logs = Vec::from_iter((0..40).map(|_| members.log_at(&[follower]).0));
+    let calls = members.between.calls.load(Relaxed);
+    try_join_all(logs.iter().map(|log| log.pin())).await.unwrap();
+    assert!(members.between.calls.load(Relaxed) - calls <= 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_append_of_a_crowd_gets_through_a_slow_ledger() {
+    let members = with_syncs_of(5, 1500).await;
+    assert!(append(&*members.log().0, 2000, 1).await > Duration::from_secs(10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_a_quorum_a_long_queue_fails_as_soon_as_one_append_and_few_are_in_doubt() {
+    let members = Members::start(1).await;
+    let (log, gate) = members.log();
+    log.pin().await.unwrap();
+    gate.delays.lock()[0].0 = NEVER;
+    let is_in_doubt = async |number: u64| {
+        sleep(Duration::from_millis(10 * number)).await;
+        let began = Instant::now();
+        // Pins come too, and each that is sent keeps the others waiting.
+        let (append, _) = tokio::join!(log.append("a".into()), log.pin());
+        assert!(began.elapsed() <= Duration::from_millis(5100), "{:?}", began.elapsed());
+        matches!(append.unwrap_err(), WriteError::InDoubt(_))
+    };
+    let doubts = join_all((0..2000).map(is_in_doubt)).await;
+    assert!(doubts.into_iter().filter(|doubt| *doubt).count() <= 32);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_with_a_queue_is_not_sent_each_request_again_and_again() {
+    let members = with_syncs_of(5, 400).await;
+    let gateways = [(); 5].map(|()| members.log());
+    join_all(gateways.iter().map(|(log, _)| append(&**log, 20, 20))).await;
+    let calls: usize = gateways.iter().map(|(_, gate)| gate.calls.load(Relaxed)).sum();
+    assert!(calls < 5 * 20 * 20 * 5 / 4, "{calls}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_members_that_grow_slow_by_degrees_are_left_for_others() {
+    let members = Members::start(5).await;
+    let order = [0, 1, 2, 3, 4].map(|step| (members.leader() + step) % 5);
+    let (log, gate) = members.log_at(&order);
+    for delay_ms in (40..=600).step_by(20) {
+        order[..2]
+            .iter()
+            .for_each(|slow| gate.delays.lock()[*slow].1 = Duration::from_millis(delay_ms));
+        append(&*log, 10, 1).await;
+        log.pin().await.unwrap();
+    }
+    let began = Instant::now();
+    log.pin().await.unwrap();
+    append(&*log, 10, 1).await;
+    assert!(began.elapsed() < Duration::from_millis(20), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_members_that_fall_silent_are_soon_left_though_the_ledger_was_slow_just_before() {
+    for pair in (0..5).flat_map(|one| (0..one).map(move |other| [one, other])) {
+        let members = with_syncs_of(5, 300).await;
+        let (log, gate) = members.log();
+        append(&*log, 16, 3).await;
+        pair.iter().for_each(|&silent| gate.delays.lock()[silent].0 = NEVER);
+        assert!(append(&*log, 2, 1).await < Duration::from_secs(2), "{pair:?}");
+    }
+}
