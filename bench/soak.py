@@ -83,9 +83,7 @@ def ledger(options):
     connection.request("GET", "/metrics")
     page = connection.getresponse().read().decode()
     names = {
-        "ledger_keys": "etcd_debugging_mvcc_keys_total",
-        "ledger_used_bytes": "etcd_mvcc_db_total_size_in_use_in_bytes",
-        "ledger_file_bytes": "etcd_mvcc_db_total_size_in_bytes",
+        "ledger_entries": "skyweave_ledger_entries",
     }
     return {
         field: int(float(re.search(rf"^{name} (\S+)$", page, re.MULTILINE)[1]))

@@ -18,22 +18,11 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 These are the README's [known issues](../README.md#known-issues).
 
-- [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
-- [A column of astropy's that is called `08` or `09` is refused, or loses its unit](bug-column_called_08.md)
-- [Some CSV files whose header starts with `#` lose their first row](bug-commented_header_looks_like_a_comment.md)
-- [A drain that was confirmed can be undone, if it was asked for twice beside another](bug-confirmed_drain_is_undone.md)
 - [Two kinds of CSV with no text in their ids are refused](bug-csv_ids_that_are_empty.md)
-- [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
-- [With one member of the ledger gone, a loss of power leaves the cluster down until a person acts](bug-lost_machine_stops_a_cold_start.md)
-- [A replaced machine of the ledger that never stopped can vote with a member that has not heard of the change](bug-member_keeps_an_old_address.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A refused relation of DuckDB can keep its connection busy for a moment](bug-refused_relation_holds_connection.md)
-- [A pyarrow scanner can still lose a mask or a frame](bug-scanner_renames_onto_a_column.md)
-- [A column that a join shares can be the second table's in a HAVING, or be called ambiguous](bug-shared_column_in_rare_places.md)
-- [A catalog's name means an upload of the same name, once the catalog has an AS](bug-short_name_means_the_upload.md)
-- [An ORDER BY that computes with an aggregate can sort by the group instead](bug-sort_by_an_aggregate_takes_the_group.md)
 - [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
 
 ### Fixed, and checked independently
@@ -347,18 +336,30 @@ These are the README's [known issues](../README.md#known-issues).
 
 ### Fixed or looked into, and not yet checked independently
 
+- [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
 - [A comment that ended in a carriage return swallowed the rest of a statement](bug-comment_swallows_the_next_line.md)
+- [Some CSV files whose header starts with `#` lost their first row](bug-commented_header_looks_like_a_comment.md)
+- [A drain that was confirmed could be undone, if it was asked for twice beside another](bug-confirmed_drain_is_undone.md)
 - [A VOTable's frame was ignored if it was defined after the rows](bug-coosys_after_its_table.md)
 - [With 19 nights on one disk, two did not heal within 120 s, and a save timed out](bug-crowded_machine_heals_too_slowly.md)
 - [Every relation of DuckDB was refused after `SET explain_output='all'`](bug-explain_output_refuses_relations.md)
 - [On a fast machine, the audit's flood might have met no refusal](bug-fast_machine_serves_the_whole_flood.md)
 - [A struct's field was taken for a column of a table that had the struct's name](bug-field_taken_for_a_tables_column.md)
+- [A FITS file that is cut exactly between two extensions loses the later tables](bug-fits_cut_between_extensions.md)
+- [A replaced machine of the ledger that never stopped could vote with a member that had not heard of the change](bug-member_keeps_an_old_address.md)
 - [Millions of keys were tried, and nothing broke](bug-millions_of_keys.md)
+- [A gateway that was left running claimed the empty nodes of the next cluster](bug-old_gateway_claims_new_nodes.md)
 - [A receipt that read its pairs later could give those of a restored store](bug-receipt_outlives_a_restore.md)
 - [A result that was held while an older back-up was restored gave other rows](bug-result_outlives_a_restore.md)
 - [An S3 key with brackets read another object](bug-s3_key_with_brackets.md)
 - [A scanner that renamed a column lost its mask or its frame](bug-scanner_rename_loses_mask_and_frame.md)
+- [A pyarrow scanner could still lose a mask or a frame](bug-scanner_renames_onto_a_column.md)
+- [A column of astropy's that was called `08` or `09` was refused, or lost its unit](bug-column_called_08.md)
+- [The console ran, saved and counted something other than what it showed](bug-console_runs_another_match.md)
 - [Drops did not fence a sender that had stayed connected while an older back-up was restored](bug-sender_outlives_a_restore.md)
+- [A column that a join shares could be the second table's in a HAVING, or be called ambiguous](bug-shared_column_in_rare_places.md)
+- [A catalog's name meant an upload of the same name, once the catalog had an AS](bug-short_name_means_the_upload.md)
+- [An ORDER BY that computed with an aggregate could sort by the group instead](bug-sort_by_an_aggregate_takes_the_group.md)
 - [`SELECT t.* FROM TAP_UPLOAD.t` was refused](bug-star_of_an_upload_refused.md)
 - [A relation that sampled a stream was acknowledged with no rows when it was sent again](bug-stream_hidden_by_plan.md)
 - [The audit that failed on 30 real machines failed on one that was crowded, and passed on an idle one](bug-the_audit_of_thirty_machines.md)
@@ -431,6 +432,19 @@ These are the README's [known issues](../README.md#known-issues).
 - [More wrong answers in SQL](0062-more-wrong-answers-in-sql.md)
 - [Limits on what arrives](0063-limits-on-what-arrives.md)
 - [A search from outside](0064-a-search-from-outside.md)
+- [The loads of real pipelines, and what 9d90355 does under them](0065-the-loads-of-real-pipelines.md)
+- [What a table says of its positions is heeded](0090-what-a-table-says-of-its-positions.md)
+- [A guessed id must lead back to its row](0091-a-guessed-id-leads-back-to-its-row.md)
+- [Lines that are not rows](0095-lines-that-are-not-rows.md)
+- [Missing numbers and padded ones in text files](0096-missing-and-padded-numbers.md)
+- [As whom a bucket is reached](0097-whose-credentials.md)
+- [Text outside ASCII in FITS](0098-text-outside-ascii-in-fits.md)
+- [One rule for names in SQL: its design, and why it was put off](0085-one-rule-for-names.md)
+- [Quotients in filters, and the types of ADQL's functions](0086-quotients-in-filters-and-adql.md)
+- [Receipts and answers that said what was not so](0100-receipts-that-said-what-was-not-so.md)
+- [Following a catalog](0101-following-a-catalog.md)
+- [How only one process at a time speaks for each member of the ledger](0080-one-process-for-each-member.md)
+- [Why a cold start waits for a member of the ledger that is gone](bug-lost_machine_stops_a_cold_start.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)

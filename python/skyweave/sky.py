@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal
@@ -11,12 +11,13 @@ from typing import TYPE_CHECKING, Any, Literal
 from skyweave import _arguments, _batch, _html, _native
 from skyweave._arguments import flag, integer, radius_arcsec, text, timeout_seconds
 from skyweave._call import Call
+from skyweave._follower import Follower
 from skyweave._question import Pairing, Question, Statement, version
 from skyweave._sides import Upload, check_distinct, sources
 from skyweave._tables import Names, sending
 from skyweave._unread import UnreadMatches
 from skyweave.errors import Denied, Error, InvalidInput, NotFound
-from skyweave.records import Catalog, Catalogs, Export, Receipt, RunningQuery
+from skyweave.records import Batch, Catalog, Catalogs, Change, Export, Receipt, RunningQuery
 from skyweave.regions import Region
 from skyweave.result import Result
 
@@ -35,7 +36,9 @@ class Sky:
 
     A *table* is a pyarrow, pandas, Polars or astropy table, an Arrow stream, a dict of columns, or
     the path, pattern or s3:// address of some files. Its ids are integers or strings, and
-    its positions ICRS degrees. `id`, `ra` and `dec` name those columns, if the usual names don't.
+    its positions ICRS degrees. `id`, `ra` and `dec` name those columns, if their UCDs or usual
+    names don't. `unit` says that the positions are in `"deg"`, `"hour"` (RA only) or `"rad"`, and
+    `frame="icrs"` that they are ICRS, whatever the table suggests.
     A `SkyCoord` in any frame may be one of its columns, or be the table, with ids counted from 0.
     Its distances and motions become columns too. A `Time` becomes a timestamp in UTC.
 
@@ -59,6 +62,8 @@ class Sky:
         id: str | None = None,
         ra: str | None = None,
         dec: str | None = None,
+        unit: str | None = None,
+        frame: str | None = None,
         match: str | Sequence[str] | None = None,
         radius: Any = None,
         part: tuple[int, int] | None = None,
@@ -71,7 +76,8 @@ class Sky:
             catalog: The catalog to add to, which its first batch creates.
             table: The rows. All their columns are kept.
             key: The same key with the same values in the same order returns the same receipt,
-                and adds nothing. If none is given, one is made. If the call is then interrupted,
+                and adds nothing. That holds after a retraction too, and the receipt then says
+                `retracted`. If none is given, a new one is made. If the call is then interrupted,
                 as by Ctrl-C, the traceback names it, and the exception has it as `key`.
             match: The catalogs whose pairs with these rows go in the receipt. With `catalog`
                 itself, those include the pairs inside the batch, once each.
@@ -92,7 +98,7 @@ class Sky:
         >>> sky.receipt("night", "v1") == receipt
         True
         """
-        catalog, names = text("catalog", catalog), Names.checked(id, ra, dec)
+        catalog, names = text("catalog", catalog), Names.checked(id, ra, dec, unit, frame)
         key = None if key is None else text("key", key)
         matches, part = _batch.matches(match, radius), None if part is None else _batch.part(part)
         native = self._open()
@@ -138,6 +144,52 @@ class Sky:
             fields["matches"] = UnreadMatches(fields["unread"], read)
         return Receipt(**fields)
 
+    def batches(
+        self, catalog: str, since: int | None = None, *, timeout: float | None = None
+    ) -> list[Batch]:
+        """A catalog's batches, oldest first, with those that have been retracted.
+
+        Args:
+            since: Lists only the batches that came after this version, which may have expired.
+
+        >>> _ = sky.ingest("night", {"id": [101], "ra": [10.0], "dec": [20.0]}, key="v1")
+        >>> sky.batches("night")
+        [Batch(key='v1', version=3, rows=1, retracted=False, retracted_at=None)]
+        """
+        catalog, since = text("catalog", catalog), version(since, "since")
+        with Call("batches", self._seconds(timeout), self._progress) as call:
+            return [Batch(*fields) for fields in self._open().batches(catalog, since or 0, call)]
+
+    def follow(
+        self, catalog: str, since: int | None = None, *, timeout: float | None = None
+    ) -> Iterator[Change]:
+        """Every batch and retraction of a catalog, once each and in the order of their versions.
+
+        The iterator never ends. It waits for the next change, and for a catalog that does not
+        exist yet, and moves to another gateway when one fails. After an error or Ctrl-C it can be
+        read on from where it stopped.
+
+        Args:
+            since: Begins after this version. By default it begins with the catalog's first batch.
+            timeout: The longest wait for any one change. The store's own timeout does not limit
+                that wait, but only how long a cluster may be out of reach.
+
+        Raises:
+            NotFound: `since` has expired or is still to come. Or the catalog was dropped, and all
+                the changes before that have been given.
+            Unavailable: Nothing came before the timeout.
+
+        >>> sent = sky.ingest("night", {"id": [101], "ra": [10.0], "dec": [20.0]}, key="v1")
+        >>> changes = sky.follow("night", since=sent.version)
+        >>> _ = sky.retract("night", "v1")
+        >>> next(changes)
+        Change(key='v1', version=4, rows=1, retracted=True, ends_version=True)
+        """
+        catalog, since = text("catalog", catalog), version(since, "since")
+        with Call("follow", self._seconds(timeout), self._progress) as call:
+            first = self._open().follow(catalog, since, call)
+        return Follower(first, timeout_seconds(timeout), self._seconds(timeout))
+
     def match(
         self,
         left: Any,
@@ -153,9 +205,13 @@ class Sky:
         id: str | None = None,
         ra: str | None = None,
         dec: str | None = None,
+        unit: str | None = None,
+        frame: str | None = None,
         right_id: str | None = None,
         right_ra: str | None = None,
         right_dec: str | None = None,
+        right_unit: str | None = None,
+        right_frame: str | None = None,
         batch: str | None = None,
         at: int | None = None,
         # This gives an answer where unreachable data would fail the call, a gain that was not
@@ -186,8 +242,12 @@ class Sky:
                 with the larger id on the left, the pair comes that way round. If the left
                 table has its own `right_mag`, write `right.mag` or `left.right_mag`.
             id, ra, dec: The columns of a left table, and with `right_` those of a right one.
+                Rows are numbered from 0 with `id="row_number"`, and also if a column that
+                is taken for the ids by its name would not lead back to each row.
+            unit, frame: Those of a left table's positions, and with `right_` of a right one's.
             batch: The key of one batch of the left catalog. Only its rows are matched, and at its
-                own version, so the pairs are those of its receipt.
+                own version, so the pairs are those of its receipt. A catalog that was created
+                after the batch is `NotFound`.
             at: The version to ask; by default the latest.
             allow_partial: Leave out what depends on unreachable data, and list it in `missing`.
 
@@ -197,8 +257,10 @@ class Sky:
         >>> sky.match("optical", "infrared", 2, keep="unmatched").to_arrow()["left_id"].to_pylist()
         [3]
         """
-        left_names = Names.checked(id, ra, dec)
-        right_names = Names.checked(right_id, right_ra, right_dec, prefix="right_")
+        left_names = Names.checked(id, ra, dec, unit, frame)
+        right_names = Names.checked(
+            right_id, right_ra, right_dec, right_unit, right_frame, prefix="right_"
+        )
         left_source, right_source, uploads = sources(left, left_names, right, right_names)
         pairing = Pairing.checked(right_source, radius, find, k, keep)
         question = Question.checked(left_source, pairing, region, columns, where, at, batch)
@@ -212,6 +274,7 @@ class Sky:
         *,
         columns: Sequence[str] | None = None,
         where: str | None = None,
+        batch: str | None = None,
         at: int | None = None,
         # `match` says why this is off, and when to turn it on.
         allow_partial: bool = False,
@@ -220,10 +283,17 @@ class Sky:
     ) -> Result:
         """A catalog's rows in `region` that meet the SQL `where`, with all or some `columns`.
 
+        Args:
+            batch: The key of one batch, whose rows alone are searched. They are read at the
+                batch's own version, so a retracted batch still has them. Once that version has
+                expired, they are read at the last one that has the batch.
+            at: The version to ask; by default the latest. If it lacks `batch`, that is `NotFound`.
+
         >>> sky.search("optical", skyweave.Cone(10, 20, 0.5)).to_arrow().to_pylist()
         [{'id': 1, 'ra': 10.0, 'dec': 20.0, 'mag': 18.5}]
         """
-        question = Question.checked(text("catalog", catalog), None, region, columns, where, at)
+        catalog = text("catalog", catalog)
+        question = Question.checked(catalog, None, region, columns, where, at, batch)
         return self._ask(catalog, question, [], allow_partial, timeout, progress)
 
     def sql(

@@ -89,7 +89,7 @@ def roll_back(nemesis, names):
 
 
 def damage(nemesis, names):
-    _flip(nemesis, names, ["*.pack", "*.wal", "db"])
+    _flip(nemesis, names, ["*.pack", "*.log", "label"])
 
 
 def send(nemesis, names, number):

@@ -12,7 +12,6 @@ from pathlib import Path
 
 from tests.audit import blows
 
-# etcd sets 128 MiB aside for its log, and a member needs room for a second copy of its disk.
 MEGABYTES = {"node": 400, "gateway": 16, "ledger": 400}
 # Longer than the cluster waits before it repairs, collects, or replaces a steward.
 FULL_SECONDS = 8

@@ -64,7 +64,7 @@ class Victims:
             connection = HTTPSConnection(member["address"], context=context, timeout=5)
             with suppress(OSError, HTTPException), closing(connection):
                 connection.request("GET", "/metrics")
-                return b"\netcd_server_is_leader 1" in connection.getresponse().read()
+                return b"\nskyweave_ledger_is_leader 1" in connection.getresponse().read()
 
         members = self.cluster.processes(role="ledger")
         return eventually(lambda: next(filter(leads, members), None), PATIENT_SECONDS)["name"]

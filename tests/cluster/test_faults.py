@@ -80,12 +80,15 @@ def test_the_ledger_is_whole_as_soon_as_all_its_members_have_been_started(cluste
     assert cluster.status()["healthy"]
 
 
-def test_a_member_that_has_returned_deletes_its_old_data(cluster):
+def test_a_member_that_returns_again_and_again_keeps_no_old_data(cluster):
     members = cluster.processes(role="ledger")[:1]
-    cluster.send(members)
-    cluster.start(members)
-    folder = Path(members[0]["dir"])
-    eventually(lambda: [path.name for path in folder.glob("etcd*")] == ["etcd"])
+    for _ in range(5):
+        cluster.send(members)
+        cluster.start(members)
+        members = cluster.processes(name=members[0]["name"])
+    # That is the file that it writes, a spare one, and a few small ones from before.
+    files = Path(members[0]["dir"])
+    eventually(lambda: sum(path.stat().st_size for path in files.glob("*.log")) < 10 << 20)
 
 
 def test_a_change_or_a_save_with_a_timeout_outlasts_a_long_fault(cluster, sky):

@@ -16,12 +16,20 @@ Exit codes:
   2  invalid input or usage: nothing was applied
   3  not found: no such store, catalog or version
   4  denied: you lack the right to do this
-  5  conflict: the key was used with other data
+  5  conflict: the key was used with other data or retracted, or the rows are stored already
   6  unavailable: it timed out or the disk is full, and nothing was applied
   7  outcome unknown: the ingest may have committed, so send the same key again
   8  cancelled: the query was ended by `skyweave cancel`";
 
 pub(crate) const WRONG_ANSWER: u8 = 1;
+
+/// What a Rust program ends with when its `main` panics.
+pub(crate) const PANIC: u8 = 101;
+
+/// The standard library lets an exit code be compared, but not read.
+pub(crate) fn number_of(code: ExitCode) -> u8 {
+    (0..=u8::MAX).find(|&number| ExitCode::from(number) == code).unwrap_or(PANIC)
+}
 
 /// Tells the user of `error`, unless it is only that they have stopped reading.
 pub(crate) fn report(error: Error) -> ExitCode {

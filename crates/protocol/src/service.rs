@@ -17,8 +17,8 @@ use skyweave_sky::{EVERY_KEY, Key, Radius};
 use skyweave_store::SegmentId;
 
 use crate::{
-    Acknowledgement, Chart, Era, Handover, Health, Metrics, Moment, Outline, Ping, Receipt,
-    Remainder, Route, Running, Shipment, User,
+    Acknowledgement, Chart, Era, Handover, Health, Metrics, Moment, Outline, Page, Ping, Poll,
+    Receipt, Remainder, Route, Running, Shipment, User,
 };
 
 /// A batch with more rows than this is a bulk load, for which throughput matters and waits do not.
@@ -45,6 +45,10 @@ pub trait Service: Ping {
     /// The receipt of the batch that has `key`, if it has been committed so far. It has no pairs:
     /// [`Receipt::query`] reads those.
     async fn receipt(self: Arc<Self>, catalog: String, key: String) -> Result<Option<Receipt>>;
+
+    /// A page of a catalog's batches and retractions. It is `NotFound` once all have been given
+    /// of a catalog that has been dropped.
+    async fn history(self: Arc<Self>, poll: Poll) -> Result<Page>;
 
     /// Every catalog, at the latest version.
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>>;
@@ -146,14 +150,17 @@ pub struct Ingest {
     /// The rows are only to be compared with those that have the key. If none has it, that is a
     /// `Conflict` too, and they are not stored.
     pub must_repeat: bool,
+    /// The key was made from the rows. It is a `Conflict` if the catalog had those rows by `as_of`,
+    /// under this key or any other, and has not retracted them.
+    pub must_be_new: bool,
 }
 
 impl Ingest {
     /// A whole batch that is matched with nothing, from a sender who knows of no version yet.
     pub fn new(catalog: impl Into<String>, key: impl Into<String>) -> Self {
         let (catalog, key) = (catalog.into(), key.into());
-        let (matches, part, as_of, era, waited) = Default::default();
-        Self { catalog, key, matches, part, as_of, era, waited, must_repeat: false }
+        let (matches, part, as_of, era, waited, must_repeat, must_be_new) = Default::default();
+        Self { catalog, key, matches, part, as_of, era, waited, must_repeat, must_be_new }
     }
 }
 

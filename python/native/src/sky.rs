@@ -7,12 +7,13 @@ use arrow_pyarrow::ToPyArrow;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use skyweave_client::{
-    self as client, Batch, CatalogSummary, Condition, Find, Join, Keep, Part, Query, Radius,
-    Receipt, Running, Side, Source, Statement, TilingPolicy, Version,
+    self as client, Batch, CatalogSummary, Condition, Find, Join, Keep, Language, Part, Query,
+    Radius, Receipt, Running, Side, Source, Statement, TilingPolicy, Version,
 };
 
 use crate::answer::Answer;
 use crate::call::{Waiter, guarded, raise};
+use crate::history::{BatchFields, Following, batch_fields};
 use crate::region::Region;
 use crate::table::{Table, export};
 
@@ -86,6 +87,30 @@ impl Sky {
         receipt.map(|receipt| receipt_fields(python, receipt)).transpose()
     }
 
+    fn batches(
+        &self,
+        python: Python<'_>,
+        catalog: &str,
+        since: u64,
+        waiter: Waiter,
+    ) -> PyResult<Vec<BatchFields>> {
+        let batches =
+            waiter.wait(python, || self.0.batches(catalog, Version(since), waiter.call()));
+        Ok(batches?.into_iter().map(batch_fields).collect())
+    }
+
+    fn follow(
+        &self,
+        python: Python<'_>,
+        catalog: &str,
+        since: Option<u64>,
+        waiter: Waiter,
+    ) -> PyResult<Following> {
+        let first =
+            waiter.wait(python, || self.0.follow(catalog, since.map(Version), waiter.call()));
+        Ok(Following(self.0.clone(), first?))
+    }
+
     fn catalogs<'py>(
         &self,
         python: Python<'py>,
@@ -152,8 +177,9 @@ impl Sky {
     ) -> PyResult<Answer> {
         let question: client::Question = match question {
             Asked::Query(query) => query.into_query()?.into(),
-            Asked::Statement { text, uploads, at } => {
-                Statement { uploads, at: at.map(Version), ..Statement::new(text) }.into()
+            Asked::Statement { text, uploads, at, is_filter } => {
+                let language = if is_filter { Language::Filter } else { Language::Sql };
+                Statement { text, uploads, at: at.map(Version), language }.into()
             }
         };
         let uploads = uploads.iter().map(|table| table.get().0.clone()).collect();
@@ -168,7 +194,7 @@ impl Sky {
 /// From a `skyweave._question.Statement`, or else its `Question`.
 #[derive(FromPyObject)]
 enum Asked<'py> {
-    Statement { text: String, uploads: Vec<String>, at: Option<u64> },
+    Statement { text: String, uploads: Vec<String>, at: Option<u64>, is_filter: bool },
     Query(Question<'py>),
 }
 
@@ -267,6 +293,8 @@ fn receipt_fields(python: Python<'_>, receipt: Receipt) -> PyResult<Bound<'_, Py
     fields.set_item("unread", unread)?;
     fields.set_item("digest", receipt.digest.map(|digest| digest.0))?;
     fields.set_item("expired", receipt.has_expired)?;
+    fields.set_item("retracted", receipt.retracted.is_some())?;
+    fields.set_item("retracted_at", receipt.retracted.map(|version| version.0))?;
     fields.set_item("timings", timings)?;
     Ok(fields)
 }

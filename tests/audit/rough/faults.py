@@ -113,7 +113,6 @@ def crawling(nemesis, names):
 
 @contextmanager
 def on_bad_disks(kind, nemesis, names):
-    """etcd goes round the library that does this. `failing_disks` has faults that reach it."""
     with ExitStack() as stack:
         for name in names:
             stack.enter_context(disk_fault(nemesis.cluster, name, kind))
@@ -122,10 +121,10 @@ def on_bad_disks(kind, nemesis, names):
 
 @contextmanager
 def rotting(nemesis, names):
-    """Bytes flip under running processes. A member of the ledger must then be restarted."""
+    """Bytes flip under running processes. A member of the ledger is then restarted."""
     random = nemesis.random.spawn(1)[0]
     for name in names:
-        disks.flip_bytes(nemesis.victims.process(name)["dir"], ["*.pack", "db"], random)
+        disks.flip_bytes(nemesis.victims.process(name)["dir"], ["*.pack", "*.log"], random)
     yield
     with blows.killed(nemesis, [name for name in names if name.startswith("ledger")]):
         pass
@@ -134,7 +133,7 @@ def rotting(nemesis, names):
 @contextmanager
 def cut_short(nemesis, names):
     with blows.killed(nemesis, names):
-        for name, pattern in itertools.product(names, ["*.pack", "*.wal", "db"]):
+        for name, pattern in itertools.product(names, ["*.pack", "*.log", "label"]):
             for path in nemesis.victims.process(name)["dir"].rglob(pattern):
                 os.truncate(path, path.stat().st_size // 2)
         yield

@@ -4,7 +4,9 @@
 
 mod bench;
 mod failures;
+mod following;
 mod matching;
+mod reruns;
 mod signals;
 mod sql;
 mod storing;

@@ -10,6 +10,8 @@ use skyweave_sky::Radius;
 
 use super::Gateway;
 use super::commit::{Stored, commit_of};
+use super::receipt::catalog_for_batch;
+use super::reruns;
 use super::sorting::{Incoming, Sorted};
 use super::staging::Staging;
 use crate::turns::Asker;
@@ -49,6 +51,7 @@ impl Gateway {
         self.enrol().await?;
         self.check_fenced(ingest.as_of, ingest.era).await?;
         let Admitted { state, intake, earlier } = self.admit_batch(ingest, &rows.heading).await?;
+        reruns::check_key(&state, ingest)?;
         let target = match state.catalogs.get(&ingest.catalog) {
             Some(catalog) if catalog.layout == intake.layout => Target::Existing(catalog.created),
             _ => Target::Like(intake.layout.clone()),
@@ -60,13 +63,18 @@ impl Gateway {
             table: 0,
             first_place: ingest.part.map_or(0, |part| u64::from(part.index) * PLACES_PER_PART),
             may_be_visit: ingest.part.is_none(),
+            is_part: ingest.part.is_some(),
             // All bulk loads together get one user's share.
             asker: Asker::default(),
         };
         stopwatch.lap("admit");
         if let Some((version, fingerprint)) = earlier {
             let sent = self.fingerprint(incoming).await?;
-            if sent != fingerprint && !self.is_stored_as(ingest, fingerprint, sent).await? {
+            self.check_rows_are_new(ingest, sent).await?;
+            // A key that was made from the rows vouches for them, in whatever order they come.
+            let is_same =
+                sent == fingerprint || (ingest.must_be_new && sent.rows == fingerprint.rows);
+            if !is_same && !self.is_stored_as(ingest, fingerprint, sent).await? {
                 return Err(conflict(&ingest.catalog, &ingest.key));
             }
             stopwatch.lap("check");
@@ -78,6 +86,7 @@ impl Gateway {
             return Err(conflict(&ingest.catalog, &ingest.key));
         }
         let sorted = self.sort(incoming, &self.scratch).await?;
+        self.check_rows_are_new(ingest, sorted.fingerprint).await?;
         stopwatch.lap("sort");
         // A slow sender may have taken any time.
         let state = self.roster.ledger.known();
@@ -106,20 +115,20 @@ impl Gateway {
             state.catalogs.check_name(catalog, false)?;
             let earlier = state.catalogs.earlier(catalog, key, *part)?;
             for (name, _) in matches.iter().filter(|(name, _)| name != catalog) {
-                let at = |version| state.catalogs.at(name, version);
                 match earlier {
                     None => state.catalogs.check_matchable(name, *as_of)?,
                     // What it was matched with may be forgotten, and `NotFound` would deny the batch.
                     Some((version, _)) if version < state.calendar.horizon => {}
                     Some((then, _)) => {
-                        at(then).or_else(|_| at(state.version()))?.check_has_positions()?
+                        catalog_for_batch(&state, name, key, then)?.check_has_positions()?
                     }
                 }
             }
             let (known, load) = state.catalogs.layout_to_use(catalog, key)?.unzip();
             let create =
                 || Purpose::Create(state.tiling.fitting_margin(self.settings.tiling.margin));
-            let purpose = known.map_or_else(create, Purpose::Append);
+            let join = if earlier.is_some() { Purpose::Repeat } else { Purpose::Append };
+            let purpose = known.map_or_else(create, join);
             let is_new = state.catalogs.get(catalog).is_none();
             match Intake::new(&heading.schema, &heading.names, purpose) {
                 Err(_) if earlier.is_some() => Err(conflict(catalog, key)),
@@ -162,7 +171,8 @@ fn name_load(refusal: Error, load: Option<&str>) -> Error {
     invalid!("{refusal}. The unfinished load '{load}' set the columns; to set others, retract it")
 }
 
-pub(super) fn check_names(catalog: &str, key: &str) -> Result<()> {
+/// Succeeds if a catalog may have this name.
+pub(super) fn check_catalog_name(catalog: &str) -> Result<()> {
     let is_plain = |c: char| c.is_alphanumeric() || "_-.+".contains(c);
     if catalog.len() > 128
         || !catalog.chars().all(is_plain)
@@ -173,6 +183,11 @@ pub(super) fn check_names(catalog: &str, key: &str) -> Result<()> {
             "'{catalog}' cannot name a catalog; use up to 128 letters, digits and _-.+"
         ));
     }
+    Ok(())
+}
+
+pub(super) fn check_names(catalog: &str, key: &str) -> Result<()> {
+    check_catalog_name(catalog)?;
     if !(1..=1024).contains(&key.len()) {
         return Err(invalid!("the key is {} bytes long; give one of 1 to 1024", key.len()));
     }

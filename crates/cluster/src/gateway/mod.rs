@@ -8,6 +8,7 @@ mod dispatch;
 mod eras;
 mod handover;
 mod headings;
+mod history;
 mod ingest;
 pub(crate) mod membership;
 mod orders;
@@ -19,6 +20,7 @@ mod receipt;
 mod records;
 mod renewal;
 mod repeats;
+mod reruns;
 mod restore;
 mod routing;
 mod save;
@@ -41,18 +43,19 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
-use skyweave_error::{Error, Result, invalid};
+use skyweave_error::{Error, Result};
 use skyweave_ledger::{Change, Entry, Ledger, Mark, State, Version};
 use skyweave_protocol::{
     Acknowledgement, CatalogSummary, Chart, Connect, Handover, Heading, Health, Ingest, Metrics,
-    Moment, Outline, Ping, Prepared, Priority, Receipt, Remainder, Reply, Route, Rows, Run,
-    Running, Service, Shipment, User,
+    Moment, Outline, Page, Ping, Poll, Prepared, Priority, Receipt, Remainder, Reply, Route, Rows,
+    Run, Running, Service, Shipment, User,
 };
 use skyweave_query::Question;
 use skyweave_sky::TilingPolicy;
 use skyweave_store::{DiskCondition, Scratch, SegmentId, budget};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
+use self::history::LastLook;
 pub use self::orders::DirectRoute;
 use self::overview::Lookout;
 use self::pacing::Pacing;
@@ -110,6 +113,7 @@ pub struct Gateway {
     /// What the columns take of the new catalogs that are being proposed.
     proposed_heading_bytes: Arc<AtomicUsize>,
     records: Records,
+    last_look: LastLook,
     waits: Waits,
     lookout: Lookout,
     assessments: Tally<Health>,
@@ -148,6 +152,7 @@ impl Gateway {
             statement_threads: ThreadsByUser::default(),
             proposed_heading_bytes: Arc::default(),
             records: Records::default(),
+            last_look: LastLook::default(),
             waits,
             lookout,
             assessments,
@@ -195,7 +200,7 @@ impl Gateway {
     fn check_change(&self, state: State, change: &Change, as_of: Version) -> Result<()> {
         let after = state.after(change, as_of)?;
         match change {
-            Change::Drain(_) => self.check_racks(&after).map_err(|error| invalid!("{error}")),
+            Change::Drain(_) => after.members.check_racks(self.racks_needed()),
             _ => Ok(()),
         }
     }
@@ -232,6 +237,10 @@ impl Service for Gateway {
         receipt::look_up(&self.latest().await?, &catalog, &key)
     }
 
+    async fn history(self: Arc<Self>, poll: Poll) -> Result<Page> {
+        self.read_history(poll).await
+    }
+
     async fn catalogs(self: Arc<Self>) -> Result<Vec<CatalogSummary>> {
         self.latest().await?;
         let (roster, workers) = (self.roster.clone(), self.workers.clone());
@@ -255,16 +264,12 @@ impl Service for Gateway {
         let Moment { version: as_of, era } = as_of;
         self.check_fenced(as_of, era).await?;
         self.check_change(self.latest().await?, &change, as_of)?;
-        let (version, after) = self.roster.propose(&Entry::Change(change.clone(), as_of)).await?;
-        // Another drain may have passed the same check at the same time.
-        if let Change::Drain(name) = &change
-            && let Err(refusal) = self.check_racks(&after)
-        {
-            let undone =
-                self.roster.record(&Entry::Change(Change::Serve(name.clone()), version)).await;
-            undone.map_err(|error| Error::OutcomeUnknown(error.to_string()))?;
-            return Err(invalid!("{refusal}"));
-        }
+        let entry = match &change {
+            // The ledger counts the racks again, for another drain may be passing the same check.
+            Change::Drain(name) => Entry::Drain(name.clone(), self.racks_needed()),
+            _ => Entry::Change(change.clone(), as_of),
+        };
+        let (version, _) = self.roster.propose(&entry).await?;
         tracing::info!(?change, version = version.0, "changed");
         Ok(version)
     }

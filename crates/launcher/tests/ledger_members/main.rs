@@ -6,6 +6,7 @@ mod damage;
 mod growth;
 mod leaders;
 mod members;
+mod old_address;
 mod replaced_machine;
 mod returning;
 mod soak;
