@@ -30,7 +30,6 @@ build: tools .venv/installed
 	$(COMPILE)
 	install $(RELEASE)/lib_native.so python/skyweave/_native.abi3.so
 	install $(RELEASE)/skyweave .venv/bin/skyweave
-	@$(MAKE) --silent .venv/bin/etcd || echo "Skyweave is built. Everything but a cluster works without etcd."
 
 # The wheel in dist/ has the package and the command. On Linux it is linked by zig against glibc 2.17,
 # so that it runs on systems much older than the one that built it.
@@ -46,7 +45,6 @@ wheel: tools
 # cluster at a time. The audit's nights come afterwards, and have the cores and the disk to themselves.
 # The known issues come last. They are expected to fail, and run side by side under a time limit.
 WORKERS ?= $(shell echo $$(( $$(getconf _NPROCESSORS_ONLN) / 6 )))
-test: export SKYWEAVE_ETCD ?= $(CURDIR)/.venv/bin/etcd
 test: tools
 	CARGO_TERM_QUIET=true $(MAKE) --no-print-directory -j test-builds test-installs lint
 	$(MAKE) --no-print-directory build
@@ -61,9 +59,7 @@ test-builds: tools
 	cargo test $(CARGO_FLAGS) $(CHECKED) --no-run
 	$(COMPILE)
 
-# etcd comes afterwards, because both may update apt's lists.
 test-installs: test-tools .venv/installed
-	$(MAKE) --no-print-directory .venv/bin/etcd
 
 # A range of seeds is summed up, and a single one is replayed with its trace.
 SEEDS ?= 0..1000
@@ -107,10 +103,6 @@ tools:
 test-tools: tools
 	@scripts/set-up.sh ps:procps stilts chromium chromedriver:chromium-driver \
 		/usr/share/java/starlink-ecsv.jar:starlink-ecsv-java
-
-# A cluster's ledger. Skyweave finds it beside its own binary.
-.venv/bin/etcd: | .venv/installed
-	scripts/install-etcd.sh .venv/bin
 
 # The package is used in place, as an editable install would be.
 .venv/installed: requirements-dev.txt | tools

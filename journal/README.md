@@ -433,6 +433,13 @@ These are the README's [known issues](../README.md#known-issues).
 - [Limits on what arrives](0063-limits-on-what-arrives.md)
 - [A search from outside](0064-a-search-from-outside.md)
 - [The loads of real pipelines, and what 9d90355 does under them](0065-the-loads-of-real-pipelines.md)
+- [Which Raft library runs the ledger](0070-the-raft-library.md)
+- [Why the ledger is safe with two old, damaged or empty disks](0071-why-the-ledger-is-safe.md)
+- [How a member keeps, sends and serves its log](0072-the-log-of-a-member.md)
+- [Simulating the members of the ledger](0073-simulating-the-members.md)
+- [Moving a ledger from etcd's files](0074-moving-from-etcd.md)
+- [The tests that touched etcd, and what became of each](0075-tests-that-touched-etcd.md)
+- [The new ledger, measured against etcd](0076-the-ledger-measured.md)
 - [What a table says of its positions is heeded](0090-what-a-table-says-of-its-positions.md)
 - [A guessed id must lead back to its row](0091-a-guessed-id-leads-back-to-its-row.md)
 - [Lines that are not rows](0095-lines-that-are-not-rows.md)

@@ -10,8 +10,6 @@ has() { command -v "$1" >/dev/null; }
 packages=""
 has cc && has c++ || packages="$packages build-essential"
 python3 -c 'import ensurepip' 2>/dev/null || packages="$packages python3-venv python3-dev"
-has protoc && [ -e "$(dirname "$(command -v protoc)")/../include/google/protobuf/descriptor.proto" ] ||
-    packages="$packages protobuf-compiler libprotobuf-dev"
 has cargo || has curl || packages="$packages ca-certificates curl"
 for command in "$@"; do
     case $command in

@@ -24,7 +24,7 @@ pub trait Heritage: Send + Sync {
     /// that was known to be committed. It changes nothing, and may be called again.
     async fn load(&self) -> io::Result<Stretch>;
 
-    /// Says that this member votes in the new ledger, so that the old files are no longer needed.
+    /// Says that this member votes in the new ledger, so that any old files are no longer needed.
     async fn retire(&self) -> io::Result<()>;
 }
 

@@ -106,8 +106,9 @@ impl Route {
             }
             // Waits lengthen, so that copies do not bury a ledger that is only slow.
             let backoff = (now - began) / 16;
+            let silence = hedge() * copies.len().max(1) as u32;
             let next_copy =
-                if is_winding_up { deadline } else { next_retry.min(silent_since + hedge()) };
+                if is_winding_up { deadline } else { next_retry.min(silent_since + silence) };
             if now >= next_copy {
                 copies.push(send(turn));
                 (turn, silent_since, next_retry) = (turn + 1, now + backoff, deadline);

@@ -247,7 +247,8 @@ impl Client {
             match outcome {
                 Outcome::Placed(index) => return Ok(index),
                 Outcome::Void => break,
-                Outcome::Overtaken if is_in_doubt => {
+                // A piece or a checkpoint does no harm twice.
+                Outcome::Overtaken if is_in_doubt && matches!(content, Content::Entry { .. }) => {
                     return Err(AppendError::InDoubt(
                         "the ledger was folded while an answer was lost".into(),
                     ));

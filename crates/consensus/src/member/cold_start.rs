@@ -113,3 +113,96 @@ impl Member {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, OnceLock};
+    use std::time::Duration;
+
+    use async_trait::async_trait;
+    use parking_lot::Mutex;
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::{Link, MemoryDisk, Reply, Request, Settings, Tuning};
+
+    fn start(
+        place: usize,
+        count: usize,
+        links: Vec<Arc<dyn Link>>,
+        disk: &MemoryDisk,
+    ) -> Arc<Member> {
+        let settings = Settings {
+            names: (0..count).map(|place| place.to_string()).collect(),
+            place,
+            may_found: true,
+            presumed_lost: Vec::new(),
+            presume_lost_after: None,
+            seed: place as u128,
+            heritage: None,
+            tuning: Tuning::default(),
+        };
+        let member = Member::new(settings, links, Arc::new(disk.clone()));
+        let running = member.clone();
+        tokio::spawn(async move { running.run().await });
+        member
+    }
+
+    /// Leads to a member that gives up each pledge as soon as it has answered, if it is fickle.
+    #[derive(Default)]
+    struct Direct {
+        member: OnceLock<Arc<Member>>,
+        is_fickle: Mutex<bool>,
+    }
+
+    #[async_trait]
+    impl Link for Direct {
+        fn name(&self) -> &str {
+            "direct"
+        }
+
+        async fn call(&self, request: &Request) -> Reply {
+            let Some(member) = self.member.get() else { return refused("it is down") };
+            let reply = member.answer(request.clone()).await;
+            if matches!(request.0, Ask::Pledge { .. }) && *self.is_fickle.lock() {
+                member.renew(&mut member.core.lock());
+            }
+            reply
+        }
+
+        fn send(&self, request: Request) {
+            let member = self.member.get().cloned();
+            tokio::spawn(async move { member.map(|member| member.receive(request)) });
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_epoch_begins_unless_all_hold_their_pledges_at_once() {
+        let directs = [(); 3].map(|()| Arc::new(Direct::default()));
+        *directs[2].is_fickle.lock() = true;
+        let members = [0, 1, 2].map(|place| {
+            let links = directs.iter().map(|direct| direct.clone() as _).collect();
+            directs[place].member.get_or_init(|| start(place, 3, links, &MemoryDisk::default()))
+        });
+        sleep(Duration::from_secs(5)).await;
+        assert!(members.iter().all(|member| member.last_index() == 0));
+        *directs[2].is_fickle.lock() = false;
+        sleep(Duration::from_secs(5)).await;
+        assert!(members.iter().all(|member| member.status().unwrap().is_voting()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_epoch_that_was_pledged_is_not_pledged_again_even_after_a_restart() {
+        let mut disk = MemoryDisk::default();
+        for (epoch, is_taken) in [(7, true), (7, false), (6, false), (8, true)] {
+            let links = (0..3).map(|_| Arc::new(Direct::default()) as _).collect();
+            let member = start(0, 3, links, &disk);
+            sleep(Duration::from_secs(1)).await;
+            let pledge = Pledge { ledger: 1, epoch, founder: 2, is_founding: false };
+            let pledged = member.pledge(member.status().unwrap().identity, pledge).await;
+            assert_eq!(pledged.is_ok(), is_taken, "{epoch}");
+            disk = disk.copy();
+            disk.lose_power(|| true);
+        }
+    }
+}

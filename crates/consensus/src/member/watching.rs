@@ -19,6 +19,7 @@ impl Member {
     /// Returns once this member has left Raft.
     pub(super) async fn watch_the_others(&self) {
         let (tick, mut seemed_lost) = (self.settings.tuning.tick, false);
+        let mut heritage = self.settings.heritage.as_ref();
         loop {
             let ask = async |place| {
                 let began = Instant::now();
@@ -50,12 +51,12 @@ impl Member {
                     self.warn("the quorum is lost for good; halting, to compare disks");
                     return self.renew(core);
                 }
-                (running.leader().is_some(), running.is_serving() && core.disk.heritage.is_some())
+                (running.leader().is_some(), running.is_serving())
             };
-            if let Some(heritage) = self.settings.heritage.as_ref().filter(|_| may_retire)
-                && heritage.retire().await.is_ok()
+            if let Some(old) = heritage.filter(|_| may_retire)
+                && old.retire().await.is_ok()
             {
-                self.core.lock().disk.heritage = None;
+                (heritage, self.core.lock().disk.heritage) = (None, None);
             }
             let is_calm = has_leader && !seemed_lost;
             sleep(

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::world::{TUNING, World, ms};
-use crate::{AppendError, Client, Stretch};
+use crate::{AppendError, Client, Link, Stretch};
 
 #[derive(Default)]
 pub(super) struct History {
@@ -101,7 +101,11 @@ pub(super) struct Follower {
 
 impl Follower {
     pub(super) fn new(world: &Arc<World>, machine: usize) -> Self {
-        let client = Client::new(world.links(machine), world.within(0..u64::MAX).into(), TUNING);
+        Self::over(world, world.links(machine))
+    }
+
+    pub(super) fn over(world: &Arc<World>, links: Vec<Arc<dyn Link>>) -> Self {
+        let client = Client::new(links, world.within(0..u64::MAX).into(), TUNING);
         Self { world: world.clone(), client, log: tokio::sync::Mutex::default() }
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
+use super::clients::Follower;
 use super::world::{CLIENTS, Machine, PLACES, World, ms};
 use crate::MemoryDisk;
 
@@ -265,9 +266,15 @@ impl Nemesis {
             *process.paused_until.lock() = Instant::now() + span;
             process.echo(self.world.clone());
         }
+        let place = self.world.state.lock().machines[machine].place;
+        let follower = Follower::over(&self.world, self.world.links(0)[place..=place].into());
+        tokio::spawn(async move {
+            sleep(span - ms(10)).await;
+            follower.pin().await
+        });
         let members = Vec::from_iter(CLIENTS..self.world.state.lock().machines.len());
         let (now, mut state) = (Instant::now(), self.world.state.lock());
-        state.cuts.push((now + span, members.clone(), vec![machine]));
+        state.cuts.push((now + span + ms(30), members.clone(), vec![machine]));
         state.cuts.push((
             now + span + ms(200),
             vec![0],

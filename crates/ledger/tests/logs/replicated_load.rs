@@ -69,7 +69,7 @@ async fn forty_followers_of_one_member_cost_the_leader_two_calls() {
     let logs = Vec::from_iter((0..40).map(|_| members.log_at(&[follower]).0));
     let calls = members.between.calls.load(Relaxed);
     try_join_all(logs.iter().map(|log| log.pin())).await.unwrap();
-    assert!(members.between.calls.load(Relaxed) - calls <= 2);
+    assert_eq!(members.between.calls.load(Relaxed) - calls, 2);
 }
 
 #[tokio::test(start_paused = true)]

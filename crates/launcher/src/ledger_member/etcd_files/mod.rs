@@ -106,7 +106,9 @@ impl EtcdFiles {
     /// Each folder is renamed first, so that a crash leaves none half deleted under its own name.
     fn delete(&self) -> io::Result<()> {
         let outgoing = self.folder.join(OUTGOING);
-        for name in [INCOMING, PREVIOUS, DATA] {
+        for name in
+            [INCOMING, PREVIOUS, DATA].into_iter().filter(|of| self.folder.join(of).exists())
+        {
             unless_absent(fs::remove_dir_all(&outgoing))?;
             unless_absent(fs::rename(self.folder.join(name), &outgoing))?;
             File::open(&self.folder)?.sync_all()?;
