@@ -160,7 +160,8 @@ pub(crate) enum Said {
     Read(News),
     /// The piece is gone if it is `None`.
     Piece(Option<Value>),
-    Confirmed(u64),
+    /// A read index, and the term of its slot.
+    Confirmed(u64, u64),
     Copy(Box<Copy>),
     Vouched(bool),
 }

@@ -58,13 +58,13 @@ impl Disk for Folder {
         .await
     }
 
-    async fn read(&self, name: &str) -> io::Result<Vec<u8>> {
-        self.with(name, |path| {
-            let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+    async fn read(&self, name: &str, most_bytes: usize) -> io::Result<Vec<u8>> {
+        self.with(name, move |path| {
+            let (file, mut bytes) = (File::open(path)?, Vec::new());
             // The kernel's copy would hide a sector that has gone bad.
             #[cfg(target_os = "linux")]
             let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
-            file.read_to_end(&mut bytes).map(|_| bytes)
+            file.take(most_bytes as u64).read_to_end(&mut bytes).map(|_| bytes)
         })
         .await
     }

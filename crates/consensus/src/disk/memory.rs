@@ -113,8 +113,8 @@ impl Disk for MemoryDisk {
         Ok(self.0.lock().files.keys().cloned().collect())
     }
 
-    async fn read(&self, name: &str) -> io::Result<Vec<u8>> {
-        self.with(name, |file| file.bytes.clone())
+    async fn read(&self, name: &str, most_bytes: usize) -> io::Result<Vec<u8>> {
+        self.with(name, |file| file.bytes[..most_bytes.min(file.bytes.len())].to_vec())
     }
 
     async fn create(&self, name: &str, bytes: usize) -> io::Result<()> {

@@ -19,8 +19,8 @@ pub trait Disk: Send + Sync {
     /// The names of all the files.
     async fn list(&self) -> io::Result<Vec<String>>;
 
-    /// A whole file, from the disk itself if that can be asked for.
-    async fn read(&self, name: &str) -> io::Result<Vec<u8>>;
+    /// The beginning of a file, from the disk itself if that can be asked for.
+    async fn read(&self, name: &str, most_bytes: usize) -> io::Result<Vec<u8>>;
 
     /// Makes a file of zeros durably, so that writing to it later changes no metadata.
     async fn create(&self, name: &str, bytes: usize) -> io::Result<()>;

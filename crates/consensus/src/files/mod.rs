@@ -11,6 +11,7 @@ mod recover;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio::sync::{Mutex, Notify};
 
@@ -39,18 +40,23 @@ pub(crate) enum Scope {
     Mending,
 }
 
-/// The supply of zeroed files.
+/// The supply of zeroed files, and the disposal of old ones. No save should wait for either.
 pub(crate) struct Spares {
     disk: Arc<dyn Disk>,
     file_bytes: usize,
     /// The number of the next file, and whether that has been made.
     next: Mutex<(u64, bool)>,
     taken: Notify,
+    /// The files with lower numbers are no part of the log any more.
+    first_kept: AtomicU64,
+    given_up: Notify,
 }
 
 impl Spares {
     pub(crate) fn new(disk: Arc<dyn Disk>, file_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { disk, file_bytes, next: Mutex::new((1, false)), taken: Notify::new() })
+        let (next, taken, first_kept, given_up) =
+            (Mutex::new((1, false)), Notify::new(), 0.into(), Notify::new());
+        Arc::new(Self { disk, file_bytes, next, taken, first_kept, given_up })
     }
 
     async fn take(&self) -> io::Result<u64> {
@@ -62,6 +68,19 @@ impl Spares {
         *next = (number + 1, false);
         self.taken.notify_one();
         Ok(number)
+    }
+
+    /// Deletes the files that a label has given up. Any that stay are tried again with the next.
+    pub(crate) async fn keep_deleting(&self) {
+        loop {
+            self.given_up.notified().await;
+            let first_kept = self.first_kept.load(Ordering::Relaxed);
+            for name in self.disk.list().await.unwrap_or_default() {
+                if file_number(&name).is_some_and(|number| number < first_kept) {
+                    let _ = self.disk.remove(&name).await;
+                }
+            }
+        }
     }
 
     /// Makes each file ahead of its use. If that fails, it is tried again when the file is needed.
@@ -147,7 +166,7 @@ impl Files {
         Ok(next.0)
     }
 
-    /// Writes the label if it has changed, and then deletes the files that it has given up.
+    /// Writes the label if it has changed, and then lets go of the files that it has given up.
     async fn relabel(&mut self, label: &Label, first_file: u64) -> io::Result<()> {
         if self.label.as_ref().is_some_and(|old| (&old.0, old.1) == (label, first_file)) {
             return Ok(());
@@ -155,11 +174,8 @@ impl Files {
         self.disk().replace(LABEL, encode_label(label, first_file)).await?;
         self.label = Some((label.clone(), first_file));
         self.chain.retain(|(extent, _)| extent.number >= first_file);
-        for name in self.disk().list().await? {
-            if file_number(&name).is_some_and(|number| number < first_file) {
-                self.disk().remove(&name).await?;
-            }
-        }
+        self.spares.first_kept.store(first_file, Ordering::Relaxed);
+        self.spares.given_up.notify_one();
         Ok(())
     }
 
@@ -242,11 +258,11 @@ pub(crate) struct Inventory {
 impl Inventory {
     /// Reads the label and one file back.
     pub(crate) async fn check(&self, disk: &dyn Disk, extent: Extent) -> io::Result<()> {
-        if format::decode_label(&disk.read(LABEL).await?)?.0.ledger != self.ledger {
+        if format::decode_label(&disk.read(LABEL, usize::MAX).await?)?.0.ledger != self.ledger {
             return Err(damage("the label is another ledger's"));
         }
         let name = file_name(extent.number);
-        let bytes = &disk.read(&name).await?;
+        let bytes = &disk.read(&name, extent.bytes).await?;
         let mut records = Reader { ledger: self.ledger, number: extent.number, bytes }.records();
         let is_sound = records.any(|(_, end)| end == extent.bytes);
         if is_sound { Ok(()) } else { Err(damage(format!("{name} fails its checksums"))) }

@@ -47,11 +47,11 @@ async fn read(files: &mut Files, found_label: &mut Option<Label>) -> io::Result<
     if numbers.is_empty() && !names.iter().any(|name| name == LABEL) {
         return Ok(None);
     }
-    let (label, first_file) = decode_label(&files.disk().read(LABEL).await?)?;
+    let (label, first_file) = decode_label(&files.disk().read(LABEL, usize::MAX).await?)?;
     *found_label = Some(label.clone());
     let mut parsed = BTreeMap::new();
     for &number in numbers.iter().filter(|number| **number >= first_file) {
-        let bytes = &files.disk().read(&file_name(number)).await?;
+        let bytes = &files.disk().read(&file_name(number), usize::MAX).await?;
         parsed.insert(number, parse(Reader { ledger: label.ledger, number, bytes })?);
     }
     // A spare that was never written to can be made again under its number.

@@ -179,7 +179,11 @@ impl Member {
                 }
             }
         };
-        let upkeep = futures::future::join(spares.keep_ready(), self.keep_scrubbing());
+        let upkeep = futures::future::join3(
+            spares.keep_ready(),
+            spares.keep_deleting(),
+            self.keep_scrubbing(),
+        );
         tokio::select! {
             biased;
             cause = self.keep_saving(files) => cause,

@@ -45,6 +45,8 @@ pub(super) struct Running {
     held: VecDeque<(u64, u64, Vec<Message>)>,
     /// The context and the result of the last read index.
     pub(super) confirmed: (u64, u64),
+    /// The index and term of a slot that the leader has said is committed.
+    told_committed: (u64, u64),
     /// Raft gets one tick in so many, for elections must be slower than the network.
     pub(super) pace: u32,
 }
@@ -125,6 +127,16 @@ impl Running {
         self.node.read_index(context.to_le_bytes().into());
     }
 
+    /// Takes note of a read index, as the library would if it had passed on the request itself.
+    pub(super) fn hear_of_commit(&mut self, index: u64, term: u64) {
+        self.told_committed = self.told_committed.max((index, term));
+    }
+
+    /// The term of the slot at `index`, or 0 if that has been cut away.
+    pub(super) fn term_at(&self, index: u64) -> u64 {
+        self.node.raft.raft_log.term(index).unwrap_or(0)
+    }
+
     pub(super) fn is_changing(&self) -> bool {
         self.node.raft.has_pending_conf() || self.roster.outgoing.is_some()
     }
@@ -148,6 +160,10 @@ impl Running {
         // What it refuses is from an identity that it does not know, or is for a leader that it is not.
         for message in self.inbox.drain(..) {
             let _ = self.node.step(message);
+        }
+        if let (index, term @ 1..) = self.told_committed {
+            // This does nothing until the log has that very slot.
+            self.node.raft.raft_log.maybe_commit(index, term);
         }
         if !self.queue.is_empty() && self.is_leader() {
             let (msg_type, from) = (MessageType::MsgPropose, self.node.raft.id);
@@ -211,6 +227,8 @@ impl Member {
             max_inflight_msgs: 64,
             check_quorum: true,
             pre_vote: true,
+            // A follower hears of a commit with the next message, or when it confirms a read.
+            skip_bcast_commit: true,
             ..Config::default()
         };
         let mut log = std::mem::take(core.log_mut());
@@ -229,6 +247,7 @@ impl Member {
             committed_bytes: VecDeque::new(),
             held: VecDeque::new(),
             confirmed: (0, 0),
+            told_committed: (0, 0),
             pace: 1,
         }));
         self.changed.notify_waiters();

@@ -214,7 +214,11 @@ impl Member {
         if !leads(&self.core.lock()) {
             return refused("it does not lead");
         }
-        self.confirm().await.map(Said::Confirmed)
+        let index = self.confirm().await?;
+        let core = self.core.lock();
+        // This process may have left Raft meanwhile, and be copying another log.
+        let running = core.running().filter(|running| running.applied >= index);
+        Ok(Said::Confirmed(index, running.map_or(0, |running| running.term_at(index))))
     }
 
     /// A read index that began after this call did. Callers that wait together share one.
@@ -252,7 +256,16 @@ impl Member {
             return Ok((number, self.core.lock().log().view.applied));
         } else if leader.place != self.settings.place {
             return match self.ask_leader(leader, Ask::Confirm { ledger }, PATIENCE).await? {
-                Said::Confirmed(index) => Ok((number, index)),
+                Said::Confirmed(index, term) => {
+                    let core = &mut *self.core.lock();
+                    let is_same = core.log().ledger == Some(ledger);
+                    core.running_mut()
+                        .filter(|_| is_same)
+                        .into_iter()
+                        .for_each(|of| of.hear_of_commit(index, term));
+                    self.stirred.notify_one();
+                    Ok((number, index))
+                }
                 _ => refused("the leader gave no index"),
             };
         }

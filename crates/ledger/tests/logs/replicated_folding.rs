@@ -40,7 +40,7 @@ async fn an_append_that_folds_overtake_at_any_step_tells_the_truth() {
     let members = Members::start(1).await;
     let (other, _) = members.log();
     let (mut refused, mut unknown) = (0, 0);
-    for bytes in [9, LARGE_BYTES] {
+    for bytes in [9, LARGE_BYTES, 2 * LARGE_BYTES] {
         for passes in 0.. {
             let (log, gate) = members.log();
             let before = other.append("before".into()).await.unwrap();

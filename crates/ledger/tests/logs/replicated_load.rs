@@ -68,6 +68,8 @@ async fn forty_followers_of_one_member_cost_the_leader_two_calls() {
     let follower = (members.leader() + 1) % 5;
     let logs = Vec::from_iter((0..40).map(|_| members.log_at(&[follower]).0));
     let calls = members.between.calls.load(Relaxed);
+    // Pins share a call only if they overlap, which none do on a network that takes no time.
+    members.between.delays.lock().fill((Duration::from_millis(1), Duration::ZERO));
     try_join_all(logs.iter().map(|log| log.pin())).await.unwrap();
     assert_eq!(members.between.calls.load(Relaxed) - calls, 2);
 }
