@@ -16,11 +16,12 @@ A fix that has no such paragraph has been checked only by its author and its tes
 
 ### Open
 
-These are the README's [known issues](../README.md#known-issues).
+These are the [known issues](../docs/known-issues.md).
 
 - [Two kinds of CSV with no text in their ids are refused](bug-csv_ids_that_are_empty.md)
 - [A mirror of a store of commit 5aa71dc can be refused when it is refreshed](bug-mirror_of_an_old_store_refused.md)
 - [A catalog that commit 5aa71dc began from a pyarrow table can refuse the next such table](bug-old_catalog_refuses_astropys_notes.md)
+- [A sky function takes a table's RA of -999 for 81 degrees](bug-placeholder_ra_in_a_sky_function.md)
 - [One step of planning a very wide statement goes on for some seconds after its call has ended](bug-planning_outlives_its_call.md)
 - [A refused relation of DuckDB can keep its connection busy for a moment](bug-refused_relation_holds_connection.md)
 - [One rare sort key beside a GROUP BY is refused](bug-sort_key_beside_a_place_after_a_star.md)
@@ -337,6 +338,7 @@ These are the README's [known issues](../README.md#known-issues).
 ### Fixed or looked into, and not yet checked independently
 
 - [The addresses of Polars' objects are stored if they come in a file](bug-addresses_in_a_file_are_stored.md)
+- [A column that began without a unit took janskys and then millijanskys](bug-column_without_a_unit_takes_any.md)
 - [A comment that ended in a carriage return swallowed the rest of a statement](bug-comment_swallows_the_next_line.md)
 - [Some CSV files whose header starts with `#` lost their first row](bug-commented_header_looks_like_a_comment.md)
 - [A drain that was confirmed could be undone, if it was asked for twice beside another](bug-confirmed_drain_is_undone.md)
@@ -452,6 +454,13 @@ These are the README's [known issues](../README.md#known-issues).
 - [Following a catalog](0101-following-a-catalog.md)
 - [How only one process at a time speaks for each member of the ledger](0080-one-process-for-each-member.md)
 - [Why a cold start waits for a member of the ledger that is gone](bug-lost_machine_stops_a_cold_start.md)
+- [The ledger's old formats are read in one place](0105-ledger-format-11.md)
+- [A catalog's columns change without rewriting anything](0106-catalogs-that-change.md)
+- [An independent check of following, replacing, changing columns and the members of the ledger](0115-the-check-after-9d90355.md)
+- [The audits and nights that were played before 9d90355](0116-the-nights-before-9d90355.md)
+- [A batch replaces others in one version](0107-replacing-batches.md)
+- [One wheel, with the package and the command](0110-one-wheel-with-the-command.md)
+- [Checking the types of new Python files](0111-types-of-new-python.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)

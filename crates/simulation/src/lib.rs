@@ -16,6 +16,7 @@ mod checkers;
 mod cluster;
 mod dice;
 mod disks;
+mod extras;
 mod faults;
 mod history;
 mod holdups;
