@@ -131,6 +131,7 @@ impl<'a> Census<'a> {
         let awaited = self.named(absent.clone().filter(|place| !is_excused(*place)));
         let can_recover = self.newest_roster().is_some_and(|of| self.can_recover(of, is_excused));
         let has_no_log = self.present().all(|(_, of)| of.disk.end.unwrap_or_default().index == 0);
+        let is_hasty = planted!(HearsOnlyFour) && self.present().count() > 3;
 
         let founder = if is_new && has_no_log && !may_found {
             return Err("members that have the ledger, or --found for a new one".into());
@@ -139,7 +140,7 @@ impl<'a> Census<'a> {
                 return Err("all to show an empty disk".into());
             }
             None
-        } else if !awaited.is_empty() && !(planted!(HearsOnlyFour) && self.present().count() > 3) {
+        } else if !awaited.is_empty() && !is_hasty {
             return Err(format!(
                 "{awaited}: no quorum is running, an old disk looks like a good one, and so the last \
                  copy of an acknowledged write may be there. Start {awaited}, on an empty folder if \
