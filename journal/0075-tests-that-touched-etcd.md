@@ -49,6 +49,10 @@ The contract is unchanged, and runs on three members in the test's process.
 |---|---|
 | `cli`: `up_refuses_an_untested_version_of_etcd_...` | **Gone** |
 | `cli`: `a_failed_up_shows_the_log_...` | The servers die of a bad `SKYWEAVE_LOG`, where etcd was a script that exited |
+| `cli`: `a_cluster_lists_its_real_processes_...` | It knows a member's command line by `--peer-listen`, and not by etcd's `--data-dir` |
+| `cli`: `no_port_serves_a_caller_without_credentials` | The members' own port must now refuse a gateway too |
+| `test_a_gateway_that_starts_gets_into_ports_that_are_full_of_strangers` | It limits the files of the member itself, and not of its front |
+| `test_a_member_of_the_ledger_ends_with_its_front_...` | **Gone** with the front |
 | `test_a_member_that_has_returned_deletes_its_old_data` | `test_a_member_that_returns_again_and_again_keeps_no_old_data` |
 | the audit | It finds the leader by the new metric, and damages `*.log` and `label` in place of `*.wal` and `db`. A copy of a disk may no longer fail on files that the guard deleted |
 | the simulation's `upset_etcd` | `upset_ledger` kills members, sticks their disks, and gives them old or empty ones. Its members tick every 100 ms |

@@ -2,7 +2,6 @@
 
 import hashlib
 import hmac
-import os
 import re
 import resource
 import shutil
@@ -145,7 +144,7 @@ def test_a_gateway_that_starts_gets_into_ports_that_are_full_of_strangers(tmp_pa
     with Cluster(tmp_path, *SMALL) as cluster, ExitStack() as stack:
         cluster.send(gateway := cluster.processes(role="gateway"))
         node, member = one(cluster, "node"), one(cluster, "ledger")
-        for pid in [node["pid"], front_of(member)]:
+        for pid in [node["pid"], member["pid"]]:
             resource.prlimit(pid, resource.RLIMIT_NOFILE, (400, 400))
         for process in [node, member]:
             for number in range(420):
@@ -410,15 +409,6 @@ def test_a_column_that_declares_endless_nulls_is_refused(cluster):
     assert_serves(cluster)
 
 
-def front_of(member):
-    lists = Path(f"/proc/{member['pid']}/task").glob("*/children")
-    children = [int(pid) for path in lists for pid in path.read_text().split()]
-    [front] = [
-        pid for pid in children if "ledger-front" in Path(f"/proc/{pid}/cmdline").read_text()
-    ]
-    return front
-
-
 def test_a_certificate_whose_key_is_of_no_known_kind_does_not_reach_the_ledger(cluster, tmp_path):
     subprocess.run([BINARY, "secrets", tmp_path / "own"], check=True, capture_output=True)
     own, key = (tmp_path / f"own/authority/ledger.{ending}" for ending in ["pem", "key"])
@@ -437,12 +427,4 @@ def test_a_certificate_whose_key_is_of_no_known_kind_does_not_reach_the_ledger(c
         with context.wrap_socket(dial(address)) as link, pytest.raises(refusals):
             link.recv(1)
     assert is_alive(member)
-    assert_serves(cluster)
-
-
-def test_a_member_of_the_ledger_ends_with_its_front_and_can_be_started_again(cluster):
-    member = one(cluster, "ledger")
-    os.kill(front_of(member), signal.SIGKILL)
-    eventually(lambda: not is_alive(member), 30)
-    cluster.start([member])
     assert_serves(cluster)

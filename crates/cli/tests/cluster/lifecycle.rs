@@ -29,7 +29,7 @@ fn a_cluster_lists_its_real_processes_and_matches_as_an_embedded_store_does() {
         assert!(Path::new(dir).is_dir() && dirs.insert(dir));
         assert!(Path::new(dir).starts_with(site.path("c").canonicalize().unwrap()));
         assert!(command_line(process).contains(address));
-        assert_eq!(command_line(process).contains("--data-dir"), process["role"] == "ledger");
+        assert_eq!(command_line(process).contains("--peer-listen"), process["role"] == "ledger");
         assert_eq!(text(&site.cluster, "url").contains(address), process["role"] == "gateway");
     }
     site.check_matches();

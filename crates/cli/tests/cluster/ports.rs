@@ -55,6 +55,9 @@ const LEDGER: Mutual = Mutual {
     admits: &[Some("ledger/ledger.key"), Some("gateway/to-ledger.key")],
 };
 
+/// The port on which members call each other takes no gateway.
+const LEDGER_PEERS: Mutual = Mutual { admits: &[Some("ledger/ledger.key")], ..LEDGER };
+
 #[test]
 fn no_port_serves_a_caller_without_credentials() {
     for options in ["", "--tls"] {
@@ -77,7 +80,10 @@ fn no_port_serves_a_caller_without_credentials() {
                         check_certificates(&site, address, &NODE);
                         check_passes(&site, address);
                     }
-                    "ledger" => check_certificates(&site, address, &LEDGER),
+                    "ledger" if address == text(process, "address") => {
+                        check_certificates(&site, address, &LEDGER);
+                    }
+                    "ledger" => check_certificates(&site, address, &LEDGER_PEERS),
                     _ => tokens.into_iter().for_each(|token| {
                         let verdicts = if address == text(process, "address") {
                             [served_calls, served_flight_sql]
