@@ -9,7 +9,7 @@ again while some members keep their address. It never makes more disks bad than 
 Each run ends by checking that all five come back, that every disk is mended, and that a write waits at most 500 ms when the leader fails.
 
 **The whole cluster's** had a model of etcd that took consensus for granted. It now has five members, which tick every 100 ms. 60 seeds took 49.6 s of
-processor time, against 45.5 s with the model.
+processor time, against 45.5 s with the model. Seeds 0 to 3,299 and 60 large ones pass, and its planted bugs are still caught.
 
 ## Seeds 0 to 19,999 of the members' own
 
@@ -64,3 +64,10 @@ We were wrong twice about what chance would find.
 
 Neither simulation loses three disks, so going on from two is tested only with real processes. The move from etcd's files is not simulated either.
 That nodes stop a ledger which has gone back, and that a cluster needs five racks, have not changed and have no planted fault here.
+
+## The audit's nights
+
+Three of the eight nights were played, on four cores of a machine whose load average was 280 to 545. That was before followers stopped being told of each commit.
+`old disks` and `outages` had no violation. **`empty disks` failed:** health did not return in time after "restart everything with a wiped rack". No answer was wrong and no row was lost.
+The ledger began its new epoch at once and served to the end, and the nodes reported slow disks 615 times, from before that fault on. So the overloaded disk is the likely cause.
+But the record does not say which part of health was lacking, and a member whose sync takes two seconds counts as absent too. The night was not played again.
