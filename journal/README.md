@@ -442,6 +442,7 @@ These are the [known issues](../docs/known-issues.md).
 - [Moving a ledger from etcd's files](0074-moving-from-etcd.md)
 - [The tests that touched etcd, and what became of each](0075-tests-that-touched-etcd.md)
 - [The new ledger, measured against etcd](0076-the-ledger-measured.md)
+- [What an independent review of the new ledger found, and what is still open](0077-the-review-of-the-ledger.md)
 - [What a table says of its positions is heeded](0090-what-a-table-says-of-its-positions.md)
 - [A guessed id must lead back to its row](0091-a-guessed-id-leads-back-to-its-row.md)
 - [Lines that are not rows](0095-lines-that-are-not-rows.md)
