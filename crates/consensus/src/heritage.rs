@@ -54,7 +54,8 @@ pub(crate) fn are_outvoted(own: &[(u64, u64)], all: &[&[(u64, u64)]]) -> bool {
 pub(crate) fn log_of(ledger: u64, epoch: u32, stretch: Stretch, piece_bytes: usize) -> Log {
     let trimmed = stretch.checkpoint.as_ref().map_or(0, |(position, _)| *position);
     let index = stretch.entries.last().map_or(trimmed, |(position, _)| *position);
-    let mark = Mark { index, checksum: ledger };
+    // Another epoch's conversion may have another checkpoint, so the two must share no mark.
+    let mark = Mark { index, checksum: ledger ^ u64::from(epoch) };
     let mut log = Log::on(ledger, Base { mark, trimmed, ..Base::default() });
     let mut inherit = |position, bytes: Vec<u8>, content: &dyn Fn(Vec<u64>) -> Content| {
         let mut push = |content, data| {
@@ -74,4 +75,18 @@ pub(crate) fn log_of(ledger: u64, epoch: u32, stretch: Stretch, piece_bytes: usi
     }
     log.base.needs = log.last().index;
     log
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_of_one_conversion_does_not_pass_for_the_beginning_of_another() {
+        let converted = |epoch, folded| {
+            let entries = (folded + 1..10).map(|position| (position, vec![1])).collect();
+            log_of(7, epoch, Stretch { checkpoint: Some((folded, vec![2])), entries }, 512)
+        };
+        assert!(!converted(1, 3).has(converted(2, 6).base.mark));
+    }
 }

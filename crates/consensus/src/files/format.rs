@@ -9,7 +9,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::record::{Base, Slot, encode_onto};
+use crate::record::{Base, End, Slot, encode_onto};
 
 pub(super) const LABEL: &str = "label";
 const FORMAT: u8 = 1;
@@ -27,6 +27,8 @@ pub(crate) struct Label {
     pub(crate) promised: u32,
     /// False from when an empty or damaged disk begins to be filled until it has caught up.
     pub(crate) is_whole: bool,
+    /// Where the files of an earlier kind of ledger ended when the folder was first labelled.
+    pub(crate) inherited: Option<End>,
     pub(crate) base: Base,
 }
 

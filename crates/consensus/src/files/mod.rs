@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio::sync::{Mutex, Notify};
+use tokio::time::Instant;
 
 use self::format::{Batch, Body, LABEL, Reader, damage, encode_label, file_name, file_number};
 pub(crate) use self::format::{Extent, Label};
@@ -93,6 +94,9 @@ impl Spares {
     }
 }
 
+/// When a step of a save last ended. A long save is told from a stuck one by this.
+pub(crate) type Progress = Arc<parking_lot::Mutex<Option<Instant>>>;
+
 /// A member's files, as the one task that writes them knows them.
 pub(crate) struct Files {
     spares: Arc<Spares>,
@@ -101,6 +105,7 @@ pub(crate) struct Files {
     /// Each file of the log, with the highest index that it has a slot for.
     chain: VecDeque<(Extent, u64)>,
     tail: Tail,
+    pub(crate) progress: Progress,
 }
 
 /// What may be done with the last file.
@@ -115,11 +120,21 @@ enum Tail {
 
 impl Files {
     pub(crate) fn new(spares: Arc<Spares>) -> Self {
-        Self { spares, label: None, chain: VecDeque::new(), tail: Tail::Closed }
+        Self {
+            spares,
+            label: None,
+            chain: VecDeque::new(),
+            tail: Tail::Closed,
+            progress: Progress::default(),
+        }
     }
 
     fn disk(&self) -> &dyn Disk {
         &*self.spares.disk
+    }
+
+    fn note_progress(&self) {
+        *self.progress.lock() = Some(Instant::now());
     }
 
     /// Succeeds if the disk takes writes, and all that was found on it is durable. It alters nothing.
@@ -172,6 +187,7 @@ impl Files {
             return Ok(());
         }
         self.disk().replace(LABEL, encode_label(label, first_file)).await?;
+        self.note_progress();
         self.label = Some((label.clone(), first_file));
         self.chain.retain(|(extent, _)| extent.number >= first_file);
         self.spares.first_kept.store(first_file, Ordering::Relaxed);
@@ -192,6 +208,7 @@ impl Files {
                 }
                 _ => {
                     let after = Extent { number: self.spares.take().await?, bytes: 0 };
+                    self.note_progress();
                     let mut batch = Batch { ledger, after, synced_bytes: 0, bytes };
                     batch.push(&Body::Header(previous));
                     batch
@@ -213,6 +230,7 @@ impl Files {
                 }
                 return Err(cause);
             }
+            self.note_progress();
             let same_file = self.chain.pop_back_if(|(last, _)| last.number == after.number);
             self.chain.push_back((written, same_file.map_or(highest, |old| old.1.max(highest))));
             self.tail = Tail::Open(written.bytes);

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use protobuf::Message as _;
-use raft::eraftpb::Message;
+use raft::eraftpb::{Message, MessageType};
 
 use super::Member;
 use super::waiting::PATIENCE;
@@ -36,6 +36,10 @@ impl Member {
         let Ask::Raft { ledger, epoch, from, message } = request.0 else { return };
         let Ok(message) = Message::parse_from_carllerche_bytes(&message) else { return };
         let core = &mut *self.core.lock();
+        if message.msg_type == MessageType::MsgAppend && !core.disk.is_writable() {
+            // The entries would only pile up in memory. The leader sends them again.
+            return;
+        }
         if let Some(running) = core.running_mut()
             && (running.log().ledger, running.roster.epoch) == (Some(ledger), epoch)
             && from < self.links.len()

@@ -3,6 +3,9 @@
 //! The founder has every waiting member pledge itself, and then asks them all again. A process that
 //! drops a pledge also drops its identity. So if the answers are the same, there was an instant at
 //! which all were waiting at once, and after which no earlier epoch can have a quorum.
+//!
+//! The founder's addresses may lead to a machine that has been replaced, and whose disk is stale.
+//! So it first has each of the others confirm that it finds the same processes.
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -11,7 +14,7 @@ use super::Member;
 use super::waiting::LONG_PATIENCE;
 use crate::heritage::log_of;
 use crate::plan::{Census, Plan};
-use crate::protocol::{Ask, Failure, Pledge, Status, refused};
+use crate::protocol::{Ask, Failure, Pledge, Said, Status, refused};
 use crate::record::{Identity, Record, Roster, first_term};
 
 impl Member {
@@ -21,6 +24,7 @@ impl Member {
         census: &Census<'_>,
         ledger: Option<u64>,
     ) -> Result<(), String> {
+        self.confirm_census(census).await?;
         let identity_at = |place: usize| census.statuses[place].as_ref().map(|of| of.identity);
         let highest = |status: &Status| {
             let of_log = status.disk.end.map_or(0, |end| (end.term >> 32) as u32);
@@ -88,6 +92,27 @@ impl Member {
         }
         let index = roster.began;
         self.take_seat(ticket, roster, index).await
+    }
+
+    /// Succeeds if each member in the census finds each of the others at its own address for that one.
+    async fn confirm_census(&self, census: &Census<'_>) -> Result<(), String> {
+        let counted = Vec::from_iter(census.present().map(|(place, of)| (place, of.identity)));
+        let witnesses = self.others().filter(|place| census.statuses[*place].is_some());
+        let pairs = witnesses.flat_map(|witness| counted.iter().map(move |of| (witness, *of)));
+        let pairs = Vec::from_iter(pairs.filter(|(witness, (place, _))| witness != place));
+        let answers = pairs.into_iter().map(async |(witness, (place, identity))| {
+            let names = &self.settings.names;
+            match self.ask(witness, Ask::Vouch { place, identity }, LONG_PATIENCE).await {
+                Ok(Said::Vouched(true)) => Ok(()),
+                Ok(_) => Err(format!(
+                    "{} to find the same {} as this member does; give every member the same \
+                     addresses",
+                    names[witness], names[place]
+                )),
+                Err(_) => Err(format!("{} to answer", names[witness])),
+            }
+        });
+        join_all(answers).await.into_iter().collect()
     }
 
     /// Promises that this identity will run in no epoch below the pledge's, and puts that on disk.

@@ -163,6 +163,7 @@ impl Member {
     pub async fn run(&self) -> io::Error {
         let spares = Spares::new(self.disk.clone(), self.settings.tuning.file_bytes);
         let mut files = Files::new(spares.clone());
+        self.core.lock().disk.progress = files.progress.clone();
         if let Err(cause) = self.examine(&mut files).await {
             return cause;
         }

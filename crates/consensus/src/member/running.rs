@@ -1,5 +1,6 @@
 //! Driving the Raft library: its ticks, its messages, and what it asks to have stored.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
@@ -49,6 +50,8 @@ pub(super) struct Running {
     told_committed: (u64, u64),
     /// Raft gets one tick in so many, for elections must be slower than the network.
     pub(super) pace: u32,
+    /// How many handovers it has begun since its disk fell behind.
+    handovers: usize,
 }
 
 /// The leader, as one member knows it.
@@ -186,11 +189,17 @@ impl Running {
         if self.pace > 1 && ticks.is_multiple_of(HEARTBEAT_TICKS as u32) {
             self.node.ping();
         }
-        if is_behind && self.is_leader() {
+        if !is_behind || !self.is_leader() {
+            self.handovers = 0;
+        } else if self.node.raft.lead_transferee.is_none() {
+            // The follower that has the most may be dead, so each gets its turn.
             let others = self.node.raft.prs().iter().filter(|(of, _)| **of != self.node.raft.id);
-            if let Some((_, best)) = others.map(|(of, progress)| (progress.matched, *of)).max() {
-                self.node.transfer_leader(best);
+            let mut others = Vec::from_iter(others.map(|(of, progress)| (progress.matched, *of)));
+            others.sort_unstable_by_key(|other| Reverse(*other));
+            if let Some((_, next)) = others.get(self.handovers % others.len().max(1)) {
+                self.node.transfer_leader(*next);
             }
+            self.handovers += 1;
         }
     }
 
@@ -249,6 +258,7 @@ impl Member {
             confirmed: (0, 0),
             told_committed: (0, 0),
             pace: 1,
+            handovers: 0,
         }));
         self.changed.notify_waiters();
         Ok(())

@@ -12,24 +12,31 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Core, Member};
 use crate::HeritageSummary;
 use crate::disk::is_damage;
-use crate::files::{Changes, Files, Found, Inventory, Label, Scope, recover};
+use crate::files::{Changes, Files, Found, Inventory, Label, Progress, Scope, recover};
 use crate::log::Log;
 use crate::protocol::DiskStatus;
 use crate::record::End;
 
-/// A disk that has not finished a save in this long counts as one that cannot be written.
+/// A disk that has not finished one step of a save in this long counts as one that cannot be written.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 const RETRY_WRITING_AFTER: Duration = Duration::from_millis(250);
 /// A disk that could not be read is tried again, for a quorum may be waiting for it.
 const RETRY_READING_AFTER: Duration = Duration::from_secs(3);
 const IDLE_AFTER: Duration = Duration::from_millis(200);
 
+const OVERTAKEN: &str = "the old build has run here since the move to this one began. To move again \
+    from what the old build has stored, stop all the members, and take the file `label` and the \
+    numbered `.log` files out of the folder of every one, also of those that do not say this. But \
+    if this build has already served, start this member on an empty folder instead";
+
 #[derive(Default)]
 pub(super) struct DiskState {
     /// What the label is to say.
     pub(super) promised: u32,
     pub(super) is_whole: bool,
+    inherited: Option<End>,
     pub(super) generation: u64,
+    pub(super) progress: Progress,
     pub(super) saved: Saved,
     pub(super) saving_since: Option<Instant>,
     /// The label, if the disk is damaged and has not been given up yet.
@@ -51,7 +58,8 @@ pub(super) struct Saved {
 
 impl DiskState {
     pub(super) fn is_writable(&self) -> bool {
-        !self.is_failing && self.saving_since.is_none_or(|since| since.elapsed() < STUCK_AFTER)
+        let stalled_since = self.saving_since.map(|at| self.progress.lock().unwrap_or(at).max(at));
+        !self.is_failing && stalled_since.is_none_or(|since| since.elapsed() < STUCK_AFTER)
     }
 
     /// The old files count only until the new log is whole.
@@ -104,6 +112,14 @@ impl Member {
                 None
             }
         };
+        let mut inherited = heritage.as_ref().map(|old| old.end);
+        if let Found::Sound(label, _) | Found::Damaged(Some(label), _) = &found {
+            // Some member may hold a conversion that lacks the later entries, and would look newer.
+            if inherited.is_some() && inherited != label.inherited {
+                return Err(refusal(&OVERTAKEN));
+            }
+            inherited = label.inherited;
+        }
         let probed = files.probe().await;
 
         let core = &mut *self.core.lock();
@@ -113,6 +129,7 @@ impl Member {
         }
         let had_said = core.disk.damaged.take().is_some();
         (core.disk.heritage, core.disk.is_failing) = (heritage, probed.is_err());
+        core.disk.inherited = inherited;
         match found {
             Found::Nothing => {}
             Found::Damaged(label, cause) => {
@@ -191,14 +208,21 @@ impl Member {
     }
 
     fn take_changes(&self, core: &mut Core) -> Option<(Changes, Saved)> {
-        let DiskState { promised, is_whole, generation, needs_mending, .. } = core.disk;
+        let DiskState { promised, is_whole, inherited, generation, needs_mending, .. } = core.disk;
         if generation == core.disk.saved.generation {
             return None;
         }
         let log = core.log_mut();
         let (names, place) = (self.settings.names.clone(), self.settings.place);
-        let label =
-            Label { ledger: log.ledger?, names, place, promised, is_whole, base: log.base.clone() };
+        let label = Label {
+            ledger: log.ledger?,
+            names,
+            place,
+            promised,
+            is_whole,
+            inherited,
+            base: log.base.clone(),
+        };
         let (scope, after) = match log.unsaved_from {
             from if from <= log.base.mark.index => (Scope::Replacing, 0),
             _ if needs_mending => (Scope::Mending, 0),

@@ -1,6 +1,7 @@
 //! What needs a leader: proposals, reads and admissions. Any member takes them, and a follower
 //! passes on to the leader no more than it must.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -16,6 +17,8 @@ use crate::record::{Content, Identity, Mark, Record};
 pub(crate) const HOLD: Duration = Duration::from_millis(500);
 /// A leader that has this much uncommitted refuses more.
 const MOST_BACKLOG_BYTES: usize = 64 << 20;
+/// This keeps a slot's record about as small as a piece. It allows a value of 16 GiB.
+const MOST_PIECES: usize = 1 << 16;
 
 const NOT_RUNNING: &str = "it is waiting to join the others";
 
@@ -69,6 +72,7 @@ impl Member {
         proposal: Proposal,
         is_forwarded: bool,
     ) -> Result<Said, Failure> {
+        check_size(&proposal, self.settings.tuning.piece_bytes)?;
         let (deadline, mut doubt) = (Instant::now() + HOLD, None);
         loop {
             let outcome = match self.leader_by(deadline).await {
@@ -128,6 +132,9 @@ impl Member {
             } else if !has_own_pieces(log, proposal) {
                 // A leader that has been deposed may not have them, and another does.
                 return refused("it lacks the pieces of this value");
+            } else if matches!(content, Content::Checkpoint { position, .. } if *position > log.view.head())
+            {
+                return refused("the checkpoint is beyond the newest entry");
             } else if running.backlog_bytes() > MOST_BACKLOG_BYTES {
                 return refused("it has too much to commit");
             } else {
@@ -324,6 +331,24 @@ fn recognise(log: &Log, seen: Seen) -> Result<(), Failure> {
             seen.head
         )))
     }
+}
+
+/// Succeeds if a proposal's slot will fit in a message, and its value is no larger than its pieces.
+fn check_size(proposal: &Proposal, piece_bytes: usize) -> Result<(), Failure> {
+    let pieces = match &proposal.content {
+        Content::Piece => &[][..],
+        Content::Entry { pieces } | Content::Checkpoint { pieces, .. } => pieces,
+    };
+    let fault = if proposal.data.len() > piece_bytes {
+        format!("a proposal may have at most {piece_bytes} bytes")
+    } else if pieces.len() > MOST_PIECES {
+        format!("a value may have at most {MOST_PIECES} pieces")
+    } else if BTreeSet::from_iter(pieces).len() < pieces.len() {
+        "a value may not name a piece twice".into()
+    } else {
+        return Ok(());
+    };
+    Err(Failure::Hopeless(fault))
 }
 
 /// Whether the slots that a proposal names as its pieces are its own client's, or have been cut away.

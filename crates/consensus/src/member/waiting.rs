@@ -194,9 +194,19 @@ impl Member {
                 .map_err(|of| obstacle("the leader", of))?;
             copied = self.copy(source, ledger, ticket).await?;
         }
-        let (roster, index) = copied;
-        let is_free = ticket.1.is_none_or(|it| it.epoch == roster.epoch);
-        if !roster.has(ticket.0) || !is_free {
+        let (mut roster, mut index) = copied;
+        let has_seat = |roster: &Roster| {
+            roster.has(ticket.0) && ticket.1.is_none_or(|it| it.epoch == roster.epoch)
+        };
+        if has_seat(&roster) {
+            // An earlier try may have copied further. Whatever follows the slot that admitted this
+            // process came as committed, and Raft must not start with voters older than those.
+            for slot in self.core.lock().log().slots_after(index) {
+                index = slot.mark.index;
+                slot.record().into_iter().for_each(|record| roster.apply(index, &record));
+            }
+        }
+        if !has_seat(&roster) {
             return Err("the leader to admit this member".into());
         }
         self.take_seat(ticket, roster, index).await

@@ -187,8 +187,25 @@ impl<'a> Census<'a> {
                 "one of {} to complete a quorum, on a folder that can be written",
                 self.named(self.places().filter(|place| !is_writable(*place)))
             )),
-            Some((.., place)) => Ok(place),
+            Some((.., place)) => match self.disputer_of(place) {
+                None => Ok(place),
+                Some(other) => Err(format!(
+                    "a person: the old files of {} and {} differ, and no other member's show which \
+                     are damaged. Run the old build until all the members have caught up, and then \
+                     upgrade again",
+                    self.names[place], self.names[other]
+                )),
+            },
         }
+    }
+
+    /// A member whose old files contradict those at `place`, at a moment when no others confirm them.
+    fn disputer_of(&self, place: usize) -> Option<usize> {
+        let others = || self.present().filter(|(at, of)| *at != place && of.disk.end.is_some());
+        let digests = self.statuses[place].iter().flat_map(|status| &status.digests);
+        digests.filter(|own| !others().any(|(_, of)| of.digests.contains(own))).find_map(|own| {
+            others().find(|(_, of)| of.digests.iter().any(|it| it.0 == own.0)).map(|(at, _)| at)
+        })
     }
 
     /// Whether enough of the roster's identities may still be alive to make a quorum.

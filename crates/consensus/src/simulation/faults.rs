@@ -43,19 +43,11 @@ impl Nemesis {
         places
     }
 
-    fn has_stale_address(&self, place: usize) -> bool {
-        let state = self.world.state.lock();
-        state
-            .machines
-            .iter()
-            .any(|of| of.place != place && of.addresses[place] != state.current[place])
-    }
-
     /// Counts the place's disk as bad from now on, if the promise allows that.
     fn spoil(&mut self, place: usize) -> bool {
         for other in 0..PLACES {
             let began = self.world.process(self.machine(other)).map(|process| process.began);
-            let is_back = self.is_voting(other) && !self.has_stale_address(other);
+            let is_back = self.is_voting(other);
             self.spoiled[other].take_if(|since| is_back && began.is_some_and(|at| at > *since));
         }
         let lost = self.world.state.lock().presumed_lost.clone();
@@ -100,7 +92,7 @@ impl Nemesis {
         state.cuts.extend(cuts.into_iter().map(|(from, to)| (Instant::now() + span, from, to)));
     }
 
-    fn set_disk(&self, place: usize, disk: MemoryDisk) {
+    pub(super) fn set_disk(&self, place: usize, disk: MemoryDisk) {
         let machine = self.machine(place);
         self.world.kill(machine, false);
         disk.set_delay(ms(self.world.within(0..6)));
@@ -134,7 +126,7 @@ impl Nemesis {
     }
 
     /// A new machine takes the place. The old one runs on, and some never hear of the change.
-    fn replace(&mut self, place: usize, misled: &[usize]) -> Option<usize> {
+    pub(super) fn replace(&mut self, place: usize, misled: &[usize]) -> Option<usize> {
         self.spoil(place).then_some(())?;
         self.world.count("old machines");
         let (old, new) = {
@@ -155,11 +147,6 @@ impl Nemesis {
     }
 
     pub(super) fn correct_addresses(&mut self) {
-        for place in (0..PLACES).filter(|place| self.has_stale_address(*place)).collect::<Vec<_>>()
-        {
-            // The old machine may have been the member until now.
-            self.spoiled[place] = Some(Instant::now());
-        }
         let state = &mut *self.world.state.lock();
         state.machines.iter_mut().for_each(|machine| machine.addresses = state.current);
     }

@@ -7,6 +7,7 @@
 
 mod clients;
 mod faults;
+mod schedules;
 mod story;
 mod world;
 

@@ -88,7 +88,7 @@ async fn tell(world: &Arc<World>) -> Result<(), String> {
     read_everything(&Follower::new(world, 1)).await
 }
 
-fn heal(nemesis: &mut Nemesis) {
+pub(super) fn heal(nemesis: &mut Nemesis) {
     tracing::info!("all faults end");
     nemesis.correct_addresses();
     let world = &nemesis.world;
@@ -103,7 +103,7 @@ fn heal(nemesis: &mut Nemesis) {
 }
 
 /// Waits until all five run under one roster, and none is paused.
-async fn until_all_vote(nemesis: &Nemesis) -> Result<(), String> {
+pub(super) async fn until_all_vote(nemesis: &Nemesis) -> Result<(), String> {
     let roster_at = |place| {
         let process = nemesis.world.process(nemesis.machine(place))?;
         let status = process.member.status().filter(|status| status.is_voting())?;
@@ -119,7 +119,7 @@ async fn until_all_vote(nemesis: &Nemesis) -> Result<(), String> {
     Ok(())
 }
 
-async fn read_everything(follower: &Follower) -> Result<(), String> {
+pub(super) async fn read_everything(follower: &Follower) -> Result<(), String> {
     let position = follower.append().await.ok_or("a healthy ledger took no entry")?;
     follower.pin().await.ok_or("a healthy ledger gave no pin")?;
     follower.read(position).await.ok_or("a healthy ledger could not be read".into())

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::clients::History;
-use crate::{Failure, Link, Member, MemoryDisk, Reply, Request, Settings, Tuning};
+use crate::{Failure, Heritage, Link, Member, MemoryDisk, Reply, Request, Settings, Tuning};
 
 pub(super) const PLACES: usize = 5;
 /// The first machines are the clients'.
@@ -63,6 +63,7 @@ pub(super) struct State {
 pub(super) struct Machine {
     pub(super) place: usize,
     pub(super) disk: MemoryDisk,
+    pub(super) heritage: Option<Arc<dyn Heritage>>,
     pub(super) process: Option<Arc<Process>>,
     /// The machine that it finds at each place's address.
     pub(super) addresses: [usize; PLACES],
@@ -177,7 +178,8 @@ impl World {
     pub(super) fn start(self: &Arc<Self>, machine: usize, may_found: bool) {
         let (seed, links) = (self.within(0..u64::MAX).into(), self.links(machine));
         let state = &mut *self.state.lock();
-        let Machine { place, ref disk, process: ref mut slot @ None, .. } = state.machines[machine]
+        let Machine { place, ref disk, ref heritage, process: ref mut slot @ None, .. } =
+            state.machines[machine]
         else {
             return;
         };
@@ -189,7 +191,7 @@ impl World {
             presumed_lost: state.presumed_lost.clone(),
             presume_lost_after: state.presume_lost_after,
             seed,
-            heritage: None,
+            heritage: heritage.clone(),
             tuning: TUNING,
         };
         let process = Arc::new(Process {
