@@ -1,12 +1,14 @@
 # Why the ledger is safe with two old, damaged or empty disks
 
-This was written before the code. [0073](0073-simulating-the-members.md) says what the simulation then found.
+This was written before the code. [0073](0073-simulating-the-members.md) says what the simulation then found. It has been corrected
+where [an independent review](0077-the-review-of-the-ledger.md) showed it to be wrong.
 
 ## The promise
 
 No acknowledged entry is lost while at most two of the five disks are **bad**. A disk is bad if it lacks something that its member
 has acknowledged: it was emptied, put back to an older copy or damaged, or a person has presumed it lost. A new machine's empty disk
-is bad too, even if the old machine still runs. A bad disk is good again once its member votes.
+is bad too, even if the old machine still runs. A bad disk is good again once its member votes. A replaced machine's disk counts
+as a bad one again only in a cold start in which **every** member that takes part has the old address, for then nothing tells it from the member.
 
 ## The idea: Raft never sees a restart
 
@@ -23,9 +25,11 @@ term and index of their last entries, also holds across epochs.
 1. A member acknowledges an entry only after it has synced it. So a committed entry is on the disks of three different names.
 2. A process that starts beside a quorum copies committed entries from any member. It then asks the leader to put its identity in
    the place of its name's last one. That is one joint change, and it is refused unless it names the identity that it replaces.
-3. The process copies on, through the entry that admits it, syncs all that, and only then starts Raft. That entry was committed after
-   the process began, so the disk now has all that any predecessor acknowledged and that was committed. It is good again.
-4. Copying never shortens a log, except from an entry that conflicts with a committed one. So a good disk stays good if its process
+3. The process copies on, through the entry that admits it, syncs all that, and only then starts Raft. An old machine's word can still commit
+   entries until the joint change ends. So the disk is good again, and the member says that it votes, only once it has the entry that ends the change.
+   Raft needs a voter's roster to be no more than one change behind its log. So if an earlier try copied further, the process starts with the roster at the end of its log.
+4. Copying never shortens a log, except from an entry that conflicts with a committed one or with a founder's log, which has all that
+   was acknowledged, or behind a base (see Checkpoints). So a good disk stays good if its process
    dies halfway. A disk that began empty or damaged is labelled as not whole until step 3 ends, and counts as empty.
 5. An old machine that runs on has an identity that is no longer in the roster. Raft's own argument about joint changes shows that it
    completes no quorum, whichever addresses the others have for it. If it restarts, it is a newcomer, and is admitted only if three other
@@ -38,16 +42,22 @@ So within an epoch, safety is Raft's, for voters that never lose anything.
 If restarts leave fewer than three identities of the roster, the epoch can never commit again. Then:
 
 1. A member that still runs, and hears from **all five** that this is so, takes a new identity and waits too.
-2. The member with the newest disk is the founder. It picks an epoch above any that a disk has promised, and asks all for a **pledge**.
+2. The member with the newest disk is the founder. It has **each member that it counts call each of the others**, and goes on only if they all find
+   the identities that it found. It then picks an epoch above any that a disk has promised, and asks all for a **pledge**.
    A process pledges only to an epoch above its last. It writes the number to its disk, and its identity will never run in a lower one.
 3. When all have pledged, the founder **asks them all again**, and goes on only if the same identities still hold the same pledge, at
    least three have it on disk, and its own log is still the newest.
 4. It appends an entry with the new roster, and starts Raft. The others copy its log through that entry, and start too.
    Nothing is served until the new epoch has committed an entry, so until that log is on three disks.
 
+**The five are the current five.** The rest of the argument needs this, and at first nothing checked it. One counted member that has a replacement's address
+finds another process there, or none, and so stops a founder that has counted the old machine. A replacement votes only after three of the other four have found it,
+or all in a cold start, so such a member exists unless they have all been given the old address again, presumed lost or themselves mistaken for old machines.
+
 **The old epoch is over.** A process that drops a pledge also drops its identity, so a pledge that was seen twice was held in between.
 There is thus an instant, between the two rounds, at which all five processes were waiting. Whatever still runs in an older epoch is a
-replaced machine or a member that was presumed lost. Each of those stands for a bad disk, so there are at most two, which is no quorum.
+replaced machine or a member that was presumed lost. A replaced machine whose successor has voted is out of the roster, and completes no quorum, by 5 above.
+Each of the rest stands for a bad disk, so there are at most two, which is no quorum.
 One round would not do: five members could each pledge and then rejoin the old epoch in turn, and the founder would see five pledges.
 
 **Nothing acknowledged is missing.** Take the last entry that any leader committed by counting. It was on three disks, so a good one has it.

@@ -13,6 +13,8 @@ processor time, against 45.5 s with the model. Seeds 0 to 3,299 and 60 large one
 
 ## Seeds 0 to 19,999 of the members' own
 
+These ran before [the review](0077-the-review-of-the-ledger.md), when a stale address still counted as a bad disk. That hid a way to lose an entry.
+
 | | |
 |---|--:|
 | entries acknowledged, in doubt and refused | 3,081,294, 12,406 and 1,172 |

@@ -4,6 +4,14 @@ A reviewer who had not written the code read commit 1101e1f, with the source of 
 was **not yet as safe as the old one, and that findings 1 to 5 must be mended before it is released**. Paths are under `crates/consensus/src/`,
 or under `crates/launcher/src/ledger_member/` if they begin with `l/`. The members are m0 to m4.
 
+## How the fixes were checked
+
+Each test that is named under a fix is in `simulation/schedules.rs`, and was seen to fail on the code as it was and to pass afterwards.
+SEEDS
+
+**Not run after these fixes:** any test with real members (`crates/launcher/tests/ledger_members`, `tests/cluster/test_moving_from_etcd.py`, the audits), the tests of `crates/ledger`,
+the whole cluster's simulation, and clippy. Nobody but their author has read the fixes.
+
 ## The findings
 
 ### 1. A cold start believes a replaced machine, and loses an acknowledged entry
@@ -13,44 +21,60 @@ m4 is replaced and m0 is never told. X is acknowledged by m1, m2 and the new m4.
 boots slowly. m0 hears five, of which one is the old m4, and begins an epoch without X. With three wrong addresses, two epochs can commit at once.
 The simulation hid this, for it counted a place as a bad disk while any machine had a stale address for it.
 
-**Open (1).** Have the others confirm each identity that the founder counts.
+**Fixed.** Before it asks for a pledge, the founder has every member that it counts call every other, and begins only if all find the processes that it
+found. The review suggested three of the other four. That would not do, for three old machines and one misled member confirm each other. The price is that one wrong
+address now holds up a cold start until it is corrected, and the founder's log names it. `a_cold_start_does_not_count_...` plays the schedule, and failed with "the
+acknowledged entry (9, 4) is lost". The seeded simulation now counts a disk as good once its member votes, whatever addresses are stale.
+
+**Still open.** If every member that is counted has the old address, the old machine passes for the member, and its disk is one of the two bad ones. Only a record on disk could
+help. The manual now says so. No seeded fault aims at this schedule: `leave_one_copy` should prefer a replaced place as its holder. A person who changes the addresses
+between the confirmation and the pledges is not guarded against, except that the pledges must come from the same identities.
 
 ### 2. An interrupted move, a return to the old build and a second move delete what was acknowledged in between
 
 The founder converts, and the move stops before it serves. The old build then serves for days on the untouched etcd folders. At the second move, the
 stale conversion beats every etcd log, all copy it, and all delete their old files (`member/saving.rs`, `member/watching.rs`).
 
-**Open (2).** Put etcd's end in the label, and neither offer the new log nor delete anything if the old files have gone beyond it.
+**Fixed.** A member's first label has the end of its old files. If they later end elsewhere, the member exits, changes nothing, and says what to do. It does so even if its
+own log is not whole, because the stale conversion may be on a member that the old build never ran on again. Three members have a label before anyone converts, and the old build needs three, so one of them
+notices. `a_move_that_the_old_build_has_overtaken_...` tries both cases, and failed because the old files were deleted. The label's bytes changed, and no release has written one.
+
+**Still open.** The remedy is by hand, and must be applied to all five. If a person clears only the members that complain, or presumes them lost, a founder whose own old files did not
+change still offers its stale conversion. To close that, carry the converted end in the log's base, and have a cold start wait if any offered old files end later.
 
 ### 3. A leader with a full or stuck disk can hand over to a dead member for ever
 
 `Running::tick` chose the follower with the greatest `(matched, identity)`, and began again in the very call in which the library gave up.
 If that follower is dead, the leader takes no entry and still sends heartbeats, so three healthy members serve nothing.
 
-**Open (3).** Take the followers in turn, or step down. Test it with a disk that is stuck for good, and each follower killed in turn.
+**Fixed.** A handover that fails goes to the next follower. `a_leader_with_a_stuck_disk_...` sticks the disk for good and kills each follower in turn. Before, no append ended within two seconds.
 
 ### 4. The move never ends if writing the converted log takes more than two seconds
 
 The converted log is one save, `flush` fails after `STUCK_AFTER`, and the founder converts again. No cold start ends on disks whose sync takes over a second, either.
 
-**Open (4).** Let "stuck" mean that no single call of the disk has ended for that long. Test it with a large stub `Heritage` on slow `MemoryDisk`s.
+**Fixed.** A disk is stuck only if no step of a save (a new file, a write or a label) has ended for two seconds. `a_move_ends_though_...` moves about 20 files' worth on disks that take 200 ms to sync. Before, the members never came up.
+
+**Still open.** A label is one step with two syncs, so a disk whose sync takes over a second still counts as stuck in a cold start.
 
 ### 5. The move can choose a damaged database over a sound one, and then deletes the sound one
 
 Only m2, m3 and m4 have some entries. m3 is emptied, and a bit flips in m4's database. The digests differ one against one, so neither is outvoted
 (`heritage.rs`), and m4 wins by its place. A flipped value stops every gateway, and a flipped key drops its entry silently.
 
-**Open (5).** Wait for a person if two digests differ and there is no majority.
+**Fixed in part.** The members wait for a person if the founder's digest at some moment is contradicted by one member and confirmed by none. `a_move_waits_if_...` failed because
+the old files were deleted. Damage after the last moment that two members share is still not seen.
 
 **Also open.** Check each inline entry's own trailing xxh3, and the database against etcd's log where that still has the request (`l/etcd_files/entries.rs`).
 A flipped bit in the prefix of a stored `.../head` is reported as "several clusters share this etcd", so the member exits instead of counting as damaged.
 
 ### 6. A gateway's bytes can exhaust a member's memory, or leave an entry that nobody can read
 
-It needs a gateway's certificate, and an honest gateway sends none of it.
+Nothing checked a proposal's size, so an entry of nearly 16 MiB could commit and then break every link that carried it (`member/serving.rs`). A value could name one piece
+millions of times, and two checkpoints with false positions hid every later entry. It needs a gateway's certificate, and an honest gateway sends none of it.
 
-**Open (6).** Nothing checks that a proposal's data fits in a piece, so an entry of nearly 16 MiB commits and then breaks every link that carries it (`member/serving.rs`).
-`pieces` may name one piece millions of times. A checkpoint's position is not checked against the head, and two false ones hide every later entry.
+**Fixed in part.** A member refuses a proposal that is larger than a piece, that names a piece twice or more than 65,536 of them, or whose checkpoint is beyond the head.
+`a_proposal_that_no_client_would_make_...` failed because all three of its proposals were committed. The limit on the number of pieces has no test.
 
 **Also open.** One connection can have 4,096 reads each push a reply of 1 MiB, as `is_full` is tested only before a request is read. 4,096 calls may each hold
 16 MiB, and connections are not limited (`l/ports.rs`, `l/frames.rs`). The gateways' port needs frames of about 1 MiB, and one budget in bytes that reserves each reply. Test it in `strangers.rs`.
@@ -60,21 +84,24 @@ It needs a gateway's certificate, and an honest gateway sends none of it.
 J is admitted, copies two later changes of voters from one member, and fails to take its seat. Its next try copies from a member that lags, keeps the
 longer log, and starts with the older roster (`member/waiting.rs`). With that member and a replaced machine it can then commit beside the real quorum.
 
-**Open (7).** Go on only if the log has no change of voters beyond what was copied.
+**Fixed.** The joiner brings its roster up to the end of its log, and starts only if it is still in it. All that follows the slot that admitted it was copied as committed. The review suggested
+waiting instead, but the lagging members may need this very vote before they can catch up. `a_joiner_runs_under_the_newest_roster_...` has a scripted source, and failed with the old voters. It shows the wrong roster, and not the fork.
 
 ### 8. A follower with a full or stuck disk grows without bound
 
 It keeps all that the leader sends in memory, and can cut nothing (`member/running.rs`).
 
-**Open (8).** Drop `MsgAppend` while too much is unsaved. Test it with one disk stuck through many folds.
+**Fixed in part.** A member drops `MsgAppend` while its disk is full or stuck, so it holds at most what came in the two seconds before that was known. `a_follower_with_a_stuck_disk_...` failed with a log that grew from 4 slots to 228.
 
-### 9. Smaller findings, all open
+**Still open.** The bound is a time, and not a number of bytes. A disk that keeps making progress, but more slowly than entries come, has none. The library's small record of each `Ready` also still grows while the disk is stuck.
 
-- Mending can fill a disk (`files/mod.rs`). With less room than the log takes, each try adds part of a copy and deletes none. Delete a failed try's files.
-- One member's `--presume-lost` decides for all (`plan_any_cold_start`), where three had to have it. The flag is also read again after every halt,
+### 9. Smaller findings
+
+- **Open.** Mending can fill a disk (`files/mod.rs`). With less room than the log takes, each try adds part of a copy and deletes none. Delete a failed try's files.
+- **Open.** One member's `--presume-lost` decides for all (`plan_any_cold_start`), where three had to have it. The flag is also read again after every halt,
   though a comment says that it holds for one start. Require it of a quorum, or say so.
-- Two conversions can share a base mark (`log_of` in `heritage.rs`). After an interrupted move with another founder, a follower keeps the first one's
-  `trimmed` and `needs`, and may serve a gap. Put the epoch in that checksum.
+- **Fixed.** Two conversions could share a base mark (`log_of` in `heritage.rs`). After an interrupted move with another founder, a follower kept the first one's
+  `trimmed` and `needs`, and could serve a gap. The mark now depends on the epoch, and a unit test beside it failed before.
 
 ## Tests that became weaker, all open
 
@@ -94,7 +121,7 @@ It keeps all that the leader sends in memory, and can cut nothing (`member/runni
 | the count of "transactions applied late" | Nothing shows that late copies of a proposal are reached. Count those that find their name, or are `Overtaken` |
 | `a_returning_member_does_not_copy_a_damaged_log` | It can hardly fail, as copies come from memory |
 
-No seeded simulation has a `Heritage`, and `l/etcd_files` has no unit test. Nothing tests a cluster of 5aa71dc, old and new members together, or an etcd disk
+Only the fixed schedules have a `Heritage`, which is a stub. No seeded run has one, and `l/etcd_files` has no unit test. Nothing tests a cluster of 5aa71dc, old and new members together, or an etcd disk
 that returns after the move. The review did not read `l/etcd_files/bolt.rs` or `log.rs`, and did not compare the tests in `crates/cli/tests`.
 
 ## What held
