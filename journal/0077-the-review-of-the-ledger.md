@@ -7,7 +7,8 @@ or under `crates/launcher/src/ledger_member/` if they begin with `l/`. The membe
 ## How the fixes were checked
 
 Each test that is named under a fix is in `simulation/schedules.rs`, and was seen to fail on the code as it was and to pass afterwards.
-SEEDS
+All 33 tests of the crate pass, so the 14 planted faults are still caught. Seeds 0 to 5,999 pass under the stricter rule about stale addresses, with 3,573 replaced machines and a longest
+failover of 293 ms. But the code from before the fixes also passes seeds 0 to 1,499 under that rule. So those seeds do not reach finding 1, and only its fixed schedule guards it.
 
 **Not run after these fixes:** any test with real members (`crates/launcher/tests/ledger_members`, `tests/cluster/test_moving_from_etcd.py`, the audits), the tests of `crates/ledger`,
 the whole cluster's simulation, and clippy. Nobody but their author has read the fixes.
