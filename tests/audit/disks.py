@@ -1,15 +1,10 @@
 """Harm that is done to one process's folder."""
 
 import os
-import re
 import subprocess
 from contextlib import suppress
 
 FLIPS_PER_FILE = 5
-# etcd keeps 64 MiB of zeros ready for its next log file, and makes them again if they are gone.
-_SPARE_LOG = "wal/*.tmp"
-# A ledger member's guard is not frozen with it, and may be deleting data that has been replaced.
-_REPLACED_DATA = re.compile(r"/etcd\.(previous|outgoing)\b")
 
 
 def copy(disk, old_disk):
@@ -19,10 +14,7 @@ def copy(disk, old_disk):
     old_disk.parent.mkdir(exist_ok=True)
     line = ["cp", "-a", disk, old_disk]
     copied = subprocess.run(line, stderr=subprocess.PIPE, text=True, start_new_session=True)
-    if copied.returncode != 0:
-        complaints = copied.stderr.splitlines()
-        assert complaints and all(map(_REPLACED_DATA.search, complaints)), copied.stderr
-    _trim(old_disk)
+    assert copied.returncode == 0, copied.stderr
 
 
 def roll_back(disk, old_disk):
@@ -31,7 +23,6 @@ def roll_back(disk, old_disk):
     disk.rename(aside)
     old_disk.rename(disk)
     aside.rename(old_disk)
-    _trim(old_disk)
 
 
 def flip_bytes(disk, patterns, random):
@@ -45,8 +36,3 @@ def flip_bytes(disk, patterns, random):
                 os.pwrite(file.fileno(), bytes([byte ^ 0x10]), offset)
             count += size > 0
     return count
-
-
-def _trim(disk):
-    for path in disk.rglob(_SPARE_LOG):
-        path.unlink()

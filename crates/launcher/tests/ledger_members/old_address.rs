@@ -5,11 +5,10 @@
 use std::process::Child;
 
 use rustix::process::{Pid, Signal, kill_process};
-use skyweave_launcher::ledger_member::{LedgerMember, voters};
+use skyweave_launcher::ledger_member::LedgerMember;
 use skyweave_ledger::Log;
-use tokio::task::spawn_blocking;
 
-use crate::members::{Members, connect, until};
+use crate::members::{Members, connect, status, until};
 
 #[tokio::test]
 async fn a_member_that_restarts_with_the_old_address_makes_no_quorum_with_the_old_machine() {
@@ -20,7 +19,7 @@ async fn a_member_that_restarts_with_the_old_address_makes_no_quorum_with_the_ol
     start(&mut members, 1).await;
 
     members.pause(&[2, 3, 4]);
-    let misled = connect(&before[0].members, &members.tls).await;
+    let misled = connect(&before[0].members, &members.tls);
     assert!(misled.append(b"for the old machine".into()).await.is_err());
     members.kill(&[0, 1]);
     members.signal(&[2, 3, 4], Signal::CONT);
@@ -30,10 +29,15 @@ async fn a_member_that_restarts_with_the_old_address_makes_no_quorum_with_the_ol
 
 #[tokio::test]
 async fn the_replacement_is_remembered_though_every_member_that_knew_of_it_restarts() {
-    let (mut members, before, mut old) = about_to_replace().await;
+    let (mut members, before, old) = about_to_replace().await;
+    let old_settings = before[4].clone();
+    let identity = async || status(&old_settings).await.and_then(|of| of.running_identity());
+    let old_identity = identity().await.unwrap();
     old.signal(Signal::STOP);
     members.pause(&[0]);
     start_replacement(&mut members).await;
+    members.append().await;
+    until("the last disk has it all", async || members.has_stored(3, "entry 39;")).await;
     members.kill(&[1, 2, 3, 4]);
     members.signal(&[0], Signal::CONT);
     old.signal(Signal::CONT);
@@ -43,8 +47,10 @@ async fn the_replacement_is_remembered_though_every_member_that_knew_of_it_resta
     members.wipe(2);
     members.settings = before;
     members.start(&[1, 2, 3], false);
-    until("the old machine stops", async || old.0.try_wait().unwrap().is_some()).await;
-    assert_eq!(members.times_said(4, "another process has started as m4"), 1);
+    // Everyone now takes the old machine for the member. It may be that only as a newcomer that has caught up.
+    members.until_voting(&[0, 1, 2, 3, 4]).await;
+    assert_ne!(identity().await.unwrap(), old_identity);
+    members.check().await;
 }
 
 struct OldMachine(Child);
@@ -65,12 +71,6 @@ impl Drop for OldMachine {
 /// Gives members 1 to 3 the new address. It also returns everyone's settings from before that.
 async fn about_to_replace() -> (Members, Vec<LedgerMember>, OldMachine) {
     let mut members = Members::founded().await;
-    // Once the ledger lists members by their ports alone, a host can change as a host name's would.
-    until("the ledger has its aliases", async || {
-        let list = members.client(0).await.member_list().await.unwrap();
-        list.members().iter().all(|listed| !listed.peer_urls()[0].contains("//127."))
-    })
-    .await;
     let before = members.settings.clone();
     for member in 1..4 {
         members.kill(&[member]);
@@ -95,12 +95,7 @@ async fn start_replacement(members: &mut Members) {
 /// Returns once the member has a vote. It may hear of no leader, for it cannot reach every member.
 async fn start(members: &mut Members, member: usize) {
     members.start(&[member], false);
-    until("it runs with a vote", async || {
-        let LedgerMember { members, tls, .. } = members.settings[member].clone();
-        let found = spawn_blocking(move || voters(&members[member..=member], &tls));
-        !found.await.unwrap().unwrap().is_empty()
-    })
-    .await;
+    until("it runs with a vote", async || members.has_run(member)).await;
 }
 
 fn move_to_spare_host(settings: &mut LedgerMember, member: usize) {

@@ -1,0 +1,92 @@
+//! Beginning from the files of an earlier kind of ledger.
+//!
+//! A member whose own log is not whole offers its old files to a cold start instead. The usual rule
+//! then picks the newest, and only that member converts them. The others copy the result.
+
+use std::io;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use crate::Stretch;
+use crate::log::Log;
+use crate::record::{Base, Content, End, Mark, Record, first_term};
+
+/// The files that an earlier kind of ledger left in a member's folder.
+#[async_trait]
+pub trait Heritage: Send + Sync {
+    /// What they hold, or `None` if there are none. It changes nothing.
+    ///
+    /// Damage is an error of the kind `InvalidData`. The disk then counts as one of the bad ones.
+    async fn examine(&self) -> io::Result<Option<HeritageSummary>>;
+
+    /// The newest checkpoint, and every later entry through the end of the old log, whether or not
+    /// that was known to be committed. It changes nothing, and may be called again.
+    async fn load(&self) -> io::Result<Stretch>;
+
+    /// Says that this member votes in the new ledger, so that any old files are no longer needed.
+    async fn retire(&self) -> io::Result<()>;
+}
+
+/// What a cold start compares of a [`Heritage`].
+#[derive(Clone, Debug)]
+pub struct HeritageSummary {
+    /// The same on all the members of one old ledger, and on no others.
+    pub ledger: u64,
+    /// The term and index of the last entry of the old consensus. The term is below 2^32.
+    pub end: End,
+    /// For some moments of the old ledger, a digest of all that it then held. Its files had no
+    /// checksums, so only the other members' digests can show them to be damaged.
+    pub digests: Vec<(u64, u64)>,
+}
+
+/// Whether, at some moment, two of `all` agree and these digests agree with none but themselves.
+pub(crate) fn are_outvoted(own: &[(u64, u64)], all: &[&[(u64, u64)]]) -> bool {
+    own.iter().any(|(moment, own)| {
+        let at_moment = all.iter().copied().flatten().filter(|other| other.0 == *moment);
+        let digests = Vec::from_iter(at_moment.map(|(_, digest)| digest));
+        let votes = |digest| digests.iter().filter(|other| **other == digest).count();
+        votes(own) == 1 && digests.iter().any(|digest| votes(digest) > 1)
+    })
+}
+
+/// A log that gives `stretch` its old positions, and puts all later entries after them.
+pub(crate) fn log_of(ledger: u64, epoch: u32, stretch: Stretch, piece_bytes: usize) -> Log {
+    let trimmed = stretch.checkpoint.as_ref().map_or(0, |(position, _)| *position);
+    let index = stretch.entries.last().map_or(trimmed, |(position, _)| *position);
+    // Another epoch's conversion may have another checkpoint, so the two must share no mark.
+    let mark = Mark { index, checksum: ledger ^ u64::from(epoch) };
+    let mut log = Log::on(ledger, Base { mark, trimmed, ..Base::default() });
+    let mut inherit = |position, bytes: Vec<u8>, content: &dyn Fn(Vec<u64>) -> Content| {
+        let mut push = |content, data| {
+            log.push(first_term(epoch), &Record::Inherited { position, content }, data)
+        };
+        let (mut rest, mut pieces) = (Bytes::from(bytes), Vec::new());
+        while rest.len() > piece_bytes {
+            pieces.push(push(Content::Piece, rest.split_to(piece_bytes)));
+        }
+        push(content(pieces), rest);
+    };
+    if let Some((position, state)) = stretch.checkpoint {
+        inherit(position, state, &|pieces| Content::Checkpoint { position, pieces });
+    }
+    for (position, entry) in stretch.entries {
+        inherit(position, entry, &|pieces| Content::Entry { pieces });
+    }
+    log.base.needs = log.last().index;
+    log
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_of_one_conversion_does_not_pass_for_the_beginning_of_another() {
+        let converted = |epoch, folded| {
+            let entries = (folded + 1..10).map(|position| (position, vec![1])).collect();
+            log_of(7, epoch, Stretch { checkpoint: Some((folded, vec![2])), entries }, 512)
+        };
+        assert!(!converted(1, 3).has(converted(2, 6).base.mark));
+    }
+}
