@@ -12,7 +12,7 @@ use skyweave_protocol::{Cursor, Page, Poll, Start};
 use tokio::time::{Instant, sleep};
 
 use super::Gateway;
-use super::ingest::check_catalog_name;
+use super::write::ingest::check_catalog_name;
 
 /// After this long a call gets an empty page, and its client asks again.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);

@@ -2,42 +2,26 @@
 
 mod backup;
 mod carrying;
-mod commit;
-mod copies;
 mod dispatch;
-mod eras;
-mod handover;
-mod headings;
 mod history;
-mod ingest;
 pub(crate) mod membership;
-mod orders;
 mod overview;
-mod pacing;
 mod piece_copies;
 mod query;
-mod receipt;
-mod records;
-mod renewal;
-mod repeats;
-mod reruns;
 mod restore;
 mod routing;
 mod save;
 mod sharing;
 mod size;
 mod sorting;
-mod staging;
 mod stalls;
-mod stand_ins;
 mod statement;
 mod stripes;
 mod summary;
 mod survey;
 mod tally;
-mod waits;
+mod write;
 
-use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -56,16 +40,14 @@ use skyweave_store::{DiskCondition, Scratch, SegmentId, budget};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
 use self::history::LastLook;
-pub use self::orders::DirectRoute;
 use self::overview::Lookout;
-use self::pacing::Pacing;
-use self::records::Records;
 pub use self::sharing::Limits;
 use self::sharing::{Desk, ThreadsByUser};
 use self::stalls::rows_unless_stalled;
 use self::summary::summarise;
 use self::tally::Tally;
-use self::waits::Waits;
+pub use self::write::orders::DirectRoute;
+use self::write::{Stager, Writing, receipt};
 use crate::roster::Roster;
 use crate::steward::Steward;
 use crate::store_lock::Opening;
@@ -108,13 +90,10 @@ pub struct Gateway {
     /// Places for each priority, so that loads and look-ups never take those of visits.
     batches: [Arc<Semaphore>; 2],
     desk: Desk,
-    pacing: Pacing,
+    stager: Stager,
+    writing: Writing,
     statement_threads: ThreadsByUser,
-    /// What the columns take of the new catalogs that are being proposed.
-    proposed_heading_bytes: Arc<AtomicUsize>,
-    records: Records,
     last_look: LastLook,
-    waits: Waits,
     lookout: Lookout,
     assessments: Tally<Health>,
     summaries: Tally<Vec<CatalogSummary>>,
@@ -138,7 +117,8 @@ impl Gateway {
         let roster = Arc::new(Roster::new(ledger, connect, settings.nodes.clone()));
         let batches = [(); 2].map(|()| Arc::new(Semaphore::new(settings.most_batches)));
         let (enrolled, desk) = (OnceCell::new(), Desk::new(settings.limits));
-        let (waits, lookout, assessments, summaries) = Default::default();
+        let (lookout, assessments, summaries) = Default::default();
+        let stager = Stager::new(roster.clone(), workers.clone());
         Arc::new(Self {
             roster,
             workers,
@@ -148,12 +128,10 @@ impl Gateway {
             opening: OnceLock::new(),
             batches,
             desk,
-            pacing: Pacing::default(),
+            stager,
+            writing: Writing::default(),
             statement_threads: ThreadsByUser::default(),
-            proposed_heading_bytes: Arc::default(),
-            records: Records::default(),
             last_look: LastLook::default(),
-            waits,
             lookout,
             assessments,
             summaries,

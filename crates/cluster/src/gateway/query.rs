@@ -17,10 +17,10 @@ use tokio_util::sync::CancellationToken;
 
 use super::Gateway;
 use super::dispatch::Job;
-use super::receipt::catalog_for_batch;
 use super::sharing::{Place, Ticket};
 use super::size::are_small;
 use super::sorting::Incoming;
+use super::write::receipt::catalog_for_batch;
 use crate::shelf::Kept;
 use crate::workers::start;
 

@@ -14,8 +14,8 @@ use skyweave_store::{SegmentId, batch_bytes};
 
 use super::Gateway;
 use super::backup::READS_AT_ONCE;
-use super::staging::{GROUP_BYTES, Group, Staging};
 use super::stalls::unless_stalled;
+use super::write::staging::{GROUP_BYTES, Group, Staging};
 
 /// The segments that are yet to come, by their names in the back-up, and their columns.
 type Awaited = HashMap<SegmentId, (Segment, Columns)>;
@@ -57,7 +57,7 @@ impl Gateway {
         let state = self.place(&contents, state).await?;
         let segments = unless_stalled(segments, self.settings.limits.idle);
         let groups = groups(segments, awaited).map_ok(|(bytes, group)| (bytes, || Ok(group)));
-        let mut staged = self.stage_groups(&staging, groups.boxed(), &state, false).await?;
+        let mut staged = self.stager.stage_groups(&staging, groups.boxed(), &state, false).await?;
 
         staged.sort_unstable_by_key(|segment| segment.id);
         let contents = contents.map_segments(|number, _| staged[number].clone());

@@ -29,10 +29,10 @@ use skyweave_store::{SegmentId, batch_bytes, fresh_id};
 use tokio_util::sync::CancellationToken;
 
 use super::Gateway;
-use super::ingest::check_names;
 use super::piece_copies::Copying;
 use super::sharing::Ticket;
-use super::staging::Staging;
+use super::write::ingest::check_names;
+use super::write::staging::Staging;
 use crate::peers::NodePeer;
 
 /// A piece waits its turn to be copied, so one that is slow is seldom worth making again elsewhere.
@@ -158,7 +158,7 @@ impl Gateway {
                 let (id, layout) = (saving.fresh_segment(), layout.clone());
                 (bytes, move || Ok(vec![segment_of(id, &layout, &batches)?]))
             });
-        let mut segments = self.stage_groups(staging, groups.boxed(), state, false).await?;
+        let mut segments = self.stager.stage_groups(staging, groups.boxed(), state, false).await?;
         segments.append(&mut saving.stored.lock());
         if segments.iter().map(|segment| u64::from(segment.home_rows)).sum::<u64>() != rows {
             return Err(Error::internal("the rows that were stored are not those of the answer"));
@@ -238,7 +238,7 @@ impl Gateway {
             copying.run(self.workers.lane(false))
         };
         let secured =
-            self.secure(staging, vec![segment.clone()], state, COPYING_PATIENCE, &[], copy);
+            self.stager.secure(staging, vec![segment.clone()], state, COPYING_PATIENCE, &[], copy);
         let secured = is_lost.run_until_cancelled(secured).await.ok_or_else(|| {
             Error::Unavailable(format!("node {} lost a piece", members.get(node).name))
         })?;

@@ -7,30 +7,30 @@ use parking_lot::Mutex;
 use skyweave_ledger::{Entry, Tonight, Version};
 use tokio::time::Instant;
 
-use super::Gateway;
+use crate::gateway::Gateway;
 
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 
 /// The waits that this gateway has seen, and the ledger has not.
 #[derive(Default)]
-pub(super) struct Waits(Mutex<Vec<(Version, Duration)>>);
+pub(in crate::gateway) struct Waits(Mutex<Vec<(Version, Duration)>>);
 
 /// A sender's wait that has not ended yet.
-pub(super) struct Wait {
+pub(in crate::gateway) struct Wait {
     before: Duration,
     arrived: Instant,
 }
 
 impl Wait {
     /// That of a batch which arrives now, and had waited `before` that.
-    pub(super) fn begin(before: Duration) -> Self {
+    pub(in crate::gateway) fn begin(before: Duration) -> Self {
         Self { before, arrived: Instant::now() }
     }
 }
 
 impl Waits {
     /// Notes that the batch of `version` has had its last pair.
-    pub(super) fn end(&self, Wait { before, arrived }: Wait, version: Version) {
+    pub(in crate::gateway) fn end(&self, Wait { before, arrived }: Wait, version: Version) {
         self.note(version, before.saturating_add(arrived.elapsed()));
     }
 
@@ -47,10 +47,12 @@ impl Gateway {
     pub async fn report_waits(self: Arc<Self>) {
         loop {
             tokio::time::sleep(REPORT_EVERY).await;
-            let waits = std::mem::take(&mut *self.waits.0.lock());
+            let waits = std::mem::take(&mut *self.writing.waits.0.lock());
             if !waits.is_empty() && self.roster.record(&Entry::Waits(waits.clone())).await.is_err()
             {
-                waits.into_iter().for_each(|(version, wait)| self.waits.note(version, wait));
+                waits
+                    .into_iter()
+                    .for_each(|(version, wait)| self.writing.waits.note(version, wait));
             }
         }
     }

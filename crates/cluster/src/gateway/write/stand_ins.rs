@@ -7,15 +7,15 @@ use skyweave_sky::Cell;
 const SPARES: usize = 2;
 
 /// Nodes of the stops' pod, whose links are warm. No node is named twice.
-pub(super) struct StandIns {
+pub(in crate::gateway) struct StandIns {
     /// In racks apart from the stops and from one another.
-    pub(super) spares: Nodes,
+    pub(in crate::gateway) spares: Nodes,
     /// Only if those are too few: for each stop, another node of its rack.
-    pub(super) rack_mates: Vec<Option<NodeId>>,
+    pub(in crate::gateway) rack_mates: Vec<Option<NodeId>>,
 }
 
 impl StandIns {
-    pub(super) fn choose(
+    pub(in crate::gateway) fn choose(
         cell: Cell,
         stops: &[NodeId],
         members: &Members,

@@ -10,17 +10,17 @@ use skyweave_ledger::{NodeId, Position, Segment, State};
 use skyweave_protocol::{Errand, Patience};
 use tokio_util::sync::CancellationToken;
 
-use super::Gateway;
+use super::Stager;
 use super::staging::{GROUP_BYTES, Staging};
 use crate::peers::NodePeer;
 
 /// The rows go from node to node, so these take none of the gateway's memory.
 const GROUPS_AT_ONCE: usize = 4;
 
-impl Gateway {
+impl Stager {
     /// The same `segments`, whose copies were confirmed after position `since`, with holders that
     /// count as of `state`. The `unsteady` nodes get no copy, unless no others will do.
-    pub(super) async fn renew(
+    pub(in crate::gateway) async fn renew(
         &self,
         staging: &Arc<Staging>,
         mut segments: Vec<Segment>,

@@ -10,7 +10,7 @@ use skyweave_protocol::Patience;
 use skyweave_sky::Cell;
 use tokio::task::JoinHandle;
 
-use super::Gateway;
+use super::Stager;
 use super::staging::Staging;
 use crate::peers::NodePeer;
 
@@ -58,7 +58,7 @@ impl Copies {
 }
 
 /// Whom to ask first for the copies of a new segment of `cell`.
-pub(super) fn first_choice(
+pub(in crate::gateway) fn first_choice(
     cell: Cell,
     own: &[NodeId],
     members: &Members,
@@ -75,14 +75,19 @@ struct News {
     outcome: Option<Result<()>>,
 }
 
-impl Gateway {
-    pub(super) fn is_suspect(&self, members: &Members, node: NodeId, patience: Patience) -> bool {
+impl Stager {
+    pub(in crate::gateway) fn is_suspect(
+        &self,
+        members: &Members,
+        node: NodeId,
+        patience: Patience,
+    ) -> bool {
         self.roster.peer(members, node).map_or(true, |peer| peer.is_suspect(patience))
     }
 
     /// The same segments, with holders that are safe. `request` has a node store some of them.
     /// The `unsteady` nodes are asked last, like those that are silent.
-    pub(super) async fn secure<Stored: Future<Output = Result<()>> + Send + 'static>(
+    pub(in crate::gateway) async fn secure<Stored: Future<Output = Result<()>> + Send + 'static>(
         &self,
         staging: &Arc<Staging>,
         group: Vec<Segment>,

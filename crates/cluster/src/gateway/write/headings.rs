@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Commit, Layout, Shapes, Target};
 
-use super::Gateway;
+use crate::gateway::Gateway;
 
 /// Enough for 30,000 ordinary catalogs and saved results.
 const MOST_BYTES: usize = 256 << 20;
@@ -26,7 +26,7 @@ const MOST_BYTES_OF_LOADS: usize = 128 << 20;
 const BYTES_PER_CATALOG: usize = 4 << 10;
 
 /// Room for the columns of a catalog that is being proposed, until this is dropped.
-pub(super) struct HeadingRoom {
+pub(in crate::gateway) struct HeadingRoom {
     proposed_bytes: Arc<AtomicUsize>,
     bytes: usize,
 }
@@ -39,7 +39,10 @@ impl Drop for HeadingRoom {
 
 impl Gateway {
     /// Room for the catalog or the load that `commit` would begin, or the columns that it would change.
-    pub(super) fn room_for_heading(&self, commit: &Commit) -> Result<Option<HeadingRoom>> {
+    pub(in crate::gateway) fn room_for_heading(
+        &self,
+        commit: &Commit,
+    ) -> Result<Option<HeadingRoom>> {
         let Commit { catalog: name, key, part, target, fit, .. } = commit;
         let amendments = fit.iter().flat_map(|fit| fit.load.iter().chain(&fit.catalog));
         let amended: usize = amendments.flat_map(|of| of.layout.as_deref()).map(bytes_of).sum();
@@ -52,7 +55,8 @@ impl Gateway {
             }
         }
         .max(amended);
-        let room = HeadingRoom { proposed_bytes: self.proposed_heading_bytes.clone(), bytes };
+        let room =
+            HeadingRoom { proposed_bytes: self.writing.proposed_heading_bytes.clone(), bytes };
         // In this order, one that is committed meanwhile may be counted twice, but is never missed.
         let proposed = room.proposed_bytes.fetch_add(bytes, SeqCst) + bytes;
         let catalogs = self.roster.ledger.known().catalogs;

@@ -13,40 +13,40 @@ use skyweave_ledger::{Holders, NodeId, Position, Segment, State};
 use skyweave_protocol::{Patience, Stage};
 use skyweave_store::{StagingId, batch_bytes};
 
-use super::Gateway;
+use super::Stager;
 use crate::leases::Lease;
 use crate::peers::NodePeer;
 use crate::workers::start_at;
 
 /// Segments are built and sent this many bytes at a time. A visit is one group, and so costs each
 /// of its nodes one request and one sync.
-pub(super) const GROUP_BYTES: usize = 32 << 20;
+pub(in crate::gateway) const GROUP_BYTES: usize = 32 << 20;
 
 /// A group is in memory once, and twice more for each of three nodes: packed, and then framed.
 const COPIES_ON_THE_WIRE: usize = 7;
 
 /// Segments that are named in one staging, and their rows.
-pub(super) type Group = Vec<(Segment, RecordBatch)>;
+pub(in crate::gateway) type Group = Vec<(Segment, RecordBatch)>;
 
 /// One attempt to store a batch. Unless a commit may name them, its segments go when it does.
-pub(super) struct Staging {
-    pub(super) id: StagingId,
-    pub(super) lease: Lease,
+pub(in crate::gateway) struct Staging {
+    pub(in crate::gateway) id: StagingId,
+    pub(in crate::gateway) lease: Lease,
     /// The ledger had reached this before any of its copies was confirmed.
-    pub(super) since: Position,
-    pub(super) settlement: Arc<Settlement>,
+    pub(in crate::gateway) since: Position,
+    pub(in crate::gateway) settlement: Arc<Settlement>,
 }
 
 /// Tells the nodes what became of a staging, when it is dropped. A request to a node may keep this
 /// for as long as that node is stuck, so the lease is no part of it.
-pub(super) struct Settlement {
+pub(in crate::gateway) struct Settlement {
     id: StagingId,
     peers: Mutex<BTreeMap<NodeId, NodePeer>>,
     fate: Mutex<Fate>,
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum Fate {
+pub(in crate::gateway) enum Fate {
     /// No commit has been sent, or the ledger has shown it to be void.
     Garbage,
     /// A commit has been sent. Age proves nothing, so the segments stay until the fence settles it.
@@ -56,7 +56,7 @@ pub(super) enum Fate {
 }
 
 impl Staging {
-    pub(super) fn new(lease: Lease, since: Position) -> Arc<Self> {
+    pub(in crate::gateway) fn new(lease: Lease, since: Position) -> Arc<Self> {
         let id = StagingId::fresh();
         let settlement =
             Settlement { id, peers: Mutex::default(), fate: Mutex::new(Fate::Garbage) };
@@ -64,11 +64,11 @@ impl Staging {
     }
 
     /// Notes that `node` may come to have some of it.
-    pub(super) fn involve(&self, node: NodeId, peer: &NodePeer) {
+    pub(in crate::gateway) fn involve(&self, node: NodeId, peer: &NodePeer) {
         self.settlement.peers.lock().insert(node, peer.clone());
     }
 
-    pub(super) fn meet(&self, fate: Fate) {
+    pub(in crate::gateway) fn meet(&self, fate: Fate) {
         *self.settlement.fate.lock() = fate;
     }
 }
@@ -84,11 +84,11 @@ impl Drop for Settlement {
     }
 }
 
-impl Gateway {
+impl Stager {
     /// Stages every segment of `cuts`, whose cells `state` has placed, and says where each is.
     /// Each takes `overhead_bytes` of memory besides its values.
-    pub(super) async fn stage(
-        self: &Arc<Self>,
+    pub(in crate::gateway) async fn stage(
+        &self,
         staging: &Arc<Staging>,
         cuts: &Arc<Cuts>,
         overhead_bytes: usize,
@@ -114,8 +114,10 @@ impl Gateway {
 
     /// Stages groups of segments, each of which comes as its bytes and a way to build it. Gives the
     /// segments with their holders, in any order.
-    pub(super) async fn stage_groups<Build: FnOnce() -> Result<Group> + Send + 'static>(
-        self: &Arc<Self>,
+    pub(in crate::gateway) async fn stage_groups<
+        Build: FnOnce() -> Result<Group> + Send + 'static,
+    >(
+        &self,
         staging: &Arc<Staging>,
         groups: BoxStream<'_, Result<(usize, Build)>>,
         state: &State,
@@ -127,13 +129,13 @@ impl Gateway {
             _ => (COPIES_ON_THE_WIRE, usize::MAX),
         };
         let begin = |(bytes, build): (usize, Build)| {
-            let (gateway, staging, state) = (self.clone(), staging.clone(), state.clone());
+            let (stager, staging, state) = (self.clone(), staging.clone(), state.clone());
             async move {
-                let lane = gateway.workers.lane(is_visit);
+                let lane = stager.workers.lane(is_visit);
                 let memory = lane.reserve(copies * bytes).await?;
                 Ok(start_at(lane.priority, async move {
                     let group = lane.compute(build).await?;
-                    gateway
+                    stager
                         .stage_group(&staging, group, &state, is_visit)
                         .await
                         .inspect(|_| drop(memory))

@@ -12,10 +12,10 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{Batch, Catalog, Fingerprint, Layout, State};
 use skyweave_protocol::Ingest;
 
-use super::Gateway;
+use crate::gateway::Gateway;
 
 /// Refuses a run whose key was used before it began, which takes no look at its rows.
-pub(super) fn check_key(state: &State, ingest: &Ingest) -> Result<()> {
+pub(in crate::gateway) fn check_key(state: &State, ingest: &Ingest) -> Result<()> {
     let Some(catalog) = state.catalogs.get(&ingest.catalog).filter(|_| ingest.must_be_new) else {
         return Ok(());
     };

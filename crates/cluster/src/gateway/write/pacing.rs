@@ -13,8 +13,8 @@ use skyweave_protocol::Ingest;
 use skyweave_sky::Cell;
 use tokio::time::sleep;
 
-use super::Gateway;
 use crate::debt::{Addition, Arriving, Debt, SMALL_BYTES, Standing};
+use crate::gateway::Gateway;
 
 /// How long a batch is held back when its catalog is just short of its limit.
 const LONGEST_DELAY: Duration = Duration::from_secs(1);
@@ -24,14 +24,14 @@ const COUNT_EVERY: Duration = Duration::from_millis(500);
 const REST_PER_COUNT: u32 = 20;
 
 #[derive(Default)]
-pub(super) struct Pacing {
+pub(in crate::gateway) struct Pacing {
     counted: Mutex<Option<Arc<Debt>>>,
     /// For each name, the small segments that this gateway is staging or committing.
     arriving: Mutex<BTreeMap<String, usize>>,
 }
 
 /// A batch's small segments count as owed until this is dropped, by when the ledger knows of them.
-pub(super) struct Credit<'a> {
+pub(in crate::gateway) struct Credit<'a> {
     pacing: &'a Pacing,
     name: &'a str,
     small: usize,
@@ -70,7 +70,7 @@ impl Pacing {
 
 impl Gateway {
     /// Counts the small segments again and again, for as long as the process lives.
-    pub(super) async fn keep_counting_debt(&self) {
+    pub(in crate::gateway) async fn keep_counting_debt(&self) {
         let mut took = Duration::ZERO;
         loop {
             sleep(COUNT_EVERY.max(took * REST_PER_COUNT)).await;
@@ -83,15 +83,15 @@ impl Gateway {
             metrics::gauge!("skyweave_unmerged_segments").set(debt.unmerged() as f64);
             metrics::gauge!("skyweave_scattered_segments").set(debt.scattered() as f64);
             metrics::gauge!("skyweave_slowed_catalogs").set(debt.slowed().count() as f64);
-            (*self.pacing.counted.lock(), took) = (Some(Arc::new(debt)), cost);
+            (*self.writing.pacing.counted.lock(), took) = (Some(Arc::new(debt)), cost);
         }
     }
 
     /// Holds a batch back, or refuses it, if its catalog is behind with merging. Says how long its
     /// sender has then waited. This comes before the batch takes a place that others may need.
-    pub(super) async fn pace(&self, ingest: &Ingest) -> Result<Duration> {
+    pub(in crate::gateway) async fn pace(&self, ingest: &Ingest) -> Result<Duration> {
         let state = self.roster.ledger.known();
-        let (standing, _) = self.pacing.reserve(&state, &ingest.catalog, 0);
+        let (standing, _) = self.writing.pacing.reserve(&state, &ingest.catalog, 0);
         let slowing = standing.map_or(0.0, Standing::slowing);
         if slowing == 0.0 || is_key_used(&state, ingest) {
             return Ok(ingest.waited);
@@ -104,7 +104,7 @@ impl Gateway {
     }
 
     /// Allows a batch to add segments for these cells and of these sizes, or refuses it.
-    pub(super) async fn grant_credit<'a>(
+    pub(in crate::gateway) async fn grant_credit<'a>(
         &'a self,
         ingest: &'a Ingest,
         segments: impl Iterator<Item = (Cell, u64)>,
@@ -112,13 +112,18 @@ impl Gateway {
         let small = segments.filter(|&(_, bytes)| bytes <= SMALL_BYTES);
         let added: Addition = small.map(|(cell, _)| cell).collect();
         let (standing, credit) =
-            self.pacing.reserve(&self.roster.ledger.known(), &ingest.catalog, added.small);
+            self.writing.pacing.reserve(&self.roster.ledger.known(), &ingest.catalog, added.small);
         self.check_debt(ingest, standing, added).await.map(|()| credit)
     }
 
     /// Whether a visit would be taken as things stand, if it `added` so much.
-    pub(super) fn has_credit(&self, state: &State, name: &str, added: Addition) -> bool {
-        let (standing, _) = self.pacing.reserve(state, name, 0);
+    pub(in crate::gateway) fn has_credit(
+        &self,
+        state: &State,
+        name: &str,
+        added: Addition,
+    ) -> bool {
+        let (standing, _) = self.writing.pacing.reserve(state, name, 0);
         standing.is_none_or(|standing| refusal(standing, name, added).is_none())
     }
 

@@ -13,10 +13,10 @@ use skyweave_query::Plan;
 use skyweave_sky::{Cell, Radius, Tiling, TilingPolicy};
 use skyweave_store::StagingId;
 
-use super::Gateway;
 use super::copies::first_choice;
 use super::ingest::check_batch;
 use super::stand_ins::StandIns;
+use crate::gateway::Gateway;
 
 /// Each order costs three nodes a file and a sync, where a gateway writes one for each node. So a
 /// visit that has more orders than there are nodes must have this many rows for each.
@@ -41,7 +41,7 @@ pub struct DirectRoute {
 }
 
 impl Gateway {
-    pub(super) async fn draw_chart(&self, catalog: &str) -> Result<Option<Chart>> {
+    pub(in crate::gateway) async fn draw_chart(&self, catalog: &str) -> Result<Option<Chart>> {
         let Some(DirectRoute { authority_pem, .. }) = &self.settings.direct else {
             return Ok(None);
         };
@@ -56,7 +56,10 @@ impl Gateway {
     }
 
     /// A stale state will do: the commit checks the copies again, and what the rows were matched with.
-    pub(super) async fn plan_route(self: &Arc<Self>, outline: Outline) -> Result<Route> {
+    pub(in crate::gateway) async fn plan_route(
+        self: &Arc<Self>,
+        outline: Outline,
+    ) -> Result<Route> {
         check(&outline)?;
         let Some(DirectRoute { seal, .. }) = self.settings.direct.clone() else {
             return Ok(Route::default());
@@ -99,7 +102,7 @@ impl Gateway {
         let finer = finer.collect();
 
         let (members, staging) = (&state.members, StagingId::fresh());
-        let is_suspect = |node| self.is_suspect(members, node, Patience::BRIEF);
+        let is_suspect = |node| self.stager.is_suspect(members, node, Patience::BRIEF);
         let Some(groups) = group(state, &policy, &cuts, staging, is_suspect) else {
             return Ok(Route { finer, orders: None });
         };

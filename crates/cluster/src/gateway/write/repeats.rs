@@ -12,14 +12,14 @@ use skyweave_error::Result;
 use skyweave_ledger::{Fingerprint, Segment, Shape};
 use skyweave_protocol::Ingest;
 
-use super::Gateway;
-use super::backup::READS_AT_ONCE;
 use super::ingest::PLACES_PER_PART;
+use crate::gateway::Gateway;
+use crate::gateway::backup::READS_AT_ONCE;
 
 impl Gateway {
     /// Whether the rows that were `noted` under this key have structures, and now hash to what was
     /// `sent`. The key may have gone to other rows since, if the catalog was dropped and made anew.
-    pub(super) async fn is_stored_as(
+    pub(in crate::gateway) async fn is_stored_as(
         &self,
         Ingest { catalog, key, part, .. }: &Ingest,
         noted: Fingerprint,

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use skyweave_error::{Result, invalid};
 use skyweave_ledger::{Batch, Catalogs, Load, Position};
 
-use super::Gateway;
+use crate::gateway::Gateway;
 
 /// The records are counted again after one entry of the ledger for so much of their limit. At the
 /// usual limit that is 2,048 entries, which can add only some tens of megabytes.
@@ -29,18 +29,18 @@ const COPIES_WHILE_WRITTEN: usize = 3;
 
 /// The last count: where the ledger stood, and how many bytes there were.
 #[derive(Default)]
-pub(super) struct Records(Mutex<Option<(Position, usize)>>);
+pub(in crate::gateway) struct Records(Mutex<Option<(Position, usize)>>);
 
 impl Gateway {
     /// Succeeds if there is room for the record of another batch.
-    pub(super) async fn check_room_for_record(&self) -> Result<()> {
+    pub(in crate::gateway) async fn check_room_for_record(&self) -> Result<()> {
         let (most, state) = (self.settings.limits.most_record_bytes(), self.roster.ledger.known());
         let is_fresh = |&(counted_at, bytes): &(Position, usize)| {
             let uncounted = if bytes < most { most / BYTES_PER_UNCOUNTED_ENTRY } else { 0 };
             state.position.0.saturating_sub(counted_at.0) <= uncounted as u64
         };
         let known = {
-            let mut last = self.records.0.lock();
+            let mut last = self.writing.records.0.lock();
             let known = last.filter(is_fresh);
             // Until the new count is made, other commits go by the old one.
             last.iter_mut().filter(|_| known.is_none()).for_each(|last| last.0 = state.position);
@@ -51,7 +51,7 @@ impl Gateway {
             None => {
                 let (position, catalogs) = (state.position, state.catalogs);
                 let bytes = self.workers.blocking(move || Ok(bytes_of_all(&catalogs))).await?;
-                self.records.0.lock().insert((position, bytes)).1
+                self.writing.records.0.lock().insert((position, bytes)).1
             }
         };
         if bytes >= most {

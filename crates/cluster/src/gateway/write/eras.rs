@@ -4,7 +4,7 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{State, Version};
 use skyweave_protocol::{Era, Moment};
 
-use super::Gateway;
+use crate::gateway::Gateway;
 use crate::store_lock::Opening;
 
 impl Gateway {
@@ -13,17 +13,21 @@ impl Gateway {
         self.opening.get_or_init(|| opening);
     }
 
-    pub(super) fn era(&self, state: &State) -> Option<Era> {
+    pub(in crate::gateway) fn era(&self, state: &State) -> Option<Era> {
         let opening = self.opening.get().map(|opening| opening.name);
         state.cluster.map(|cluster| Era { cluster, opening })
     }
 
-    pub(super) fn moment(&self, state: &State) -> Moment {
+    pub(in crate::gateway) fn moment(&self, state: &State) -> Moment {
         Moment { version: state.version(), era: self.era(state) }
     }
 
     /// Refuses an attempt unless every drop that follows it will have a later version than it names.
-    pub(super) async fn check_fenced(&self, version: Version, era: Option<Era>) -> Result<()> {
+    pub(in crate::gateway) async fn check_fenced(
+        &self,
+        version: Version,
+        era: Option<Era>,
+    ) -> Result<()> {
         let check = |state: State| {
             let problem = if version > state.version() {
                 "which the cluster has not reached"

@@ -14,34 +14,34 @@ use skyweave_query::{Plan, Task};
 use skyweave_sky::{Cell, Radius};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::Gateway;
 use super::commit::Stored;
-use super::sharing::Ticket;
 use super::waits::Wait;
+use crate::gateway::Gateway;
+use crate::gateway::sharing::Ticket;
 
 /// A batch may name any number of catalogs, and each that is being matched holds a piece or more.
 const CATALOGS_AT_ONCE: usize = 4;
 
 /// For each of a batch's matches, the cells whose left rows' pairs its sender has already, in order.
-pub(super) type Settled<'a> = &'a [&'a [Cell]];
+pub(in crate::gateway) type Settled<'a> = &'a [&'a [Cell]];
 
 /// A call that brings a batch, from its arrival until the last of its pairs has been read.
-pub(super) struct Arrival {
-    pub(super) stopwatch: Stopwatch,
+pub(in crate::gateway) struct Arrival {
+    pub(in crate::gateway) stopwatch: Stopwatch,
     wait: Wait,
     place: OwnedSemaphorePermit,
 }
 
 impl Gateway {
     /// Admits a batch whose sender has `waited` for some time already.
-    pub(super) async fn arrive(&self, waited: Duration) -> Result<Arrival> {
+    pub(in crate::gateway) async fn arrive(&self, waited: Duration) -> Result<Arrival> {
         let wait = Wait::begin(waited);
         let place = self.admit().await?;
         Ok(Arrival { stopwatch: Stopwatch::start(), wait, place })
     }
 
     /// Acknowledges a batch that is stored. Its pairs follow, but for those that are `settled`.
-    pub(super) fn acknowledge(
+    pub(in crate::gateway) fn acknowledge(
         self: &Arc<Self>,
         ingest: &Ingest,
         stored: Stored,
@@ -65,7 +65,7 @@ impl Gateway {
         let Receipt { rows, version, .. } = receipt;
         let finish = async move {
             stopwatch.lap("match");
-            gateway.waits.end(wait, version);
+            gateway.writing.waits.end(wait, version);
             let (timings, version) = (stopwatch.finish("skyweave_ingest_seconds"), version.0);
             tracing::info!(parent: &span, catalog, key, rows, version, %timings, "ingested");
             Ok(Sequel::Timings(timings))
@@ -102,7 +102,11 @@ fn although_stored(error: Error) -> Error {
 }
 
 /// The receipt of the batch that has `key`, if there is one. Its pairs are left to a query.
-pub(super) fn look_up(state: &State, catalog: &str, key: &str) -> Result<Option<Receipt>> {
+pub(in crate::gateway) fn look_up(
+    state: &State,
+    catalog: &str,
+    key: &str,
+) -> Result<Option<Receipt>> {
     let Some(catalog) = state.catalogs.get(catalog) else { return Ok(None) };
     let Some(batch) = catalog.batches.get(key) else { return Ok(None) };
     Ok(Some(with_digest(receipt_for(state, catalog, key, batch, &batch.matches)?.0, state)))
@@ -135,7 +139,7 @@ fn receipt_of(ingest: &Ingest, stored: &Stored) -> Result<(Receipt, Vec<Plan>)> 
 }
 
 /// The catalog called `name` as the batch with `key` is matched with it: at the batch's own version.
-pub(super) fn catalog_for_batch<'a>(
+pub(in crate::gateway) fn catalog_for_batch<'a>(
     state: &'a State,
     name: &str,
     key: &str,

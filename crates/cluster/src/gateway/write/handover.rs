@@ -8,13 +8,16 @@ use skyweave_ledger::{Segment, State, Target, Version};
 use skyweave_protocol::{Brief, Handover, Ingest, Remainder, Seal, Visit, Voucher};
 use skyweave_sky::Cell;
 
-use super::Gateway;
 use super::commit::commit_of;
 use super::staging::Staging;
+use crate::gateway::Gateway;
 
 impl Gateway {
     /// Whatever comes of this, nothing is discarded, for another gateway may commit the same vouchers.
-    pub(super) async fn take_over(self: &Arc<Self>, handover: Handover) -> Result<Remainder> {
+    pub(in crate::gateway) async fn take_over(
+        self: &Arc<Self>,
+        handover: Handover,
+    ) -> Result<Remainder> {
         let direct = self.settings.direct.as_ref().ok_or_else(|| {
             Error::Unavailable(
                 "this gateway takes only visits that it relays; send the rows".into(),

@@ -8,16 +8,16 @@ use skyweave_ledger::{Entry, Fingerprint, Seen, State, Target, Version, conflict
 use skyweave_protocol::{Acknowledgement, Heading, Ingest, Rows, Stopwatch};
 use skyweave_sky::Radius;
 
-use super::Gateway;
 use super::commit::{Stored, commit_of, replaced_by};
 use super::receipt::catalog_for_batch;
 use super::reruns;
-use super::sorting::{Incoming, Sorted};
 use super::staging::Staging;
+use crate::gateway::Gateway;
+use crate::gateway::sorting::{Incoming, Sorted};
 use crate::turns::Asker;
 
 /// The rows of a part take the places from its index times this. No part has a trillion rows.
-pub(super) const PLACES_PER_PART: u64 = 1 << 40;
+pub(in crate::gateway) const PLACES_PER_PART: u64 = 1 << 40;
 
 const MOST_PARTS: u32 = 1 << 20;
 
@@ -33,7 +33,7 @@ struct Admitted {
 }
 
 impl Gateway {
-    pub(super) async fn take_batch(
+    pub(in crate::gateway) async fn take_batch(
         self: &Arc<Self>,
         ingest: &Ingest,
         rows: Rows,
@@ -105,7 +105,8 @@ impl Gateway {
             .await?;
         let (cuts, state) = self.place_cuts(&sorted, cuts, state).await?;
         stopwatch.lap("cut");
-        let segments = self.stage(&staging, &cuts, overhead_bytes, &state, sorted.is_visit).await?;
+        let segments =
+            self.stager.stage(&staging, &cuts, overhead_bytes, &state, sorted.is_visit).await?;
         self.confirm(&sorted).await?;
         stopwatch.lap("stage");
         let commit = commit_of(ingest, target, sorted.fingerprint, staging.lease.epoch, segments);
@@ -196,7 +197,7 @@ fn name_load(refusal: Error, load: Option<&str>) -> Error {
 }
 
 /// Succeeds if a catalog may have this name.
-pub(super) fn check_catalog_name(catalog: &str) -> Result<()> {
+pub(in crate::gateway) fn check_catalog_name(catalog: &str) -> Result<()> {
     let is_plain = |c: char| c.is_alphanumeric() || "_-.+".contains(c);
     if catalog.len() > 128
         || !catalog.chars().all(is_plain)
@@ -210,7 +211,7 @@ pub(super) fn check_catalog_name(catalog: &str) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn check_names(catalog: &str, key: &str) -> Result<()> {
+pub(in crate::gateway) fn check_names(catalog: &str, key: &str) -> Result<()> {
     check_catalog_name(catalog)?;
     if !(1..=1024).contains(&key.len()) {
         return Err(invalid!("the key is {} bytes long; give one of 1 to 1024", key.len()));
@@ -218,7 +219,11 @@ pub(super) fn check_names(catalog: &str, key: &str) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn check_batch(catalog: &str, key: &str, matches: &[(String, Radius)]) -> Result<()> {
+pub(in crate::gateway) fn check_batch(
+    catalog: &str,
+    key: &str,
+    matches: &[(String, Radius)],
+) -> Result<()> {
     check_names(catalog, key)?;
     // The ledger and every gateway keep their names.
     const MOST_MATCHES: usize = 100;

@@ -11,8 +11,8 @@ use skyweave_ledger::{
 use skyweave_protocol::Ingest;
 use skyweave_store::Epoch;
 
-use super::Gateway;
 use super::staging::{Fate, Staging};
+use crate::gateway::Gateway;
 
 /// Nodes may fail during a renewal too. After so many, the sender had better begin again.
 const MOST_RENEWALS: usize = 3;
@@ -21,16 +21,16 @@ const MOST_RENEWALS: usize = 3;
 const MOST_FITTINGS: usize = 100;
 
 /// A batch, or a part of one, that the ledger has.
-pub(super) struct Stored {
+pub(in crate::gateway) struct Stored {
     /// A state that has it, or had.
-    pub(super) state: State,
+    pub(in crate::gateway) state: State,
     /// The first version that has it.
-    pub(super) version: Version,
-    pub(super) rows: u64,
+    pub(in crate::gateway) version: Version,
+    pub(in crate::gateway) rows: u64,
 }
 
 /// The commit of `ingest`, whose segments were staged in `epoch`, by either route.
-pub(super) fn commit_of(
+pub(in crate::gateway) fn commit_of(
     ingest: &Ingest,
     target: Target,
     fingerprint: Fingerprint,
@@ -55,7 +55,7 @@ pub(super) fn commit_of(
 }
 
 /// The keys that `ingest` replaces, in order and once each.
-pub(super) fn replaced_by(ingest: &Ingest) -> Vec<String> {
+pub(in crate::gateway) fn replaced_by(ingest: &Ingest) -> Vec<String> {
     BTreeSet::from_iter(&ingest.replaces).into_iter().cloned().collect()
 }
 
@@ -77,7 +77,7 @@ impl Gateway {
     ///
     /// It is void too if another batch has just changed the columns. The same segments are then
     /// fitted to the new columns and proposed again. Their columns have `seen` such values.
-    pub(super) async fn commit(
+    pub(in crate::gateway) async fn commit(
         &self,
         staging: &Arc<Staging>,
         mut commit: Commit,
@@ -105,7 +105,7 @@ impl Gateway {
 
     /// Proposes an entry that names what was staged, and so settles the staging's fate. If it is
     /// void because too few of its copies still count, they are renewed and it is proposed again.
-    pub(super) async fn publish(
+    pub(in crate::gateway) async fn publish(
         &self,
         staging: &Arc<Staging>,
         mut entry: Entry,
@@ -140,7 +140,7 @@ impl Gateway {
             if renewals > 0 {
                 unsteady.extend(state.doubted(since));
             }
-            let renewed = self.renew(staging, staged, since, &state, &unsteady).await;
+            let renewed = self.stager.renew(staging, staged, since, &state, &unsteady).await;
             let renewed = renewed.map_err(|error| {
                 tracing::warn!(%error, "cannot renew staged copies");
                 refusal

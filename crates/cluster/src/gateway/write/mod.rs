@@ -1,0 +1,54 @@
+//! The write path: how a batch gets from a sender onto the nodes and into the ledger.
+//!
+//! A batch whose rows come through the gateway begins in [`ingest`]. One that goes straight to the
+//! nodes begins in [`orders`] and comes back in [`handover`]. Both end in [`commit`] and [`receipt`].
+
+mod commit;
+mod copies;
+mod eras;
+mod handover;
+mod headings;
+pub(super) mod ingest;
+pub(super) mod orders;
+mod pacing;
+pub(super) mod receipt;
+mod records;
+mod renewal;
+mod repeats;
+mod reruns;
+pub(super) mod staging;
+mod stand_ins;
+mod waits;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use self::pacing::Pacing;
+use self::records::Records;
+use self::waits::Waits;
+use crate::Workers;
+use crate::roster::Roster;
+
+/// What a gateway keeps in memory about the batches that it is taking.
+#[derive(Default)]
+pub(super) struct Writing {
+    pacing: Pacing,
+    records: Records,
+    waits: Waits,
+    /// What the columns take of the new catalogs that are being proposed.
+    proposed_heading_bytes: Arc<AtomicUsize>,
+}
+
+/// Puts segments on enough disks, and keeps their copies counting until they are committed.
+/// It knows nothing of batches, so restores and saved results use it too.
+#[derive(Clone)]
+pub(super) struct Stager {
+    roster: Arc<Roster>,
+    workers: Workers,
+}
+
+impl Stager {
+    pub(super) fn new(roster: Arc<Roster>, workers: Workers) -> Self {
+        Self { roster, workers }
+    }
+}
