@@ -12,7 +12,7 @@ use skyweave_sky::{Cell, Radius};
 use skyweave_store::{ClusterId, Epoch, SegmentId};
 
 use crate::{
-    Amendment, Beat, Contents, Doubt, Holders, Ids, Layout, Member, NodeId, Nodes, Position,
+    Amendment, Beat, Contents, Doubt, Group, Holders, Ids, Layout, Member, NodeId, Nodes, Position,
     Segment, SegmentKey, Term, Version,
 };
 
@@ -50,6 +50,8 @@ pub enum Entry {
     DropOfFormat9(String, Version),
     /// A [`Change::Drain`] that is void unless at least this many racks would still serve.
     Drain(String, usize),
+    /// Makes several batches visible, each by itself.
+    Group(Group),
 }
 
 impl Entry {

@@ -14,6 +14,7 @@ mod embedded;
 mod entry;
 mod etcd;
 mod fill;
+mod groups;
 mod history;
 mod ids;
 mod layout;
@@ -46,6 +47,7 @@ pub use entry::{
 };
 pub use etcd::{EtcdAccess, EtcdLog, EtcdTls, protocol as etcd_protocol};
 pub use fill::Fill;
+pub use groups::Group;
 pub use history::Event;
 pub use ids::Ids;
 pub use layout::Layout;

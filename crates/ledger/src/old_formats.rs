@@ -204,6 +204,7 @@ impl From<State> for today::State {
             restored_from: old.restored_from,
             retired: old.retired,
             proofs: old.proofs,
+            verdicts: Default::default(),
         }
     }
 }

@@ -8,6 +8,7 @@ use skyweave_error::{Error, Result};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{ClusterId, Epoch, SegmentId};
 
+use crate::groups::Verdicts;
 use crate::proofs::Proofs;
 use crate::{
     Arrival, Calendar, Catalog, Catalogs, Change, Commit, Contents, Decision, Entry, Holders,
@@ -42,6 +43,9 @@ pub struct State {
     pub(crate) retired: Vector<(Epoch, SegmentId, Holders)>,
     /// Which nodes have been doubted, and which replaced segments are still kept.
     pub(crate) proofs: Proofs,
+    /// These are only for the proposers in this process, so checkpoints leave them out.
+    #[serde(skip)]
+    pub(crate) verdicts: Verdicts,
 }
 
 /// One process's time as steward.
@@ -76,6 +80,16 @@ impl State {
     /// The state as `change` would leave it now, so that a mistaken one need not enter the log.
     pub fn after(mut self, change: &Change, as_of: Version) -> Result<Self> {
         self.change(change.clone(), as_of).map(|_| self)
+    }
+
+    /// Refuses an attempt that names a later version than the latest, for it could outlast a drop.
+    pub fn check_has_reached(&self, as_of: Version) -> Result<()> {
+        if as_of > self.version() {
+            return Err(Error::overtaken(format!(
+                "this was sent as of version {as_of}, which the cluster has not reached, as after a restore; send it again"
+            )));
+        }
+        Ok(())
     }
 
     /// Refuses an attempt at a batch whose catalog was dropped, or whose load given up, after `as_of`.
@@ -154,6 +168,7 @@ impl State {
                 }
             }
             Entry::Commit(commit) => return self.commit(commit, since),
+            Entry::Group(group) => self.commit_group(group),
             Entry::Change(change, as_of) => return self.change(change, as_of),
             Entry::DropOfFormat9(catalog, as_of) => {
                 let (version, freed) = self.catalogs.drop(&catalog, as_of)?;
@@ -184,8 +199,12 @@ impl State {
         Ok(self.version())
     }
 
-    fn commit(&mut self, commit: Commit, since: Option<Position>) -> Result<Version> {
+    pub(crate) fn commit(&mut self, commit: Commit, since: Option<Position>) -> Result<Version> {
         let Commit { catalog, key, part, segments, as_of, .. } = &commit;
+        // Entries of older formats have no fit, and must still do just what they did.
+        if commit.fit.is_some() {
+            self.check_has_reached(*as_of)?;
+        }
         self.check_attempt(catalog, key, *part, *as_of)?;
         match self.catalogs.earlier(catalog, key, *part)? {
             // Fingerprints can be compared only if they were taken with the same columns.

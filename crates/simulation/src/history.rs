@@ -5,7 +5,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use skyweave_ledger::{Change, Commit, Entry, NodeId, Part, Position, State, Status, Version};
+use skyweave_ledger::{
+    Change, Commit, Entry, Group, NodeId, Part, Position, State, Status, Version,
+};
 use skyweave_reference::Source;
 use skyweave_store::Epoch;
 
@@ -195,11 +197,29 @@ impl World {
     pub(crate) fn record(&self, position: Position, bytes: &[u8]) {
         let entry = Entry::decode(position, bytes).expect("the truth can be read");
         self.trace.mix(bytes);
+        let start = self.history.lock().state.clone();
+        let applied = |entry: Entry| {
+            let mut state = start.clone();
+            (state.apply(position, entry).is_err(), state)
+        };
+        let Entry::Group(group) = entry else {
+            let (is_void, after) = applied(entry.clone());
+            return self.take_step(entry.bare().clone(), is_void, after);
+        };
+        // The checkers see each commit of a group as an entry, with the states on either side of it.
+        self.trace.count("groups of several", (group.commits.len() > 1).into());
+        for (number, (_, commit)) in group.commits.iter().enumerate() {
+            let commits = group.commits[..=number].to_vec();
+            let (_, after) = applied(Entry::Group(Group { commits, ..group.clone() }));
+            let is_void = after.verdicts_of(group.name).is_none_or(|all| all[number].is_err());
+            self.take_step(Entry::Commit(commit.clone()), is_void, after);
+        }
+    }
+
+    fn take_step(&self, entry: Entry, is_void: bool, after: State) {
         let mut history = self.history.lock();
-        let before = history.state.clone();
-        let is_void = history.state.apply(position, entry.clone()).is_err();
-        let step =
-            Step { entry: entry.bare().clone(), is_void, before, after: history.state.clone() };
+        let before = std::mem::replace(&mut history.state, after.clone());
+        let step = Step { entry, is_void, before, after };
         if let (Entry::Change(Change::Drop(name), as_of), false) = (&step.entry, is_void) {
             history.loads.retain(|whose, load| whose.0 != *name || load.version > *as_of);
         }

@@ -42,6 +42,7 @@ pub(crate) struct Waylaid {
 fn first_new(entry: &Entry) -> Option<(Kind, &Segment)> {
     match entry.bare() {
         Entry::Commit(commit) => Some((Kind::Commit, commit.segments.first()?)),
+        Entry::Group(group) => Some((Kind::Commit, group.commits.first()?.1.segments.first()?)),
         Entry::Decide(_, Decision::Replace(_, all)) => {
             Some((Kind::Merge, all.first()?.new.first()?))
         }
@@ -55,7 +56,11 @@ impl Log for Waylaid {
         let entry = Entry::decode(Position(0), &bytes)?;
         if let Some((kind, segment)) = first_new(&entry) {
             if self.world.bug.and_then(Bug::forgets_when) == Some(kind) {
-                bytes = entry.bare().encode()?;
+                let mut forgetful = entry.bare().clone();
+                if let Entry::Group(group) = &mut forgetful {
+                    group.commits.iter_mut().for_each(|(since, _)| *since = Position(u64::MAX));
+                }
+                bytes = forgetful.encode()?;
             }
             let holdup = &self.world.holdup;
             if *holdup.lock() == Holdup::Set(kind) {

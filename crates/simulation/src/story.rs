@@ -76,6 +76,9 @@ impl Story {
             if dice.one_in(2) {
                 dice.pick(&self.clients).study(&mut self.cluster);
             }
+            if dice.one_in(12) {
+                dice.pick(&self.clients).burst(&mut self.cluster);
+            }
             if world.has_followers && dice.one_in(4) {
                 let follow = |client: Arc<Client>| async move { client.follow().await };
                 dice.pick(&self.clients).begin(&mut self.cluster, follow);

@@ -60,6 +60,7 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         | Entry::Restore(..)
         | Entry::Waits(_)
         | Entry::DropOfFormat9(..)
+        | Entry::Group(_)
         | Entry::Since(..) => {}
     }
 }

@@ -240,8 +240,10 @@ impl Service for Gateway {
 
     async fn change(self: Arc<Self>, change: Change, as_of: Moment) -> Result<Version> {
         let Moment { version: as_of, era } = as_of;
-        self.check_fenced(as_of, era).await?;
-        self.check_change(self.latest().await?, &change, as_of)?;
+        self.check_era(as_of, era).await?;
+        let state = self.latest().await?;
+        state.check_has_reached(as_of)?;
+        self.check_change(state, &change, as_of)?;
         let entry = match &change {
             // The ledger counts the racks again, for another drain may be passing the same check.
             Change::Drain(name) => Entry::Drain(name.clone(), self.racks_needed()),

@@ -115,7 +115,10 @@ impl Gateway {
         if let Some(done) = already_saved(&save, &state) {
             return Ok(stream::once(ready(Ok(done))).boxed());
         }
-        self.check_fenced(save.as_of, save.era).await?;
+        self.check_era(save.as_of, save.era).await?;
+        if self.roster.ledger.known().version() < save.as_of {
+            self.latest().await?.check_has_reached(save.as_of)?;
+        }
         state.check_attempt(&save.name, &save.key, None, save.as_of)?;
         state.catalogs.check_name(&save.name, true)?;
         let saving = Arc::new(Saving {

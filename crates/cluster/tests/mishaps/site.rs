@@ -58,14 +58,17 @@ impl Log for UnreliableLog {
             self.takes_merges.subscribe().wait_for(|takes| *takes).await.map(drop).unwrap();
         }
         if let Some(&node) = self.unsteady.get()
-            && matches!(Entry::decode(Position(0), &entry)?.bare(), Entry::Commit(_))
+            && matches!(
+                Entry::decode(Position(0), &entry)?.bare(),
+                Entry::Commit(_) | Entry::Group(_)
+            )
         {
             self.log.append(Entry::Doubt(vec![Doubt::Silent(node)]).encode()?).await?;
         }
         let position = self.log.append(entry.clone()).await?;
         let publishes = matches!(
             Entry::decode(position, &entry)?.bare(),
-            Entry::Commit(_) | Entry::Restore(..)
+            Entry::Commit(_) | Entry::Group(_) | Entry::Restore(..)
         );
         let mishap = self.next_mishap.lock().take_if(|_| publishes);
         match mishap {

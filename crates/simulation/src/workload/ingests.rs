@@ -21,6 +21,35 @@ impl Client {
         self.send(self.parcel(self.catalog(), self.key(), None).into()).await;
     }
 
+    /// Sends several batches to one catalog at once, as a camera's detectors do. They are matched
+    /// alike, and some are refused or retracted in the midst of the others.
+    pub(super) async fn send_burst(&self) {
+        let (dice, catalog) = (&self.world.dice, self.catalog());
+        let corner = [self.stars.corner(dice)];
+        let parcel = |key, rows| {
+            let rows = self.stars.around(dice, &corner, rows);
+            Parcel::new(catalog.clone(), key, None, rows)
+        };
+        let mut parcels: Vec<_> =
+            (0..dice.within(3..8)).map(|_| parcel(self.key(), dice.within(1..6))).collect();
+        if dice.one_in(2) {
+            let last = &parcels[parcels.len() - 1];
+            parcels.push(parcel(last.key.clone(), last.rows.len() + 1));
+        }
+        if dice.one_in(4) {
+            let earlier = Arc::new(parcel(self.key(), 3));
+            self.send(earlier.clone()).await;
+            parcels[1].replaces = vec![earlier.key.clone()];
+        }
+        let matched = ["night", "stars"].into_iter().filter(|_| !dice.one_in(3));
+        let matches: Vec<_> = matched.map(|name| (name.to_owned(), self.radius())).collect();
+        let send = async |parcel: Parcel| match dice.within(0..6) {
+            0 => self.send(parcel.into()).await,
+            _ => self.send_matching(parcel.into(), matches.clone()).await,
+        };
+        join_all(parcels.into_iter().map(send)).await;
+    }
+
     /// Drops a catalog while attempts at its last batch may still linger.
     pub(super) async fn send_and_drop(&self) {
         self.send(self.parcel("scratch".into(), self.key(), None).into()).await;

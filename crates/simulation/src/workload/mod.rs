@@ -97,6 +97,11 @@ impl Client {
         });
     }
 
+    /// The same, for many batches at once.
+    pub(crate) fn burst(self: &Arc<Self>, cluster: &mut Cluster) {
+        self.begin(cluster, |client| async move { client.send_burst().await });
+    }
+
     pub(crate) fn begin<Call: Future<Output = ()> + Send + 'static>(
         self: &Arc<Self>,
         cluster: &mut Cluster,

@@ -3,16 +3,18 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use skyweave_error::Result;
+use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Commit, Entry, Fingerprint, Fit, Seen, Segment, State, Target, Version, WriteError,
-    columns_changed,
+    Commit, Entry, Fingerprint, Fit, Group, Position, Seen, Segment, State, Target, Version,
+    WriteError, columns_changed,
 };
 use skyweave_protocol::Ingest;
-use skyweave_store::Epoch;
+use skyweave_store::{Epoch, StagingId};
+use tokio::sync::oneshot;
 
 use super::staging::{Fate, Staging};
 use crate::gateway::Gateway;
+use crate::roster::Roster;
 
 /// Nodes may fail during a renewal too. After so many, the sender had better begin again.
 const MOST_RENEWALS: usize = 3;
@@ -71,7 +73,42 @@ fn fit_in(state: &State, commit: &Commit, seen: &[Seen], may_evolve: bool) -> Re
     skyweave_batch::fit(&state.catalogs, commit, seen, may_evolve)
 }
 
+/// A commit that waits to share an entry.
+pub(super) struct Proposal {
+    since: Position,
+    commit: Commit,
+    verdict: oneshot::Sender<Result<(Version, State), WriteError>>,
+}
+
+fn forgotten() -> WriteError {
+    WriteError::InDoubt(Error::Unavailable("the log has moved on".into()))
+}
+
+async fn propose_together(roster: Arc<Roster>, proposals: Vec<Proposal>) {
+    let (commits, senders): (_, Vec<_>) =
+        proposals.into_iter().map(|of| ((of.since, of.commit), of.verdict)).unzip();
+    let name = StagingId::fresh();
+    let proposed = roster.propose(&Entry::Group(Group { name, commits })).await;
+    for (number, sender) in senders.into_iter().enumerate() {
+        let _ = sender.send(proposed.clone().and_then(|(_, state)| {
+            let verdict = state.verdicts_of(name).ok_or_else(forgotten)?[number].clone();
+            Ok((verdict.map_err(WriteError::Refused)?, state))
+        }));
+    }
+}
+
 impl Gateway {
+    async fn propose(&self, entry: Entry, since: Position) -> Result<(Version, State), WriteError> {
+        let Entry::Commit(commit) = entry else {
+            return self.roster.propose(&entry.since(since)).await;
+        };
+        let ((verdict, told), roster) = (oneshot::channel(), self.roster.clone());
+        let bytes = size_of_val(&*commit.segments);
+        let run = move |proposals| propose_together(roster.clone(), proposals);
+        self.writing.proposals.join((), (Proposal { since, commit, verdict }, bytes), run);
+        told.await.map_err(|_| forgotten())?
+    }
+
     /// Proposes a commit. Every follower checks it at its place in the log, where it is void unless
     /// its key is unused, its catalog the same, its staging unfenced and its copies still safe.
     ///
@@ -120,7 +157,7 @@ impl Gateway {
         let (mut since, mut renewals, mut unsteady) = (staging.since, 0, Vec::new());
         loop {
             staging.meet(Fate::InDoubt);
-            let refusal = match self.roster.propose(&entry.clone().since(since)).await {
+            let refusal = match self.propose(entry.clone(), since).await {
                 Ok((version, state)) => {
                     staging.meet(Fate::Committed(state.position));
                     return Ok((version, state));

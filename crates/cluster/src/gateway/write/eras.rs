@@ -22,29 +22,23 @@ impl Gateway {
         Moment { version: state.version(), era: self.era(state) }
     }
 
-    /// Refuses an attempt unless every drop that follows it will have a later version than it names.
-    pub(in crate::gateway) async fn check_fenced(
+    /// Refuses an attempt that was meant for a store or cluster which has been replaced.
+    ///
+    /// An attempt must not name a later version than the latest either. A gateway often lags behind
+    /// the one that told the sender, so the ledger checks that as it applies the commit. Whoever
+    /// answers without a commit must call [`State::check_has_reached`] on the latest state.
+    pub(in crate::gateway) async fn check_era(
         &self,
         version: Version,
         era: Option<Era>,
     ) -> Result<()> {
-        let check = |state: State| {
-            let problem = if version > state.version() {
-                "which the cluster has not reached"
-            } else if era.is_some_and(|era| !self.continues(&state, era, version)) {
-                "of a store or cluster that has been replaced"
-            } else {
-                return Ok(());
-            };
-            Err(Error::overtaken(format!(
-                "this was sent as of version {version}, {problem}, as after a restore; send it again"
-            )))
-        };
-        // This gateway may merely lag behind the one that told the sender.
-        match check(self.roster.ledger.known()) {
-            Ok(()) => Ok(()),
-            Err(_) => check(self.latest().await?),
+        let is_current = |state: State| era.is_none_or(|era| self.continues(&state, era, version));
+        if is_current(self.roster.ledger.known()) || is_current(self.latest().await?) {
+            return Ok(());
         }
+        Err(Error::overtaken(format!(
+            "this was sent as of version {version}, of a store or cluster that has been replaced, as after a restore; send it again"
+        )))
     }
 
     /// Whether all the versions that have been made here since `era` are later than `version`.

@@ -35,7 +35,7 @@ impl Gateway {
         }
         let Visit { catalog, created, key, matches, .. } = brief.visit.clone();
         let Handover { as_of, era, waited, .. } = handover;
-        self.check_fenced(as_of, era).await?;
+        self.check_era(as_of, era).await?;
         let ingest = Ingest { matches, as_of, waited, ..Ingest::new(catalog, key) };
         let segments = all_segments(&brief, &vouchers)?;
         let Audit { fingerprint, seen, .. } = audit(&brief, &vouchers, &direct.seal)?;

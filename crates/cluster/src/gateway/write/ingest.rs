@@ -52,7 +52,7 @@ impl Gateway {
     ) -> Result<Stored> {
         check(ingest)?;
         self.enrol().await?;
-        self.check_fenced(ingest.as_of, ingest.era).await?;
+        self.check_era(ingest.as_of, ingest.era).await?;
         let Admitted { state, intake, earlier } = self.admit_batch(ingest, &rows.heading).await?;
         reruns::check_key(&state, ingest)?;
         let target = match state.catalogs.get(&ingest.catalog) {
@@ -158,12 +158,17 @@ impl Gateway {
                 Some(_) => state.catalogs.check_has_replaced((catalog, key), &replaces)?,
             }
             let is_new = state.catalogs.get(catalog).is_none_or(|of| of.layout != intake.layout);
-            let must_be_fresh = is_new || earlier.is_some() || intake.may_refuse_a_type();
+            let may_end_here = earlier.is_some() || ingest.must_repeat || ingest.must_be_new;
+            let must_be_fresh = is_new || may_end_here || intake.may_refuse_a_type();
             Ok((Admitted { state, intake, earlier }, must_be_fresh))
         };
         match admit(self.roster.recent().await?) {
             Ok((admitted, false)) => Ok(admitted),
-            _ => admit(self.roster.latest().await?).map(|(admitted, _)| admitted),
+            _ => {
+                let state = self.roster.latest().await?;
+                state.check_has_reached(ingest.as_of)?;
+                admit(state).map(|(admitted, _)| admitted)
+            }
         }
     }
 

@@ -6,6 +6,7 @@
 mod commit;
 mod copies;
 mod eras;
+mod gathering;
 mod handover;
 mod headings;
 pub(super) mod ingest;
@@ -23,6 +24,8 @@ mod waits;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
+use self::commit::Proposal;
+use self::gathering::Gathering;
 use self::pacing::Pacing;
 use self::records::Records;
 use self::waits::Waits;
@@ -32,6 +35,7 @@ use crate::roster::Roster;
 /// What a gateway keeps in memory about the batches that it is taking.
 #[derive(Default)]
 pub(super) struct Writing {
+    proposals: Gathering<(), Proposal>,
     pacing: Pacing,
     records: Records,
     waits: Waits,
