@@ -13,7 +13,7 @@ KEPT = pa.concat_tables(BATCHES[:3] + BATCHES[4:])
 
 @pytest.fixture(scope="module")
 def sky(tmp_path_factory):
-    """An embedded store merges nothing while it is open."""
+    """These batches are too few for an embedded store to merge them while it is open."""
     with skyweave.open(tmp_path_factory.mktemp("small")) as sky:
         for key, batch in enumerate(BATCHES):
             sky.ingest("night", batch, key=str(key))

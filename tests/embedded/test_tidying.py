@@ -1,12 +1,13 @@
-"""An embedded store merges and frees as it is opened, and no answer changes."""
+"""An embedded store merges as it takes batches and frees as it is opened, and no answer changes."""
 
 import pyarrow as pa
 import pytest
 
 import skyweave
 from tests import brute_force
+from tests.backup.commands import run
 from tests.brute_force import assert_same, id_pairs
-from tests.skies import all_sky, crowds, rows_of, with_column
+from tests.skies import all_sky, crowds, knot, rows_of, with_column
 
 # Ids repeat from batch to batch, so that only a row's version can break a tie.
 VISITS = [crowds(seed, 30) for seed in range(60)]
@@ -39,7 +40,7 @@ def test_merged_batches_keep_their_versions_receipts_and_retractions(tmp_path):
             sky.retract("night", receipts[7].key),
         ]
         before = [answers(sky, version) for version in versions]
-    assert len(packs(tmp_path)) == len(VISITS)
+    assert len(packs(tmp_path)) >= len(VISITS)
     with skyweave.open(tmp_path) as sky:
         assert len(packs(tmp_path)) < 5
         assert [answers(sky, version) for version in versions] == before
@@ -86,3 +87,16 @@ def test_a_catalog_that_another_process_dropped_is_made_anew(tmp_path):
         theirs.drop("stars")
         ours.ingest("stars", VISITS[0], key="first")
         assert theirs.search("stars").count() == len(VISITS[0])
+
+
+@pytest.mark.parametrize("rows", [30, 1500])
+def test_a_store_that_stays_open_keeps_few_segments_and_older_results_stay_readable(tmp_path, rows):
+    with skyweave.open(tmp_path) as sky, skyweave.open(tmp_path) as other:
+        for number in range(300):
+            sky.ingest("night", knot(rows), key=str(number))
+            if number == 20:
+                early = other.search("night")
+                assert early.count() == 21 * rows
+        assert run(tmp_path, "health")["segments"] < 80
+        assert len(early.to_arrow()) == 21 * rows
+        assert len(other.search("night").to_arrow()) == 300 * rows

@@ -168,6 +168,7 @@ impl Cut {
             margin_rows,
             bytes,
             holders,
+            log: None,
         }
     }
 

@@ -77,8 +77,17 @@ mod tests {
         let layout = Intake::new(&given, &ColumnNames::default(), purpose)?.layout;
         let (id, cell) = (StagingId::fresh().segment(0), Cell::new(0, 0)?);
         let (versions, shape, margin_rows, bytes, holders) = Default::default();
-        let segment =
-            Segment { id, cell, versions, shape, home_rows: 1, margin_rows, bytes, holders };
+        let segment = Segment {
+            id,
+            cell,
+            versions,
+            shape,
+            home_rows: 1,
+            margin_rows,
+            bytes,
+            holders,
+            log: None,
+        };
         with_keys(&rows, &layout, &segment)
     }
 

@@ -80,7 +80,7 @@ impl Recipe {
         let is_divided = self.new.len() > 1;
         let copies =
             if is_divided { margin_copies(&keys, &tiling, self.layout.margin) } else { Vec::new() };
-        let schema = self.layout.schema_of(self.versions());
+        let schema = self.layout.schema_of(self.versions().is_mixed());
         let mut recuts = Vec::new();
         for &(cell, id) in &self.new {
             let home = rows_in(&keys, cell.keys());

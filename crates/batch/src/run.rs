@@ -64,6 +64,11 @@ impl Run {
         Ok(Some(fingerprint::at_places(&columns, layout.id, places)))
     }
 
+    /// Its size and its keys, unless it is on disk.
+    pub fn in_memory(&self) -> Option<(usize, &[Key])> {
+        (!self.rows.is_spilled()).then(|| (self.rows.bytes(), &self.keys[..]))
+    }
+
     /// How much of it is on disk.
     pub fn spilled_bytes(&self) -> usize {
         if self.rows.is_spilled() { self.rows.bytes() } else { 0 }

@@ -140,7 +140,7 @@ pub fn as_layout(
     places: Option<&Places>,
     layout: &Layout,
 ) -> Result<RecordBatch> {
-    let (schema, rows) = (layout.schema_of(segment.versions), segment.rows() as usize);
+    let (schema, rows) = (layout.schema_of(segment.has_version_column()), segment.rows() as usize);
     let added = schema.fields().len() - layout.key();
     if columns.len() != places.map_or(layout.key(), Places::width) + added
         || columns.iter().any(|column| column.len() != rows)

@@ -9,6 +9,9 @@
 //! - *Scattered* segments are the rest, which no merge can remove. Each catalog leaves one in every
 //!   cell that it touches, until it has been dropped and has expired.
 //!
+//! Log segments are in neither account. Each catalog has a limit on the number and the bytes of
+//! those, and its senders are slowed and refused in the same way until they have been flushed.
+//!
 //! A catalog that owes little is never refused for what others owe, so many such catalogs could
 //! take the first account past its limit. Whatever is past it therefore uses up the second too.
 
@@ -53,6 +56,8 @@ pub(crate) struct Debt {
     by_name: BTreeMap<String, Account>,
     total: Account,
     scattered: usize,
+    /// How many log segments there are, and their bytes.
+    tails: (usize, u64),
     /// How many names have unmerged segments.
     debtors: usize,
     most_unmerged: usize,
@@ -67,6 +72,8 @@ struct Account {
     unmerged: usize,
     /// How much of its limit the fullest cell has used.
     fullest_cell: f64,
+    /// How much of its limits the tail has used.
+    tail: f64,
 }
 
 /// How the debt bears on the batches that are sent to one name.
@@ -120,7 +127,7 @@ impl Debt {
             let mut account = Account { segments: owner.segments.count(), ..Account::default() };
             let most_in_a_cell = (MOST_OVERHEAD_BYTES_IN_A_CELL / owner.layout.overhead_bytes())
                 .clamp(FEWEST_ALLOWED_IN_A_CELL, MOST_UNMERGED_IN_A_CELL);
-            let mut small = owner.segments.iter().filter(|of| of.bytes <= SMALL_BYTES).peekable();
+            let mut small = owner.segments.cut().filter(|of| of.bytes <= SMALL_BYTES).peekable();
             while let Some(cell) = small.peek().map(|segment| segment.cell) {
                 let count = std::iter::from_fn(|| small.next_if(|of| of.cell == cell)).count();
                 if count < FEWEST_MERGED {
@@ -131,6 +138,11 @@ impl Debt {
                         account.fullest_cell.max(count as f64 / most_in_a_cell as f64);
                 }
             }
+            let count = owner.segments.tail().len();
+            let bytes: u64 = owner.segments.tail().map(|log| log.bytes).sum();
+            account.tail = (count as f64 / upkeep.most_tail_segments as f64)
+                .max(bytes as f64 / upkeep.most_tail_bytes as f64);
+            debt.tails = (debt.tails.0 + count, debt.tails.1 + bytes);
             debt.total.add(account);
             if let Some(name) = owner.name {
                 debt.by_name.entry(name.to_owned()).or_default().add(account);
@@ -146,6 +158,11 @@ impl Debt {
 
     pub(crate) fn scattered(&self) -> usize {
         self.scattered
+    }
+
+    /// How many log segments wait to be flushed, and their bytes.
+    pub(crate) fn tails(&self) -> (usize, u64) {
+        self.tails
     }
 
     /// The names whose senders are slowed or refused.
@@ -183,7 +200,7 @@ impl Debt {
     fn usage(&self, own: Account, all_unmerged: usize) -> f64 {
         let share = self.most_unmerged as f64 / (2 * (self.debtors + 1)) as f64;
         let of_its_share = (own.unmerged as f64 / share).max(own.fullest_cell);
-        self.load(own, all_unmerged).min(of_its_share)
+        self.load(own, all_unmerged).min(of_its_share).max(own.tail)
     }
 
     /// A name may owe as much as is left free, so one that floods the cluster leaves half to the rest.
@@ -198,6 +215,7 @@ impl Account {
         self.segments += other.segments;
         self.unmerged += other.unmerged;
         self.fullest_cell = self.fullest_cell.max(other.fullest_cell);
+        self.tail = self.tail.max(other.tail);
     }
 
     /// About how many are unmerged, now that there are so many `segments`.

@@ -1,7 +1,8 @@
 //! The embedded store: a gateway, a node and a ledger in one process, over one folder.
 //!
 //! Several processes may have the folder open at once. They are then simply several gateways.
-//! Nothing runs in the background: the steward's work is done by whichever opens the store alone.
+//! Nothing runs in the background: a batch now and then waits for a flush and for merges, and
+//! garbage is deleted by whichever process opens the store alone.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -183,12 +184,13 @@ async fn read_if_own(ledger: &Ledger, store: &Store, folder: &Path) -> Result<St
 
 /// With no other process here, whatever is staged and not committed never will be.
 async fn tidy(
-    gateway: &Gateway,
+    gateway: &Arc<Gateway>,
     store: Arc<Store>,
     log: Arc<EmbeddedLog>,
     lock: Arc<StoreLock>,
 ) -> Result<()> {
     log.set_tidying(true);
+    gateway.flush_on_opening().await;
     let tidied = gateway.steward().tidy_alone().await;
     log.set_tidying(false);
     let state = tidied?;

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// A field that lies on a corner of large cells needs four, and so this leaves it a close fit.
-const MOST_CELLS_OF_A_FOOTPRINT: usize = 12;
+pub(crate) const MOST_CELLS_OF_A_FOOTPRINT: usize = 12;
 
 /// With rarer retractions, it is not worth going through all batches to find those that come together.
 const MOST_BATCHES_PER_RETRACTION: usize = 16;
@@ -170,14 +170,15 @@ impl Catalog {
         self.layout.check_has_positions(&self.name)
     }
 
-    /// The segments that were cut by the tiling, as those of a saved result were not.
+    /// The segments that were cut by the tiling, as log segments and those of a saved result were not.
     pub fn cut_segments(&self) -> impl Iterator<Item = &Segment> {
-        (!self.layout.is_saved()).then(|| self.segments.iter()).into_iter().flatten()
+        (!self.layout.is_saved()).then(|| self.segments.cut()).into_iter().flatten()
     }
 
-    /// About how many of its rows are at home in `cell`.
+    /// About how many of its rows are at home in `cell`. Those of its tail count once they are flushed.
     pub fn estimate_rows(&self, cell: Cell) -> u64 {
-        if self.layout.is_saved() { 0 } else { self.segments.estimate_rows(cell) }
+        let cut = self.segments.cut_overlapping(cell).filter(|_| !self.layout.is_saved());
+        cut.map(|segment| segment.share_of(segment.home_rows.into(), cell)).sum()
     }
 
     /// Its rows at `version`.
@@ -267,10 +268,15 @@ pub(crate) fn footprint(segments: &[Segment]) -> Vec<Cell> {
     let homes = segments.iter().filter(|segment| segment.home_rows > 0);
     let mut cells: Vec<Cell> = homes.map(|segment| segment.cell).collect();
     cells.sort_unstable();
+    coarsened(cells, MOST_CELLS_OF_A_FOOTPRINT)
+}
+
+/// No more than `most` cells that hold all of `cells`, which are in order.
+pub(crate) fn coarsened(mut cells: Vec<Cell>, most: usize) -> Vec<Cell> {
     let mut order = cells.iter().map(|cell| cell.order()).max().unwrap_or(0);
     loop {
         cells.dedup_by(|later, earlier| earlier.contains(*later));
-        if cells.len() <= MOST_CELLS_OF_A_FOOTPRINT {
+        if cells.len() <= most {
             cells.shrink_to_fit();
             return cells;
         }

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use skyweave_error::{Error, Result, invalid};
+use skyweave_sky::Cell;
 
 use crate::catalog::footprint;
 use crate::catalogs::taken;
@@ -129,7 +130,12 @@ impl Catalogs {
 
     /// Adds a batch or a part whose key is unused. Unless it `heeds_loads`, it may create a catalog
     /// that another key's unfinished load cannot join.
-    pub(crate) fn commit(&mut self, commit: Commit, heeds_loads: bool) -> Result<Version> {
+    pub(crate) fn commit(
+        &mut self,
+        commit: Commit,
+        logged_in: Option<Vec<Cell>>,
+        heeds_loads: bool,
+    ) -> Result<Version> {
         let cut = self.layout_of(&commit)?.clone();
         self.check_columns(&commit, &cut, heeds_loads)?;
         let Commit { catalog: name, key, part, fingerprint, segments, matches, .. } = commit;
@@ -180,7 +186,7 @@ impl Catalogs {
             parts: Vec::new(),
             shapes: load.parts.values().map(|&(.., shape)| renumbered(shape)).collect(),
             matches,
-            footprint: footprint(&segments),
+            footprint: logged_in.unwrap_or_else(|| footprint(&segments)),
         };
         if batch.shapes.iter().all(|shape| *shape == Shape::default()) {
             batch.shapes = Vec::new();

@@ -161,6 +161,7 @@ mod tests {
             home_rows: 1,
             margin_rows: 0,
             bytes: 40,
+            log: None,
             holders: (0..copies).map(|node| state.members.holder(NodeId(node))).collect(),
         });
         let origin = Origin { cluster: CLUSTER, version: Version(version) };

@@ -50,8 +50,10 @@ pub enum Entry {
     DropOfFormat9(String, Version),
     /// A [`Change::Drain`] that is void unless at least this many racks would still serve.
     Drain(String, usize),
-    /// Makes several batches visible, each by itself.
+    /// Makes several small batches visible, each by itself.
     Group(Group),
+    /// Log segments give way to ordinary ones with the same rows, written in this epoch.
+    Flush(Epoch, Replacement),
 }
 
 impl Entry {
@@ -201,7 +203,7 @@ pub struct Move {
     pub removed: Holders,
 }
 
-/// Segments of one cell that were merged, or divided among its children.
+/// Segments of one cell that were merged or divided among its children, or log segments that were flushed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Replacement {
     /// When their catalog was created.

@@ -1,43 +1,88 @@
-//! Several commits in one entry, each of which has its own verdict.
+//! Several small batches in one entry and one [log segment](crate::Logged), each with its own verdict.
 
 use std::sync::Arc;
 
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
-use skyweave_store::StagingId;
+use skyweave_sky::Cell;
+use skyweave_store::SegmentId;
 
-use crate::{Commit, Position, State, Version};
+use crate::{Commit, Logged, Numbering, Position, Segment, State, Version, Versions};
 
 /// A proposer asks for its verdicts at once, unless it was paused, and then it is left in doubt.
 const MOST_GROUPS_REMEMBERED: usize = 4096;
 
-/// Commits that are applied in order, just as if each were an entry.
+/// Whole batches of one catalog, all with the same columns, that were stored together.
+///
+/// They are applied in order, just as if each were an entry. The entry itself is void only if the
+/// copies of its log segment do not count.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Group {
-    /// The name under which its proposer asks for the verdicts.
-    pub name: StagingId,
-    /// Each commit, after the position that the log had reached before its copies were confirmed.
-    pub commits: Vec<(Position, Commit)>,
+    /// The rows of all the batches. Its versions, shape and numbering are yet to be set.
+    pub log: Segment,
+    /// The batches by number, each with its footprint. They have no segments of their own.
+    pub commits: Vec<(Commit, Vec<Cell>)>,
 }
 
-/// What became of the commits of the latest groups that this process has applied.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Verdicts(Vector<(StagingId, Arc<[Result<Version>]>)>);
+/// What became of the batches of a group.
+#[derive(Clone, Debug)]
+pub struct Verdicts {
+    /// For each, the first version that shows it, or why it is void.
+    pub each: Vec<Result<Version>>,
+    /// Which of them this group committed. One that was stored already has its earlier version.
+    pub numbering: Numbering,
+}
+
+/// The verdicts on the latest groups that this process has applied, by their log segments.
+pub(crate) type LatestVerdicts = Vector<(SegmentId, Arc<Verdicts>)>;
 
 impl State {
-    /// For each commit of the group called `name`, the first version that shows it, or why it is
-    /// void. None if this state has not applied that group lately, as after reading a checkpoint.
-    pub fn verdicts_of(&self, name: StagingId) -> Option<&[Result<Version>]> {
-        self.verdicts.0.iter().rev().find(|(group, _)| *group == name).map(|(_, all)| &all[..])
+    /// What became of the group whose log segment is `log`. None if this state has not applied
+    /// that group lately, as after reading a checkpoint.
+    pub fn verdicts_of(&self, log: SegmentId) -> Option<&Verdicts> {
+        self.verdicts.iter().rev().find(|(id, _)| *id == log).map(|(_, verdicts)| &**verdicts)
     }
 
-    pub(crate) fn commit_group(&mut self, Group { name, commits }: Group) {
-        let verdicts = commits.into_iter().map(|(since, commit)| self.commit(commit, Some(since)));
-        let verdicts = verdicts.collect();
-        self.verdicts.0.push_back((name, verdicts));
-        if self.verdicts.0.len() > MOST_GROUPS_REMEMBERED {
-            self.verdicts.0.pop_front();
+    pub(crate) fn commit_group(
+        &mut self,
+        Group { log, commits }: Group,
+        since: Position,
+    ) -> Result<()> {
+        self.check_safe([&log], since)?;
+        let first = Version(self.version().0 + 1);
+        let (mut each, mut void, mut void_rows, mut a_batch) = (Vec::new(), Vec::new(), 0, None);
+        for (number, (commit, footprint)) in (0..).zip(commits) {
+            let (before, rows) = (self.version(), commit.fingerprint.rows as u32);
+            let name = a_batch.is_none().then(|| (commit.catalog.clone(), commit.key.clone()));
+            each.push(self.commit(commit, Some(footprint), Some(since)));
+            if self.version() == before {
+                void.push(number);
+                void_rows += rows;
+            } else {
+                a_batch = a_batch.or(name);
+            }
+        }
+        let (id, numbering) = (log.id, Numbering { first, void });
+        if let Some((catalog, key)) = a_batch {
+            let footprint = log.log.as_ref().map(|of| of.footprint.clone()).unwrap_or_default();
+            let logged = Logged { footprint, numbering: numbering.clone(), void_rows };
+            let versions = Versions { oldest: first, newest: self.version() };
+            self.add_log(&catalog, &key, Segment { versions, log: Some(logged.into()), ..log });
+        }
+        self.verdicts.push_back((id, Arc::new(Verdicts { each, numbering })));
+        if self.verdicts.len() > MOST_GROUPS_REMEMBERED {
+            self.verdicts.pop_front();
+        }
+        Ok(())
+    }
+
+    /// Adds `log` to the catalog called `name`. It has the columns of the batch with `key`.
+    fn add_log(&mut self, name: &str, key: &str, log: Segment) {
+        let Some(catalog) = self.catalogs.get(name) else { return };
+        let shape = catalog.batches.get(key).and_then(|batch| batch.shapes.first().copied());
+        if let Some(segments) = self.catalogs.segments_mut(catalog.created) {
+            segments.insert(Segment { shape: shape.unwrap_or_default(), ..log });
         }
     }
 }

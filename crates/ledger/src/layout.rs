@@ -8,12 +8,13 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::{Result, invalid};
 use skyweave_sky::Radius;
 
-use crate::{Versions, schema_bytes};
+use crate::schema_bytes;
 
 /// The columns of a catalog at some version, or of some of its segments.
 ///
 /// A segment has these columns and then two more: each row's key, and its place in its batch.
-/// One that was merged from several batches has a third: each row's version.
+/// One that was merged from several batches has a third: each row's version. A log segment has
+/// the number of each row's batch there instead.
 ///
 /// A [saved result](Layout::saved) is kept as a catalog of one batch, with no ids or positions.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,10 +88,10 @@ impl Layout {
         Arc::new(Schema::new(self.schema.fields().iter().cloned().chain(added).collect::<Vec<_>>()))
     }
 
-    /// The columns of a segment that has rows of `versions`.
-    pub fn schema_of(&self, versions: Versions) -> SchemaRef {
+    /// The columns of a segment which, if it `has_version_column`, has rows of several batches.
+    pub fn schema_of(&self, has_version_column: bool) -> SchemaRef {
         let mut fields = self.segment_schema().fields().to_vec();
-        if versions.is_mixed() {
+        if has_version_column {
             fields.push(Arc::new(Field::new("_version", DataType::UInt64, false)));
         }
         Arc::new(Schema::new(fields))

@@ -354,6 +354,7 @@ impl From<Segment> for today::Segment {
     fn from(
         Segment { id, cell, versions, home_rows, margin_rows, bytes, holders }: Segment,
     ) -> Self {
-        Self { id, cell, versions, shape: Shape::default(), home_rows, margin_rows, bytes, holders }
+        let (shape, log) = Default::default();
+        Self { id, cell, versions, shape, home_rows, margin_rows, bytes, holders, log }
     }
 }

@@ -1,12 +1,15 @@
 //! What the ledger knows of segments, and how a catalog's are found by cell.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use arrow::array::RecordBatch;
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use skyweave_sky::Cell;
+use skyweave_sky::{Angle, Cell};
 use skyweave_store::{SegmentId, batch_bytes};
 
-use crate::{Holders, Shape, Versions};
+use crate::{Holders, Logged, Shape, Versions};
 
 /// Some rows of one cell, and of its margin. The segments of a cell share no row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +30,8 @@ pub struct Segment {
     pub bytes: u64,
     /// The disks that have confirmed it.
     pub holders: Holders,
+    /// Set if it is a log segment. Its cell is then only a point, and its rows are elsewhere.
+    pub log: Option<Arc<Logged>>,
 }
 
 /// Finds a segment in its index.
@@ -37,7 +42,31 @@ impl Segment {
     pub fn saved(id: SegmentId, point: Cell, rows: &RecordBatch) -> Self {
         let (home_rows, bytes) = (rows.num_rows() as u32, batch_bytes(rows) as u64);
         let (versions, shape, margin_rows, holders) = Default::default();
-        Self { id, cell: point, versions, shape, home_rows, margin_rows, bytes, holders }
+        Self { id, cell: point, versions, shape, home_rows, margin_rows, bytes, holders, log: None }
+    }
+
+    /// Whether a last column tells the batches of its rows apart.
+    pub fn has_version_column(&self) -> bool {
+        self.versions.is_mixed() || self.log.is_some()
+    }
+
+    /// How many of its home rows are of batches that were committed.
+    pub fn committed_rows(&self) -> u32 {
+        self.home_rows - self.log.as_ref().map_or(0, |log| log.void_rows)
+    }
+
+    /// Cells that hold all its home rows, in order and apart.
+    pub fn homes(&self) -> &[Cell] {
+        self.log.as_ref().map_or(std::slice::from_ref(&self.cell), |log| &log.footprint)
+    }
+
+    /// The part of `amount` that falls in `cell`, taking its rows to be evenly spread.
+    pub fn share_of(&self, amount: u64, cell: Cell) -> u64 {
+        let homes = self.homes();
+        let later = &homes[homes.partition_point(|home| home.keys().end <= cell.keys().start)..];
+        let overlapping = later.iter().take_while(|home| home.keys().start < cell.keys().end);
+        let share = |home: &Cell| amount >> (2 * cell.order().saturating_sub(home.order()));
+        overlapping.map(share).sum::<u64>() / homes.len().max(1) as u64
     }
 
     /// How many rows it has, margin included.
@@ -51,64 +80,132 @@ impl Segment {
     }
 }
 
-/// Segments in order of cell. Cloning is cheap.
+/// Segments, found by where their rows are. Cloning is cheap.
 #[derive(Clone, Debug, Default)]
-pub struct SegmentIndex(OrdMap<SegmentKey, Segment>);
+pub struct SegmentIndex {
+    cut: OrdMap<SegmentKey, Segment>,
+    tail: OrdMap<SegmentKey, Segment>,
+    /// Each cell of each log segment's footprint.
+    footprints: OrdSet<(Cell, Option<SegmentKey>)>,
+}
 
 impl SegmentIndex {
     /// Adds a segment.
     pub fn insert(&mut self, segment: Segment) {
-        self.0.insert(segment.key(), segment);
+        let key = segment.key();
+        if segment.log.is_none() {
+            self.cut.insert(key, segment);
+        } else {
+            self.footprints.extend(segment.homes().iter().map(|&home| (home, Some(key))));
+            self.tail.insert(key, segment);
+        }
     }
 
     /// The segment that `key` finds.
     pub fn get(&self, key: SegmentKey) -> Option<&Segment> {
-        self.0.get(&key)
+        self.cut.get(&key).or_else(|| self.tail.get(&key))
     }
 
     pub(crate) fn remove(&mut self, key: SegmentKey) -> Option<Segment> {
-        self.0.remove(&key)
+        let Some(log) = self.tail.remove(&key) else { return self.cut.remove(&key) };
+        for &home in log.homes() {
+            self.footprints.remove(&(home, Some(key)));
+        }
+        Some(log)
     }
 
     /// The segments that were cut for `cell` or for a cell that contains it. Between them they have
-    /// each row of the cell and of its margin exactly once.
+    /// each row of the cell and of its margin exactly once, but for those that are in the tail.
     pub fn containing(&self, cell: Cell) -> impl Iterator<Item = &Segment> {
         let cut_for = |cell| self.from(cell).take_while(move |segment| segment.cell == cell);
         cell.ancestors().chain([cell]).flat_map(cut_for)
     }
 
-    /// The segments whose cells share any key with `cell`.
+    /// Whether any segment may have rows at home in `cell`.
+    pub fn overlaps(&self, cell: Cell) -> bool {
+        self.cut_overlapping(cell).next().is_some() || self.footprints_over(cell).next().is_some()
+    }
+
+    /// The segments that may have rows at home in `cell`, log segments included.
     pub fn overlapping(&self, cell: Cell) -> impl Iterator<Item = &Segment> {
+        self.cut_overlapping(cell).chain(self.tail_overlapping(cell))
+    }
+
+    /// The same, with only log segments.
+    pub fn tail_overlapping(&self, cell: Cell) -> impl Iterator<Item = &Segment> {
+        self.logs(self.footprints_over(cell))
+    }
+
+    /// The same, without log segments.
+    pub fn cut_overlapping(&self, cell: Cell) -> impl Iterator<Item = &Segment> {
         let inside = self.from(cell).take_while(move |segment| cell.contains(segment.cell));
         self.containing(cell).filter(move |segment| segment.cell != cell).chain(inside)
     }
 
-    /// How many segments there are. This takes no time.
-    pub fn count(&self) -> usize {
-        self.0.len()
+    /// The log segments that may have rows within `distance` of `cell`, each once. They have no
+    /// margins, so whoever relies on the margins of other segments must ask this too.
+    pub fn tail_near(&self, cell: Cell, distance: Angle) -> impl Iterator<Item = &Segment> {
+        let around = (!self.tail.is_empty()).then(|| cell.surroundings(distance));
+        let homes = around.into_iter().flatten().flat_map(|around| self.footprints_over(around));
+        let mut last = None;
+        self.logs(homes.filter(move |&(home, _)| {
+            last.take_if(|(tested, _)| *tested != home);
+            last.get_or_insert_with(|| (home, home.may_be_within(distance, cell))).1
+        }))
     }
 
-    /// Every segment, in order of cell.
+    /// How many segments there are. This takes no time.
+    pub fn count(&self) -> usize {
+        self.cut.len() + self.tail.len()
+    }
+
+    /// Every segment: the [cut](Self::cut) ones, and then the [tail](Self::tail).
     pub fn iter(&self) -> impl Iterator<Item = &Segment> {
-        self.0.values()
+        self.cut().chain(self.tail())
+    }
+
+    /// All but the log segments, in order of cell.
+    pub fn cut(&self) -> impl Iterator<Item = &Segment> {
+        self.cut.values()
+    }
+
+    /// The log segments.
+    pub fn tail(&self) -> impl ExactSizeIterator<Item = &Segment> {
+        self.tail.values()
     }
 
     /// About how many rows are at home in `cell`, taking those of a larger cell to be evenly spread.
     pub fn estimate_rows(&self, cell: Cell) -> u64 {
-        let share = |segment: &Segment| {
-            u64::from(segment.home_rows) >> (2 * cell.order().saturating_sub(segment.cell.order()))
-        };
-        self.overlapping(cell).map(share).sum()
+        self.overlapping(cell).map(|of| of.share_of(of.committed_rows().into(), cell)).sum()
     }
 
     fn from(&self, cell: Cell) -> impl Iterator<Item = &Segment> {
-        self.0.range((cell, SegmentId::LOWEST)..).map(|(_, segment)| segment)
+        self.cut.range((cell, SegmentId::LOWEST)..).map(|(_, segment)| segment)
+    }
+
+    /// The cells of footprints that share any key with `cell`, each with its log segment.
+    fn footprints_over(&self, cell: Cell) -> impl Iterator<Item = (Cell, Option<SegmentKey>)> {
+        let from = |cell| self.footprints.range((cell, None)..).copied();
+        let ancestors = cell.ancestors().filter(|_| !self.tail.is_empty());
+        let around =
+            ancestors.flat_map(move |of| from(of).take_while(move |(home, _)| *home == of));
+        around.chain(from(cell).take_while(move |(home, _)| cell.contains(*home)))
+    }
+
+    fn logs(
+        &self,
+        homes: impl Iterator<Item = (Cell, Option<SegmentKey>)>,
+    ) -> impl Iterator<Item = &Segment> {
+        let keys = BTreeSet::from_iter(homes.filter_map(|(_, key)| key));
+        keys.into_iter().filter_map(|key| self.tail.get(&key))
     }
 }
 
 impl FromIterator<Segment> for SegmentIndex {
     fn from_iter<I: IntoIterator<Item = Segment>>(segments: I) -> Self {
-        Self(segments.into_iter().map(|segment| (segment.key(), segment)).collect())
+        let mut index = Self::default();
+        segments.into_iter().for_each(|segment| index.insert(segment));
+        index
     }
 }
 

@@ -42,6 +42,11 @@ impl Places {
         Self { shared, others: ours[shared..].iter().map(|field| number(field.name())).collect() }
     }
 
+    /// The places of rows that have only the id, RA and declination of `layout`, in that order.
+    pub fn of_roles(layout: &Layout) -> Self {
+        Self { shared: 0, others: vec![layout.id, layout.ra, layout.dec] }
+    }
+
     /// How many columns the segment has before its keys.
     pub fn width(&self) -> usize {
         self.shared + self.others.len()

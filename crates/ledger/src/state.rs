@@ -8,7 +8,7 @@ use skyweave_error::{Error, Result};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{ClusterId, Epoch, SegmentId};
 
-use crate::groups::Verdicts;
+use crate::groups::LatestVerdicts;
 use crate::proofs::Proofs;
 use crate::{
     Arrival, Calendar, Catalog, Catalogs, Change, Commit, Contents, Decision, Entry, Holders,
@@ -45,7 +45,7 @@ pub struct State {
     pub(crate) proofs: Proofs,
     /// These are only for the proposers in this process, so checkpoints leave them out.
     #[serde(skip)]
-    pub(crate) verdicts: Verdicts,
+    pub(crate) verdicts: LatestVerdicts,
 }
 
 /// One process's time as steward.
@@ -167,8 +167,11 @@ impl State {
                     Arc::make_mut(members).note_open(vacated.iter(), calendar.now);
                 }
             }
-            Entry::Commit(commit) => return self.commit(commit, since),
-            Entry::Group(group) => self.commit_group(group),
+            Entry::Commit(commit) => return self.commit(commit, None, since),
+            Entry::Group(group) => self.commit_group(group, since.unwrap_or(position))?,
+            Entry::Flush(epoch, flushed) => {
+                self.flush(epoch, flushed, since.unwrap_or(position))?
+            }
             Entry::Change(change, as_of) => return self.change(change, as_of),
             Entry::DropOfFormat9(catalog, as_of) => {
                 let (version, freed) = self.catalogs.drop(&catalog, as_of)?;
@@ -199,7 +202,13 @@ impl State {
         Ok(self.version())
     }
 
-    pub(crate) fn commit(&mut self, commit: Commit, since: Option<Position>) -> Result<Version> {
+    /// A batch that has no segments of its own comes with its `footprint`.
+    pub(crate) fn commit(
+        &mut self,
+        commit: Commit,
+        footprint: Option<Vec<Cell>>,
+        since: Option<Position>,
+    ) -> Result<Version> {
         let Commit { catalog, key, part, segments, as_of, .. } = &commit;
         // Entries of older formats have no fit, and must still do just what they did.
         if commit.fit.is_some() {
@@ -233,7 +242,7 @@ impl State {
         let cells: Vec<Cell> = segments.iter().filter(|_| !is_saved).map(|of| of.cell).collect();
         let name = (part.is_none() && !is_saved).then(|| (catalog.clone(), key.clone()));
         let (rows, at) = (commit.fingerprint.rows, self.calendar.now);
-        let version = self.catalogs.commit(commit, since.is_some())?;
+        let version = self.catalogs.commit(commit, footprint, since.is_some())?;
         if let Some((catalog, key)) = name {
             self.tonight.arrive(Arrival { version, catalog, key, rows, at, wait: None });
         }
@@ -255,7 +264,7 @@ impl State {
         Ok(origin.version)
     }
 
-    fn check_safe<'a>(
+    pub(crate) fn check_safe<'a>(
         &self,
         staged: impl IntoIterator<Item = &'a Segment>,
         since: Position,
@@ -359,7 +368,11 @@ impl State {
         }
     }
 
-    fn replace(&mut self, Replacement { owner, old, new }: Replacement, since: Option<Position>) {
+    pub(crate) fn replace(
+        &mut self,
+        Replacement { owner, old, new }: Replacement,
+        since: Option<Position>,
+    ) {
         let is_safe = self.check_safe(&new, since.unwrap_or(self.position)).is_ok();
         let Some(index) = self.catalogs.segments_mut(owner) else { return };
         if is_safe && old.iter().all(|&key| index.get(key).is_some()) {

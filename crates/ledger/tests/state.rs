@@ -7,9 +7,9 @@ use std::sync::Arc;
 use arrow::datatypes::Schema;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Amendment, Beat, Change, Commit, Decision, Doubt, Entry, Fingerprint, Fit, Holder, Holders,
-    Layout, Member, Move, NodeId, Part, Position, Replacement, Seen, Segment, State, Status,
-    Target, Version, Versions, columns_changed,
+    Amendment, Beat, Change, Commit, Decision, Doubt, Entry, Fingerprint, Fit, Footprint, Group,
+    Holder, Holders, Layout, Member, Move, NodeId, Part, Position, Replacement, Seen, Segment,
+    State, Status, Target, Version, Versions, columns_changed,
 };
 use skyweave_sky::{Cell, Radius};
 use skyweave_store::{ClusterId, DiskId, Epoch, SegmentId, StagingId};
@@ -80,6 +80,7 @@ fn holders(nodes: &[u32]) -> Holders {
 
 fn segment(nodes: &[u32]) -> Segment {
     Segment {
+        log: None,
         shape: Default::default(),
         id: StagingId::fresh().segment(0),
         cell: Cell::new(0, 0).unwrap(),
@@ -593,4 +594,51 @@ fn a_commit_is_void_if_a_catalog_or_its_columns_came_after_it_was_fitted() {
     assert_eq!(cluster.apply(fitted(&cluster, "c", 1, None)), void);
     assert_eq!(cluster.apply(fitted(&cluster, "c", 2, None)), Ok(Version(3)));
     assert_eq!(cluster.apply(fitted(&cluster, "d", 2, None)), Ok(Version(4)));
+}
+
+/// A group whose log segment is on the first three nodes, and has one row for each of `commits`.
+fn group(commits: Vec<Commit>) -> Group {
+    let footprint = || Footprint::of([0].into_iter());
+    let (home_rows, log) = (commits.len() as u32, Some(footprint().for_log().into()));
+    let log =
+        Segment { cell: Cell::point(0), home_rows, margin_rows: 0, log, ..segment(&[0, 1, 2]) };
+    let bare = |commit| (Commit { segments: Vec::new(), ..commit }, footprint().for_batch());
+    Group { log, commits: commits.into_iter().map(bare).collect() }
+}
+
+#[test]
+fn a_group_of_nothing_new_adds_no_segment_and_one_whose_copies_are_doubted_is_void() {
+    let mut cluster = Cluster::new();
+    cluster.commit("a");
+    let repeat = group(vec![cluster.staged("a")]);
+    cluster.apply(Entry::Group(repeat.clone())).unwrap();
+    assert_eq!(cluster.0.verdicts_of(repeat.log.id).unwrap().each, [Ok(Version(1))]);
+    let late = Entry::Group(group(vec![cluster.staged("b")])).since(cluster.0.position);
+    cluster.apply(Entry::Doubt(vec![Doubt::Silent(NodeId(0))])).unwrap();
+    assert!(cluster.apply(late).is_err());
+    assert_eq!((cluster.0.version(), cluster.0.catalogs.segments().count()), (Version(1), 1));
+}
+
+#[test]
+fn a_flush_takes_effect_once_and_only_with_just_the_committed_rows() {
+    let mut cluster = Cluster::new();
+    cluster.commit("a");
+    let logged = group(["b", "a", "c"].map(|key| cluster.staged(key)).into());
+    cluster.apply(Entry::Group(logged.clone())).unwrap();
+    let mut flush = |home_rows| {
+        let new = vec![Segment { home_rows, ..segment(&[0, 1, 2]) }];
+        let flushed = Replacement { owner: Version(1), old: vec![logged.log.key()], new };
+        cluster.apply(Entry::Flush(Epoch(0), flushed)).is_ok()
+    };
+    assert_eq!([3, 1, 2, 2].map(&mut flush), [false, false, true, false]);
+    assert_eq!(cluster.0.catalogs.get("stars").unwrap().segments.tail().len(), 0);
+    assert_eq!(cluster.keepers(logged.log.id), [0, 1, 2], "until the new segment has been seen");
+}
+
+#[test]
+fn a_commit_whose_sender_knew_of_a_version_that_is_yet_to_come_is_void() {
+    let mut cluster = Cluster::new();
+    let fit = Some(Fit { judged_at: Version(0), load: None, catalog: None });
+    let early = Commit { as_of: Version(1), fit, ..cluster.staged("a") };
+    assert!(cluster.apply(Entry::Commit(early)).unwrap_err().is_overtaken());
 }

@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 use skyweave_batch::Recipe;
 use skyweave_error::Result;
 use skyweave_ledger::{NodeId, Position, Segment};
-use skyweave_query::{Binding, Piece, Task, Unit};
-use skyweave_store::{ClusterId, DiskCondition, DiskId, Epoch, SegmentId, StagingId, Usage};
+use skyweave_query::{Binding, PIECE_BYTES, Piece, Task, Unit};
+use skyweave_store::{
+    ClusterId, DiskCondition, DiskId, Epoch, SegmentId, StagingId, Usage, batch_bytes,
+};
 
 use crate::{Delivered, Delivery, Errand, Made, Ping, SegmentList, Stock, Sweep, User};
 
@@ -48,6 +50,22 @@ pub trait Node: Ping {
 
     /// Answers units from exactly the segments that they name, or fails.
     async fn answer(&self, work: Work) -> Result<Piece>;
+
+    /// Answers several tasks in one call. Once the pieces together are as large as one may be,
+    /// the units of the remaining tasks are handed back.
+    async fn answer_all(&self, works: Vec<Work>) -> Result<Vec<Piece>> {
+        let (mut pieces, mut bytes) = (Vec::new(), 0);
+        for work in works {
+            let piece = if bytes < PIECE_BYTES {
+                self.answer(work).await?
+            } else {
+                Piece { rest: work.units, ..Piece::default() }
+            };
+            bytes += piece.batches.iter().map(batch_bytes).sum::<usize>();
+            pieces.push(piece);
+        }
+        Ok(pieces)
+    }
 
     /// Columns of a segment on this node's disk.
     async fn read(&self, wanted: Wanted) -> Result<Vec<ArrayRef>>;

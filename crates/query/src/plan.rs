@@ -38,7 +38,7 @@ impl Plan {
         let is_wanted = move |cell| {
             !is_left_out(cell)
                 && region.is_none_or(|region| region.overlap(cell) != Overlap::None)
-                && self.sources[Side::Left as usize].segments.overlapping(cell).next().is_some()
+                && self.sources[Side::Left as usize].segments.overlaps(cell)
         };
         self.tiling
             .cells(is_wanted)
@@ -87,19 +87,22 @@ impl Plan {
     /// Slices that hold every row of a side within `distance` of `cell`, and no row twice.
     fn within(&self, distance: Angle, cell: Cell, side: Side) -> Vec<Slice> {
         let index = &self.sources[side as usize].segments;
+        // A log segment has each of its rows once, wherever that is at home.
+        let tail = index.tail_near(cell, distance);
         if distance <= self.task.layout(side).margin.angle() {
-            return self.slices(side, index.containing(cell), |_| EVERY_KEY);
+            return self.slices(side, index.containing(cell).chain(tail), |_| EVERY_KEY);
         }
         // The margins are too thin, so they are ignored: each row is read at its home instead.
         let mut segments: Vec<_> = (cell
             .surroundings(distance)
-            .flat_map(|around| index.overlapping(around)))
+            .flat_map(|around| index.cut_overlapping(around)))
         .filter(|segment| segment.home_rows > 0 && segment.cell.may_be_within(distance, cell))
         .collect();
         // The cell's own segments go first, for they have most of the nearest neighbours.
         segments.sort_unstable_by_key(|segment| (!segment.cell.contains(cell), segment.id));
         segments.dedup_by_key(|segment| segment.id);
-        self.slices(side, segments.into_iter(), |segment| segment.cell.keys())
+        let keys = |of: &Segment| if of.log.is_some() { EVERY_KEY } else { of.cell.keys() };
+        self.slices(side, segments.into_iter().chain(tail), keys)
     }
 
     /// A slice of each segment that may have rows in the side's snapshot.
@@ -113,7 +116,10 @@ impl Plan {
         let slice = |segment: &Segment| {
             let versions = snapshot.versions.shared_with(segment.versions)?;
             let retracted = snapshot.retracted_among(versions);
-            let is_whole = versions == segment.versions && retracted.is_empty();
+            let numbering = segment.log.as_ref().map(|log| Box::new(log.numbering.clone()));
+            let is_whole = versions == segment.versions
+                && retracted.is_empty()
+                && numbering.as_ref().is_none_or(|numbering| numbering.void.is_empty());
             let is_gone = retracted.first().is_some_and(|of| of.spanning(versions) == *of);
             (!is_gone).then(|| Slice {
                 segment: segment.id,
@@ -124,6 +130,7 @@ impl Plan {
                 rows: 0..segment.rows(),
                 holders: segment.holders.clone(),
                 places: snapshot.shapes.places(segment.shape),
+                numbering,
             })
         };
         segments.filter_map(slice).collect()

@@ -76,13 +76,15 @@ impl Plan {
                 }
             }
             let shown = self.sources[side as usize].estimate_rows(segment);
-            shown >> (2 * cell.order().saturating_sub(segment.cell.order()))
+            segment.share_of(shown, cell)
         };
         let left: u64 = self.left_segments(cell).map(|of| rows_in_cell(Side::Left, of)).sum();
         let (mut swept, mut answered) = (0, left);
         if let Some(join) = join {
             let source = &self.sources[Side::Right as usize];
-            let shown = source.segments.containing(cell).filter(|of| source.may_show(of));
+            let logs = source.segments.tail_overlapping(cell);
+            let shown =
+                source.segments.containing(cell).chain(logs).filter(|of| source.may_show(of));
             let right: u64 = shown.map(|of| rows_in_cell(Side::Right, of)).sum();
             let fewer = left.min(right);
             swept = (left + right).min(SWEPT_PER_PROBE * fewer);

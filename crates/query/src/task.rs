@@ -37,6 +37,9 @@ pub struct Binding {
     pub layouts: Vec<Arc<Layout>>,
     /// No left row is older than this. If the left rows are one batch, it is that batch's version.
     pub left_since: Version,
+    /// Whether the left rows are the batches of a group, each to be matched as for its own receipt.
+    /// The answer then has one more column, which is the version of each pair's left row.
+    pub is_for_group: bool,
     /// Whether only the number of rows is wanted.
     pub is_count: bool,
     /// Set if the query is part of a statement.
@@ -154,8 +157,12 @@ impl Task {
         for condition in &query.conditions {
             filters.extend(Filter::compile(condition, &sides, stop)?);
         }
-        let (outputs, fields): (Vec<_>, Vec<_>) =
-            choose_columns(query, &sides)?.into_iter().unzip();
+        let mut chosen = choose_columns(query, &sides)?;
+        if binding.is_for_group {
+            let version = Output::Column(Side::Left, layouts[0].version());
+            chosen.push((version, Field::new("_version", DataType::UInt64, false)));
+        }
+        let (outputs, fields): (Vec<_>, Vec<_>) = chosen.into_iter().unzip();
         let schema = Arc::new(Schema::new(fields));
         Ok(Self { binding, filters, pair_test: None, outputs, built: schema.clone(), schema })
     }
@@ -173,9 +180,15 @@ impl Task {
             query: Query::all_pairs(source(left.0), source(right.0), radius),
             layouts: vec![left.1.clone(), right.1.clone()],
             left_since: since,
+            is_for_group: false,
             is_count: false,
             pushdown: None,
         })
+    }
+
+    /// The same [receipt](Self::of_receipt) for several batches at once. See [`Binding::is_for_group`].
+    pub fn for_group(self) -> Result<Self> {
+        Self::new(Binding { is_for_group: true, ..self.binding })
     }
 
     /// What the task was made from.
@@ -219,7 +232,7 @@ impl Task {
         );
         columns.extend(self.outputs.iter().chain(self.pair_inputs()).filter_map(|output| {
             match *output {
-                Output::Column(of, column) if is_ours(of) => Some(column),
+                Output::Column(of, column) if is_ours(of) && column < layout.key() => Some(column),
                 _ => None,
             }
         }));
@@ -231,7 +244,7 @@ impl Task {
     /// The same by the numbers of one slice's segment, which may lack some, or have versions too.
     pub fn columns_of(&self, side: Side, slice: &Slice) -> Vec<usize> {
         let mut columns = self.columns_read(side);
-        columns.extend(slice.versions.is_mixed().then(|| self.layout(side).version()));
+        columns.extend(slice.has_version_column().then(|| self.layout(side).version()));
         let stored = columns.into_iter().filter_map(|of| slice.stored(of, self.layout(side)));
         let mut columns = Vec::from_iter(stored);
         columns.sort_unstable();

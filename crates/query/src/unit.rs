@@ -7,7 +7,7 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, RecordBatch};
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
-use skyweave_ledger::{Holders, Layout, Places, Segment, Version, Versions};
+use skyweave_ledger::{Holders, Layout, Numbering, Places, Segment, Version, Versions};
 use skyweave_sky::{Cell, Key};
 use skyweave_store::SegmentId;
 
@@ -42,9 +42,16 @@ pub struct Slice {
     pub holders: Holders,
     /// Where it has its catalog's columns, if those have ever changed.
     pub places: Option<Arc<Places>>,
+    /// Set if it is a log segment, whose rows have the numbers of their batches and no versions.
+    pub numbering: Option<Box<Numbering>>,
 }
 
 impl Slice {
+    /// Whether a last column tells the batches of its rows apart.
+    pub(crate) fn has_version_column(&self) -> bool {
+        self.versions.is_mixed() || self.numbering.is_some()
+    }
+
     /// Which column of the segment is `column` of `layout`, unless it was written without that.
     pub(crate) fn stored(&self, column: usize, layout: &Layout) -> Option<usize> {
         self.places.as_ref().map_or(Some(column), |places| places.find(column, layout))

@@ -45,7 +45,16 @@ fn slices(count: u32) -> Vec<Slice> {
     let staging = StagingId::fresh();
     let slice = |number| {
         let (segment, (versions, holders)) = (staging.segment(number), Default::default());
-        Slice { places: None, segment, versions, shown: None, keys: EVERY_KEY, rows: 0..1, holders }
+        Slice {
+            numbering: None,
+            places: None,
+            segment,
+            versions,
+            shown: None,
+            keys: EVERY_KEY,
+            rows: 0..1,
+            holders,
+        }
     };
     (0..count).map(slice).collect()
 }
@@ -58,7 +67,8 @@ fn task_of(query: Query) -> Task {
     let layout = Arc::new(Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::USUAL_MARGIN });
     let layouts = query.sources().map(|_| layout.clone()).collect();
     let (left_since, is_count, pushdown) = Default::default();
-    Task::new(Binding { query, layouts, left_since, is_count, pushdown }).unwrap()
+    Task::new(Binding { is_for_group: false, query, layouts, left_since, is_count, pushdown })
+        .unwrap()
 }
 
 /// How many rows the first piece has, how many segments it opened, and what it left.

@@ -202,16 +202,24 @@ impl World {
             let mut state = start.clone();
             (state.apply(position, entry).is_err(), state)
         };
-        let Entry::Group(group) = entry else {
-            let (is_void, after) = applied(entry.clone());
-            return self.take_step(entry.bare().clone(), is_void, after);
-        };
         // The checkers see each commit of a group as an entry, with the states on either side of it.
-        self.trace.count("groups of several", (group.commits.len() > 1).into());
-        for (number, (_, commit)) in group.commits.iter().enumerate() {
-            let commits = group.commits[..=number].to_vec();
-            let (_, after) = applied(Entry::Group(Group { commits, ..group.clone() }));
-            let is_void = after.verdicts_of(group.name).is_none_or(|all| all[number].is_err());
+        if let Entry::Since(since, bare) = &entry
+            && let Entry::Group(group) = &**bare
+        {
+            self.take_commits(group, |first| applied(Entry::Group(first).since(*since)).1);
+        } else if let Entry::Group(group) = &entry {
+            self.take_commits(group, |first| applied(Entry::Group(first)).1);
+        }
+        let (is_void, after) = applied(entry.clone());
+        self.take_step(entry.bare().clone(), is_void, after);
+    }
+
+    /// `apply` gives the state after a group of only the first few commits.
+    fn take_commits(&self, group: &Group, apply: impl Fn(Group) -> State) {
+        for (number, (commit, _)) in group.commits.iter().enumerate() {
+            let after =
+                apply(Group { commits: group.commits[..=number].to_vec(), ..group.clone() });
+            let is_void = after.verdicts_of(group.log.id).is_none_or(|of| of.each[number].is_err());
             self.take_step(Entry::Commit(commit.clone()), is_void, after);
         }
     }

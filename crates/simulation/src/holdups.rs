@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use skyweave_error::Result;
+use skyweave_error::{Error, Result};
 use skyweave_ledger::{
     Checkpoint, Decision, Entry, EtcdLog, Holders, Log, Position, Segment, Stretch, WriteError,
 };
@@ -21,6 +21,8 @@ use crate::world::World;
 pub(crate) enum Kind {
     Commit,
     Merge,
+    Group,
+    Flush,
 }
 
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -42,12 +44,31 @@ pub(crate) struct Waylaid {
 fn first_new(entry: &Entry) -> Option<(Kind, &Segment)> {
     match entry.bare() {
         Entry::Commit(commit) => Some((Kind::Commit, commit.segments.first()?)),
-        Entry::Group(group) => Some((Kind::Commit, group.commits.first()?.1.segments.first()?)),
+        Entry::Group(group) => Some((Kind::Group, &group.log)),
+        Entry::Flush(_, flushed) => Some((Kind::Flush, flushed.new.first()?)),
         Entry::Decide(_, Decision::Replace(_, all)) => {
             Some((Kind::Merge, all.first()?.new.first()?))
         }
         _ => None,
     }
+}
+
+/// The same entry, but a flush leaves one of its log segments in place, and hides that from the ledger.
+fn keeping_a_log(world: &World, mut entry: Entry) -> Entry {
+    if let Entry::Since(_, bare) = &mut entry
+        && let Entry::Flush(_, flushed) = &mut **bare
+        && let Some((_, kept)) = flushed.old.pop()
+    {
+        let state = world.history.lock().state.clone();
+        let log = state.catalogs.segments().find(|(_, segment)| segment.id == kept);
+        let mut hidden = log.map_or(0, |(_, log)| log.committed_rows());
+        for new in &mut flushed.new {
+            let rows = hidden.min(new.home_rows);
+            (new.home_rows, new.margin_rows) = (new.home_rows - rows, new.margin_rows + rows);
+            hidden -= rows;
+        }
+    }
+    entry
 }
 
 #[async_trait]
@@ -56,11 +77,7 @@ impl Log for Waylaid {
         let entry = Entry::decode(Position(0), &bytes)?;
         if let Some((kind, segment)) = first_new(&entry) {
             if self.world.bug.and_then(Bug::forgets_when) == Some(kind) {
-                let mut forgetful = entry.bare().clone();
-                if let Entry::Group(group) = &mut forgetful {
-                    group.commits.iter_mut().for_each(|(since, _)| *since = Position(u64::MAX));
-                }
-                bytes = forgetful.encode()?;
+                bytes = entry.bare().encode()?;
             }
             let holdup = &self.world.holdup;
             if *holdup.lock() == Holdup::Set(kind) {
@@ -70,7 +87,16 @@ impl Log for Waylaid {
                 }
             }
         }
-        self.log.append(bytes).await
+        if self.world.bug == Some(Bug::FlushKeepsLog) {
+            bytes = keeping_a_log(&self.world, entry.clone()).encode()?;
+        }
+        let position = self.log.append(bytes).await?;
+        let is_group = matches!(entry.bare(), Entry::Group(_));
+        if is_group && self.world.bug == Some(Bug::RefusesDoubtedGroup) && self.world.dice.one_in(4)
+        {
+            return Err(WriteError::Refused(Error::Unavailable("a planted bug".into())));
+        }
+        Ok(position)
     }
 
     async fn pin(&self) -> Result<Position> {

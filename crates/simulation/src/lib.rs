@@ -70,6 +70,20 @@ pub enum Bug {
     MergesIntoLostCopies,
     /// A page of a catalog's history that is cut short says that it reaches the latest version.
     SkipsPages,
+    /// A group does not say when the copies of its log segment were made.
+    GroupsLostCopies,
+    /// Nor does a flush.
+    FlushesIntoLostCopies,
+    /// Nodes are not told which batches of a log segment are void.
+    ShowsVoidRows,
+    /// A flush leaves one of its log segments in the tail.
+    FlushKeepsLog,
+    /// A match reads only the log segments that have rows at home in the left rows' cell.
+    IgnoresNearbyLogs,
+    /// A match does without the newest log segment, as a node might whose cache went by version.
+    ForgetsNewestLog,
+    /// Now and then a group whose entry has landed is taken to have been refused.
+    RefusesDoubtedGroup,
 }
 
 impl Bug {
@@ -78,6 +92,8 @@ impl Bug {
         match self {
             Self::CommitsLostCopies => Some(holdups::Kind::Commit),
             Self::MergesIntoLostCopies => Some(holdups::Kind::Merge),
+            Self::GroupsLostCopies => Some(holdups::Kind::Group),
+            Self::FlushesIntoLostCopies => Some(holdups::Kind::Flush),
             _ => None,
         }
     }

@@ -84,6 +84,7 @@ impl Setup {
             keep_versions: seconds(&[3, 20, 10_000]),
             traffic_per_cell: dice.pick(&[10, 50, u64::MAX]),
             least_fold_bytes: dice.pick(&[2_000, 20_000]),
+            flush_after: seconds(&[0, 2, 8]),
             ..Upkeep::default()
         };
         let tiling = TilingPolicy {
@@ -95,6 +96,7 @@ impl Setup {
         let roomy = Limits {
             least_request_cost: dice.pick(&[1, 100, 100_000]),
             least_stored_bytes: dice.pick(&[1, 20, 300, 64 << 10]),
+            most_grouped_rows: dice.pick(&[0, 20, 1000, 1000]),
             ..Limits::default()
         };
         let cramped = Limits { queries: 9, answer_memory_bytes: 1, reply_bytes: 500, ..roomy };

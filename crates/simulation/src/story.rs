@@ -49,8 +49,9 @@ impl Story {
             Scenario::Blips => story.work_through_blips(working_ms),
             Scenario::Rollback => return story.roll_back(working_ms),
             Scenario::Storm | Scenario::Ruin => {
-                let kind =
-                    world.dice.one_in(12).then(|| world.dice.pick(&[Kind::Commit, Kind::Merge]));
+                let kind = world.dice.one_in(6).then(|| {
+                    world.dice.pick(&[Kind::Commit, Kind::Merge, Kind::Group, Kind::Flush])
+                });
                 if let Some(kind) = world.bug.and_then(Bug::forgets_when).or(kind) {
                     story.hold_up(kind);
                 }
@@ -124,6 +125,8 @@ impl Story {
             let what = match kind {
                 Kind::Commit => "commits held up",
                 Kind::Merge => "merges held up",
+                Kind::Group => "groups held up",
+                Kind::Flush => "flushes held up",
             };
             world.trace.note(what, format_args!("{holders:?}"));
             for holder in holders {

@@ -37,7 +37,21 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
             trace.note("decisions of former stewards", position);
         }
         Entry::Decide(..) if *is_void => trace.note("decisions fenced", position),
+        Entry::Flush(..) if *is_void => trace.note("flushes void", position),
+        Entry::Group(_) if *is_void => trace.note("groups void", position),
         _ if *is_void => {}
+        Entry::Flush(_, flushed) => {
+            world.history.lock().last_work_ms = trace.now_ms();
+            trace.note("flushes", format_args!("{:?} at {position}", flushed.old));
+            trace.count("flushes of several logs", (flushed.old.len() > 1).into());
+        }
+        Entry::Group(group) => {
+            let void = after.verdicts_of(group.log.id).map_or(0, |of| of.numbering.void.len());
+            let committed = group.commits.len() - void;
+            trace.note("groups", format_args!("{} at {position}", group.log.id));
+            trace.count("groups of several", (committed > 1).into());
+            trace.count("logs with void rows", (committed > 0 && void > 0).into());
+        }
         Entry::Claim(name, _) => trace.note("terms", name),
         Entry::Change(change, _) => trace.note("changes", format_args!("{change:?}, {version}")),
         Entry::Drain(node, _) => trace.note("changes", format_args!("Drain({node:?}), {version}")),
@@ -60,7 +74,6 @@ pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &St
         | Entry::Restore(..)
         | Entry::Waits(_)
         | Entry::DropOfFormat9(..)
-        | Entry::Group(_)
         | Entry::Since(..) => {}
     }
 }

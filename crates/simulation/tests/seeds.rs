@@ -90,6 +90,14 @@ const REACHED: &[(&str, u64)] = &[
     ("merges held up", 33),
     ("harms that good health has cleared", 165),
     ("replacements seen", 1595),
+    ("groups of several", 800),
+    ("logs with void rows", 400),
+    ("groups void", 250),
+    ("groups held up", 25),
+    ("requests for several matches", 800),
+    ("flushes of several logs", 1000),
+    ("flushes void", 500),
+    ("flushes held up", 25),
     ("events followed", 412),
     ("retractions followed", 297),
     ("pages cut short", 253),
@@ -187,4 +195,39 @@ fn a_merge_that_counts_copies_from_before_a_roll_back_is_caught() {
 #[test]
 fn a_follower_that_is_led_past_a_page_is_caught() {
     assert_breaks(Bug::SkipsPages, Promise::Following, 20, 40);
+}
+
+#[test]
+fn a_group_that_counts_copies_from_before_a_roll_back_is_caught() {
+    assert_breaks(Bug::GroupsLostCopies, Promise::Durability, 8, 40);
+}
+
+#[test]
+fn a_flush_that_counts_copies_from_before_a_roll_back_is_caught() {
+    assert_breaks(Bug::FlushesIntoLostCopies, Promise::Durability, 8, 80);
+}
+
+#[test]
+fn the_rows_of_a_void_batch_in_an_answer_are_caught() {
+    assert_breaks(Bug::ShowsVoidRows, Promise::Exactness, 6, 200);
+}
+
+#[test]
+fn a_flush_that_leaves_its_rows_in_the_tail_too_is_caught() {
+    assert_breaks(Bug::FlushKeepsLog, Promise::Exactness, 15, 40);
+}
+
+#[test]
+fn a_match_that_forgets_that_log_segments_have_no_margin_is_caught() {
+    assert_breaks(Bug::IgnoresNearbyLogs, Promise::Completeness, 5, 200);
+}
+
+#[test]
+fn a_match_that_lacks_the_newest_log_segment_is_caught() {
+    assert_breaks(Bug::ForgetsNewestLog, Promise::Completeness, 14, 40);
+}
+
+#[test]
+fn a_group_that_is_refused_without_proof_is_caught() {
+    assert_breaks(Bug::RefusesDoubtedGroup, Promise::Durability, 10, 40);
 }

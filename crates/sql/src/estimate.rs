@@ -142,7 +142,7 @@ fn cells(scan: &Scan) -> impl Iterator<Item = Cell> {
     let roughly = region.clone();
     let is_wanted = move |cell| {
         roughly.as_ref().is_none_or(|region| region.overlap(cell) != Overlap::None)
-            && catalog.is_some_and(|catalog| catalog.segments.overlapping(cell).next().is_some())
+            && catalog.is_some_and(|catalog| catalog.segments.overlaps(cell))
     };
     let cells = scan.context.state.tiling.cells(is_wanted);
     cells.filter(move |&cell| region.as_ref().is_none_or(|region| region.may_touch(cell)))

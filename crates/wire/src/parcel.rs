@@ -19,7 +19,7 @@ use crate::narrow::{Narrower, widen};
 pub(crate) const LARGEST_PARCEL_BYTES: usize = 1 << 30;
 
 /// The first byte of every note. Two processes that differ in it refuse each other.
-const PROTOCOL: u8 = 16;
+const PROTOCOL: u8 = 20;
 
 /// Arrow's usual 64 would add about 600 bytes to every segment, however few its rows.
 const ALIGNMENT_BYTES: usize = 8;

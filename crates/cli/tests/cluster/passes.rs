@@ -87,6 +87,7 @@ impl Forgery {
 /// A search of `catalog` that has no units, and so needs no segment.
 pub(crate) fn empty_work(catalog: &str, layout: Arc<Layout>) -> Work {
     let task = Task::new(Binding {
+        is_for_group: false,
         query: Query::search(Source::Catalog(catalog.into())),
         layouts: vec![layout],
         left_since: Version(0),

@@ -72,6 +72,7 @@ impl Gateway {
         nodes.sort_by_key(|&node| Placement::affinity(segment.cell, node));
         let peers = nodes.into_iter().map(|node| self.roster.peer(members, node));
         let columns = read_from(peers.collect::<Result<_>>()?, &(segment.id, None)).await?;
-        RecordBatch::try_new(layout.schema_of(segment.versions), columns).map_err(Error::internal)
+        RecordBatch::try_new(layout.schema_of(segment.has_version_column()), columns)
+            .map_err(Error::internal)
     }
 }

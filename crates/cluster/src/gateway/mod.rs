@@ -22,6 +22,7 @@ mod survey;
 mod tally;
 mod write;
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -138,15 +139,17 @@ impl Gateway {
         })
     }
 
-    /// Follows the ledger, greets the nodes and stands by to be the steward, while the process lives.
+    /// Follows the ledger, greets the nodes, flushes and stands by to be the steward, while the process lives.
     pub async fn keep_watch(self: Arc<Self>) {
         let steward = self.steward();
         let is_enrolled = || self.enrolled.initialized();
+        let is_steward = AtomicBool::default();
         tokio::join!(
             self.roster.follow(),
+            self.keep_flushing(&is_steward),
             self.keep_enrolling(),
             self.keep_counting_debt(),
-            steward.stand_by(is_enrolled)
+            steward.stand_by(is_enrolled, &is_steward)
         );
     }
 

@@ -1,6 +1,6 @@
 //! Summing up the cluster from what this gateway knows already, so that watching it is no load.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -122,9 +122,9 @@ fn usage(member: &Member, sightings: &Sightings) -> Option<Usage> {
 fn catalog_overview(catalog: &Catalog, lost: &HashSet<SegmentId>) -> Option<CatalogOverview> {
     let [_, ra, dec] = catalog.layout.role_names()?;
     let mut unreachable: Vec<Range<Key>> = Vec::new();
+    let lost = homes(catalog).filter(|segment| lost.contains(&segment.id));
     // A cell comes before those that it contains.
-    for keys in homes(catalog).filter(|of| lost.contains(&of.id)).map(|segment| segment.cell.keys())
-    {
+    for keys in BTreeSet::from_iter(lost.flat_map(Segment::homes)).into_iter().map(|of| of.keys()) {
         let before = unreachable.pop_if(|last| last.end >= keys.start).unwrap_or(keys.clone());
         unreachable.push(before.start..before.end.max(keys.end));
     }
@@ -150,10 +150,14 @@ fn homes(catalog: &Catalog) -> impl Iterator<Item = &Segment> {
 fn density(state: &State, name: &str) -> Result<Density> {
     let catalog = state.catalogs.at(name, state.version())?;
     catalog.check_has_positions()?;
-    let mut totals: Vec<(Cell, u64)> = Vec::new();
+    let mut totals: BTreeMap<Cell, f32> = BTreeMap::new();
     for segment in homes(catalog) {
-        let before = totals.pop_if(|(cell, _)| *cell == segment.cell).map_or(0, |(_, rows)| rows);
-        totals.push((segment.cell, before + u64::from(segment.home_rows)));
+        for &home in segment.homes() {
+            // The footprint of a log segment may be finer than the tiling.
+            let whole = home.min(state.tiling.home(home.keys().start));
+            *totals.entry(whole).or_default() +=
+                segment.committed_rows() as f32 / segment.homes().len() as f32;
+        }
     }
     let cells: Vec<Cell> = state.tiling.cells(|_| true).collect();
     let mut rows = vec![0.0; cells.len()];
@@ -161,7 +165,7 @@ fn density(state: &State, name: &str) -> Result<Density> {
         let first = cells.partition_point(|cell| cell.keys().end <= whole.keys().start);
         let each = cells[first..].iter().zip(&mut rows[first..]);
         for (cell, rows) in each.take_while(|(cell, _)| whole.contains(**cell)) {
-            *rows += total as f32 / 4_f32.powi((cell.order() - whole.order()).into());
+            *rows += total / 4_f32.powi((cell.order() - whole.order()).into());
         }
     }
     let orders = cells.iter().map(|cell| cell.order()).collect();

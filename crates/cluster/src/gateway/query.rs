@@ -231,6 +231,7 @@ impl Gateway {
         let layouts = layouts(&query, &intakes, state, version)?;
         let binding = Binding {
             left_since: if query.batch.is_some() { version } else { Version::default() },
+            is_for_group: false,
             query,
             layouts,
             is_count: want != Want::Rows,

@@ -45,9 +45,11 @@ impl Gateway {
         for ((catalog, segment), number) in contents.segments().zip(0..) {
             let renamed = Segment { id: staging.id.segment(number), ..segment.clone() };
             let columns = shared
-                .entry((catalog.created, segment.shape, segment.versions.is_mixed()))
+                .entry((catalog.created, segment.shape, segment.has_version_column()))
                 .or_insert_with(|| Columns {
-                    schema: catalog.layout_of(segment.shape).schema_of(segment.versions),
+                    schema: catalog
+                        .layout_of(segment.shape)
+                        .schema_of(segment.has_version_column()),
                     overhead_bytes: catalog.layout.overhead_bytes(),
                 });
             if awaited.insert(segment.id, (renamed, columns.clone())).is_some() {

@@ -31,22 +31,9 @@ impl Gateway {
         carried: HashMap<SegmentId, RecordBatch>,
     ) -> Result<Piece> {
         let chosen = assignment.as_ref().and_then(|assignment| assignment.node);
-        let (task, holders) = (job.plan.task.clone(), self.rank(job, &units, chosen)?);
-        let (first, first_peer) = holders.first().ok_or_else(|| Error::internal("no holders"))?;
         let sky = units.first().map_or(0..0, |unit| unit.left.keys.clone());
-        let address = |(node, _): &(NodeId, _)| (*node, job.members.get(*node).address.clone());
-        let addresses = holders.iter().map(address).collect();
-        let Asker { user, job: number, expected_time } = job.asker();
-        let work = Work {
-            task,
-            units,
-            carried,
-            addresses,
-            user,
-            job: number,
-            expected_time,
-            destination: None,
-        };
+        let (work, holders) = self.address(job, units, chosen, carried)?;
+        let (first, first_peer) = holders.first().ok_or_else(|| Error::internal("no holders"))?;
         let call = async |peer: NodePeer| {
             let holder = holders.iter().find(|(_, of)| Arc::ptr_eq(of, &peer));
             match job.saving.as_ref().zip(holder) {
@@ -81,6 +68,24 @@ impl Gateway {
         })
     }
 
+    /// The request for `units`, and the nodes that it could go to, with the `chosen` one first.
+    pub(super) fn address(
+        &self,
+        job: &Job,
+        units: Vec<Unit>,
+        chosen: Option<NodeId>,
+        carried: HashMap<SegmentId, RecordBatch>,
+    ) -> Result<(Work, Vec<(NodeId, NodePeer)>)> {
+        let (task, holders) = (job.plan.task.clone(), self.rank(job, &units, chosen)?);
+        let address = |(node, _): &(NodeId, _)| (*node, job.members.get(*node).address.clone());
+        let addresses = holders.iter().map(address).collect();
+        let (Asker { user, job, expected_time }, destination) = (job.asker(), None);
+        Ok((
+            Work { task, units, carried, addresses, user, job, expected_time, destination },
+            holders,
+        ))
+    }
+
     /// The nodes that hold any of the segments of `units`, the best to ask first.
     fn rank(
         &self,
@@ -108,11 +113,11 @@ impl Gateway {
 }
 
 /// The result of `call`, unless it is overdue or fails in a way that another node might not.
-async fn try_once(
+pub(super) async fn try_once<T>(
     peer: &NodePeer,
     patience: Patience,
-    call: impl Future<Output = Result<Piece>>,
-) -> Option<Result<Piece>> {
+    call: impl Future<Output = Result<T>>,
+) -> Option<Result<T>> {
     tokio::select! {
         biased;
         answered = peer.watch(call) => Some(answered).filter(|of| !of.as_ref().is_err_and(Error::may_pass)),

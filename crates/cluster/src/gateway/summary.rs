@@ -4,7 +4,7 @@ use skyweave_ledger::{Batch, Catalog};
 use skyweave_protocol::CatalogSummary;
 
 pub(super) fn summarise(catalog: &Catalog) -> CatalogSummary {
-    let mut cells: Vec<_> = catalog.segments.iter().map(|segment| segment.cell).collect();
+    let mut cells: Vec<_> = catalog.segments.cut().map(|segment| segment.cell).collect();
     cells.dedup();
     CatalogSummary {
         name: catalog.name.clone(),

@@ -76,7 +76,7 @@ mod tests {
         let query = Query { conditions, ..Query::search(Source::Catalog("saved".into())) };
         let (left_since, is_count, pushdown) = Default::default();
         let layouts = vec![Arc::new(Layout::saved(schema.into()))];
-        Binding { query, layouts, left_since, is_count, pushdown }
+        Binding { is_for_group: false, query, layouts, left_since, is_count, pushdown }
     }
 
     #[tokio::test]

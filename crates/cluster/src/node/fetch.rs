@@ -225,13 +225,21 @@ fn holders_of(slice: &Slice, work: &Work) -> Vec<NodeId> {
 }
 
 impl StorageNode {
-    /// Fetches whichever of the work's segments this node's disk lacks or has damaged.
-    pub(super) async fn fetch_lacking(&self, work: &Work) -> Result<Fetched> {
+    /// Fetches whichever of the work's segments this node's disk lacks or has damaged, of those
+    /// whose slices are `wanted`.
+    pub(super) async fn fetch_lacking(
+        &self,
+        work: &Work,
+        wanted: fn(&Slice) -> bool,
+    ) -> Result<Fetched> {
         let mut seen = BTreeSet::new();
-        let slices = slices_of(&work.units);
+        let slices = slices_of(&work.units).filter(|(_, slice)| wanted(slice));
         let stored = slices.filter(|(_, of)| !of.holders.is_empty() && seen.insert(of.segment));
         let stored: Vec<_> =
             stored.map(|(side, of)| (of, work.task.columns_of(side, of))).collect();
+        if stored.is_empty() {
+            return Ok(Fetched::new());
+        }
         let wanted = stored.iter().map(|(slice, columns)| (slice.segment, Some(columns.clone())));
         let held = self.holds(wanted.collect()).await?;
         let lacking = stored.into_iter().zip(held).filter(|(_, is_held)| !is_held);

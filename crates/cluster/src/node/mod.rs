@@ -19,6 +19,7 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::concat_batches;
 use async_trait::async_trait;
+use futures::future::{TryFutureExt, ready};
 use skyweave_batch::Recipe;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Position, Segment};
@@ -318,11 +319,13 @@ impl Node for StorageNode {
             self.visits.note();
         }
         self.traffic.count(&work.task, &work.units, &work.user);
-        // Nearly always everything is here, so what is lacking is only worked out after a failure.
-        let piece = match self.answer_from(&work, Fetched::new()).await {
+        // Log segments are mostly on other nodes. All else is nearly always here, so what is
+        // lacking of that is only worked out after a failure.
+        let tail = self.fetch_lacking(&work, |slice| slice.numbering.is_some()).await;
+        let piece = match self.answer_from(&work, tail.clone().unwrap_or_default()).await {
             Err(Error::Unavailable(unread)) => {
-                let fetched =
-                    self.fetch_lacking(&work).await.map_err(|error| error.within(unread))?;
+                let fetched = ready(tail).and_then(|_| self.fetch_lacking(&work, |_| true)).await;
+                let fetched = fetched.map_err(|error| error.within(unread))?;
                 self.answer_from(&work, fetched.clone())
                     .await
                     .inspect_err(|_| self.fetcher.forget(&fetched))

@@ -95,9 +95,26 @@ mod tests {
         let query = Query::search(Source::Catalog("saved".into()));
         let (left_since, is_count, pushdown, versions, shown, holders) = Default::default();
         let layouts = vec![Arc::new(Layout::saved(schema.into()))];
-        let task = Task::new(Binding { query, layouts, left_since, is_count, pushdown }).unwrap();
+        let task = Task::new(Binding {
+            is_for_group: false,
+            query,
+            layouts,
+            left_since,
+            is_count,
+            pushdown,
+        })
+        .unwrap();
         let (segment, keys) = (SegmentId::LOWEST, EVERY_KEY);
-        let left = Slice { segment, versions, shown, keys, rows: 0..1000, holders, places: None };
+        let left = Slice {
+            numbering: None,
+            segment,
+            versions,
+            shown,
+            keys,
+            rows: 0..1000,
+            holders,
+            places: None,
+        };
         let unit = Unit { left, right: [].into(), rivals: [].into(), is_for_unmatched: false };
         let traffic = Traffic::default();
         traffic.count(&task, &[unit], &User::default());

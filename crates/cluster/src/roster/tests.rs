@@ -74,7 +74,9 @@ impl Machines {
         let steward =
             Steward { name: name.into(), roster: roster.clone(), workers, upkeep, tiling };
         AbortOnDropHandle::new(tokio::spawn(async move {
-            tokio::join!(roster.follow(), roster.make_rounds("any"), steward.stand_by(|| true));
+            let is_in_office = Default::default();
+            let steward = steward.stand_by(|| true, &is_in_office);
+            tokio::join!(roster.follow(), roster.make_rounds("any"), steward);
         }))
     }
 

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use skyweave_error::Result;
-use skyweave_ledger::{Decision, Doubt, Entry, NodeId, State, Status};
+use skyweave_ledger::{Decision, Doubt, Entry, NodeId, State, Status, Version};
 use skyweave_sky::TilingPolicy;
 use tokio::time::{Instant, sleep};
 
@@ -69,6 +69,12 @@ pub struct Upkeep {
     /// With this many small segments that cannot be merged, a batch that would scatter over a
     /// thousand more across the sky is refused. Nodes add to this in the same way.
     pub most_scattered: usize,
+    /// The rows of small batches are moved to their cells after this long, or sooner if they are many.
+    pub flush_after: Duration,
+    /// How many log segments of one catalog may wait for that.
+    pub most_tail_segments: usize,
+    /// How many bytes those may have.
+    pub most_tail_bytes: u64,
 }
 
 impl Default for Upkeep {
@@ -82,6 +88,9 @@ impl Default for Upkeep {
             least_fold_bytes: 1 << 20,
             most_unmerged: 200_000,
             most_scattered: 400_000,
+            flush_after: Duration::from_secs(5),
+            most_tail_segments: 4096,
+            most_tail_bytes: 1 << 30,
         }
     }
 }
@@ -269,16 +278,30 @@ impl Steward {
         {
             return Ok(state);
         }
+        let shift = self.merge_all(state, Urgency::Tidying).await?;
+        let state = shift.decide(Decision::Beat(self.beat(1, 0))).await?;
+        let state = self.see_replacements(shift.term, state).await?;
+        self.fold().await.map(|()| state)
+    }
+
+    /// Merges the small segments of an embedded store's `catalog`, if there are enough. Other calls and other
+    /// processes may still be reading the old ones, so those stay until the store is tidied alone.
+    pub(crate) async fn merge_while_in_use(&self, catalog: Version) -> Result<()> {
+        if plan::is_worth_merging(&self.roster.ledger.known(), catalog) {
+            self.merge_all(self.roster.call_roll().await?, Urgency::InUse(catalog)).await?;
+        }
+        Ok(())
+    }
+
+    /// Takes the office, and merges until nothing is left to merge.
+    async fn merge_all(&self, state: State, urgency: Urgency) -> Result<Shift<'_>> {
         let term = self.roster.record(&Entry::Claim(self.name.clone(), state.term)).await?.term;
         let (shift, mut recutting) = (Shift::new(self, term.number), Recutting::default());
         loop {
             let state = shift.look().await?;
-            if shift.recut(&mut recutting, &state, Urgency::Tidying).await? == 0 {
-                break;
+            if shift.recut(&mut recutting, &state, urgency).await? == 0 {
+                return Ok(shift);
             }
         }
-        let state = shift.decide(Decision::Beat(self.beat(1, 0))).await?;
-        let state = self.see_replacements(term.number, state).await?;
-        self.fold().await.map(|()| state)
     }
 }

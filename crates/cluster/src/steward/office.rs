@@ -8,6 +8,7 @@
 //! beats seldom enough for another to claim the office, and is itself slower still to claim it. If the
 //! nodes are really down, each process soon finds that it is no better placed, and the steward stays.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use skyweave_error::{Error, Result};
@@ -27,7 +28,7 @@ const BEATS_MISSED_WHEN_CUT_OFF: u64 = 10;
 
 impl Steward {
     /// Is the steward whenever no other process is, for as long as this one lives.
-    pub(crate) async fn stand_by(&self, has_greeted: impl Fn() -> bool) {
+    pub(crate) async fn stand_by(&self, has_greeted: impl Fn() -> bool, is_in_office: &AtomicBool) {
         let (mut seen, mut silent_seconds) = (Term::default(), 0);
         loop {
             sleep(Duration::from_secs(1)).await;
@@ -44,6 +45,7 @@ impl Steward {
             if (is_vacant || seen.steward.is_none()) && self.claim(&seen).await.is_ok() {
                 let term = seen.number + 1;
                 tracing::info!(term, "became the steward");
+                is_in_office.store(true, Relaxed);
                 tokio::select! {
                     biased;
                     () = self.keep_beating(term) => tracing::info!(term, "is the steward no longer"),
@@ -51,6 +53,7 @@ impl Steward {
                     () = self.keep_sweeping(term) => {}
                     () = Shift::new(self, term).work() => {}
                 }
+                is_in_office.store(false, Relaxed);
             }
         }
     }

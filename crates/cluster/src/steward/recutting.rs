@@ -131,7 +131,7 @@ fn replacement(state: &State, rewrite: &Rewrite, made: &[Vec<Made>]) -> Option<R
     let segment = |&Made { id, cell, home_rows, margin_rows, bytes, .. }: &Made| {
         let holders = nodes.iter().map(|&node| state.members.holder(node)).collect();
         let (versions, shape) = (recipe.versions(), recipe.shape);
-        Segment { id, cell, versions, shape, home_rows, margin_rows, bytes, holders }
+        Segment { id, cell, versions, shape, home_rows, margin_rows, bytes, holders, log: None }
     };
     let old = recipe.old.iter().map(Segment::key).collect();
     Some(Replacement { owner: *owner, old, new: first.iter().map(segment).collect() })

@@ -75,6 +75,7 @@ async fn work_on_anothers_rows() -> Work {
     let stars = state.catalogs.get("stars").unwrap();
     let segment = stars.segments.iter().next().unwrap();
     let left = Slice {
+        numbering: None,
         places: None,
         segment: segment.id,
         versions: segment.versions,
@@ -86,7 +87,9 @@ async fn work_on_anothers_rows() -> Work {
     let (query, layouts) =
         (Query::search(Source::Catalog("stars".into())), vec![stars.layout.clone()]);
     let (left_since, is_count, pushdown) = Default::default();
-    let task = Task::new(Binding { query, layouts, left_since, is_count, pushdown }).unwrap();
+    let task =
+        Task::new(Binding { is_for_group: false, query, layouts, left_since, is_count, pushdown })
+            .unwrap();
     Work {
         task: Arc::new(task),
         units: vec![Unit { left, right: [].into(), rivals: [].into(), is_for_unmatched: false }],

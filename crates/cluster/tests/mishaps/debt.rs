@@ -20,7 +20,7 @@ const MOST_UNMERGED: usize = 80;
 
 /// A site with a steward, whose gateway has counted its segments.
 async fn site(nodes: u8, adjust: impl FnOnce(&mut Settings)) -> Site {
-    let site = Site::of(nodes, adjust);
+    let site = Site::without_groups(nodes, adjust);
     tokio::spawn(site.gateway().keep_watch());
     until(&site, |health| health.steward.is_some()).await;
     site
@@ -33,7 +33,7 @@ async fn site_that_is_behind() -> Site {
     site
 }
 
-async fn until(site: &Site, is_so: impl Fn(&Health) -> bool) -> Health {
+pub(crate) async fn until(site: &Site, is_so: impl Fn(&Health) -> bool) -> Health {
     let began = Instant::now();
     loop {
         sleep(Duration::from_secs(1)).await;

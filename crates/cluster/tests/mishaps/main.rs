@@ -7,6 +7,7 @@ mod cut_links;
 mod debt;
 mod doubt;
 mod following;
+mod groups;
 mod loads;
 mod merges;
 mod repeats;

@@ -24,7 +24,7 @@ fn packs(site: &Site) -> BTreeMap<String, usize> {
 
 #[tokio::test(start_paused = true)]
 async fn the_originals_of_a_merged_segment_that_is_missing_are_kept_until_it_is_back() {
-    let site = Site::new();
+    let site = Site::without_groups(1, |_| {});
     for key in ["a", "b", "c", "d"] {
         site.ingest(key, stars()).await.unwrap();
     }

@@ -42,7 +42,7 @@ pub(crate) enum Mishap {
 struct UnreliableLog {
     log: EmbeddedLog,
     next_mishap: Mutex<Option<Mishap>>,
-    /// While this is false, a merge waits to enter the log.
+    /// While this is false, a merge or a flush waits to enter the log.
     takes_merges: watch::Sender<bool>,
     /// A node that is doubted just before every commit.
     unsteady: OnceLock<NodeId>,
@@ -53,7 +53,7 @@ impl Log for UnreliableLog {
     async fn append(&self, entry: Vec<u8>) -> Result<Position, WriteError> {
         if matches!(
             Entry::decode(Position(0), &entry)?.bare(),
-            Entry::Decide(_, Decision::Replace(..))
+            Entry::Decide(_, Decision::Replace(..)) | Entry::Flush(..)
         ) {
             self.takes_merges.subscribe().wait_for(|takes| *takes).await.map(drop).unwrap();
         }
@@ -160,6 +160,14 @@ impl Site {
         adjust(&mut settings);
         let gateway = Gateway::new(ledger, connect, Scratch::in_memory(), workers, settings);
         Self { gateway, log, disks, are_nodes_apart, impostor, nodes, _folder: folder }
+    }
+
+    /// The same, but even the smallest batch gets segments of its own, for tests of what becomes of those.
+    pub(crate) fn without_groups(count: u8, adjust: impl FnOnce(&mut Settings)) -> Self {
+        Self::of(count, |settings| {
+            settings.limits.most_grouped_rows = 0;
+            adjust(settings);
+        })
     }
 
     /// A site whose catalog "stars" has one batch, with the key "first".

@@ -98,6 +98,14 @@ impl Job<'_> {
             return Ok(self.join_if(right, prober, enough, |_, _| true));
         }
         let (left_ranks, right_ranks) = (self.left.ranks()?, right.ranks()?);
+        // Each batch of a group is matched with what came before it, and with itself once.
+        if self.task.binding().is_for_group {
+            return Ok(self.join_if(right, prober, enough, |left_row, right_row| {
+                let (left, right) = (left_ranks.of(left_row), right_ranks.of(right_row));
+                let (left_version, right_version) = (left.1.0, right.1.0);
+                right_version < left_version || (right_version == left_version && left < right)
+            }));
+        }
         // Every left row must appear on the left, so each gets all its partners.
         if self.task.binding().query.join.as_ref().is_some_and(|join| join.keep == Keep::Left) {
             return Ok(self.join_if(right, prober, enough, |left_row, right_row| {

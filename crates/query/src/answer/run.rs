@@ -216,10 +216,17 @@ impl<'a> Run<'a> {
         Ok(Identities { version: self.slice.versions.oldest, versions: self.versions()?, places })
     }
 
-    /// Each row's version, if the segment has several.
+    /// Each row's version, if the segment has several batches. A row of a log segment whose batch
+    /// was not committed gets version 0, which no slice of that segment shows.
     pub(super) fn versions(&self) -> Result<Option<ScalarBuffer<u64>>> {
-        let column = self.slice.versions.is_mixed().then(|| self.task.layout(self.side).version());
-        column.map(|column| values::<UInt64Type>(&self.column(column)?)).transpose()
+        if !self.slice.has_version_column() {
+            return Ok(None);
+        }
+        let stored = values::<UInt64Type>(&self.column(self.task.layout(self.side).version())?)?;
+        let Some(numbering) = &self.slice.numbering else { return Ok(Some(stored)) };
+        Ok(Some(
+            stored.iter().map(|&number| numbering.version(number).unwrap_or_default().0).collect(),
+        ))
     }
 
     /// The mean size of what one of these rows adds to a row of the answer.

@@ -41,7 +41,7 @@ fn check(world: &World, state: &State, segment: &Segment, excused: &BTreeSet<usi
     }
 }
 
-pub(crate) fn on_step(world: &World, Step { entry, before, after, .. }: &Step) {
+pub(crate) fn on_step(world: &World, Step { entry, is_void, before, after }: &Step) {
     let (harmed, last_harm) = {
         let disks = world.disks.lock();
         (disks.harmed.clone(), disks.last_harm)
@@ -55,6 +55,13 @@ pub(crate) fn on_step(world: &World, Step { entry, before, after, .. }: &Step) {
     match entry {
         Entry::Commit(commit) if after.version() > before.version() => {
             commit.segments.iter().for_each(|new| check(world, after, new, &excused(commit.epoch)));
+        }
+        Entry::Group(group) => {
+            let taken = after.catalogs.segments().filter(|(_, of)| of.id == group.log.id);
+            taken.for_each(|(_, log)| check(world, after, log, &excused(group.commits[0].0.epoch)));
+        }
+        Entry::Flush(epoch, flushed) if !is_void => {
+            flushed.new.iter().for_each(|new| check(world, after, new, &excused(*epoch)));
         }
         Entry::Decide(_, Decision::Replace(epoch, replacements)) => {
             let new: BTreeSet<_> =

@@ -36,6 +36,9 @@ fn misplaced(state: &State) -> Option<String> {
     {
         return Some(format!("{} is still draining", node.name));
     }
+    if let Some(log) = state.catalogs.iter().find_map(|catalog| catalog.segments.tail().next()) {
+        return Some(format!("{log:?} has not been flushed"));
+    }
     // The segments of a dropped catalog or an unfinished load are not worth dividing.
     let mut segments = state.catalogs.iter().flat_map(|catalog| catalog.segments.iter());
     segments.find_map(|segment| {

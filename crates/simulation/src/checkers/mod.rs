@@ -15,6 +15,7 @@ pub(crate) mod healing;
 pub(crate) mod patience;
 pub(crate) mod rollback;
 pub(crate) mod saving;
+pub(crate) mod tails;
 
 use crate::history::Step;
 use crate::world::World;
@@ -54,6 +55,7 @@ pub(crate) fn on_step(world: &World, step: &Step) {
     crate::tally::on_step(world, step);
     atomicity::on_step(world, step);
     saving::on_step(world, step);
+    tails::on_step(world, step);
     durability::on_step(world, step);
     patience::on_step(world, step);
 }

@@ -74,6 +74,35 @@ impl Link {
     }
 }
 
+fn plant_bugs(world: &World, work: &mut Work) {
+    if world.bug == Some(Bug::DropsUnit) && world.dice.one_in(50) {
+        work.units.pop();
+    }
+    let Some(bug) = world.bug else { return };
+    let state = world.history.lock().state.clone();
+    for unit in &mut work.units {
+        let (cell, mut right) = (unit.cell(), unit.right.to_vec());
+        match bug {
+            Bug::ShowsVoidRows => {
+                let slices = right.iter_mut().chain([&mut unit.left]);
+                slices.flat_map(|slice| &mut slice.numbering).for_each(|of| of.void.clear());
+            }
+            Bug::IgnoresNearbyLogs => {
+                let logs = state.catalogs.kept().flat_map(|of| of.segments.tail_overlapping(cell));
+                let logs = Vec::from_iter(logs.map(|log| log.id));
+                right.retain(|slice| slice.numbering.is_none() || logs.contains(&slice.segment));
+            }
+            Bug::ForgetsNewestLog => {
+                let logs = right.iter().filter(|slice| slice.numbering.is_some());
+                let newest = logs.max_by_key(|slice| slice.versions.newest).map(|of| of.segment);
+                right.retain(|slice| Some(slice.segment) != newest);
+            }
+            _ => return,
+        }
+        unit.right = right.into();
+    }
+}
+
 #[async_trait]
 impl Ping for Link {
     async fn ping(&self) -> Result<DiskCondition> {
@@ -120,9 +149,7 @@ impl Node for Link {
     }
 
     async fn answer(&self, mut work: Work) -> Result<Piece> {
-        if self.world.bug == Some(Bug::DropsUnit) && self.world.dice.one_in(50) {
-            work.units.pop();
-        }
+        plant_bugs(&self.world, &mut work);
         let request = self.world.requests.lock().note(&self.world, self.from, &work);
         let name = if work.destination.is_some() { "store" } else { "answer" };
         let piece =
@@ -132,6 +159,20 @@ impl Node for Link {
             self.world.spring("only copy", Host::Node(self.number));
         }
         Ok(piece)
+    }
+
+    async fn answer_all(&self, mut works: Vec<Work>) -> Result<Vec<Piece>> {
+        let world = &self.world;
+        works.iter_mut().for_each(|work| plant_bugs(world, work));
+        world.trace.count("requests for several matches", (works.len() > 1).into());
+        let note = |work| world.requests.lock().note(world, self.from, work);
+        let requests = Vec::from_iter(works.iter().map(note));
+        let serve = |node: Arc<StorageNode>, works| async move { node.answer_all(works).await };
+        let pieces = self.call("answer", works, serve).await?;
+        for (request, piece) in requests.into_iter().zip(&pieces) {
+            world.requests.lock().on_piece(request, piece);
+        }
+        Ok(pieces)
     }
 
     async fn read(&self, wanted: Wanted) -> Result<Vec<ArrayRef>> {

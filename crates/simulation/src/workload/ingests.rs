@@ -31,7 +31,7 @@ impl Client {
             Parcel::new(catalog.clone(), key, None, rows)
         };
         let mut parcels: Vec<_> =
-            (0..dice.within(3..8)).map(|_| parcel(self.key(), dice.within(1..6))).collect();
+            (0..dice.within(4..16)).map(|_| parcel(self.key(), dice.within(1..6))).collect();
         if dice.one_in(2) {
             let last = &parcels[parcels.len() - 1];
             parcels.push(parcel(last.key.clone(), last.rows.len() + 1));

@@ -116,7 +116,14 @@ impl Scan {
             pushdown.pair_test = self.test(&matching.tests)?;
         }
         let (layouts, left_since) = (self.layouts.clone(), Version::default());
-        Ok(Binding { query, layouts, left_since, is_count: false, pushdown: Some(pushdown) })
+        Ok(Binding {
+            is_for_group: false,
+            query,
+            layouts,
+            left_since,
+            is_count: false,
+            pushdown: Some(pushdown),
+        })
     }
 }
 

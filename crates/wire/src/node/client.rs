@@ -149,6 +149,13 @@ impl Node for RemoteNode {
         Ok(PieceNote::join(piece, batches))
     }
 
+    async fn answer_all(&self, works: Vec<Work>) -> Result<Vec<Piece>> {
+        let (works, carried) = WorkNote::split_all(works);
+        let (names, carried): (_, Vec<_>) = carried.into_iter().unzip();
+        let (pieces, batches) = self.ask(Request::AnswerAll(works, names), &carried).await?;
+        PieceNote::join_all(pieces, batches)
+    }
+
     async fn read(&self, wanted: Wanted) -> Result<Vec<ArrayRef>> {
         let ((), batches) = self.ask(Request::Read(wanted), &[]).await?;
         Ok(batches.iter().flat_map(RecordBatch::columns).cloned().collect())

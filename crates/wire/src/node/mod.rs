@@ -45,4 +45,6 @@ enum Request {
     /// The parcel has the carried segments, and the reply is the whole piece.
     Answer(Box<WorkNote>),
     Confirm(DiskId, Epoch, Vec<SegmentId>),
+    /// The parcel has these carried segments, each once, and the reply has the pieces' rows in order.
+    AnswerAll(Vec<WorkNote>, Vec<SegmentId>),
 }

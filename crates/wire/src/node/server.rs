@@ -12,7 +12,7 @@ use tokio::net::TcpListener;
 use tonic::service::Routes;
 
 use super::Request;
-use super::work::PieceNote;
+use super::work::{PieceNote, WorkNote};
 use crate::door::{self, Caller, Calls, Door, Identity};
 use crate::exchange::{self, Handler, Inbox, Outbox, single};
 use crate::inflow::Inflow;
@@ -104,6 +104,12 @@ impl Handler for Port {
             Request::Recut(errand) => single(&self.0.recut(errand).await?, &[]),
             Request::Sweep(sweep) => single(&self.0.sweep(sweep).await?, &[]),
             Request::Metrics => single(&self.0.metrics().await?, &[]),
+            Request::AnswerAll(works, names) => {
+                let carried = names.into_iter().zip(batches).collect();
+                let works = WorkNote::join_all(works, carried, &*self.0).await?;
+                let (pieces, batches) = PieceNote::split_all(self.0.answer_all(works).await?);
+                single(&pieces, &batches)
+            }
             Request::Answer(work) => {
                 let work = work.join(batches, &*self.0).await?;
                 let (piece, batches) = PieceNote::split(self.0.answer(work).await?);

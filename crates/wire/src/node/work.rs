@@ -1,12 +1,13 @@
 //! Units and their piece, each as the note and the batches of one parcel.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
-use skyweave_error::Result;
+use skyweave_error::{Error, Result};
 use skyweave_ledger::Segment;
 use skyweave_protocol::{Addresses, Destination, Node, User, Work};
 use skyweave_query::{Binding, Piece, Slice, Unit};
@@ -36,6 +37,33 @@ impl WorkNote {
         )
     }
 
+    /// The notes of `works`, and the segments that they carry, each once.
+    pub(super) fn split_all(works: Vec<Work>) -> (Vec<Self>, BTreeMap<SegmentId, RecordBatch>) {
+        let mut carried = BTreeMap::new();
+        let split = |work| {
+            let (note, batches) = Self::split(work);
+            carried.extend(note.carried.iter().copied().zip(batches));
+            note
+        };
+        (works.into_iter().map(split).collect(), carried)
+    }
+
+    pub(super) async fn join_all(
+        notes: Vec<Self>,
+        carried: BTreeMap<SegmentId, RecordBatch>,
+        node: &dyn Node,
+    ) -> Result<Vec<Work>> {
+        let mut works = Vec::new();
+        for note in notes {
+            let batches: Option<_> =
+                note.carried.iter().map(|id| carried.get(id).cloned()).collect();
+            let batches =
+                batches.ok_or_else(|| Error::internal("a carried segment did not come"))?;
+            works.push(note.join(batches, node).await?);
+        }
+        Ok(works)
+    }
+
     pub(super) async fn join(self, batches: Vec<RecordBatch>, node: &dyn Node) -> Result<Work> {
         let Self { binding, units, carried, addresses, user, job, expected_time, destination } =
             self;
@@ -62,6 +90,24 @@ impl PieceNote {
         Piece { batches, rows, rest, stored, clock }: Piece,
     ) -> (Self, Vec<RecordBatch>) {
         (Self { rows, rest: Units::of(&rest), stored, clock }, batches)
+    }
+
+    /// The note of each piece with the number of its batches, and all those batches in order.
+    pub(super) fn split_all(pieces: Vec<Piece>) -> (Vec<(Self, usize)>, Vec<RecordBatch>) {
+        let (notes, batches): (Vec<_>, Vec<_>) = pieces.into_iter().map(Self::split).unzip();
+        (notes.into_iter().zip(batches.iter().map(Vec::len)).collect(), batches.concat())
+    }
+
+    pub(super) fn join_all(
+        notes: Vec<(Self, usize)>,
+        batches: Vec<RecordBatch>,
+    ) -> Result<Vec<Piece>> {
+        if notes.iter().map(|(_, count)| count).sum::<usize>() != batches.len() {
+            return Err(Error::internal("pieces and their rows do not tally"));
+        }
+        let mut batches = batches.into_iter();
+        let join = |(note, count): (Self, usize)| note.join(batches.by_ref().take(count).collect());
+        Ok(notes.into_iter().map(join).collect())
     }
 
     pub(super) fn join(self, batches: Vec<RecordBatch>) -> Piece {
@@ -117,7 +163,16 @@ mod tests {
         let slice = |number| {
             let (segment, (versions, shown, holders)) =
                 (staging.segment(number), Default::default());
-            Slice { places: None, segment, versions, shown, keys: 0..1, rows: 0..1, holders }
+            Slice {
+                places: None,
+                numbering: None,
+                segment,
+                versions,
+                shown,
+                keys: 0..1,
+                rows: 0..1,
+                holders,
+            }
         };
         let rights = [100..200, 200..300].map(|numbers| numbers.map(slice).collect::<Arc<[_]>>());
         let unit = |number| Unit {

@@ -67,6 +67,8 @@ pub struct Limits {
     pub least_request_cost: u64,
     /// A smaller piece of a saved result costs less to send, and gather with others, than to store.
     pub least_stored_bytes: usize,
+    /// A batch of no more rows than this shares a file with others. A larger one gets its own segments.
+    pub most_grouped_rows: u64,
 }
 
 /// These suit a machine of 4 GiB.
@@ -82,6 +84,7 @@ impl Default for Limits {
             reply_bytes: 1 << 20,
             least_request_cost: Self::EMBEDDED.least_request_cost,
             least_stored_bytes: Self::EMBEDDED.least_stored_bytes,
+            most_grouped_rows: 1000,
         }
     }
 }
@@ -101,6 +104,7 @@ impl Limits {
         reply_bytes: Self::PLENTY,
         least_request_cost: 100_000,
         least_stored_bytes: 64 << 10,
+        most_grouped_rows: 1000,
     };
 
     /// A larger machine has room for more records too.

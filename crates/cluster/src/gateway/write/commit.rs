@@ -3,36 +3,43 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use skyweave_error::{Error, Result};
+use skyweave_error::Result;
 use skyweave_ledger::{
-    Commit, Entry, Fingerprint, Fit, Group, Position, Seen, Segment, State, Target, Version,
+    Commit, Entry, Fingerprint, Fit, Group, Replacement, Seen, Segment, State, Target, Version,
     WriteError, columns_changed,
 };
 use skyweave_protocol::Ingest;
-use skyweave_store::{Epoch, StagingId};
-use tokio::sync::oneshot;
+use skyweave_store::Epoch;
 
+use super::group_matches::SharedPairs;
 use super::staging::{Fate, Staging};
 use crate::gateway::Gateway;
-use crate::roster::Roster;
 
 /// Nodes may fail during a renewal too. After so many, the sender had better begin again.
 const MOST_RENEWALS: usize = 3;
 
 /// Each time, another sender has changed the columns. After so many, this one had better begin again.
-const MOST_FITTINGS: usize = 100;
+pub(super) const MOST_FITTINGS: usize = 100;
 
 /// A batch, or a part of one, that the ledger has.
-pub(in crate::gateway) struct Stored {
+pub(super) struct Stored {
     /// A state that has it, or had.
-    pub(in crate::gateway) state: State,
+    pub(super) state: State,
     /// The first version that has it.
-    pub(in crate::gateway) version: Version,
-    pub(in crate::gateway) rows: u64,
+    pub(super) version: Version,
+    pub(super) rows: u64,
+    /// For each of its matches, the pairs that its group is finding. It is empty if it had no group.
+    pub(super) shared: Vec<SharedPairs>,
+}
+
+impl Stored {
+    pub(super) fn new(state: State, version: Version, rows: u64) -> Self {
+        Self { state, version, rows, shared: Vec::new() }
+    }
 }
 
 /// The commit of `ingest`, whose segments were staged in `epoch`, by either route.
-pub(in crate::gateway) fn commit_of(
+pub(super) fn commit_of(
     ingest: &Ingest,
     target: Target,
     fingerprint: Fingerprint,
@@ -57,7 +64,7 @@ pub(in crate::gateway) fn commit_of(
 }
 
 /// The keys that `ingest` replaces, in order and once each.
-pub(in crate::gateway) fn replaced_by(ingest: &Ingest) -> Vec<String> {
+pub(super) fn replaced_by(ingest: &Ingest) -> Vec<String> {
     BTreeSet::from_iter(&ingest.replaces).into_iter().cloned().collect()
 }
 
@@ -73,40 +80,19 @@ fn fit_in(state: &State, commit: &Commit, seen: &[Seen], may_evolve: bool) -> Re
     skyweave_batch::fit(&state.catalogs, commit, seen, may_evolve)
 }
 
-/// A commit that waits to share an entry.
-pub(super) struct Proposal {
-    since: Position,
-    commit: Commit,
-    verdict: oneshot::Sender<Result<(Version, State), WriteError>>,
-}
-
-fn forgotten() -> WriteError {
-    WriteError::InDoubt(Error::Unavailable("the log has moved on".into()))
-}
-
-async fn propose_together(roster: Arc<Roster>, proposals: Vec<Proposal>) {
-    let (commits, senders): (_, Vec<_>) =
-        proposals.into_iter().map(|of| ((of.since, of.commit), of.verdict)).unzip();
-    let name = StagingId::fresh();
-    let proposed = roster.propose(&Entry::Group(Group { name, commits })).await;
-    for (number, sender) in senders.into_iter().enumerate() {
-        let _ = sender.send(proposed.clone().and_then(|(_, state)| {
-            let verdict = state.verdicts_of(name).ok_or_else(forgotten)?[number].clone();
-            Ok((verdict.map_err(WriteError::Refused)?, state))
-        }));
-    }
-}
-
 impl Gateway {
-    async fn propose(&self, entry: Entry, since: Position) -> Result<(Version, State), WriteError> {
-        let Entry::Commit(commit) = entry else {
-            return self.roster.propose(&entry.since(since)).await;
-        };
-        let ((verdict, told), roster) = (oneshot::channel(), self.roster.clone());
-        let bytes = size_of_val(&*commit.segments);
-        let run = move |proposals| propose_together(roster.clone(), proposals);
-        self.writing.proposals.join((), (Proposal { since, commit, verdict }, bytes), run);
-        told.await.map_err(|_| forgotten())?
+    /// How `commit`, whose columns have `seen` such values, fits those of its catalog.
+    pub(super) async fn fit(
+        &self,
+        commit: &Commit,
+        seen: &[Seen],
+        may_evolve: bool,
+    ) -> Result<Fit> {
+        // A stale state may not refuse a batch.
+        match fit_in(&self.roster.ledger.known(), commit, seen, may_evolve) {
+            Err(_) => fit_in(&self.roster.latest().await?, commit, seen, may_evolve),
+            fit => fit,
+        }
     }
 
     /// Proposes a commit. Every follower checks it at its place in the log, where it is void unless
@@ -114,7 +100,7 @@ impl Gateway {
     ///
     /// It is void too if another batch has just changed the columns. The same segments are then
     /// fitted to the new columns and proposed again. Their columns have `seen` such values.
-    pub(in crate::gateway) async fn commit(
+    pub(super) async fn commit(
         &self,
         staging: &Arc<Staging>,
         mut commit: Commit,
@@ -123,14 +109,9 @@ impl Gateway {
     ) -> Result<Stored> {
         let (rows, mut fittings) = (commit.fingerprint.rows, 1);
         loop {
-            // A stale state may not refuse a batch.
-            let fit = match fit_in(&self.roster.ledger.known(), &commit, seen, may_evolve) {
-                Err(_) => fit_in(&self.roster.latest().await?, &commit, seen, may_evolve)?,
-                Ok(fit) => fit,
-            };
-            commit.fit = Some(fit);
+            commit.fit = Some(self.fit(&commit, seen, may_evolve).await?);
             let refusal = match self.publish(staging, Entry::Commit(commit.clone())).await {
-                Ok((version, state)) => return Ok(Stored { state, version, rows }),
+                Ok((version, state)) => return Ok(Stored::new(state, version, rows)),
                 Err(refusal) => refusal,
             };
             if fittings == MOST_FITTINGS || refusal != columns_changed(&commit.catalog) {
@@ -152,12 +133,13 @@ impl Gateway {
                 self.check_room_for_record().await?;
                 self.room_for_heading(commit)?
             }
+            Entry::Group(_) => self.check_room_for_record().await.map(|()| None)?,
             _ => None,
         };
         let (mut since, mut renewals, mut unsteady) = (staging.since, 0, Vec::new());
         loop {
             staging.meet(Fate::InDoubt);
-            let refusal = match self.propose(entry.clone(), since).await {
+            let refusal = match self.roster.propose(&entry.clone().since(since)).await {
                 Ok((version, state)) => {
                     staging.meet(Fate::Committed(state.position));
                     return Ok((version, state));
@@ -188,11 +170,13 @@ impl Gateway {
     }
 }
 
-/// The segments that a commit or a restore names.
+/// The segments that an entry brings.
 fn staged_by(entry: &Entry) -> Vec<Segment> {
     match entry {
         Entry::Commit(commit) => commit.segments.clone(),
         Entry::Restore(contents, _) => contents.segments().map(|(_, of)| of.clone()).collect(),
+        Entry::Group(group) => vec![group.log.clone()],
+        Entry::Flush(_, flushed) => flushed.new.clone(),
         _ => Vec::new(),
     }
 }
@@ -203,6 +187,10 @@ fn with_staged(entry: Entry, segments: Vec<Segment>) -> Entry {
         Entry::Commit(commit) => Entry::Commit(Commit { segments, ..commit }),
         Entry::Restore(contents, epoch) => {
             Entry::Restore(contents.map_segments(|place, _| segments[place].clone()), epoch)
+        }
+        Entry::Group(group) => Entry::Group(Group { log: segments[0].clone(), ..group }),
+        Entry::Flush(epoch, flushed) => {
+            Entry::Flush(epoch, Replacement { new: segments, ..flushed })
         }
         other => other,
     }

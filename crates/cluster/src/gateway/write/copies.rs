@@ -58,7 +58,7 @@ impl Copies {
 }
 
 /// Whom to ask first for the copies of a new segment of `cell`.
-pub(in crate::gateway) fn first_choice(
+pub(super) fn first_choice(
     cell: Cell,
     own: &[NodeId],
     members: &Members,
@@ -76,12 +76,7 @@ struct News {
 }
 
 impl Stager {
-    pub(in crate::gateway) fn is_suspect(
-        &self,
-        members: &Members,
-        node: NodeId,
-        patience: Patience,
-    ) -> bool {
+    pub(super) fn is_suspect(&self, members: &Members, node: NodeId, patience: Patience) -> bool {
         self.roster.peer(members, node).map_or(true, |peer| peer.is_suspect(patience))
     }
 

@@ -8,13 +8,16 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use skyweave_protocol::Priority;
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
-/// A group waits no longer than this for the one before, which may be stuck on a slow node.
-const LONGEST_WAIT: Duration = Duration::from_millis(25);
+/// With none, one, two, or more groups under way, the next leaves this long after the last one did.
+/// So a group that is stuck on a slow node holds up others only briefly, but when everything is
+/// slow, groups grow and there is less work for each item.
+const GAPS_MS: [u64; 4] = [0, 25, 100, 400];
 
 /// A full group leaves at once, so a sender who fills groups delays nobody else.
 const MOST_ITEMS: usize = 256;
@@ -27,7 +30,8 @@ pub(super) struct Gathering<Kind, Item>(Arc<Mutex<BTreeMap<Kind, Queue<Item>>>>)
 struct Queue<Item> {
     items: VecDeque<(Item, usize)>,
     bytes: usize,
-    has_filled: Arc<Notify>,
+    /// Tells that task that the queue has its first item, or has filled.
+    news: Arc<Notify>,
 }
 
 impl<Kind, Item> Default for Gathering<Kind, Item> {
@@ -36,7 +40,7 @@ impl<Kind, Item> Default for Gathering<Kind, Item> {
     }
 }
 
-impl<Kind: Ord + Clone + Send + 'static, Item: Send + 'static> Gathering<Kind, Item> {
+impl<Kind: Ord + Clone + Send + Sync + 'static, Item: Send + 'static> Gathering<Kind, Item> {
     /// Has `item`, which takes so many `bytes`, passed to `run` with others of its `kind`.
     /// That goes on even if the caller does not.
     pub(super) fn join<Run: Future<Output = ()> + Send + 'static>(
@@ -45,57 +49,73 @@ impl<Kind: Ord + Clone + Send + 'static, Item: Send + 'static> Gathering<Kind, I
         (item, bytes): (Item, usize),
         run: impl Fn(Vec<Item>) -> Run + Send + 'static,
     ) {
-        let has_filled = match self.0.lock().entry(kind.clone()) {
+        let news = match self.0.lock().entry(kind.clone()) {
             Entry::Occupied(queue) => return queue.into_mut().push(item, bytes),
             Entry::Vacant(none) => {
-                let (items, has_filled) = ([(item, bytes)].into(), Arc::default());
-                none.insert(Queue { items, bytes, has_filled }).has_filled.clone()
+                let (items, news) = ([(item, bytes)].into(), Arc::default());
+                none.insert(Queue { items, bytes, news }).news.clone()
             }
         };
-        let gathering = Self(self.0.clone());
-        Priority::current().runtime().spawn(async move {
-            while let Some((group, is_next_full)) = gathering.take(&kind) {
-                let running = tokio::spawn(run(group));
-                if !is_next_full {
-                    tokio::select! {
-                        biased;
-                        _ = running => {}
-                        () = has_filled.notified() => {}
-                        () = sleep(LONGEST_WAIT) => {}
-                    }
-                }
-            }
-        });
+        Priority::current().runtime().spawn(Self(self.0.clone()).send_off(kind, news, run));
     }
 
-    /// The next group, and whether the one after is full already. An empty queue is removed.
-    fn take(&self, kind: &Kind) -> Option<(Vec<Item>, bool)> {
-        let mut queues = self.0.lock();
-        let queue = queues.get_mut(kind)?;
-        let (mut group, before) = (Vec::new(), queue.bytes);
-        while group.len() < MOST_ITEMS
-            && before - queue.bytes < MOST_BYTES
-            && let Some((item, bytes)) = queue.items.pop_front()
-        {
-            queue.bytes -= bytes;
-            group.push(item);
+    /// Starts the groups of one queue, until it is empty and all have ended.
+    async fn send_off<Run: Future<Output = ()> + Send + 'static>(
+        self,
+        kind: Kind,
+        news: Arc<Notify>,
+        run: impl Fn(Vec<Item>) -> Run,
+    ) {
+        let (mut running, mut last_left) = (FuturesUnordered::new(), Instant::now());
+        loop {
+            let due =
+                last_left + Duration::from_millis(GAPS_MS[running.len().min(GAPS_MS.len() - 1)]);
+            let (is_due, is_waiting, group);
+            {
+                let mut queues = self.0.lock();
+                let Some(queue) = queues.get_mut(&kind) else { return };
+                (is_due, is_waiting) = (due <= Instant::now(), !queue.items.is_empty());
+                group = (is_waiting && (is_due || queue.is_full())).then(|| queue.take());
+                if !is_waiting && running.is_empty() {
+                    queues.remove(&kind);
+                    return;
+                }
+            }
+            if let Some(group) = group {
+                running.push(tokio::spawn(run(group)));
+                last_left = Instant::now();
+                continue;
+            }
+            tokio::select! {
+                biased;
+                Some(_) = running.next() => {}
+                () = news.notified() => {}
+                () = sleep_until(due), if is_waiting => {}
+            }
         }
-        if group.is_empty() {
-            queues.remove(kind);
-            return None;
-        }
-        Some((group, queue.is_full()))
     }
 }
 
 impl<Item> Queue<Item> {
     fn push(&mut self, item: Item, bytes: usize) {
-        let was_full = self.is_full();
         self.items.push_back((item, bytes));
         self.bytes += bytes;
-        if self.is_full() && !was_full {
-            self.has_filled.notify_one();
+        if self.items.len() == 1 || self.is_full() {
+            self.news.notify_one();
         }
+    }
+
+    /// As many of the first items as make a full group, or all.
+    fn take(&mut self) -> Vec<Item> {
+        let (mut group, before) = (Vec::new(), self.bytes);
+        while group.len() < MOST_ITEMS
+            && before - self.bytes < MOST_BYTES
+            && let Some((item, bytes)) = self.items.pop_front()
+        {
+            self.bytes -= bytes;
+            group.push(item);
+        }
+        group
     }
 
     fn is_full(&self) -> bool {
@@ -105,7 +125,7 @@ impl<Item> Queue<Item> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::Instant;
+    use tokio::time::sleep;
 
     use super::*;
 
@@ -134,6 +154,12 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_group_that_is_stuck_holds_up_the_next_only_briefly() {
         assert_eq!(departures(5000, &[0, 2, 4]).await, [(0, 1), (25, 2)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn groups_grow_when_all_are_slow() {
+        let times_ms = Vec::from_iter((0..50).map(|item| 1 + 10 * item));
+        assert_eq!(departures(5000, &times_ms).await, [(1, 1), (26, 2), (126, 10), (526, 37)]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -6,7 +6,7 @@ use skyweave_batch::Audit;
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Segment, State, Target, Version};
 use skyweave_protocol::{Brief, Handover, Ingest, Remainder, Seal, Visit, Voucher};
-use skyweave_sky::Cell;
+use skyweave_sky::{Cell, Radius};
 
 use super::commit::commit_of;
 use super::staging::Staging;
@@ -104,18 +104,22 @@ fn audit(brief: &Brief, vouchers: &[Voucher], seal: &Seal) -> Result<Audit> {
 }
 
 /// Whether the catalogs that the nodes matched have, at `version`, just what they had for the plan
-/// in the cells of `segments`. Margins commit with their rows, so no other cell can matter.
+/// in the cells of `segments`. Margins commit with their rows, so no other cell can matter, but
+/// for the rows of log segments, which have no margins.
 fn is_undisturbed(state: &State, brief: &Brief, version: Version, segments: &[Segment]) -> bool {
     let is_between = |other: Version| brief.planned < other && other <= version;
     let matches = brief.visit.matches.iter().zip(&brief.matched);
-    let mut names = matches.filter(|(_, matched)| matched.is_some()).map(|((name, _), _)| name);
+    let mut names = matches.filter(|(_, matched)| matched.is_some()).map(|(of, _)| of);
     let has_same_columns = |name: &str| {
         let catalog = state.catalogs.at(name, version);
         catalog.is_ok_and(|of| of.shapes.at(brief.planned) == of.shapes.at(version))
     };
-    let is_same = |name: &String| {
+    let is_same = |(name, radius): &(String, Radius)| {
         let Ok(right) = state.catalogs.at(name, version) else { return false };
-        let mut near = segments.iter().flat_map(|of| right.segments.overlapping(of.cell));
+        let mut near = segments.iter().flat_map(|of| {
+            let tail = right.segments.tail_near(of.cell, radius.angle());
+            right.segments.cut_overlapping(of.cell).chain(tail)
+        });
         right.created <= brief.planned
             && has_same_columns(name)
             && !right.retracted.values().any(|&retraction| is_between(retraction))

@@ -26,7 +26,7 @@ const MOST_BYTES_OF_LOADS: usize = 128 << 20;
 const BYTES_PER_CATALOG: usize = 4 << 10;
 
 /// Room for the columns of a catalog that is being proposed, until this is dropped.
-pub(in crate::gateway) struct HeadingRoom {
+pub(super) struct HeadingRoom {
     proposed_bytes: Arc<AtomicUsize>,
     bytes: usize,
 }
@@ -39,10 +39,7 @@ impl Drop for HeadingRoom {
 
 impl Gateway {
     /// Room for the catalog or the load that `commit` would begin, or the columns that it would change.
-    pub(in crate::gateway) fn room_for_heading(
-        &self,
-        commit: &Commit,
-    ) -> Result<Option<HeadingRoom>> {
+    pub(super) fn room_for_heading(&self, commit: &Commit) -> Result<Option<HeadingRoom>> {
         let Commit { catalog: name, key, part, target, fit, .. } = commit;
         let amendments = fit.iter().flat_map(|fit| fit.load.iter().chain(&fit.catalog));
         let amended: usize = amendments.flat_map(|of| of.layout.as_deref()).map(bytes_of).sum();

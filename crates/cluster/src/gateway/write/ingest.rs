@@ -11,13 +11,13 @@ use skyweave_sky::Radius;
 use super::commit::{Stored, commit_of, replaced_by};
 use super::receipt::catalog_for_batch;
 use super::reruns;
-use super::staging::Staging;
+use super::staging::{Staging, as_cut};
 use crate::gateway::Gateway;
 use crate::gateway::sorting::{Incoming, Sorted};
 use crate::turns::Asker;
 
 /// The rows of a part take the places from its index times this. No part has a trillion rows.
-pub(in crate::gateway) const PLACES_PER_PART: u64 = 1 << 40;
+pub(super) const PLACES_PER_PART: u64 = 1 << 40;
 
 const MOST_PARTS: u32 = 1 << 20;
 
@@ -38,6 +38,7 @@ impl Gateway {
         ingest: &Ingest,
         rows: Rows,
     ) -> Result<Acknowledgement> {
+        self.tidy_if_embedded(ingest).await;
         let mut arrival = self.arrive(self.pace(ingest).await?).await?;
         let stored = self.store(ingest, rows, &mut arrival.stopwatch).await?;
         self.acknowledge(ingest, stored, &[], arrival)
@@ -88,7 +89,7 @@ impl Gateway {
             stopwatch.lap("check");
             // No lease was held while the rows came, so the segments may have changed meanwhile.
             let state = self.roster.ledger.known();
-            return Ok(Stored { state, version, rows: fingerprint.rows });
+            return Ok(Stored::new(state, version, fingerprint.rows));
         }
         if ingest.must_repeat {
             return Err(conflict(&ingest.catalog, &ingest.key));
@@ -96,6 +97,12 @@ impl Gateway {
         let sorted = self.sort(incoming, &self.scratch).await?;
         self.check_rows_are_new(ingest, (sorted.fingerprint, &layout), &sorted.runs).await?;
         stopwatch.lap("sort");
+        let undeclared = if ingest.has_guessed_types { Seen::DECLARED } else { Seen::NOTHING };
+        let seen = Vec::from_iter(sorted.seen.iter().map(|seen| seen.without(undeclared)));
+        let grouped = self.commit_in_group((ingest, &target), (&sorted, &seen), stopwatch);
+        if let Some(stored) = grouped.await? {
+            return Ok(stored);
+        }
         // A slow sender may have taken any time.
         let state = self.roster.ledger.known();
         let staging = Staging::new(self.roster.lease(&state), state.position);
@@ -105,13 +112,11 @@ impl Gateway {
             .await?;
         let (cuts, state) = self.place_cuts(&sorted, cuts, state).await?;
         stopwatch.lap("cut");
-        let segments =
-            self.stager.stage(&staging, &cuts, overhead_bytes, &state, sorted.is_visit).await?;
+        let built = (overhead_bytes, as_cut as _);
+        let segments = self.stager.stage(&staging, &cuts, built, &state, sorted.is_visit).await?;
         self.confirm(&sorted).await?;
         stopwatch.lap("stage");
         let commit = commit_of(ingest, target, sorted.fingerprint, staging.lease.epoch, segments);
-        let undeclared = if ingest.has_guessed_types { Seen::DECLARED } else { Seen::NOTHING };
-        let seen = Vec::from_iter(sorted.seen.iter().map(|seen| seen.without(undeclared)));
         let stored = self.commit(&staging, commit, &seen, ingest.may_evolve).await?;
         stopwatch.lap("commit");
         Ok(stored)
@@ -173,7 +178,7 @@ impl Gateway {
     }
 
     /// Gives nodes to the cells of `cuts`, and cuts the batch again if those cells have split.
-    async fn place_cuts(
+    pub(super) async fn place_cuts(
         &self,
         sorted: &Sorted,
         mut cuts: Arc<Cuts>,
@@ -224,11 +229,7 @@ pub(in crate::gateway) fn check_names(catalog: &str, key: &str) -> Result<()> {
     Ok(())
 }
 
-pub(in crate::gateway) fn check_batch(
-    catalog: &str,
-    key: &str,
-    matches: &[(String, Radius)],
-) -> Result<()> {
+pub(super) fn check_batch(catalog: &str, key: &str, matches: &[(String, Radius)]) -> Result<()> {
     check_names(catalog, key)?;
     // The ledger and every gateway keep their names.
     const MOST_MATCHES: usize = 100;

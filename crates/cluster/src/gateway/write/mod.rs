@@ -1,12 +1,17 @@
 //! The write path: how a batch gets from a sender onto the nodes and into the ledger.
 //!
-//! A batch whose rows come through the gateway begins in [`ingest`]. One that goes straight to the
-//! nodes begins in [`orders`] and comes back in [`handover`]. Both end in [`commit`] and [`receipt`].
+//! A batch whose rows come through the gateway begins in [`ingest`]. If it is small, it is stored
+//! and committed with others in a [`group`], which is also [matched together](group_matches), and a
+//! [`flush`] later moves its rows to their cells. A visit that goes straight to the nodes begins in
+//! [`orders`] and comes back in [`handover`]. All end in [`commit`] and [`receipt`].
 
 mod commit;
 mod copies;
 mod eras;
+mod flush;
 mod gathering;
+mod group;
+mod group_matches;
 mod handover;
 mod headings;
 pub(super) mod ingest;
@@ -24,8 +29,8 @@ mod waits;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
-use self::commit::Proposal;
-use self::gathering::Gathering;
+use self::flush::Flushing;
+use self::group::Groups;
 use self::pacing::Pacing;
 use self::records::Records;
 use self::waits::Waits;
@@ -35,7 +40,8 @@ use crate::roster::Roster;
 /// What a gateway keeps in memory about the batches that it is taking.
 #[derive(Default)]
 pub(super) struct Writing {
-    proposals: Gathering<(), Proposal>,
+    groups: Groups,
+    flushing: Flushing,
     pacing: Pacing,
     records: Records,
     waits: Waits,

@@ -151,7 +151,17 @@ fn group<'a>(
         let fits = u64::from(home_rows) + u64::from(margin_rows) <= policy.rows_per_cell;
         let own = state.placement.nodes(cell).filter(|_| fits)?;
         let (id, (versions, shape, bytes, holders)) = (staging.segment(number), Default::default());
-        let segment = Segment { id, cell, versions, shape, home_rows, margin_rows, bytes, holders };
+        let segment = Segment {
+            id,
+            cell,
+            versions,
+            shape,
+            home_rows,
+            margin_rows,
+            bytes,
+            holders,
+            log: None,
+        };
         let stops = first_choice(cell, own, &state.members, is_suspect);
         groups.entry((own, stops)).or_default().push(segment);
     }

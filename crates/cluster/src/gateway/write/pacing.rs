@@ -24,14 +24,14 @@ const COUNT_EVERY: Duration = Duration::from_millis(500);
 const REST_PER_COUNT: u32 = 20;
 
 #[derive(Default)]
-pub(in crate::gateway) struct Pacing {
+pub(super) struct Pacing {
     counted: Mutex<Option<Arc<Debt>>>,
     /// For each name, the small segments that this gateway is staging or committing.
     arriving: Mutex<BTreeMap<String, usize>>,
 }
 
 /// A batch's small segments count as owed until this is dropped, by when the ledger knows of them.
-pub(in crate::gateway) struct Credit<'a> {
+pub(super) struct Credit<'a> {
     pacing: &'a Pacing,
     name: &'a str,
     small: usize,
@@ -82,6 +82,8 @@ impl Gateway {
             let Ok((debt, cost)) = self.workers.costed_in_background(count).await else { continue };
             metrics::gauge!("skyweave_unmerged_segments").set(debt.unmerged() as f64);
             metrics::gauge!("skyweave_scattered_segments").set(debt.scattered() as f64);
+            metrics::gauge!("skyweave_tail_segments").set(debt.tails().0 as f64);
+            metrics::gauge!("skyweave_tail_bytes").set(debt.tails().1 as f64);
             metrics::gauge!("skyweave_slowed_catalogs").set(debt.slowed().count() as f64);
             (*self.writing.pacing.counted.lock(), took) = (Some(Arc::new(debt)), cost);
         }
@@ -89,7 +91,7 @@ impl Gateway {
 
     /// Holds a batch back, or refuses it, if its catalog is behind with merging. Says how long its
     /// sender has then waited. This comes before the batch takes a place that others may need.
-    pub(in crate::gateway) async fn pace(&self, ingest: &Ingest) -> Result<Duration> {
+    pub(super) async fn pace(&self, ingest: &Ingest) -> Result<Duration> {
         let state = self.roster.ledger.known();
         let (standing, _) = self.writing.pacing.reserve(&state, &ingest.catalog, 0);
         let slowing = standing.map_or(0.0, Standing::slowing);
@@ -104,7 +106,7 @@ impl Gateway {
     }
 
     /// Allows a batch to add segments for these cells and of these sizes, or refuses it.
-    pub(in crate::gateway) async fn grant_credit<'a>(
+    pub(super) async fn grant_credit<'a>(
         &'a self,
         ingest: &'a Ingest,
         segments: impl Iterator<Item = (Cell, u64)>,
@@ -117,12 +119,7 @@ impl Gateway {
     }
 
     /// Whether a visit would be taken as things stand, if it `added` so much.
-    pub(in crate::gateway) fn has_credit(
-        &self,
-        state: &State,
-        name: &str,
-        added: Addition,
-    ) -> bool {
+    pub(super) fn has_credit(&self, state: &State, name: &str, added: Addition) -> bool {
         let (standing, _) = self.writing.pacing.reserve(state, name, 0);
         standing.is_none_or(|standing| refusal(standing, name, added).is_none())
     }

@@ -3,18 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::ready;
+use arrow::array::RecordBatch;
+use futures::future::{FutureExt, ready};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{Batch, Catalog, Load, State, Version};
-use skyweave_protocol::{
-    Acknowledgement, Ingest, Matches, Receipt, Reply, Sequel, Stopwatch, Timings,
-};
+use skyweave_protocol::{Acknowledgement, Ingest, Matches, Receipt, Sequel, Stopwatch, Timings};
 use skyweave_query::{Plan, Task};
 use skyweave_sky::{Cell, Radius};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::commit::Stored;
+use super::group_matches::SharedPairs;
 use super::waits::Wait;
 use crate::gateway::Gateway;
 use crate::gateway::sharing::Ticket;
@@ -23,28 +23,28 @@ use crate::gateway::sharing::Ticket;
 const CATALOGS_AT_ONCE: usize = 4;
 
 /// For each of a batch's matches, the cells whose left rows' pairs its sender has already, in order.
-pub(in crate::gateway) type Settled<'a> = &'a [&'a [Cell]];
+pub(super) type Settled<'a> = &'a [&'a [Cell]];
 
 /// A call that brings a batch, from its arrival until the last of its pairs has been read.
-pub(in crate::gateway) struct Arrival {
-    pub(in crate::gateway) stopwatch: Stopwatch,
+pub(super) struct Arrival {
+    pub(super) stopwatch: Stopwatch,
     wait: Wait,
     place: OwnedSemaphorePermit,
 }
 
 impl Gateway {
     /// Admits a batch whose sender has `waited` for some time already.
-    pub(in crate::gateway) async fn arrive(&self, waited: Duration) -> Result<Arrival> {
+    pub(super) async fn arrive(&self, waited: Duration) -> Result<Arrival> {
         let wait = Wait::begin(waited);
         let place = self.admit().await?;
         Ok(Arrival { stopwatch: Stopwatch::start(), wait, place })
     }
 
     /// Acknowledges a batch that is stored. Its pairs follow, but for those that are `settled`.
-    pub(in crate::gateway) fn acknowledge(
+    pub(super) fn acknowledge(
         self: &Arc<Self>,
         ingest: &Ingest,
-        stored: Stored,
+        mut stored: Stored,
         settled: Settled<'_>,
         Arrival { mut stopwatch, wait, place }: Arrival,
     ) -> Result<Acknowledgement> {
@@ -52,10 +52,15 @@ impl Gateway {
         let receipt =
             Receipt { era: self.era(&stored.state), ..with_digest(receipt, &stored.state) };
         let ticket = self.desk.issue_for_receipt();
+        let mut shared = std::mem::take(&mut stored.shared).into_iter();
         let pairs = |(number, plan)| {
-            let settled = settled.get(number).copied().unwrap_or_default();
-            let replies = self.find_pairs(plan, &stored.state, settled, ticket.clone());
-            replies.map_ok(move |reply| Sequel::Pairs(number, reply.batches))
+            let (settled, state) =
+                (settled.get(number).copied().unwrap_or_default(), &stored.state);
+            let batches = match shared.next() {
+                Some(shared) => self.await_pairs(shared, plan, state, ticket.clone()),
+                None => self.find_pairs(plan, state, settled, ticket.clone()),
+            };
+            batches.map_ok(move |batches| Sequel::Pairs(number, batches))
         };
         let pairs: Vec<_> = plans.into_iter().enumerate().map(pairs).collect();
         let pairs = stream::iter(pairs).flatten_unordered(CATALOGS_AT_ONCE);
@@ -74,6 +79,28 @@ impl Gateway {
         Ok(Acknowledgement { receipt, rest: rest.map_err(although_stored).boxed() })
     }
 
+    /// The answer to `plan`, from the batch's group if that finds it.
+    fn await_pairs(
+        self: &Arc<Self>,
+        shared: SharedPairs,
+        plan: Plan,
+        state: &State,
+        ticket: Arc<Ticket>,
+    ) -> BoxStream<'static, Result<Vec<RecordBatch>>> {
+        let (gateway, lease, state) = (self.clone(), self.roster.lease(state), state.clone());
+        let pairs = async move {
+            let _until_planned = lease;
+            match shared.await {
+                Ok(pairs) => stream::iter((pairs.num_rows() > 0).then(|| Ok(vec![pairs]))).boxed(),
+                Err(_) => {
+                    metrics::counter!("skyweave_matches_alone_total").increment(1);
+                    gateway.find_pairs(plan, &state, &[], ticket)
+                }
+            }
+        };
+        pairs.flatten_stream().boxed()
+    }
+
     /// The answer to `plan`, without the pairs of the left rows in the `settled` cells.
     fn find_pairs(
         self: &Arc<Self>,
@@ -81,7 +108,7 @@ impl Gateway {
         state: &State,
         settled: &[Cell],
         ticket: Arc<Ticket>,
-    ) -> BoxStream<'static, Result<Reply>> {
+    ) -> BoxStream<'static, Result<Vec<RecordBatch>>> {
         // Another attempt may have committed the batch, and cut it less finely.
         settled.iter().for_each(|&cell| plan.tiling.refine_to(cell));
         let is_settled = |cell: Cell| {
@@ -90,7 +117,7 @@ impl Gateway {
         };
         let cells = plan.cells_but(is_settled);
         let replies = self.dispatch(self.job(plan, state, ticket), cells);
-        replies.try_filter(|reply| ready(reply.rows > 0)).boxed()
+        replies.try_filter(|reply| ready(reply.rows > 0)).map_ok(|reply| reply.batches).boxed()
     }
 }
 
@@ -120,7 +147,7 @@ fn with_digest(receipt: Receipt, state: &State) -> Receipt {
 /// The receipt for an ingest that has been stored, and a plan for each of its matches.
 fn receipt_of(ingest: &Ingest, stored: &Stored) -> Result<(Receipt, Vec<Plan>)> {
     let Ingest { catalog: name, key, matches, part, .. } = ingest;
-    let &Stored { ref state, version, rows } = stored;
+    let &Stored { ref state, version, rows, .. } = stored;
     // A part is older than the catalog that its load goes on to create.
     let later = || part.and(state.catalogs.get(name));
     let catalog = state.catalogs.at(name, version).ok().or_else(later);

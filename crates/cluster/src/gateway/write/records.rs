@@ -6,12 +6,12 @@
 
 use parking_lot::Mutex;
 use skyweave_error::{Result, invalid};
-use skyweave_ledger::{Batch, Catalogs, Load, Position};
+use skyweave_ledger::{Batch, Catalogs, Load};
 
 use crate::gateway::Gateway;
 
-/// The records are counted again after one entry of the ledger for so much of their limit. At the
-/// usual limit that is 2,048 entries, which can add only some tens of megabytes.
+/// The records are counted again after one entry or version for so much of their limit. At the
+/// usual limit that is 2,048 of them, which can add only some tens of megabytes.
 const BYTES_PER_UNCOUNTED_ENTRY: usize = 512 << 10;
 
 /// What a key or a name takes besides its text.
@@ -27,31 +27,33 @@ const BYTES_PER_EVENT: usize = 80;
 /// record that is mostly text or fingerprints, and hardly shrinks when written, counts so many times.
 const COPIES_WHILE_WRITTEN: usize = 3;
 
-/// The last count: where the ledger stood, and how many bytes there were.
+/// The last count: how many entries and versions the ledger had, and how many bytes there were.
 #[derive(Default)]
-pub(in crate::gateway) struct Records(Mutex<Option<(Position, usize)>>);
+pub(super) struct Records(Mutex<Option<(u64, usize)>>);
 
 impl Gateway {
     /// Succeeds if there is room for the record of another batch.
-    pub(in crate::gateway) async fn check_room_for_record(&self) -> Result<()> {
+    pub(super) async fn check_room_for_record(&self) -> Result<()> {
         let (most, state) = (self.settings.limits.most_record_bytes(), self.roster.ledger.known());
-        let is_fresh = |&(counted_at, bytes): &(Position, usize)| {
+        // One entry may bring a whole group of records.
+        let now = state.position.0 + state.version().0;
+        let is_fresh = |&(counted_at, bytes): &(u64, usize)| {
             let uncounted = if bytes < most { most / BYTES_PER_UNCOUNTED_ENTRY } else { 0 };
-            state.position.0.saturating_sub(counted_at.0) <= uncounted as u64
+            now.saturating_sub(counted_at) <= uncounted as u64
         };
         let known = {
             let mut last = self.writing.records.0.lock();
             let known = last.filter(is_fresh);
             // Until the new count is made, other commits go by the old one.
-            last.iter_mut().filter(|_| known.is_none()).for_each(|last| last.0 = state.position);
+            last.iter_mut().filter(|_| known.is_none()).for_each(|last| last.0 = now);
             known
         };
         let bytes = match known {
             Some((_, bytes)) => bytes,
             None => {
-                let (position, catalogs) = (state.position, state.catalogs);
+                let catalogs = state.catalogs;
                 let bytes = self.workers.blocking(move || Ok(bytes_of_all(&catalogs))).await?;
-                self.writing.records.0.lock().insert((position, bytes)).1
+                self.writing.records.0.lock().insert((now, bytes)).1
             }
         };
         if bytes >= most {

@@ -20,7 +20,7 @@ const GROUPS_AT_ONCE: usize = 4;
 impl Stager {
     /// The same `segments`, whose copies were confirmed after position `since`, with holders that
     /// count as of `state`. The `unsteady` nodes get no copy, unless no others will do.
-    pub(in crate::gateway) async fn renew(
+    pub(super) async fn renew(
         &self,
         staging: &Arc<Staging>,
         mut segments: Vec<Segment>,

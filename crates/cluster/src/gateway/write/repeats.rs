@@ -19,7 +19,7 @@ use crate::gateway::backup::READS_AT_ONCE;
 impl Gateway {
     /// Whether the rows that were `noted` under this key have structures, and now hash to what was
     /// `sent`. The key may have gone to other rows since, if the catalog was dropped and made anew.
-    pub(in crate::gateway) async fn is_stored_as(
+    pub(super) async fn is_stored_as(
         &self,
         Ingest { catalog, key, part, .. }: &Ingest,
         noted: Fingerprint,
@@ -35,6 +35,10 @@ impl Gateway {
         let Some((owner, mut segments)) = state.catalogs.segments_under(catalog, key) else {
             return Ok(false);
         };
+        // No batch that was hashed in the old way is in a log segment.
+        if segments.iter().any(|segment| segment.log.is_some()) {
+            return Ok(false);
+        }
         // Every batch that was hashed in the old way has the catalog's first columns.
         let layout = owner.shapes.get(Shape::default(), owner.layout);
         if state.catalogs.earlier_layout(catalog, key, *part) != Some(layout) {

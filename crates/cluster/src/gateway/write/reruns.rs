@@ -15,7 +15,7 @@ use skyweave_protocol::Ingest;
 use crate::gateway::Gateway;
 
 /// Refuses a run whose key was used before it began, which takes no look at its rows.
-pub(in crate::gateway) fn check_key(state: &State, ingest: &Ingest) -> Result<()> {
+pub(super) fn check_key(state: &State, ingest: &Ingest) -> Result<()> {
     let Some(catalog) = state.catalogs.get(&ingest.catalog).filter(|_| ingest.must_be_new) else {
         return Ok(());
     };

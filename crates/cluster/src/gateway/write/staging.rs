@@ -28,25 +28,33 @@ const COPIES_ON_THE_WIRE: usize = 7;
 /// Segments that are named in one staging, and their rows.
 pub(in crate::gateway) type Group = Vec<(Segment, RecordBatch)>;
 
+/// Completes a segment and its rows, once they have been cut.
+pub(super) type Finish = fn(Segment, RecordBatch) -> Result<(Segment, RecordBatch)>;
+
+/// Leaves the rows as they are. A cut only estimates its size, and the steward budgets by this.
+pub(super) fn as_cut(segment: Segment, rows: RecordBatch) -> Result<(Segment, RecordBatch)> {
+    Ok((Segment { bytes: batch_bytes(&rows) as u64, ..segment }, rows))
+}
+
 /// One attempt to store a batch. Unless a commit may name them, its segments go when it does.
 pub(in crate::gateway) struct Staging {
     pub(in crate::gateway) id: StagingId,
     pub(in crate::gateway) lease: Lease,
     /// The ledger had reached this before any of its copies was confirmed.
     pub(in crate::gateway) since: Position,
-    pub(in crate::gateway) settlement: Arc<Settlement>,
+    pub(super) settlement: Arc<Settlement>,
 }
 
 /// Tells the nodes what became of a staging, when it is dropped. A request to a node may keep this
 /// for as long as that node is stuck, so the lease is no part of it.
-pub(in crate::gateway) struct Settlement {
+pub(super) struct Settlement {
     id: StagingId,
     peers: Mutex<BTreeMap<NodeId, NodePeer>>,
     fate: Mutex<Fate>,
 }
 
 #[derive(Clone, Copy)]
-pub(in crate::gateway) enum Fate {
+pub(super) enum Fate {
     /// No commit has been sent, or the ledger has shown it to be void.
     Garbage,
     /// A commit has been sent. Age proves nothing, so the segments stay until the fence settles it.
@@ -68,7 +76,7 @@ impl Staging {
         self.settlement.peers.lock().insert(node, peer.clone());
     }
 
-    pub(in crate::gateway) fn meet(&self, fate: Fate) {
+    pub(super) fn meet(&self, fate: Fate) {
         *self.settlement.fate.lock() = fate;
     }
 }
@@ -86,12 +94,12 @@ impl Drop for Settlement {
 
 impl Stager {
     /// Stages every segment of `cuts`, whose cells `state` has placed, and says where each is.
-    /// Each takes `overhead_bytes` of memory besides its values.
-    pub(in crate::gateway) async fn stage(
+    /// Each takes `overhead_bytes` of memory besides its values, and is stored as `finish` leaves it.
+    pub(super) async fn stage(
         &self,
         staging: &Arc<Staging>,
         cuts: &Arc<Cuts>,
-        overhead_bytes: usize,
+        (overhead_bytes, finish): (usize, Finish),
         state: &State,
         is_visit: bool,
     ) -> Result<Vec<Segment>> {
@@ -101,9 +109,7 @@ impl Stager {
             let build = move |number: usize| {
                 let segment =
                     cuts.cuts[number].as_segment(id.segment(number as u32), Holders::new());
-                // A cut only estimates its size, and the steward budgets by this.
-                let rows = cuts.segment(number)?;
-                Ok((Segment { bytes: batch_bytes(&rows) as u64, ..segment }, rows))
+                finish(segment, cuts.segment(number)?)
             };
             Ok((bytes, move || group.map(build).collect()))
         };
@@ -145,7 +151,8 @@ impl Stager {
         groups.and_then(begin).try_buffer_unordered(at_once).try_concat().await
     }
 
-    async fn stage_group(
+    /// Stages segments that are in memory already, with one request to each node.
+    pub(super) async fn stage_group(
         &self,
         staging: &Arc<Staging>,
         group: Group,

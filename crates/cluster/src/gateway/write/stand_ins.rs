@@ -7,15 +7,15 @@ use skyweave_sky::Cell;
 const SPARES: usize = 2;
 
 /// Nodes of the stops' pod, whose links are warm. No node is named twice.
-pub(in crate::gateway) struct StandIns {
+pub(super) struct StandIns {
     /// In racks apart from the stops and from one another.
-    pub(in crate::gateway) spares: Nodes,
+    pub(super) spares: Nodes,
     /// Only if those are too few: for each stop, another node of its rack.
-    pub(in crate::gateway) rack_mates: Vec<Option<NodeId>>,
+    pub(super) rack_mates: Vec<Option<NodeId>>,
 }
 
 impl StandIns {
-    pub(in crate::gateway) fn choose(
+    pub(super) fn choose(
         cell: Cell,
         stops: &[NodeId],
         members: &Members,

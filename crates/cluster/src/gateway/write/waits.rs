@@ -13,24 +13,24 @@ const REPORT_EVERY: Duration = Duration::from_secs(2);
 
 /// The waits that this gateway has seen, and the ledger has not.
 #[derive(Default)]
-pub(in crate::gateway) struct Waits(Mutex<Vec<(Version, Duration)>>);
+pub(super) struct Waits(Mutex<Vec<(Version, Duration)>>);
 
 /// A sender's wait that has not ended yet.
-pub(in crate::gateway) struct Wait {
+pub(super) struct Wait {
     before: Duration,
     arrived: Instant,
 }
 
 impl Wait {
     /// That of a batch which arrives now, and had waited `before` that.
-    pub(in crate::gateway) fn begin(before: Duration) -> Self {
+    pub(super) fn begin(before: Duration) -> Self {
         Self { before, arrived: Instant::now() }
     }
 }
 
 impl Waits {
     /// Notes that the batch of `version` has had its last pair.
-    pub(in crate::gateway) fn end(&self, Wait { before, arrived }: Wait, version: Version) {
+    pub(super) fn end(&self, Wait { before, arrived }: Wait, version: Version) {
         self.note(version, before.saturating_add(arrived.elapsed()));
     }
 

@@ -15,7 +15,7 @@ use skyweave_sky::{Cell, TilingPolicy};
 use tokio::time::Instant;
 
 pub(super) use self::rearrange::{Mood, rearrange};
-pub(super) use self::recut::{Rewrite, Rewrites, Urgency, is_untidy, recut};
+pub(super) use self::recut::{Rewrite, Rewrites, Urgency, is_untidy, is_worth_merging, recut};
 pub(super) use self::repair::{Mend, out_of_reach, repair};
 use super::Upkeep;
 use crate::census::Census;

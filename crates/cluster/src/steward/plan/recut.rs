@@ -24,6 +24,12 @@ const ORDERS_PER_STEP: u8 = 3;
 /// An embedded store is merged as it opens, once that would rid it of this many segments.
 const UNTIDY_SEGMENTS: usize = 256;
 
+/// One that is taking batches is merged sooner, for each of their matches opens the small segments.
+const UNTIDY_SEGMENTS_IN_USE: usize = 32;
+
+/// What is replaced meanwhile stays on the disk, so larger segments are left for the next opening.
+const LARGEST_MERGED_IN_USE: u64 = 4 << 20;
+
 /// A node with this many segments waiting spends more on naming and opening them than on merging.
 /// A whole night that is left unmerged gives a node of a small cluster about half as many.
 const MOST_WAITING: usize = 20_000;
@@ -51,6 +57,8 @@ pub(in crate::steward) struct Scope {
     pub(in crate::steward) divides: bool,
     /// The most rewrites for any node.
     pub(in crate::steward) per_node: usize,
+    /// If this is set, only the smaller segments of the catalog that was created then are merged.
+    pub(in crate::steward) only: Option<Version>,
 }
 
 /// Why the steward is merging.
@@ -63,6 +71,8 @@ pub(in crate::steward) enum Urgency {
     BesideRepair,
     /// Nobody else is using the store, so no cell is about to get more rows.
     Tidying,
+    /// An embedded store is taking batches for the catalog that was created at this version.
+    InUse(Version),
 }
 
 impl Urgency {
@@ -70,9 +80,10 @@ impl Urgency {
         let (settled, divides) = match self {
             Self::Usual => (a_round_ago, true),
             Self::BesideRepair => (Version(0), false),
-            Self::Tidying => (Version(u64::MAX), false),
+            Self::Tidying | Self::InUse(_) => (Version(u64::MAX), false),
         };
-        Scope { settled, divides, per_node }
+        let only = if let Self::InUse(catalog) = self { Some(catalog) } else { None };
+        Scope { settled, divides, per_node, only }
     }
 }
 
@@ -90,7 +101,7 @@ pub(in crate::steward) fn recut(scene: &Scene, scope: Scope, staging: StagingId)
     let debt = Debt::count(state, &scene.upkeep);
     let is_pressing = |owner: Owner<'_>| debt.is_pressing(owner.name);
     let mut candidates = Vec::new();
-    for of_cell in by_cell(state, |segment| scene.can_rewrite(segment)) {
+    for of_cell in by_cell(state, scope.only, |segment| scene.can_rewrite(segment)) {
         let OfCell { owner, ref segments, .. } = of_cell;
         let is_live = owner.catalog.is_some_and(|catalog| catalog.dropped.is_none());
         if scope.divides && is_live && state.tiling.is_split(segments[0].cell) {
@@ -202,9 +213,17 @@ fn behind<'a>(state: &State, waiting: impl Iterator<Item = &'a [&'a Segment]>) -
 
 /// Whether a store has enough to merge or to free to be worth a pause.
 pub(in crate::steward) fn is_untidy(state: &State) -> bool {
-    let merged = by_cell(state, |_| true).map(|of_cell| of_cell.mergeable().len());
-    state.has_retired()
-        || merged.filter(|&count| count >= FEWEST_MERGED).sum::<usize>() >= UNTIDY_SEGMENTS
+    state.has_retired() || mergeable_segments(state, None) >= UNTIDY_SEGMENTS
+}
+
+/// Whether a catalog that is taking batches has enough to merge to hold one of them up.
+pub(in crate::steward) fn is_worth_merging(state: &State, catalog: Version) -> bool {
+    mergeable_segments(state, Some(catalog)) >= UNTIDY_SEGMENTS_IN_USE
+}
+
+fn mergeable_segments(state: &State, only: Option<Version>) -> usize {
+    let merged = by_cell(state, only, |_| true).map(|of_cell| of_cell.mergeable().len());
+    merged.filter(|&count| count >= FEWEST_MERGED).sum()
 }
 
 /// The segments that a catalog or a load has for one cell, the smallest first.
@@ -215,14 +234,18 @@ struct OfCell<'a> {
     segments: Vec<&'a Segment>,
 }
 
-/// The segments that `will_do`, by catalog or load and by cell.
+/// The segments that `will_do`, by catalog or load and by cell. See [`Scope::only`].
 fn by_cell<'a>(
     state: &'a State,
+    only: Option<Version>,
     will_do: impl Fn(&Segment) -> bool + Copy + 'a,
 ) -> impl Iterator<Item = OfCell<'a>> {
-    cut_by_the_tiling(state).flat_map(move |owner| {
+    let will_do =
+        move |of: &Segment| (only.is_none() || of.bytes <= LARGEST_MERGED_IN_USE) && will_do(of);
+    let is_meant = move |owner: &Owner<'_>| only.is_none_or(|created| owner.created == created);
+    cut_by_the_tiling(state).filter(is_meant).flat_map(move |owner| {
         let overhead_bytes = owner.layout.overhead_bytes();
-        let mut all = owner.segments.iter().filter(move |segment| will_do(segment)).peekable();
+        let mut all = owner.segments.cut().filter(move |segment| will_do(segment)).peekable();
         std::iter::from_fn(move || {
             let cell = all.peek()?.cell;
             let same = std::iter::from_fn(|| all.next_if(|segment| segment.cell == cell));

@@ -72,6 +72,7 @@ impl Scene {
             let holders = own.map(|&node| self.state.members.holder(node)).collect();
             let (id, versions) = (staging.segment(number), Versions::default());
             Segment {
+                log: None,
                 id,
                 cell,
                 versions,
@@ -110,7 +111,7 @@ impl Scene {
 }
 
 fn rewrites(scene: &Scene, settled: u64) -> Vec<Rewrite> {
-    let scope = Scope { settled: Version(settled), divides: true, per_node: 9 };
+    let scope = Scope { settled: Version(settled), divides: true, per_node: 9, only: None };
     recut(scene, scope, StagingId::fresh()).all
 }
 
@@ -241,7 +242,7 @@ fn nodes_that_are_far_behind_with_merges_are_relieved_though_their_cells_keep_sp
     let own = scene.state.placement.nodes(cell(7)).unwrap().clone();
     let cells = Vec::from_iter((7 << 6..8 << 6).map(|index| Cell::new(5, index).unwrap()));
     let behind = |scene: &Scene| {
-        let scope = Scope { settled: Version(0), divides: true, per_node: 9 };
+        let scope = Scope { settled: Version(0), divides: true, per_node: 9, only: None };
         BTreeSet::from_iter(recut(scene, scope, StagingId::fresh()).behind)
     };
     (0..300).for_each(|_| scene.commit(cells.iter().copied(), 100));

@@ -1,0 +1,183 @@
+//! Storing and committing concurrent small batches together.
+//!
+//! A small batch costs far more in files, syncs, calls and entries than in rows. So those of one
+//! catalog share a [log segment](skyweave_ledger::Logged) and an entry. Each is checked before it
+//! joins, and has its own verdict, so a bad one fails alone. A batch joins only once its last row
+//! has come, so no group waits for a sender.
+
+use std::sync::Arc;
+
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::UInt64Type;
+use skyweave_batch::{Run, log_of};
+use skyweave_error::{Error, Result};
+use skyweave_ledger::{
+    Commit, Entry, Footprint, Group, Layout, Seen, Segment, Shape, State, Target, Verdicts,
+    Version, columns_changed,
+};
+use skyweave_protocol::{Ingest, Priority, Stopwatch};
+use skyweave_sky::Cell;
+use skyweave_store::{Epoch, SegmentId, fresh_id};
+use tokio::sync::oneshot;
+
+use super::commit::{MOST_FITTINGS, Stored, commit_of};
+use super::gathering::Gathering;
+use super::group_matches::GroupMatches;
+use super::staging::Staging;
+use crate::gateway::Gateway;
+use crate::gateway::sorting::Sorted;
+
+/// A larger batch is worth segments of its own, and its rows are then written only once.
+const MOST_BYTES: usize = 1 << 20;
+
+/// The batches that wait for a group, by their catalog, their columns and whether they are urgent.
+pub(super) type Groups = Gathering<(Version, Shape, bool), Member>;
+
+/// A batch in a group.
+pub(super) struct Member {
+    commit: Commit,
+    footprint: Vec<Cell>,
+    runs: Vec<Run>,
+    stopwatch: Stopwatch,
+    verdict: oneshot::Sender<(Result<Stored>, Stopwatch)>,
+}
+
+/// The size and the footprint of a batch, if it is small enough for a group.
+fn size_if_small(sorted: &Sorted, most_rows: u64) -> Option<(usize, Vec<Cell>)> {
+    if !(1..=most_rows).contains(&sorted.fingerprint.rows) {
+        return None;
+    }
+    let runs: Vec<_> = sorted.runs.iter().map(Run::in_memory).collect::<Option<_>>()?;
+    let bytes = runs.iter().map(|(bytes, _)| bytes).sum();
+    let footprint = Footprint::of(runs.iter().flat_map(|(_, keys)| keys.iter().copied()));
+    (bytes <= MOST_BYTES && footprint.is_compact()).then(|| (bytes, footprint.for_batch()))
+}
+
+impl Gateway {
+    /// Commits a batch in a group. None if it must be stored by itself, because it is large or a
+    /// part, or creates its catalog or changes the columns. They have `seen` such values.
+    pub(super) async fn commit_in_group(
+        self: &Arc<Self>,
+        (ingest, target): (&Ingest, &Target),
+        (sorted, seen): (&Sorted, &[Seen]),
+        stopwatch: &mut Stopwatch,
+    ) -> Result<Option<Stored>> {
+        let (&Target::Existing(created, judged_at), None) = (target, ingest.part) else {
+            return Ok(None);
+        };
+        let Some((bytes, footprint)) =
+            size_if_small(sorted, self.settings.limits.most_grouped_rows)
+        else {
+            return Ok(None);
+        };
+        let _credit = self.grant_credit(ingest, [(footprint[0], 0)].into_iter()).await?;
+        let mut commit =
+            commit_of(ingest, target.clone(), sorted.fingerprint, Epoch::default(), Vec::new());
+        for _ in 0..MOST_FITTINGS {
+            let fit = self.fit(&commit, seen, ingest.may_evolve).await?;
+            let changes_columns = fit.load.iter().chain(&fit.catalog).any(|of| of.layout.is_some());
+            let catalogs = self.roster.ledger.known().catalogs;
+            let catalog = catalogs.get(&ingest.catalog).filter(|of| of.created == created);
+            let Some(catalog) = catalog.filter(|_| !changes_columns) else { return Ok(None) };
+            commit.fit = Some(fit);
+
+            let (verdict, told) = oneshot::channel();
+            let member = Member {
+                commit: commit.clone(),
+                footprint: footprint.clone(),
+                runs: sorted.runs.clone(),
+                stopwatch: std::mem::replace(stopwatch, Stopwatch::start()),
+                verdict,
+            };
+            let kind =
+                (created, catalog.shapes.at(judged_at), Priority::current() == Priority::High);
+            let (gateway, layout) = (self.clone(), catalog.layout_at(judged_at).clone());
+            let run = move |members| gateway.clone().run_group(layout.clone(), members);
+            self.writing.groups.join(kind, (member, bytes), run);
+            let stored;
+            (stored, *stopwatch) = told.await.map_err(|_| in_doubt())?;
+            match stored {
+                Err(refusal) if refusal == columns_changed(&ingest.catalog) => {}
+                stored => return stored.map(Some),
+            }
+        }
+        Err(columns_changed(&ingest.catalog))
+    }
+
+    /// Stores and commits a group, tells each of its batches what became of it, and matches them.
+    async fn run_group(self: Arc<Self>, layout: Arc<Layout>, mut members: Vec<Member>) {
+        members.retain(|member| !member.verdict.is_closed());
+        if members.is_empty() {
+            return;
+        }
+        metrics::counter!("skyweave_groups_total").increment(1);
+        metrics::counter!("skyweave_grouped_batches_total").increment(members.len() as u64);
+        let (rows, state, Verdicts { each, numbering }) =
+            match self.commit_group(&layout, &mut members).await {
+                Ok(committed) => committed,
+                Err(error) => {
+                    for Member { verdict, stopwatch, .. } in members {
+                        let _ = verdict.send((Err(error.clone()), stopwatch));
+                    }
+                    return;
+                }
+            };
+        let mut matches = GroupMatches::new(&members[0].commit.catalog, &rows, &layout, numbering);
+        for ((number, member), verdict) in (0..).zip(members).zip(each) {
+            let stored = verdict.map(|version| Stored {
+                shared: matches.add(number, &member.commit),
+                ..Stored::new(state.clone(), version, member.commit.fingerprint.rows)
+            });
+            let _ = member.verdict.send((stored, member.stopwatch));
+        }
+        drop(rows);
+        self.match_group(matches, &state).await;
+    }
+
+    /// The rows of the log segment, a state that has the group, and what became of its batches.
+    /// An error is the verdict on all of them.
+    async fn commit_group(
+        self: &Arc<Self>,
+        layout: &Layout,
+        members: &mut [Member],
+    ) -> Result<(RecordBatch, State, Verdicts)> {
+        let state = self.roster.ledger.known();
+        let staging = Staging::new(self.roster.lease(&state), state.position);
+        let runs =
+            Vec::from_iter(members.iter_mut().map(|member| std::mem::take(&mut member.runs)));
+        let rows = self.workers.lane(true).compute(move || log_of(&runs)).await?;
+        let log = describe(staging.id.segment(0), &rows, layout);
+        members.iter_mut().for_each(|member| member.stopwatch.lap("cut"));
+
+        let staged =
+            self.stager.stage_group(&staging, vec![(log, rows.clone())], &state, true).await?;
+        let log = staged.into_iter().next().ok_or_else(|| Error::internal("nothing was staged"))?;
+        members.iter_mut().for_each(|member| member.stopwatch.lap("stage"));
+
+        let (id, epoch) = (log.id, staging.lease.epoch);
+        let commit = |of: &Member| (Commit { epoch, ..of.commit.clone() }, of.footprint.clone());
+        let group = Group { log, commits: members.iter().map(commit).collect() };
+        let (_, state) = self.publish(&staging, Entry::Group(group)).await?;
+        self.writing.flushing.note_own(id);
+        members.iter_mut().for_each(|member| member.stopwatch.lap("commit"));
+        let verdicts = state.verdicts_of(id).ok_or_else(in_doubt)?.clone();
+        Ok((rows, state, verdicts))
+    }
+}
+
+/// The log segment that has `rows`, before any disk has confirmed it.
+///
+/// It is filed under one of its own rows, so that its holders are nodes that will need it. That row
+/// is drawn at random, so that the groups of one field are shared among that field's nodes.
+fn describe(id: SegmentId, rows: &RecordBatch, layout: &Layout) -> Segment {
+    let keys = rows.column(layout.key()).as_primitive::<UInt64Type>().values();
+    let drawn = keys[(fresh_id().as_u128() % keys.len() as u128) as usize];
+    let logged = Footprint::of(keys.iter().copied()).for_log();
+    Segment { log: Some(logged.into()), ..Segment::saved(id, Cell::point(drawn), rows) }
+}
+
+fn in_doubt() -> Error {
+    Error::OutcomeUnknown(
+        "it is not known whether the batch was stored; send the same again".into(),
+    )
+}
