@@ -452,6 +452,8 @@ These are the [known issues](../docs/known-issues.md).
 - [An independent check of following, replacing, changing columns and the members of the ledger](0115-the-check-after-9d90355.md)
 - [The audits and nights that were played before 9d90355](0116-the-nights-before-9d90355.md)
 - [A batch replaces others in one version](0107-replacing-batches.md)
+- [Small batches share a file, an entry and their calls](0120-groups-of-small-batches.md)
+- [Reading the tail, and flushing it](0121-reading-and-flushing-the-tail.md)
 - [One wheel, with the package and the command](0110-one-wheel-with-the-command.md)
 - [Checking the types of new Python files](0111-types-of-new-python.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
