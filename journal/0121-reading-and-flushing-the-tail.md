@@ -35,7 +35,7 @@ A back-up copies log segments as they are, with their numbering. So its files ma
 ## The embedded store
 
 It flushes and merges at the start of a batch, once in 32 entries. A background task would have hidden that wait, but the store's files would then change while no call is under way, as when a user copies the folder.
-With 1,000 rows in each batch, the 1,500th took 17.7 ms of processor time, and one after reopening took 15.8. It used to take 75.
+With 1,000 rows in each batch, the 1,500th took 17.7 ms of processor time, and one after reopening took 15.8. On 9d90355 it took 75 ms.
 
 **The files that are replaced stay until the store is next opened alone.** Another process may be reading them, and a process cannot tell that it is alone without giving up its lock for a moment.
 We first merged everything while running. That would have rewritten a bulk load several times with nothing deleted. So only the batch's own catalog is merged, only segments of up to 4 MiB, and never for a part of a load.
