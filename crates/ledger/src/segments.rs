@@ -52,7 +52,7 @@ impl Segment {
 
     /// How many of its home rows are of batches that were committed.
     pub fn committed_rows(&self) -> u32 {
-        self.home_rows - self.log.as_ref().map_or(0, |log| log.void_rows)
+        self.home_rows.saturating_sub(self.log.as_ref().map_or(0, |log| log.void_rows))
     }
 
     /// Cells that hold all its home rows, in order and apart.

@@ -43,7 +43,7 @@ impl Numbering {
     /// The version of the batch with this `number`. If it has none, nothing may show its rows.
     pub fn version(&self, number: u64) -> Option<Version> {
         let void_before = self.void.binary_search(&number).err()?;
-        Some(Version(self.first.0.wrapping_add(number - void_before as u64)))
+        Some(Version(self.first.0.wrapping_add(number.saturating_sub(void_before as u64))))
     }
 }
 
