@@ -7,7 +7,7 @@ and cost 29 to 46 ms of processor time where 4 is the target. Ten nodes held abo
 
 ## What was built, and what each step gained
 
-1. **The rival: each batch is stored whole, and only the entry is shared.** This is commit b452731, "gateway: let concurrent commits share an entry".
+1. **The rival: each batch is stored whole, and only the entry is shared.** This is commit 05802cc, "gateway: let concurrent commits share an entry".
    It also stopped a lagging gateway from pinning a version before it stages. The ledger now makes that check as it applies the commit, which is the same as if the attempt had arrived that much later.
 2. **Groups.** Concurrent batches of a catalog share a log segment, an entry and one request to each node. [A flush](0121-reading-and-flushing-the-tail.md) moves the rows to their cells later. This replaced the rival.
 
@@ -68,5 +68,8 @@ The simulation sends bursts with rivals for one key and with replacements, and i
 | a group that has landed is taken for refused | 22 | durability, collection |
 | a group counts copies from before a disk was rolled back | 20 | durability |
 | a flush does the same | 9 | durability |
+
+Two more were made by hand in the gateway, and run for 200 seeds. Sharing a match with the own catalog although a batch of the group replaces another was caught by 6.
+Letting a direct visit's pairs stand without a look at the tail was caught by 4.
 
 Keys are all still in the ledger, so no look-up can race with a flush yet. That a slow or greedy sender harms no other is tested in `crates/cluster/tests/mishaps/groups.rs`, and not in the simulation.
