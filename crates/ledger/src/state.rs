@@ -8,6 +8,7 @@ use skyweave_error::{Error, Result};
 use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{ClusterId, Epoch, SegmentId};
 
+use crate::groups::LatestVerdicts;
 use crate::proofs::Proofs;
 use crate::{
     Arrival, Calendar, Catalog, Catalogs, Change, Commit, Contents, Decision, Entry, Holders,
@@ -42,6 +43,9 @@ pub struct State {
     pub(crate) retired: Vector<(Epoch, SegmentId, Holders)>,
     /// Which nodes have been doubted, and which replaced segments are still kept.
     pub(crate) proofs: Proofs,
+    /// These are only for the proposers in this process, so checkpoints leave them out.
+    #[serde(skip)]
+    pub(crate) verdicts: LatestVerdicts,
 }
 
 /// One process's time as steward.
@@ -76,6 +80,16 @@ impl State {
     /// The state as `change` would leave it now, so that a mistaken one need not enter the log.
     pub fn after(mut self, change: &Change, as_of: Version) -> Result<Self> {
         self.change(change.clone(), as_of).map(|_| self)
+    }
+
+    /// Refuses an attempt that names a later version than the latest, for it could outlast a drop.
+    pub fn check_has_reached(&self, as_of: Version) -> Result<()> {
+        if as_of > self.version() {
+            return Err(Error::overtaken(format!(
+                "this was sent as of version {as_of}, which the cluster has not reached, as after a restore; send it again"
+            )));
+        }
+        Ok(())
     }
 
     /// Refuses an attempt at a batch whose catalog was dropped, or whose load given up, after `as_of`.
@@ -153,7 +167,11 @@ impl State {
                     Arc::make_mut(members).note_open(vacated.iter(), calendar.now);
                 }
             }
-            Entry::Commit(commit) => return self.commit(commit, since),
+            Entry::Commit(commit) => return self.commit(commit, None, since),
+            Entry::Group(group) => self.commit_group(group, since.unwrap_or(position))?,
+            Entry::Flush(epoch, flushed) => {
+                self.flush(epoch, flushed, since.unwrap_or(position))?
+            }
             Entry::Change(change, as_of) => return self.change(change, as_of),
             Entry::DropOfFormat9(catalog, as_of) => {
                 let (version, freed) = self.catalogs.drop(&catalog, as_of)?;
@@ -184,8 +202,18 @@ impl State {
         Ok(self.version())
     }
 
-    fn commit(&mut self, commit: Commit, since: Option<Position>) -> Result<Version> {
+    /// A batch that has no segments of its own comes with its `footprint`.
+    pub(crate) fn commit(
+        &mut self,
+        commit: Commit,
+        footprint: Option<Vec<Cell>>,
+        since: Option<Position>,
+    ) -> Result<Version> {
         let Commit { catalog, key, part, segments, as_of, .. } = &commit;
+        // Entries of older formats have no fit, and must still do just what they did.
+        if commit.fit.is_some() {
+            self.check_has_reached(*as_of)?;
+        }
         self.check_attempt(catalog, key, *part, *as_of)?;
         match self.catalogs.earlier(catalog, key, *part)? {
             // Fingerprints can be compared only if they were taken with the same columns.
@@ -214,7 +242,7 @@ impl State {
         let cells: Vec<Cell> = segments.iter().filter(|_| !is_saved).map(|of| of.cell).collect();
         let name = (part.is_none() && !is_saved).then(|| (catalog.clone(), key.clone()));
         let (rows, at) = (commit.fingerprint.rows, self.calendar.now);
-        let version = self.catalogs.commit(commit, since.is_some())?;
+        let version = self.catalogs.commit(commit, footprint, since.is_some())?;
         if let Some((catalog, key)) = name {
             self.tonight.arrive(Arrival { version, catalog, key, rows, at, wait: None });
         }
@@ -236,7 +264,7 @@ impl State {
         Ok(origin.version)
     }
 
-    fn check_safe<'a>(
+    pub(crate) fn check_safe<'a>(
         &self,
         staged: impl IntoIterator<Item = &'a Segment>,
         since: Position,
@@ -340,7 +368,11 @@ impl State {
         }
     }
 
-    fn replace(&mut self, Replacement { owner, old, new }: Replacement, since: Option<Position>) {
+    pub(crate) fn replace(
+        &mut self,
+        Replacement { owner, old, new }: Replacement,
+        since: Option<Position>,
+    ) {
         let is_safe = self.check_safe(&new, since.unwrap_or(self.position)).is_ok();
         let Some(index) = self.catalogs.segments_mut(owner) else { return };
         if is_safe && old.iter().all(|&key| index.get(key).is_some()) {

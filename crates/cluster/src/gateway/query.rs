@@ -17,10 +17,10 @@ use tokio_util::sync::CancellationToken;
 
 use super::Gateway;
 use super::dispatch::Job;
-use super::receipt::catalog_for_batch;
 use super::sharing::{Place, Ticket};
 use super::size::are_small;
 use super::sorting::Incoming;
+use super::write::receipt::catalog_for_batch;
 use crate::shelf::Kept;
 use crate::workers::start;
 
@@ -231,6 +231,7 @@ impl Gateway {
         let layouts = layouts(&query, &intakes, state, version)?;
         let binding = Binding {
             left_since: if query.batch.is_some() { version } else { Version::default() },
+            is_for_group: false,
             query,
             layouts,
             is_count: want != Want::Rows,

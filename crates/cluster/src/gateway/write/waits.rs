@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use skyweave_ledger::{Entry, Tonight, Version};
 use tokio::time::Instant;
 
-use super::Gateway;
+use crate::gateway::Gateway;
 
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 
@@ -47,10 +47,12 @@ impl Gateway {
     pub async fn report_waits(self: Arc<Self>) {
         loop {
             tokio::time::sleep(REPORT_EVERY).await;
-            let waits = std::mem::take(&mut *self.waits.0.lock());
+            let waits = std::mem::take(&mut *self.writing.waits.0.lock());
             if !waits.is_empty() && self.roster.record(&Entry::Waits(waits.clone())).await.is_err()
             {
-                waits.into_iter().for_each(|(version, wait)| self.waits.note(version, wait));
+                waits
+                    .into_iter()
+                    .for_each(|(version, wait)| self.writing.waits.note(version, wait));
             }
         }
     }

@@ -5,20 +5,21 @@ use std::sync::Arc;
 
 use skyweave_error::Result;
 use skyweave_ledger::{
-    Commit, Entry, Fingerprint, Fit, Seen, Segment, State, Target, Version, WriteError,
-    columns_changed,
+    Commit, Entry, Fingerprint, Fit, Group, Replacement, Seen, Segment, State, Target, Version,
+    WriteError, columns_changed,
 };
 use skyweave_protocol::Ingest;
 use skyweave_store::Epoch;
 
-use super::Gateway;
+use super::group_matches::SharedPairs;
 use super::staging::{Fate, Staging};
+use crate::gateway::Gateway;
 
 /// Nodes may fail during a renewal too. After so many, the sender had better begin again.
 const MOST_RENEWALS: usize = 3;
 
 /// Each time, another sender has changed the columns. After so many, this one had better begin again.
-const MOST_FITTINGS: usize = 100;
+pub(super) const MOST_FITTINGS: usize = 100;
 
 /// A batch, or a part of one, that the ledger has.
 pub(super) struct Stored {
@@ -27,6 +28,14 @@ pub(super) struct Stored {
     /// The first version that has it.
     pub(super) version: Version,
     pub(super) rows: u64,
+    /// For each of its matches, the pairs that its group is finding. It is empty if it had no group.
+    pub(super) shared: Vec<SharedPairs>,
+}
+
+impl Stored {
+    pub(super) fn new(state: State, version: Version, rows: u64) -> Self {
+        Self { state, version, rows, shared: Vec::new() }
+    }
 }
 
 /// The commit of `ingest`, whose segments were staged in `epoch`, by either route.
@@ -72,6 +81,20 @@ fn fit_in(state: &State, commit: &Commit, seen: &[Seen], may_evolve: bool) -> Re
 }
 
 impl Gateway {
+    /// How `commit`, whose columns have `seen` such values, fits those of its catalog.
+    pub(super) async fn fit(
+        &self,
+        commit: &Commit,
+        seen: &[Seen],
+        may_evolve: bool,
+    ) -> Result<Fit> {
+        // A stale state may not refuse a batch.
+        match fit_in(&self.roster.ledger.known(), commit, seen, may_evolve) {
+            Err(_) => fit_in(&self.roster.latest().await?, commit, seen, may_evolve),
+            fit => fit,
+        }
+    }
+
     /// Proposes a commit. Every follower checks it at its place in the log, where it is void unless
     /// its key is unused, its catalog the same, its staging unfenced and its copies still safe.
     ///
@@ -86,14 +109,9 @@ impl Gateway {
     ) -> Result<Stored> {
         let (rows, mut fittings) = (commit.fingerprint.rows, 1);
         loop {
-            // A stale state may not refuse a batch.
-            let fit = match fit_in(&self.roster.ledger.known(), &commit, seen, may_evolve) {
-                Err(_) => fit_in(&self.roster.latest().await?, &commit, seen, may_evolve)?,
-                Ok(fit) => fit,
-            };
-            commit.fit = Some(fit);
+            commit.fit = Some(self.fit(&commit, seen, may_evolve).await?);
             let refusal = match self.publish(staging, Entry::Commit(commit.clone())).await {
-                Ok((version, state)) => return Ok(Stored { state, version, rows }),
+                Ok((version, state)) => return Ok(Stored::new(state, version, rows)),
                 Err(refusal) => refusal,
             };
             if fittings == MOST_FITTINGS || refusal != columns_changed(&commit.catalog) {
@@ -105,7 +123,7 @@ impl Gateway {
 
     /// Proposes an entry that names what was staged, and so settles the staging's fate. If it is
     /// void because too few of its copies still count, they are renewed and it is proposed again.
-    pub(super) async fn publish(
+    pub(in crate::gateway) async fn publish(
         &self,
         staging: &Arc<Staging>,
         mut entry: Entry,
@@ -115,6 +133,7 @@ impl Gateway {
                 self.check_room_for_record().await?;
                 self.room_for_heading(commit)?
             }
+            Entry::Group(_) => self.check_room_for_record().await.map(|()| None)?,
             _ => None,
         };
         let (mut since, mut renewals, mut unsteady) = (staging.since, 0, Vec::new());
@@ -140,7 +159,7 @@ impl Gateway {
             if renewals > 0 {
                 unsteady.extend(state.doubted(since));
             }
-            let renewed = self.renew(staging, staged, since, &state, &unsteady).await;
+            let renewed = self.stager.renew(staging, staged, since, &state, &unsteady).await;
             let renewed = renewed.map_err(|error| {
                 tracing::warn!(%error, "cannot renew staged copies");
                 refusal
@@ -151,11 +170,13 @@ impl Gateway {
     }
 }
 
-/// The segments that a commit or a restore names.
+/// The segments that an entry brings.
 fn staged_by(entry: &Entry) -> Vec<Segment> {
     match entry {
         Entry::Commit(commit) => commit.segments.clone(),
         Entry::Restore(contents, _) => contents.segments().map(|(_, of)| of.clone()).collect(),
+        Entry::Group(group) => vec![group.log.clone()],
+        Entry::Flush(_, flushed) => flushed.new.clone(),
         _ => Vec::new(),
     }
 }
@@ -166,6 +187,10 @@ fn with_staged(entry: Entry, segments: Vec<Segment>) -> Entry {
         Entry::Commit(commit) => Entry::Commit(Commit { segments, ..commit }),
         Entry::Restore(contents, epoch) => {
             Entry::Restore(contents.map_segments(|place, _| segments[place].clone()), epoch)
+        }
+        Entry::Group(group) => Entry::Group(Group { log: segments[0].clone(), ..group }),
+        Entry::Flush(epoch, flushed) => {
+            Entry::Flush(epoch, Replacement { new: segments, ..flushed })
         }
         other => other,
     }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_ledger::{Commit, Layout, Shapes, Target};
 
-use super::Gateway;
+use crate::gateway::Gateway;
 
 /// Enough for 30,000 ordinary catalogs and saved results.
 const MOST_BYTES: usize = 256 << 20;
@@ -52,7 +52,8 @@ impl Gateway {
             }
         }
         .max(amended);
-        let room = HeadingRoom { proposed_bytes: self.proposed_heading_bytes.clone(), bytes };
+        let room =
+            HeadingRoom { proposed_bytes: self.writing.proposed_heading_bytes.clone(), bytes };
         // In this order, one that is committed meanwhile may be counted twice, but is never missed.
         let proposed = room.proposed_bytes.fetch_add(bytes, SeqCst) + bytes;
         let catalogs = self.roster.ledger.known().catalogs;

@@ -8,12 +8,12 @@ use skyweave_ledger::{Entry, Fingerprint, Seen, State, Target, Version, conflict
 use skyweave_protocol::{Acknowledgement, Heading, Ingest, Rows, Stopwatch};
 use skyweave_sky::Radius;
 
-use super::Gateway;
 use super::commit::{Stored, commit_of, replaced_by};
 use super::receipt::catalog_for_batch;
 use super::reruns;
-use super::sorting::{Incoming, Sorted};
-use super::staging::Staging;
+use super::staging::{Staging, as_cut};
+use crate::gateway::Gateway;
+use crate::gateway::sorting::{Incoming, Sorted};
 use crate::turns::Asker;
 
 /// The rows of a part take the places from its index times this. No part has a trillion rows.
@@ -33,11 +33,12 @@ struct Admitted {
 }
 
 impl Gateway {
-    pub(super) async fn take_batch(
+    pub(in crate::gateway) async fn take_batch(
         self: &Arc<Self>,
         ingest: &Ingest,
         rows: Rows,
     ) -> Result<Acknowledgement> {
+        self.tidy_if_embedded(ingest).await;
         let mut arrival = self.arrive(self.pace(ingest).await?).await?;
         let stored = self.store(ingest, rows, &mut arrival.stopwatch).await?;
         self.acknowledge(ingest, stored, &[], arrival)
@@ -52,7 +53,7 @@ impl Gateway {
     ) -> Result<Stored> {
         check(ingest)?;
         self.enrol().await?;
-        self.check_fenced(ingest.as_of, ingest.era).await?;
+        self.check_era(ingest.as_of, ingest.era).await?;
         let Admitted { state, intake, earlier } = self.admit_batch(ingest, &rows.heading).await?;
         reruns::check_key(&state, ingest)?;
         let target = match state.catalogs.get(&ingest.catalog) {
@@ -88,7 +89,7 @@ impl Gateway {
             stopwatch.lap("check");
             // No lease was held while the rows came, so the segments may have changed meanwhile.
             let state = self.roster.ledger.known();
-            return Ok(Stored { state, version, rows: fingerprint.rows });
+            return Ok(Stored::new(state, version, fingerprint.rows));
         }
         if ingest.must_repeat {
             return Err(conflict(&ingest.catalog, &ingest.key));
@@ -96,6 +97,12 @@ impl Gateway {
         let sorted = self.sort(incoming, &self.scratch).await?;
         self.check_rows_are_new(ingest, (sorted.fingerprint, &layout), &sorted.runs).await?;
         stopwatch.lap("sort");
+        let undeclared = if ingest.has_guessed_types { Seen::DECLARED } else { Seen::NOTHING };
+        let seen = Vec::from_iter(sorted.seen.iter().map(|seen| seen.without(undeclared)));
+        let grouped = self.commit_in_group((ingest, &target), (&sorted, &seen), stopwatch);
+        if let Some(stored) = grouped.await? {
+            return Ok(stored);
+        }
         // A slow sender may have taken any time.
         let state = self.roster.ledger.known();
         let staging = Staging::new(self.roster.lease(&state), state.position);
@@ -105,12 +112,11 @@ impl Gateway {
             .await?;
         let (cuts, state) = self.place_cuts(&sorted, cuts, state).await?;
         stopwatch.lap("cut");
-        let segments = self.stage(&staging, &cuts, overhead_bytes, &state, sorted.is_visit).await?;
+        let built = (overhead_bytes, as_cut as _);
+        let segments = self.stager.stage(&staging, &cuts, built, &state, sorted.is_visit).await?;
         self.confirm(&sorted).await?;
         stopwatch.lap("stage");
         let commit = commit_of(ingest, target, sorted.fingerprint, staging.lease.epoch, segments);
-        let undeclared = if ingest.has_guessed_types { Seen::DECLARED } else { Seen::NOTHING };
-        let seen = Vec::from_iter(sorted.seen.iter().map(|seen| seen.without(undeclared)));
         let stored = self.commit(&staging, commit, &seen, ingest.may_evolve).await?;
         stopwatch.lap("commit");
         Ok(stored)
@@ -157,17 +163,22 @@ impl Gateway {
                 Some(_) => state.catalogs.check_has_replaced((catalog, key), &replaces)?,
             }
             let is_new = state.catalogs.get(catalog).is_none_or(|of| of.layout != intake.layout);
-            let must_be_fresh = is_new || earlier.is_some() || intake.may_refuse_a_type();
+            let may_end_here = earlier.is_some() || ingest.must_repeat || ingest.must_be_new;
+            let must_be_fresh = is_new || may_end_here || intake.may_refuse_a_type();
             Ok((Admitted { state, intake, earlier }, must_be_fresh))
         };
         match admit(self.roster.recent().await?) {
             Ok((admitted, false)) => Ok(admitted),
-            _ => admit(self.roster.latest().await?).map(|(admitted, _)| admitted),
+            _ => {
+                let state = self.roster.latest().await?;
+                state.check_has_reached(ingest.as_of)?;
+                admit(state).map(|(admitted, _)| admitted)
+            }
         }
     }
 
     /// Gives nodes to the cells of `cuts`, and cuts the batch again if those cells have split.
-    async fn place_cuts(
+    pub(super) async fn place_cuts(
         &self,
         sorted: &Sorted,
         mut cuts: Arc<Cuts>,
@@ -196,7 +207,7 @@ fn name_load(refusal: Error, load: Option<&str>) -> Error {
 }
 
 /// Succeeds if a catalog may have this name.
-pub(super) fn check_catalog_name(catalog: &str) -> Result<()> {
+pub(in crate::gateway) fn check_catalog_name(catalog: &str) -> Result<()> {
     let is_plain = |c: char| c.is_alphanumeric() || "_-.+".contains(c);
     if catalog.len() > 128
         || !catalog.chars().all(is_plain)
@@ -210,7 +221,7 @@ pub(super) fn check_catalog_name(catalog: &str) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn check_names(catalog: &str, key: &str) -> Result<()> {
+pub(in crate::gateway) fn check_names(catalog: &str, key: &str) -> Result<()> {
     check_catalog_name(catalog)?;
     if !(1..=1024).contains(&key.len()) {
         return Err(invalid!("the key is {} bytes long; give one of 1 to 1024", key.len()));

@@ -13,8 +13,8 @@ use skyweave_protocol::Ingest;
 use skyweave_sky::Cell;
 use tokio::time::sleep;
 
-use super::Gateway;
 use crate::debt::{Addition, Arriving, Debt, SMALL_BYTES, Standing};
+use crate::gateway::Gateway;
 
 /// How long a batch is held back when its catalog is just short of its limit.
 const LONGEST_DELAY: Duration = Duration::from_secs(1);
@@ -70,7 +70,7 @@ impl Pacing {
 
 impl Gateway {
     /// Counts the small segments again and again, for as long as the process lives.
-    pub(super) async fn keep_counting_debt(&self) {
+    pub(in crate::gateway) async fn keep_counting_debt(&self) {
         let mut took = Duration::ZERO;
         loop {
             sleep(COUNT_EVERY.max(took * REST_PER_COUNT)).await;
@@ -82,8 +82,10 @@ impl Gateway {
             let Ok((debt, cost)) = self.workers.costed_in_background(count).await else { continue };
             metrics::gauge!("skyweave_unmerged_segments").set(debt.unmerged() as f64);
             metrics::gauge!("skyweave_scattered_segments").set(debt.scattered() as f64);
+            metrics::gauge!("skyweave_tail_segments").set(debt.tails().0 as f64);
+            metrics::gauge!("skyweave_tail_bytes").set(debt.tails().1 as f64);
             metrics::gauge!("skyweave_slowed_catalogs").set(debt.slowed().count() as f64);
-            (*self.pacing.counted.lock(), took) = (Some(Arc::new(debt)), cost);
+            (*self.writing.pacing.counted.lock(), took) = (Some(Arc::new(debt)), cost);
         }
     }
 
@@ -91,7 +93,7 @@ impl Gateway {
     /// sender has then waited. This comes before the batch takes a place that others may need.
     pub(super) async fn pace(&self, ingest: &Ingest) -> Result<Duration> {
         let state = self.roster.ledger.known();
-        let (standing, _) = self.pacing.reserve(&state, &ingest.catalog, 0);
+        let (standing, _) = self.writing.pacing.reserve(&state, &ingest.catalog, 0);
         let slowing = standing.map_or(0.0, Standing::slowing);
         if slowing == 0.0 || is_key_used(&state, ingest) {
             return Ok(ingest.waited);
@@ -112,13 +114,13 @@ impl Gateway {
         let small = segments.filter(|&(_, bytes)| bytes <= SMALL_BYTES);
         let added: Addition = small.map(|(cell, _)| cell).collect();
         let (standing, credit) =
-            self.pacing.reserve(&self.roster.ledger.known(), &ingest.catalog, added.small);
+            self.writing.pacing.reserve(&self.roster.ledger.known(), &ingest.catalog, added.small);
         self.check_debt(ingest, standing, added).await.map(|()| credit)
     }
 
     /// Whether a visit would be taken as things stand, if it `added` so much.
     pub(super) fn has_credit(&self, state: &State, name: &str, added: Addition) -> bool {
-        let (standing, _) = self.pacing.reserve(state, name, 0);
+        let (standing, _) = self.writing.pacing.reserve(state, name, 0);
         standing.is_none_or(|standing| refusal(standing, name, added).is_none())
     }
 

@@ -4,7 +4,7 @@ use skyweave_error::{Error, Result};
 use skyweave_ledger::{State, Version};
 use skyweave_protocol::{Era, Moment};
 
-use super::Gateway;
+use crate::gateway::Gateway;
 use crate::store_lock::Opening;
 
 impl Gateway {
@@ -13,34 +13,32 @@ impl Gateway {
         self.opening.get_or_init(|| opening);
     }
 
-    pub(super) fn era(&self, state: &State) -> Option<Era> {
+    pub(in crate::gateway) fn era(&self, state: &State) -> Option<Era> {
         let opening = self.opening.get().map(|opening| opening.name);
         state.cluster.map(|cluster| Era { cluster, opening })
     }
 
-    pub(super) fn moment(&self, state: &State) -> Moment {
+    pub(in crate::gateway) fn moment(&self, state: &State) -> Moment {
         Moment { version: state.version(), era: self.era(state) }
     }
 
-    /// Refuses an attempt unless every drop that follows it will have a later version than it names.
-    pub(super) async fn check_fenced(&self, version: Version, era: Option<Era>) -> Result<()> {
-        let check = |state: State| {
-            let problem = if version > state.version() {
-                "which the cluster has not reached"
-            } else if era.is_some_and(|era| !self.continues(&state, era, version)) {
-                "of a store or cluster that has been replaced"
-            } else {
-                return Ok(());
-            };
-            Err(Error::overtaken(format!(
-                "this was sent as of version {version}, {problem}, as after a restore; send it again"
-            )))
-        };
-        // This gateway may merely lag behind the one that told the sender.
-        match check(self.roster.ledger.known()) {
-            Ok(()) => Ok(()),
-            Err(_) => check(self.latest().await?),
+    /// Refuses an attempt that was meant for a store or cluster which has been replaced.
+    ///
+    /// An attempt must not name a later version than the latest either. A gateway often lags behind
+    /// the one that told the sender, so the ledger checks that as it applies the commit. Whoever
+    /// answers without a commit must call [`State::check_has_reached`] on the latest state.
+    pub(in crate::gateway) async fn check_era(
+        &self,
+        version: Version,
+        era: Option<Era>,
+    ) -> Result<()> {
+        let is_current = |state: State| era.is_none_or(|era| self.continues(&state, era, version));
+        if is_current(self.roster.ledger.known()) || is_current(self.latest().await?) {
+            return Ok(());
         }
+        Err(Error::overtaken(format!(
+            "this was sent as of version {version}, of a store or cluster that has been replaced, as after a restore; send it again"
+        )))
     }
 
     /// Whether all the versions that have been made here since `era` are later than `version`.

@@ -13,27 +13,35 @@ use skyweave_ledger::{Holders, NodeId, Position, Segment, State};
 use skyweave_protocol::{Patience, Stage};
 use skyweave_store::{StagingId, batch_bytes};
 
-use super::Gateway;
+use super::Stager;
 use crate::leases::Lease;
 use crate::peers::NodePeer;
 use crate::workers::start_at;
 
 /// Segments are built and sent this many bytes at a time. A visit is one group, and so costs each
 /// of its nodes one request and one sync.
-pub(super) const GROUP_BYTES: usize = 32 << 20;
+pub(in crate::gateway) const GROUP_BYTES: usize = 32 << 20;
 
 /// A group is in memory once, and twice more for each of three nodes: packed, and then framed.
 const COPIES_ON_THE_WIRE: usize = 7;
 
 /// Segments that are named in one staging, and their rows.
-pub(super) type Group = Vec<(Segment, RecordBatch)>;
+pub(in crate::gateway) type Group = Vec<(Segment, RecordBatch)>;
+
+/// Completes a segment and its rows, once they have been cut.
+pub(super) type Finish = fn(Segment, RecordBatch) -> Result<(Segment, RecordBatch)>;
+
+/// Leaves the rows as they are. A cut only estimates its size, and the steward budgets by this.
+pub(super) fn as_cut(segment: Segment, rows: RecordBatch) -> Result<(Segment, RecordBatch)> {
+    Ok((Segment { bytes: batch_bytes(&rows) as u64, ..segment }, rows))
+}
 
 /// One attempt to store a batch. Unless a commit may name them, its segments go when it does.
-pub(super) struct Staging {
-    pub(super) id: StagingId,
-    pub(super) lease: Lease,
+pub(in crate::gateway) struct Staging {
+    pub(in crate::gateway) id: StagingId,
+    pub(in crate::gateway) lease: Lease,
     /// The ledger had reached this before any of its copies was confirmed.
-    pub(super) since: Position,
+    pub(in crate::gateway) since: Position,
     pub(super) settlement: Arc<Settlement>,
 }
 
@@ -56,7 +64,7 @@ pub(super) enum Fate {
 }
 
 impl Staging {
-    pub(super) fn new(lease: Lease, since: Position) -> Arc<Self> {
+    pub(in crate::gateway) fn new(lease: Lease, since: Position) -> Arc<Self> {
         let id = StagingId::fresh();
         let settlement =
             Settlement { id, peers: Mutex::default(), fate: Mutex::new(Fate::Garbage) };
@@ -64,7 +72,7 @@ impl Staging {
     }
 
     /// Notes that `node` may come to have some of it.
-    pub(super) fn involve(&self, node: NodeId, peer: &NodePeer) {
+    pub(in crate::gateway) fn involve(&self, node: NodeId, peer: &NodePeer) {
         self.settlement.peers.lock().insert(node, peer.clone());
     }
 
@@ -84,14 +92,14 @@ impl Drop for Settlement {
     }
 }
 
-impl Gateway {
+impl Stager {
     /// Stages every segment of `cuts`, whose cells `state` has placed, and says where each is.
-    /// Each takes `overhead_bytes` of memory besides its values.
+    /// Each takes `overhead_bytes` of memory besides its values, and is stored as `finish` leaves it.
     pub(super) async fn stage(
-        self: &Arc<Self>,
+        &self,
         staging: &Arc<Staging>,
         cuts: &Arc<Cuts>,
-        overhead_bytes: usize,
+        (overhead_bytes, finish): (usize, Finish),
         state: &State,
         is_visit: bool,
     ) -> Result<Vec<Segment>> {
@@ -101,9 +109,7 @@ impl Gateway {
             let build = move |number: usize| {
                 let segment =
                     cuts.cuts[number].as_segment(id.segment(number as u32), Holders::new());
-                // A cut only estimates its size, and the steward budgets by this.
-                let rows = cuts.segment(number)?;
-                Ok((Segment { bytes: batch_bytes(&rows) as u64, ..segment }, rows))
+                finish(segment, cuts.segment(number)?)
             };
             Ok((bytes, move || group.map(build).collect()))
         };
@@ -114,8 +120,10 @@ impl Gateway {
 
     /// Stages groups of segments, each of which comes as its bytes and a way to build it. Gives the
     /// segments with their holders, in any order.
-    pub(super) async fn stage_groups<Build: FnOnce() -> Result<Group> + Send + 'static>(
-        self: &Arc<Self>,
+    pub(in crate::gateway) async fn stage_groups<
+        Build: FnOnce() -> Result<Group> + Send + 'static,
+    >(
+        &self,
         staging: &Arc<Staging>,
         groups: BoxStream<'_, Result<(usize, Build)>>,
         state: &State,
@@ -127,13 +135,13 @@ impl Gateway {
             _ => (COPIES_ON_THE_WIRE, usize::MAX),
         };
         let begin = |(bytes, build): (usize, Build)| {
-            let (gateway, staging, state) = (self.clone(), staging.clone(), state.clone());
+            let (stager, staging, state) = (self.clone(), staging.clone(), state.clone());
             async move {
-                let lane = gateway.workers.lane(is_visit);
+                let lane = stager.workers.lane(is_visit);
                 let memory = lane.reserve(copies * bytes).await?;
                 Ok(start_at(lane.priority, async move {
                     let group = lane.compute(build).await?;
-                    gateway
+                    stager
                         .stage_group(&staging, group, &state, is_visit)
                         .await
                         .inspect(|_| drop(memory))
@@ -143,7 +151,8 @@ impl Gateway {
         groups.and_then(begin).try_buffer_unordered(at_once).try_concat().await
     }
 
-    async fn stage_group(
+    /// Stages segments that are in memory already, with one request to each node.
+    pub(super) async fn stage_group(
         &self,
         staging: &Arc<Staging>,
         group: Group,

@@ -12,9 +12,9 @@ use skyweave_error::Result;
 use skyweave_ledger::{Fingerprint, Segment, Shape};
 use skyweave_protocol::Ingest;
 
-use super::Gateway;
-use super::backup::READS_AT_ONCE;
 use super::ingest::PLACES_PER_PART;
+use crate::gateway::Gateway;
+use crate::gateway::backup::READS_AT_ONCE;
 
 impl Gateway {
     /// Whether the rows that were `noted` under this key have structures, and now hash to what was
@@ -35,6 +35,10 @@ impl Gateway {
         let Some((owner, mut segments)) = state.catalogs.segments_under(catalog, key) else {
             return Ok(false);
         };
+        // No batch that was hashed in the old way is in a log segment.
+        if segments.iter().any(|segment| segment.log.is_some()) {
+            return Ok(false);
+        }
         // Every batch that was hashed in the old way has the catalog's first columns.
         let layout = owner.shapes.get(Shape::default(), owner.layout);
         if state.catalogs.earlier_layout(catalog, key, *part) != Some(layout) {
