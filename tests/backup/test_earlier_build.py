@@ -72,7 +72,7 @@ def test_its_packs_are_rewritten_so_that_they_say_whose_they_are(earlier):
     ]
     assert formats == [{2}, {3}]
     # That build cannot read such packs, and refuses a folder whose label it does not know.
-    assert [label.name[:7] for label in segments.glob("disk-*")] == ["disk-v3"]
+    assert [label.name[:7] for label in segments.glob("disk-*")] == ["disk-v4"]
 
 
 def test_its_catalogs_can_change_and_still_know_their_old_batches(earlier, expected):

@@ -67,9 +67,11 @@ impl Recipe {
     /// The new segments that have any rows, given every column of each old one.
     pub fn follow(&self, old: &[Vec<ArrayRef>]) -> Result<Vec<Recut>> {
         self.check_size(old)?;
-        let columns = self.gather(old)?;
-        let words = |column: usize| columns[column].as_primitive::<UInt64Type>().values();
-        let (keys, versions) = (words(self.layout.key()), words(self.layout.version()));
+        let old = self.as_layout(old)?;
+        let (keys, versions) =
+            (gather(&old, self.layout.key())?, gather(&old, self.layout.version())?);
+        let [keys, versions] =
+            [&keys, &versions].map(|it| it.as_primitive::<UInt64Type>().values());
         let is_kept =
             |&row: &u32| self.purged.binary_search(&Version(versions[row as usize])).is_err();
         let order: Vec<u32> = sort::order(keys).values().iter().copied().filter(is_kept).collect();
@@ -81,7 +83,7 @@ impl Recipe {
         let copies =
             if is_divided { margin_copies(&keys, &tiling, self.layout.margin) } else { Vec::new() };
         let schema = self.layout.schema_of(self.versions());
-        let mut recuts = Vec::new();
+        let mut cuts = Vec::new();
         for &(cell, id) in &self.new {
             let home = rows_in(&keys, cell.keys());
             let mut chosen: Vec<usize> =
@@ -91,14 +93,21 @@ impl Recipe {
             chosen.sort();
             if !chosen.is_empty() {
                 let rows = UInt32Array::from_iter_values(chosen.into_iter().map(|row| order[row]));
-                let taken = columns[..schema.fields().len()].iter().map(|of| take(of, &rows, None));
-                let rows = (taken.collect::<Result<_, _>>())
-                    .and_then(|taken| RecordBatch::try_new(schema.clone(), taken))
-                    .map_err(Error::internal)?;
-                recuts.push(Recut { cell, id, home_rows: home.len() as u32, rows });
+                cuts.push((cell, id, home.len() as u32, rows, Vec::new()));
             }
         }
-        Ok(recuts)
+        // One column at a time is gathered, so that the old rows are never all in memory twice.
+        for column in 0..schema.fields().len() {
+            let gathered = gather(&old, column)?;
+            for (.., rows, taken) in &mut cuts {
+                taken.push(take(&gathered, rows, None).map_err(Error::internal)?);
+            }
+        }
+        let recut = |(cell, id, home_rows, _, taken)| {
+            let rows = RecordBatch::try_new(schema.clone(), taken).map_err(Error::internal)?;
+            Ok(Recut { cell, id, home_rows, rows })
+        };
+        cuts.into_iter().map(recut).collect()
     }
 
     fn check_size(&self, old: &[Vec<ArrayRef>]) -> Result<()> {
@@ -112,8 +121,8 @@ impl Recipe {
         Ok(())
     }
 
-    /// The old segments end to end, with a column of versions whether or not they had one.
-    fn gather(&self, old: &[Vec<ArrayRef>]) -> Result<Vec<ArrayRef>> {
+    /// The old segments in the new layout, with a column of versions whether or not they had one.
+    fn as_layout(&self, old: &[Vec<ArrayRef>]) -> Result<Vec<Vec<ArrayRef>>> {
         let last = self.layout.version();
         let mut whole = Vec::new();
         for (number, (segment, columns)) in self.old.iter().zip(old).enumerate() {
@@ -124,12 +133,14 @@ impl Recipe {
             let versions = columns.get(last).cloned().unwrap_or_else(|| versions());
             whole.push([&columns[..last], &[versions]].concat());
         }
-        let column = |column: usize| {
-            let pieces: Vec<&dyn Array> = whole.iter().map(|of| of[column].as_ref()).collect();
-            concat(&pieces).map_err(Error::internal)
-        };
-        (0..=last).map(column).collect()
+        Ok(whole)
     }
+}
+
+/// One column of the `old` segments, end to end.
+fn gather(old: &[Vec<ArrayRef>], column: usize) -> Result<ArrayRef> {
+    let pieces: Vec<&dyn Array> = old.iter().map(|columns| columns[column].as_ref()).collect();
+    concat(&pieces).map_err(Error::internal)
 }
 
 #[cfg(test)]

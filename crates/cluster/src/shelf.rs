@@ -9,12 +9,14 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, RecordBatch};
 use skyweave_error::{Error, Result};
 use skyweave_query::{Piece, Segments, Task, Unit};
-use skyweave_store::{Reading, Scratch, ScratchRows, SegmentId, Store, array_bytes, budget};
+use skyweave_store::{
+    Outline, Reading, Scratch, ScratchRows, SegmentId, Store, array_bytes, budget, pick_blocks,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::lane::Lane;
 
-/// Columns that are not plain numbers are copied out of their files. So much of them is kept for
+/// Single blocks, and columns that are not plain numbers, are copied out of their files. So much of them is kept for
 /// the next unit or slice that wants them, and beyond that they are read again.
 const MOST_COPIED_BYTES: usize = 128 << 20;
 
@@ -47,13 +49,23 @@ impl Kept {
     }
 }
 
+/// A segment, one of its columns, and which blocks of that, if not all.
+type Part = (SegmentId, usize, Option<Arc<[u32]>>);
+
+/// Some values, and whether they take memory of their own.
+struct Values {
+    array: ArrayRef,
+    is_copy: bool,
+}
+
 /// Everywhere that the segments of some units are.
 pub(crate) struct Shelf {
     store: Option<Arc<Store>>,
     carried: HashMap<SegmentId, RecordBatch>,
     fetched: Fetched,
     /// The columns that have been read from the store, or from what was fetched.
-    in_use: RefCell<HashMap<(SegmentId, usize), ArrayRef>>,
+    in_use: RefCell<HashMap<Part, Values>>,
+    outlines: RefCell<HashMap<(SegmentId, usize), Option<Arc<Outline>>>>,
     copied_bytes: Cell<usize>,
     /// Whether copies have been let go of. Whoever read them may still hold them.
     has_overflowed: Cell<bool>,
@@ -68,12 +80,14 @@ impl Shelf {
         carried: HashMap<SegmentId, RecordBatch>,
         fetched: Fetched,
     ) -> Self {
-        let (in_use, copied_bytes, has_overflowed, readings, abandoned) = Default::default();
+        let (in_use, outlines, copied_bytes, has_overflowed, readings, abandoned) =
+            Default::default();
         Self {
             store,
             carried,
             fetched,
             in_use,
+            outlines,
             copied_bytes,
             has_overflowed,
             readings,
@@ -118,22 +132,29 @@ impl Shelf {
         piece.unwrap_or_else(|panic| resume_unwind(panic))
     }
 
-    /// The `columns` of a segment. Those that are not in use already come from `read`.
+    /// The store, if that is where `segment` is to be read from.
+    fn store_of(&self, segment: SegmentId) -> Option<&Store> {
+        let is_at_hand = self.carried.contains_key(&segment) || self.fetched.contains_key(&segment);
+        self.store.as_deref().filter(|_| !is_at_hand)
+    }
+
+    /// Some `blocks` of the `columns` of a segment, or all. Those not in use already come from `read`.
     fn remembered(
         &self,
         segment: SegmentId,
         columns: &[usize],
-        read: impl FnOnce(&[usize]) -> Result<Vec<ArrayRef>>,
+        blocks: Option<&Arc<[u32]>>,
+        read: impl FnOnce(&[usize]) -> Result<Vec<Values>>,
     ) -> Result<Vec<ArrayRef>> {
-        let is_copy = |array: &ArrayRef| !array.data_type().is_primitive();
+        let part = |column: usize| (segment, column, blocks.cloned());
         let mut in_use = self.in_use.borrow_mut();
         if self.copied_bytes.get() > MOST_COPIED_BYTES {
-            in_use.retain(|_, array| !is_copy(array));
+            in_use.retain(|_, values| !values.is_copy);
             self.copied_bytes.set(0);
             self.has_overflowed.set(true);
         }
         let mut unread = columns.to_vec();
-        unread.retain(|&column| !in_use.contains_key(&(segment, column)));
+        unread.retain(|&column| !in_use.contains_key(&part(column)));
         if !unread.is_empty() {
             // A nearest match holds on to the ids of every segment that has a tie.
             if self.has_overflowed.get() && (self.is_memory_short)() {
@@ -142,12 +163,12 @@ impl Shelf {
                 ));
             }
             let arrays = read(&unread)?;
-            let copies = arrays.iter().filter(|array| is_copy(array));
-            let copied_bytes: usize = copies.map(|array| array_bytes(array)).sum();
+            let copies = arrays.iter().filter(|values| values.is_copy);
+            let copied_bytes: usize = copies.map(|values| array_bytes(&values.array)).sum();
             self.copied_bytes.set(self.copied_bytes.get() + copied_bytes);
-            in_use.extend(unread.into_iter().map(|column| (segment, column)).zip(arrays));
+            in_use.extend(unread.into_iter().map(part).zip(arrays));
         }
-        Ok(columns.iter().map(|&column| in_use[&(segment, column)].clone()).collect())
+        Ok(columns.iter().map(|&column| in_use[&part(column)].array.clone()).collect())
     }
 }
 
@@ -161,18 +182,55 @@ impl Segments for Shelf {
             let find = |column: &usize| {
                 let place = present.binary_search(column).ok();
                 let place = place.filter(|&place| place < kept.rows.num_columns());
-                kept.rows.view_column(place.ok_or_else(lacking)?)
+                let array = kept.rows.view_column(place.ok_or_else(lacking)?)?;
+                Ok(Values { is_copy: !array.data_type().is_primitive(), array })
             };
-            self.remembered(segment, columns, |unread| unread.iter().map(find).collect())
+            self.remembered(segment, columns, None, |unread| unread.iter().map(find).collect())
         } else {
             let store = self.store.as_ref().ok_or_else(lacking)?;
-            self.remembered(segment, columns, |unread| {
+            self.remembered(segment, columns, None, |unread| {
                 let mut reading = store.read(segment, unread)?;
-                let arrays = std::mem::take(&mut reading.arrays);
+                let arrays =
+                    std::mem::take(&mut reading.arrays).into_iter().zip(&reading.are_copies);
+                let values = arrays.map(|(array, &is_copy)| Values { array, is_copy }).collect();
                 self.readings.borrow_mut().push(reading);
-                Ok(arrays)
+                Ok(values)
             })
         }
+    }
+
+    fn read_blocks(
+        &self,
+        segment: SegmentId,
+        columns: &[usize],
+        blocks: &Arc<[u32]>,
+    ) -> Result<Vec<ArrayRef>> {
+        let store = self.store_of(segment);
+        let at_hand = if store.is_none() { self.read(segment, columns)? } else { Vec::new() };
+        self.remembered(segment, columns, Some(blocks), |unread| {
+            let arrays = match store {
+                Some(store) => store.copy_blocks(segment, unread, blocks)?,
+                None => {
+                    let whole: HashMap<_, _> = columns.iter().zip(&at_hand).collect();
+                    unread.iter().map(|it| pick_blocks(whole[it], blocks)).collect::<Result<_>>()?
+                }
+            };
+            Ok(arrays.into_iter().map(|array| Values { array, is_copy: true }).collect())
+        })
+    }
+
+    /// Where none is stored, it is worked out, so that every node chooses the same blocks.
+    fn outline(&self, segment: SegmentId, column: usize) -> Result<Option<Arc<Outline>>> {
+        if let Some(known) = self.outlines.borrow().get(&(segment, column)) {
+            return Ok(known.clone());
+        }
+        let stored = self.store_of(segment).map(|store| store.outline(segment, column));
+        let outline = match stored.transpose()?.flatten() {
+            None => Outline::of(&self.read(segment, &[column])?[0]).map(Arc::new),
+            stored => stored,
+        };
+        self.outlines.borrow_mut().insert((segment, column), outline.clone());
+        Ok(outline)
     }
 
     fn check_wanted(&self) -> Result<()> {

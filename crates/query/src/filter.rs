@@ -1,7 +1,7 @@
 //! Conditions in SQL, compiled by DataFusion into a test for each side's rows.
 
 use std::ops::ControlFlow::{Break, Continue};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 use crate::coercion::settle;
 use crate::fractions::keep_fraction;
 use crate::pace::Cost;
+use crate::sieve::Sieve;
 use crate::{Condition, Output, Segments, Side, Test, exactly, explain, grammar};
 
 /// Column names such as `Gmag` keep their case.
@@ -41,9 +42,14 @@ pub(crate) struct Filter {
     sql: Option<String>,
     schema: SchemaRef,
     pub(crate) test: Arc<dyn PhysicalExpr>,
+    sieve: OnceLock<Sieve>,
 }
 
 impl Filter {
+    pub(crate) fn sieve(&self) -> &Sieve {
+        self.sieve.get_or_init(|| Sieve::of(&*self.test))
+    }
+
     /// The filters that `condition` puts on each of `sides`.
     pub(crate) fn compile(
         condition: &Condition,
@@ -117,7 +123,13 @@ impl Filter {
             Output::Column(_, column) => Some(*column),
             Output::Separation => None,
         });
-        Ok(Self { columns: columns.collect(), sql: None, test: test.decode(&schema)?, schema })
+        Ok(Self {
+            sieve: OnceLock::new(),
+            columns: columns.collect(),
+            sql: None,
+            test: test.decode(&schema)?,
+            schema,
+        })
     }
 
     /// The filter for `term`, or none if this side lacks one of its columns.
@@ -172,7 +184,13 @@ impl Filter {
             ));
         }
         let columns = names.iter().map(|(column, _)| *column).collect();
-        Ok(Some(Self { columns, schema: schema.inner().clone(), test, sql: Some(sql) }))
+        Ok(Some(Self {
+            sieve: OnceLock::new(),
+            columns,
+            schema: schema.inner().clone(),
+            test,
+            sql: Some(sql),
+        }))
     }
 
     /// Sets aside the rows for which the condition is false or null. It is tried only on those that

@@ -26,6 +26,7 @@ mod pushdown;
 mod query;
 mod question;
 mod schedule;
+mod sieve;
 mod sort_keys;
 mod task;
 mod unit;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 use skyweave_ledger::{Holders, Layout, Places, Segment, Version, Versions};
 use skyweave_sky::{Cell, Key};
-use skyweave_store::SegmentId;
+use skyweave_store::{Outline, SegmentId, pick_blocks};
 
 use crate::Side;
 
@@ -178,6 +178,21 @@ pub struct Piece {
 pub trait Segments {
     /// The chosen columns of a whole segment, or an error. Never other rows, and never fewer.
     fn read(&self, segment: SegmentId, columns: &[usize]) -> Result<Vec<ArrayRef>>;
+
+    /// The same for only some `blocks`, which are in order. Their rows come end to end.
+    fn read_blocks(
+        &self,
+        segment: SegmentId,
+        columns: &[usize],
+        blocks: &Arc<[u32]>,
+    ) -> Result<Vec<ArrayRef>> {
+        self.read(segment, columns)?.iter().map(|column| pick_blocks(column, blocks)).collect()
+    }
+
+    /// The outline of a column of numbers, by which blocks are chosen. With none, all are read.
+    fn outline(&self, _segment: SegmentId, _column: usize) -> Result<Option<Arc<Outline>>> {
+        Ok(None)
+    }
 
     /// An error once nobody waits for what is being made of them. Long work asks now and then.
     fn check_wanted(&self) -> Result<()>;

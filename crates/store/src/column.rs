@@ -16,7 +16,6 @@ use arrow::datatypes::{DataType, SchemaRef};
 use arrow::ipc::reader::{FileDecoder, StreamDecoder};
 use arrow::ipc::writer::StreamEncoder;
 use arrow::ipc::{Block, MetadataVersion};
-use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
 
 use crate::Mapping;
@@ -25,15 +24,12 @@ use crate::pack::damaged;
 /// A copy is hashed in steps of this size, each while it is still in the processor's cache.
 const COPY_STEP_BYTES: usize = 16 << 10;
 
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Column {
     pub(crate) bytes: Range<u64>,
     pub(crate) checksum: u32,
     /// Once the column has been read: its values in the mapping, if they are plain numbers.
-    #[serde(skip)]
     numbers: OnceLock<Option<ArrayRef>>,
     /// Its schema, once it has been seen to hold valid text.
-    #[serde(skip)]
     valid_text: OnceLock<SchemaRef>,
 }
 
@@ -57,7 +53,7 @@ impl Column {
     }
 
     pub(crate) fn expect(&self, checksum: u32) -> io::Result<()> {
-        if checksum == self.checksum { Ok(()) } else { Err(damaged("a column fails its checksum")) }
+        expect(checksum, self.checksum)
     }
 
     /// Its values. Whatever is made of them is sound only if [`Column::confirm`] then agrees.
@@ -65,19 +61,24 @@ impl Column {
         self.numbers(file)?.map_or_else(|| self.copy(file), with_own_nulls)
     }
 
-    /// Its values, checked and in memory of their own.
-    pub(crate) fn copy(&self, file: &Mapping) -> io::Result<ArrayRef> {
+    /// Its bytes, checked and in memory of their own.
+    pub(crate) fn copy_bytes(&self, file: &Mapping) -> io::Result<Buffer> {
         let source = file.part(&self.bytes)?;
-        let mut stream = MutableBuffer::with_capacity(source.len());
+        let mut bytes = MutableBuffer::with_capacity(source.len());
         let mut checksum = crc32fast::Hasher::new();
         for part in source.chunks(COPY_STEP_BYTES) {
-            stream.extend_from_slice(part);
-            checksum.update(&stream[stream.len() - part.len()..]);
+            bytes.extend_from_slice(part);
+            checksum.update(&bytes[bytes.len() - part.len()..]);
         }
-        self.judge(file, checksum)?;
+        expect_readable(file).and(self.expect(checksum.finalize())).map(|()| bytes.into())
+    }
+
+    /// Its values, checked and in memory of their own.
+    pub(crate) fn copy(&self, file: &Mapping) -> io::Result<ArrayRef> {
+        let stream = self.copy_bytes(file)?;
         let rows = match self.valid_text.get() {
-            Some(schema) => decode_valid_text(schema.clone(), &stream.into())?,
-            None => decode(StreamDecoder::new(), stream.into())?,
+            Some(schema) => decode_valid_text(schema.clone(), &stream)?,
+            None => decode(StreamDecoder::new(), stream)?,
         };
         if *rows.column(0).data_type() == DataType::Utf8 {
             self.valid_text.get_or_init(|| rows.schema());
@@ -101,7 +102,7 @@ impl Column {
 
     /// Succeeds if the column is sound right now.
     pub(crate) fn verify(&self, file: &Mapping) -> io::Result<()> {
-        self.check(file, &[&file.part(&self.bytes)?])
+        judge(file, &[&file.part(&self.bytes)?], self.checksum)
     }
 
     /// Its values in place, if they are plain numbers. Pass them through [`with_own_nulls`].
@@ -112,7 +113,7 @@ impl Column {
         let stream = file.part(&self.bytes)?;
         let mut heading = Buffer::from_slice_ref(&stream[..messages_bytes(&stream, 2)]);
         let body = stream.slice(heading.len());
-        self.check(file, &[&heading, &body])?;
+        judge(file, &[&heading, &body], self.checksum)?;
         let mut decoder = StreamDecoder::new();
         decoder.decode(&mut heading).map_err(io::Error::other)?;
         let is_plain = decoder.schema().is_some_and(|it| it.field(0).data_type().is_primitive());
@@ -121,20 +122,29 @@ impl Column {
             .or_else(|cause| self.verify(file).and(Err(cause)))?;
         Ok(self.numbers.get_or_init(|| numbers.map(|rows| rows.column(0).clone())).as_ref())
     }
+}
 
-    /// Succeeds if `parts`, which came from `file`, together are what was written.
-    fn check(&self, file: &Mapping, parts: &[&[u8]]) -> io::Result<()> {
-        let mut checksum = crc32fast::Hasher::new();
-        parts.iter().for_each(|part| checksum.update(part));
-        self.judge(file, checksum)
-    }
+/// Succeeds if `parts`, which came from `file`, together have the `expected` checksum.
+pub(crate) fn judge(file: &Mapping, parts: &[&[u8]], expected: u32) -> io::Result<()> {
+    let mut checksum = crc32fast::Hasher::new();
+    parts.iter().for_each(|part| checksum.update(part));
+    expect_readable(file).and(expect(checksum.finalize(), expected))
+}
 
-    fn judge(&self, file: &Mapping, checksum: crc32fast::Hasher) -> io::Result<()> {
-        if file.has_failed() {
-            return Err(damaged("it is cut short, or the disk could not read it"));
-        }
-        self.expect(checksum.finalize())
+fn expect(checksum: u32, expected: u32) -> io::Result<()> {
+    if checksum == expected { Ok(()) } else { Err(damaged("a column fails its checksum")) }
+}
+
+fn expect_readable(file: &Mapping) -> io::Result<()> {
+    if file.has_failed() {
+        return Err(damaged("it is cut short, or the disk could not read it"));
     }
+    Ok(())
+}
+
+/// The values in a copy of a stream that has passed its checksum.
+pub(crate) fn read_stream(stream: Buffer) -> io::Result<ArrayRef> {
+    Ok(decode(StreamDecoder::new(), stream)?.column(0).clone())
 }
 
 /// The size of a stream's first `count` messages, each of which begins with four bytes of marker and

@@ -15,15 +15,15 @@ use crate::{ClusterId, Disk, DiskId};
 const DISK: &str = "disk-";
 const OWNER: &str = "cluster-";
 /// How a disk's label begins, which says what layout the whole folder has.
-const FORMAT: &str = "disk-v3-";
-/// The same for a folder that has no signed pack yet. It is read as it is.
-const FORMER_FORMAT: &str = "disk-v2-";
+const FORMAT: &str = "disk-v4-";
+/// The same for folders that have only packs of earlier formats. They are read as they are.
+const FORMER_FORMATS: [&str; 2] = ["disk-v2-", "disk-v3-"];
 const LOCK: &str = "label.lock";
 
 pub(crate) struct Label {
     pub(crate) id: DiskId,
     name: String,
-    former_name: String,
+    former_names: [String; 2],
     owner: Mutex<Option<String>>,
 }
 
@@ -39,24 +39,24 @@ impl Label {
                 disk.path().display()
             )
         })?;
-        let former_name = name.replacen(FORMAT, FORMER_FORMAT, 1);
-        Ok(Self { id, name, former_name, owner: Mutex::default() })
+        let former_names = FORMER_FORMATS.map(|former| name.replacen(FORMAT, former, 1));
+        Ok(Self { id, name, former_names, owner: Mutex::default() })
     }
 
-    /// Makes releases that cannot read signed packs refuse the folder, before it gets the first.
+    /// Makes releases that cannot read today's packs refuse the folder, before it gets the first.
     pub(crate) fn raise_format(&self, disk: &dyn Disk) -> io::Result<()> {
-        let raise = || {
-            disk.stamp(&self.former_name)?;
+        let raise = |former_name: &str| {
+            disk.stamp(former_name)?;
             let _alone = disk.lock(LOCK)?;
             disk.create(&self.name)?.sync()?;
             disk.sync_folder()?;
-            disk.remove(&self.former_name)?;
+            disk.remove(former_name)?;
             disk.sync_folder()
         };
-        match raise() {
+        self.former_names.iter().try_for_each(|former_name| match raise(former_name) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
             raised => raised,
-        }
+        })
     }
 
     pub(crate) fn claim(&self, disk: &dyn Disk, cluster: ClusterId, node: &str) -> Result<()> {
@@ -103,7 +103,7 @@ impl Label {
         for (kind, name) in [(DISK, Some(&self.name)), (OWNER, owner.as_ref())] {
             if let Some(name) = name
                 && disk.stamp(name).is_err()
-                && (kind == OWNER || disk.stamp(&self.former_name).is_err())
+                && (kind == OWNER || self.former_names.iter().all(|name| disk.stamp(name).is_err()))
                 && establish(disk, kind, name)? != *name
             {
                 return Err(Error::Unavailable(format!(
@@ -124,7 +124,7 @@ pub(crate) fn forget_unclaimed_id(disk: &dyn Disk) -> io::Result<()> {
     if names.iter().any(|name| name.starts_with(OWNER) || name.ends_with(".pack")) {
         return Ok(());
     }
-    let is_id = |name: &&String| name.starts_with(FORMAT) || name.starts_with(FORMER_FORMAT);
+    let is_id = |name: &&String| name.starts_with(FORMAT) || id_in_former(name).is_some();
     names.iter().filter(is_id).try_for_each(|name| disk.remove(name))?;
     disk.sync_folder()
 }
@@ -135,11 +135,15 @@ pub(crate) fn owner_of(disk: &dyn Disk) -> io::Result<Option<ClusterId>> {
     Ok(disk.list()?.iter().find_map(cluster).map(ClusterId))
 }
 
-/// The `names` that begin with `kind`. A label of the former format counts as the one that it will
+fn id_in_former(label: &str) -> Option<&str> {
+    FORMER_FORMATS.iter().find_map(|former| label.strip_prefix(former))
+}
+
+/// The `names` that begin with `kind`. A label of a former format counts as the one that it will
 /// become, for a process may have been stopped while it had both.
 fn labels_among(names: &[String], kind: &str) -> Vec<String> {
     let raised = |name: &String| {
-        name.strip_prefix(FORMER_FORMAT).map_or_else(|| name.clone(), |id| format!("{FORMAT}{id}"))
+        id_in_former(name).map_or_else(|| name.clone(), |id| format!("{FORMAT}{id}"))
     };
     let labels = names.iter().filter(|name| name.starts_with(kind)).map(raised);
     Vec::from_iter(BTreeSet::from_iter(labels))

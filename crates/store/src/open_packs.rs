@@ -12,9 +12,8 @@ use crate::packs::PackName;
 /// Each is a mapping, of which Linux allows a process 65,530.
 const MOST_PACKS: u64 = 16_384;
 
-/// Each also keeps its directory in memory, and an array for each column that has been read.
+/// Each also keeps its directory in memory, and the index of each column that has been read.
 const MOST_BYTES: u64 = 512 << 20;
-const BYTES_PER_COLUMN: u64 = 256;
 
 pub(crate) struct OpenPacks(Cache<PackName, Arc<Pack>, ByMemory>);
 
@@ -24,7 +23,7 @@ struct ByMemory;
 impl Weighter<PackName, Arc<Pack>> for ByMemory {
     /// None is too heavy to keep, or it would be opened again for each of its segments.
     fn weight(&self, _: &PackName, pack: &Arc<Pack>) -> u64 {
-        (pack.column_count * BYTES_PER_COLUMN).clamp(MOST_BYTES / MOST_PACKS, MOST_BYTES / 2)
+        pack.memory_bytes.clamp(MOST_BYTES / MOST_PACKS, MOST_BYTES / 2)
     }
 }
 
@@ -65,8 +64,8 @@ mod tests {
             (Store::on(Arc::new(Memory::default())).unwrap(), OpenPacks::new().unwrap());
         let names = [(); 100].map(|()| store.packs.fresh_name(StagingId::fresh(), 0..=0, Epoch(1)));
         for name in names {
-            let (directory, file) = (Directory(Vec::new()), Mapping::simulated(&[]));
-            let pack = Pack { stamp: Stamp::default(), directory, column_count: 200_000, file };
+            let (directory, file) = (Directory::default(), Mapping::simulated(&[]));
+            let pack = Pack { stamp: Stamp::default(), directory, memory_bytes: 50 << 20, file };
             open.insert(name, Arc::new(pack));
         }
         assert!((1..=10).contains(&names.iter().filter(|name| open.get(name).is_some()).count()));

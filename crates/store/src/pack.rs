@@ -4,13 +4,12 @@
 //! column | column | ... | directory | its length | its checksum | "SKYWPK" | format
 //! ```
 //!
-//! Each column of each segment is an Arrow stream with a checksum of its own, so a match reads and
-//! checks only the few columns that it needs, however wide the catalog is.
+//! Each column of each segment has a checksum of its own, and so has each of its blocks (see
+//! `stored.rs`). A match therefore reads and checks only what it needs, however large the catalog is.
 //!
 //! The directory has the columns' checksums and the segments' numbers, and its own checksum also
 //! covers the span of segments that the file's name gives. So a file that has been given another
-//! pack's bytes counts as damaged. Format 2 left that span out. Such packs are still read, and the
-//! first sweep rewrites them.
+//! pack's bytes counts as damaged. `earlier.rs` reads the formats before this one.
 //!
 //! A pack of a newer format is never deleted, so a flipped bit must not pass for one. Each format
 //! after 2 therefore repeats its number in the last two of the checksum's eight bytes.
@@ -19,16 +18,20 @@ use std::io::{self, BufWriter, ErrorKind, Write};
 use std::ops::RangeInclusive;
 
 use arrow::array::RecordBatch;
-use serde::{Deserialize, Serialize};
 
-use crate::column::{Column, write_stream};
+use crate::earlier::{self, SIGNED_FORMAT, UNSIGNED_FORMAT};
+use crate::encoding::write_column;
 use crate::reader::Reader;
-use crate::{DiskFile, Mapping, SegmentId, Stamp};
+use crate::stored::{Entry, StoredColumn};
+use crate::{DiskFile, Mapping, Packing, SegmentId, Stamp};
 
 const MAGIC: &[u8; 6] = b"SKYWPK";
-const FORMAT: u16 = 3;
-const UNSIGNED_FORMAT: u16 = 2;
+const FORMAT: u16 = 4;
 const TRAILER_BYTES: u64 = 24;
+
+/// What an open pack takes for each column, and for each byte of an index once it is decoded.
+const MEMORY_PER_COLUMN: u64 = 256;
+const MEMORY_PER_INDEX_BYTE: u64 = 4;
 
 /// The segments that could be in a pack, which is how it is signed.
 pub(crate) type Span = RangeInclusive<SegmentId>;
@@ -43,15 +46,21 @@ pub(crate) fn is_damage(cause: &io::Error) -> bool {
     cause.kind() == ErrorKind::InvalidData
 }
 
-/// The segments of a pack, in order of number.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Directory(pub(crate) Vec<Segment>);
+#[derive(Default)]
+pub(crate) struct Directory {
+    /// In order of number.
+    pub(crate) segments: Vec<Segment>,
+    /// Whether the pack has an earlier format.
+    pub(crate) is_outdated: bool,
+}
 
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Segment {
     pub(crate) number: u32,
-    pub(crate) columns: Vec<Column>,
+    pub(crate) columns: Vec<StoredColumn>,
 }
+
+/// A directory as it is stored: each segment's number and its columns.
+type Listing<E> = Vec<(u32, Vec<E>)>;
 
 impl Directory {
     /// Reads the directory of a pack that `signer` must have signed, or else of one of format 2.
@@ -66,7 +75,7 @@ impl Directory {
         }
         let format = u16::from_le_bytes([kind[6], kind[7]]);
         let expected = if signer.is_some() { FORMAT } else { UNSIGNED_FORMAT };
-        if format != expected {
+        if format != expected && (format, signer.is_some()) != (SIGNED_FORMAT, true) {
             let is_newer = format > FORMAT && checksum[6..] == kind[6..];
             return Err(io::Error::new(
                 if is_newer { ErrorKind::Unsupported } else { ErrorKind::InvalidData },
@@ -76,27 +85,50 @@ impl Directory {
         let start = end.checked_sub(u64::from_le_bytes(length)).ok_or_else(cut_short)?;
         bytes.clear();
         let found = reader.pass(start..end, |part| bytes.write_all(part))?;
-        (postcard::from_bytes(&bytes).ok())
-            .filter(|_| checksum_word(found, signer) == checksum)
+        let decode = if format == FORMAT { Self::decode } else { earlier::directory };
+        (checksum_word(found, signer, format) == checksum)
+            .then(|| decode(&bytes))
+            .flatten()
             .ok_or_else(|| damaged("its directory fails its checksum, or is another pack's"))
     }
 
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let mut directory = Self::default();
+        for (number, entries) in postcard::from_bytes::<Listing<Entry>>(bytes).ok()? {
+            directory.add(number, entries);
+        }
+        Some(directory)
+    }
+
+    /// Adds a segment whose columns follow those of the last.
+    fn add(&mut self, number: u32, entries: Vec<Entry>) {
+        let last = self.segments.iter().rev().find_map(|segment| segment.columns.last());
+        let mut end = last.map_or(0, |column| column.whole.bytes.end);
+        let columns = entries.into_iter().map(|entry| {
+            let column = StoredColumn::at(end, entry);
+            end = column.whole.bytes.end;
+            column
+        });
+        self.segments.push(Segment { number, columns: columns.collect() });
+    }
+
     pub(crate) fn segment(&self, number: u32) -> Option<&Segment> {
-        self.0.binary_search_by_key(&number, |segment| segment.number).ok().map(|at| &self.0[at])
+        let found = self.segments.binary_search_by_key(&number, |segment| segment.number);
+        found.ok().map(|at| &self.segments[at])
     }
 }
 
 /// The eight bytes that follow the length of a directory which has this checksum by itself.
-fn checksum_word(checksum: u32, signer: Option<Span>) -> [u8; 8] {
+fn checksum_word(checksum: u32, signer: Option<Span>, format: u16) -> [u8; 8] {
     let Some(span) = signer else { return u64::from(checksum).to_le_bytes() };
     let mut signed = crc32fast::Hasher::new_with_initial(checksum);
     signed.update(format!("{} {}", span.start(), span.end()).as_bytes());
-    (u64::from(signed.finalize()) | u64::from(FORMAT) << 48).to_le_bytes()
+    (u64::from(signed.finalize()) | u64::from(format) << 48).to_le_bytes()
 }
 
 impl Segment {
     pub(crate) fn bytes(&self) -> u64 {
-        self.columns.iter().map(|column| column.bytes.end - column.bytes.start).sum()
+        self.columns.iter().map(|column| column.entry.bytes).sum()
     }
 }
 
@@ -126,43 +158,51 @@ impl Write for Appender<'_> {
 impl<'a> Writer<'a> {
     pub(crate) fn new(file: &'a dyn DiskFile) -> Self {
         let out = BufWriter::with_capacity(1 << 18, Appender { file, end: 0 });
-        Self { out, directory: Directory(Vec::new()) }
+        Self { out, directory: Directory::default() }
     }
 
-    pub(crate) fn encode(&mut self, number: u32, rows: &RecordBatch) -> io::Result<()> {
-        self.add(number, 0..rows.num_columns(), |out, column| {
-            write_stream(rows.column(column), out)
-        })
+    pub(crate) fn encode(
+        &mut self,
+        number: u32,
+        rows: &RecordBatch,
+        packing: Packing,
+    ) -> io::Result<()> {
+        self.add(number, rows.columns(), |out, column| write_column(column, packing, out))
     }
 
     /// Copies a segment of another pack as it is, and fails if it is damaged.
     pub(crate) fn copy(&mut self, segment: &Segment, from: &mut Reader) -> io::Result<()> {
         self.add(segment.number, &segment.columns, |out, column| {
-            from.copy(column, |part| out.write_all(part)).map(|()| column.checksum)
+            from.copy(&column.whole, |part| out.write_all(part)).map(|()| column.entry.clone())
+        })
+    }
+
+    /// The same for a pack of an earlier format. It holds one column in memory at a time.
+    pub(crate) fn convert(&mut self, segment: &Segment, from: &mut Reader) -> io::Result<()> {
+        self.add(segment.number, &segment.columns, |out, column| {
+            earlier::convert(column, from, out)
         })
     }
 
     fn add<C>(
         &mut self,
         number: u32,
-        columns: impl IntoIterator<Item = C>,
-        mut write: impl FnMut(&mut dyn Write, C) -> io::Result<u32>,
+        columns: &[C],
+        mut write: impl FnMut(&mut dyn Write, &C) -> io::Result<Entry>,
     ) -> io::Result<()> {
-        let end = |out: &BufWriter<Appender>| out.get_ref().end + out.buffer().len() as u64;
-        let columns = columns.into_iter().map(|column| {
-            let start = end(&self.out);
-            let checksum = write(&mut self.out, column)?;
-            Ok(Column::new(start..end(&self.out), checksum))
-        });
-        self.directory.0.push(Segment { number, columns: columns.collect::<io::Result<_>>()? });
+        let entries = columns.iter().map(|column| write(&mut self.out, column));
+        self.directory.add(number, entries.collect::<io::Result<_>>()?);
         Ok(())
     }
 
     pub(crate) fn finish(mut self, span: Span) -> io::Result<Directory> {
-        let directory = postcard::to_stdvec(&self.directory).map_err(io::Error::other)?;
+        let listing: Listing<&Entry> = (self.directory.segments.iter())
+            .map(|segment| (segment.number, segment.columns.iter().map(|it| &it.entry).collect()))
+            .collect();
+        let directory = postcard::to_stdvec(&listing).map_err(io::Error::other)?;
         self.out.write_all(&directory)?;
         self.out.write_all(&(directory.len() as u64).to_le_bytes())?;
-        self.out.write_all(&checksum_word(crc32fast::hash(&directory), Some(span)))?;
+        self.out.write_all(&checksum_word(crc32fast::hash(&directory), Some(span), FORMAT))?;
         self.out.write_all(MAGIC)?;
         self.out.write_all(&FORMAT.to_le_bytes())?;
         self.out.flush().map(|()| self.directory)
@@ -173,8 +213,8 @@ impl<'a> Writer<'a> {
 pub(crate) struct Pack {
     pub(crate) stamp: Stamp,
     pub(crate) directory: Directory,
-    /// Of all its segments together.
-    pub(crate) column_count: u64,
+    /// About what its directory and all its indexes take.
+    pub(crate) memory_bytes: u64,
     pub(crate) file: Mapping,
 }
 
@@ -182,8 +222,11 @@ impl Pack {
     pub(crate) fn open(file: Box<dyn DiskFile>, signer: Option<Span>) -> io::Result<Self> {
         let mut reader = Reader::cached(file)?;
         let directory = Directory::read(&mut reader, signer)?;
-        let column_count = directory.0.iter().map(|segment| segment.columns.len() as u64).sum();
-        Ok(Self { stamp: reader.stamp, directory, column_count, file: reader.file.map()? })
+        let columns = directory.segments.iter().flat_map(|segment| &segment.columns);
+        let index_bytes = columns.map(|column| column.entry.index.map_or(0, |(bytes, _)| bytes));
+        let memory_bytes =
+            index_bytes.map(|it| MEMORY_PER_COLUMN + MEMORY_PER_INDEX_BYTE * it).sum();
+        Ok(Self { stamp: reader.stamp, directory, memory_bytes, file: reader.file.map()? })
     }
 }
 
@@ -208,7 +251,10 @@ mod tests {
     fn packed() -> Vec<u8> {
         let (mut file, mut bytes) = (tempfile::tempfile().unwrap(), Vec::new());
         let mut writer = Writer::new(&file);
-        segments().iter().try_for_each(|(number, rows)| writer.encode(*number, rows)).unwrap();
+        segments()
+            .iter()
+            .try_for_each(|(number, rows)| writer.encode(*number, rows, Packing::Quick))
+            .unwrap();
         writer.finish(SPAN).unwrap();
         file.rewind().and_then(|()| file.read_to_end(&mut bytes)).unwrap();
         bytes
@@ -224,7 +270,7 @@ mod tests {
         for (number, rows) in segments() {
             for (index, column) in rows.columns().iter().enumerate() {
                 match pack.directory.segment(number).unwrap().columns[index].view(&pack.file) {
-                    Ok(found) => assert_eq!(&found, column),
+                    Ok((found, _)) => assert_eq!(&found, column),
                     Err(_) => is_whole = false,
                 }
             }

@@ -89,7 +89,7 @@ pub(crate) enum Contents {
 
 impl From<&Directory> for Contents {
     fn from(directory: &Directory) -> Self {
-        Self::Segments(directory.0.iter().map(|each| (each.number, each.bytes())).collect())
+        Self::Segments(directory.segments.iter().map(|each| (each.number, each.bytes())).collect())
     }
 }
 
@@ -104,6 +104,8 @@ pub(crate) struct Notes {
     pub(crate) is_unchecked: bool,
     /// A scrub has begun on the file as it now is.
     pub(crate) is_being_scrubbed: bool,
+    /// It has an earlier format.
+    pub(crate) is_outdated: bool,
     /// Its writer may yet fail and remove it, so nothing may rely on it.
     is_draft: bool,
 }
@@ -286,6 +288,7 @@ impl Packs {
                 *notes = Notes::found(stamp);
             }
             notes.is_unchecked |= is_back;
+            notes.is_outdated = read.is_ok_and(|directory| directory.is_outdated);
             notes.contents = contents;
         });
     }

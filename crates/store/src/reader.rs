@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use crate::column::Column;
 use crate::pack::damaged;
+use crate::stored::StoredColumn;
 use crate::{DiskFile, Stamp};
 
 const CHUNK_BYTES: u64 = 1 << 20;
@@ -65,9 +66,9 @@ impl Reader {
 
     pub(crate) fn verify<'a>(
         &mut self,
-        columns: impl IntoIterator<Item = &'a Column>,
+        columns: impl IntoIterator<Item = &'a StoredColumn>,
     ) -> io::Result<()> {
-        columns.into_iter().try_for_each(|column| self.copy(column, |_| Ok(())))
+        columns.into_iter().try_for_each(|column| self.copy(&column.whole, |_| Ok(())))
     }
 
     fn fill(&mut self, bytes: Range<u64>) -> io::Result<()> {

@@ -12,8 +12,9 @@ use crate::column::Column;
 use crate::pack::{Pack, damaged};
 use crate::packs::{Contents, PackName, Packs};
 use crate::reader::Reader;
+use crate::stored::StoredColumn;
 use crate::watchdog::using;
-use crate::{Mapping, SegmentId, Stamp, Store, Usage};
+use crate::{Mapping, Outline, SegmentId, Stamp, Store, Usage};
 
 /// One listing can miss both a pack that another process is rewriting and its successor.
 const LISTINGS_AT_A_MISS: usize = 2;
@@ -24,6 +25,8 @@ pub struct Reading {
     ///
     /// Whatever is made of them must be a copy, and is sound only if [`Reading::confirm`] then agrees.
     pub arrays: Vec<ArrayRef>,
+    /// Which of the arrays are copies, and so take memory.
+    pub are_copies: Vec<bool>,
     /// None if all the arrays are copies, which have been checked.
     in_place: Option<InPlace>,
 }
@@ -62,18 +65,20 @@ impl Reading {
 }
 
 impl Source {
-    fn columns(&self) -> impl Iterator<Item = &Column> {
+    fn columns(&self) -> impl Iterator<Item = &StoredColumn> {
         let segment = self.pack.directory.segment(self.number).into_iter();
         segment.flat_map(|segment| self.columns.iter().map(|&column| &segment.columns[column]))
     }
 
-    fn each<T>(&self, read: impl Fn(&Column, &Mapping) -> io::Result<T>) -> io::Result<Vec<T>> {
+    fn each<T>(
+        &self,
+        read: impl Fn(&StoredColumn, &Mapping) -> io::Result<T>,
+    ) -> io::Result<Vec<T>> {
         // A mapped file waits for the disk when its bytes are touched.
         self.columns().map(|column| using(|| read(column, &self.pack.file))).collect()
     }
 
-    fn in_place(self, packs: Arc<Packs>) -> InPlace {
-        let columns = self.columns().filter_map(Column::if_in_place).collect();
+    fn in_place(self, packs: Arc<Packs>, columns: Vec<Column>) -> InPlace {
         let Self { name, pack, number, .. } = self;
         InPlace { packs, name, number, stamp: pack.stamp, file: pack.file.clone(), columns }
     }
@@ -98,10 +103,41 @@ impl Store {
     pub fn read(&self, segment: SegmentId, columns: &[usize]) -> Result<Reading> {
         self.find(segment, Some(columns), |source| {
             if Guarded::are_scarce() {
-                return Ok(Reading { arrays: source.each(Column::copy)?, in_place: None });
+                let (arrays, are_copies) =
+                    (source.each(StoredColumn::copy)?, vec![true; columns.len()]);
+                return Ok(Reading { arrays, are_copies, in_place: None });
             }
-            let arrays = source.each(Column::view)?;
-            Ok(Reading { arrays, in_place: Some(source.in_place(self.packs.clone())) })
+            let (arrays, views): (_, Vec<_>) = source.each(StoredColumn::view)?.into_iter().unzip();
+            let are_copies = views.iter().map(Option::is_none).collect();
+            let in_place =
+                source.in_place(self.packs.clone(), views.into_iter().flatten().collect());
+            Ok(Reading { arrays, are_copies, in_place: Some(in_place) })
+        })
+    }
+
+    /// The rows in some `blocks` of the chosen columns, end to end, checked and in memory of their own.
+    ///
+    /// The blocks must be in order. Each has [`BLOCK_ROWS`](crate::BLOCK_ROWS) rows, but for the last
+    /// of a segment. No other block is touched, so damage elsewhere does not fail this read.
+    pub fn copy_blocks(
+        &self,
+        segment: SegmentId,
+        columns: &[usize],
+        blocks: &[u32],
+    ) -> Result<Vec<ArrayRef>> {
+        if !blocks.is_sorted_by(|a, b| a < b) {
+            return Err(Error::internal("blocks were asked for out of order"));
+        }
+        self.find(segment, Some(columns), |source| {
+            source.each(|column, file| column.copy_blocks(file, blocks))
+        })
+    }
+
+    /// The outline of a column, without reading any block. It has none if it does not hold numbers,
+    /// if it has only one block, or if its pack has an earlier format.
+    pub fn outline(&self, segment: SegmentId, column: usize) -> Result<Option<Arc<Outline>>> {
+        self.find(segment, Some(&[column]), |source| {
+            Ok(source.each(StoredColumn::outline)?.pop().flatten())
         })
     }
 
@@ -112,18 +148,21 @@ impl Store {
         if columns.is_none() {
             self.sync_inherited()?;
         }
-        self.find(segment, columns, |source| source.each(Column::verify).map(drop))
+        self.find(segment, columns, |source| {
+            source.each(|column, file| column.whole.verify(file)).map(drop)
+        })
     }
 
     /// The chosen columns of a segment, or all, checked and in memory of their own.
     pub fn copy(&self, segment: SegmentId, columns: Option<&[usize]>) -> Result<Vec<ArrayRef>> {
-        self.find(segment, columns, |source| source.each(Column::copy))
+        self.find(segment, columns, |source| source.each(StoredColumn::copy))
     }
 
     /// About how much memory [`Store::copy`] would take. Reads no column of a sound file.
     pub fn bytes_of(&self, segment: SegmentId, columns: Option<&[usize]>) -> Result<u64> {
-        let bytes = |column: &Column| column.bytes.end.saturating_sub(column.bytes.start);
-        self.find(segment, columns, |source| Ok(source.columns().map(bytes).sum()))
+        self.find(segment, columns, |source| {
+            Ok(source.columns().map(StoredColumn::decoded_bytes).sum())
+        })
     }
 
     /// Those of `segments` that are absent, or known to be damaged in every copy, in order. Reads no column.

@@ -72,12 +72,14 @@ impl Scrub {
                 let directory = Directory::read(&mut reader, name.signer())
                     .inspect_err(|_| give_up(packs, name))?;
                 packs.note_directory(name, reader.stamp, Ok(&directory));
-                bytes =
-                    reader.stamp.bytes.saturating_sub(directory.0.iter().map(Segment::bytes).sum());
+                bytes = reader
+                    .stamp
+                    .bytes
+                    .saturating_sub(directory.segments.iter().map(Segment::bytes).sum());
                 Rest { directory, segment: 0, column: 0, is_sound: true }
             }
         };
-        while let Some(segment) = rest.directory.0.get(rest.segment) {
+        while let Some(segment) = rest.directory.segments.get(rest.segment) {
             let Some(column) = segment.columns.get(rest.column) else {
                 conclude(packs, name, segment, rest.is_sound);
                 (rest.segment, rest.column, rest.is_sound) = (rest.segment + 1, 0, true);
@@ -89,7 +91,7 @@ impl Scrub {
             }
             rest.is_sound &= reader.verify([column]).is_ok();
             rest.column += 1;
-            bytes += column.bytes.end - column.bytes.start;
+            bytes += column.entry.bytes;
         }
         packs.note(name, |notes| {
             notes.is_unchecked &= !std::mem::take(&mut notes.is_being_scrubbed)

@@ -15,7 +15,7 @@ use crate::label::{Label, forget_unclaimed_id, owner_of};
 use crate::packs::Packs;
 use crate::scrub::Scrub;
 use crate::watchdog::unwritable;
-use crate::{ClusterId, Disk, DiskId, Epoch, SegmentId, Space, StagingId, batch_bytes};
+use crate::{ClusterId, Disk, DiskId, Epoch, Packing, SegmentId, Space, StagingId, batch_bytes};
 
 /// Freeing part of a pack takes room for the rest, so staging leaves a 32nd of a disk, up to this.
 const MOST_RESERVE_BYTES: u64 = 256 << 20;
@@ -102,6 +102,16 @@ impl Store {
     ///
     /// No sweep with a fence at or before `epoch` touches them.
     pub fn stage(&self, epoch: Epoch, segments: &[(SegmentId, RecordBatch)]) -> Result<()> {
+        self.stage_as(Packing::Quick, epoch, segments)
+    }
+
+    /// The same as [`Store::stage`], with a choice of whether to compress them.
+    pub fn stage_as(
+        &self,
+        packing: Packing,
+        epoch: Epoch,
+        segments: &[(SegmentId, RecordBatch)],
+    ) -> Result<()> {
         let disk = &*self.packs.disk;
         let failed = |path: &Path, cause| match unwritable(path, &cause) {
             // The path is not the caller's to mend.
@@ -118,7 +128,7 @@ impl Store {
             let (first, last) = (group[0].0, group[group.len() - 1].0);
             let name = self.packs.fresh_name(first.staging, first.number..=last.number, epoch);
             let written = drafts.write(name, |pack| {
-                group.iter().try_for_each(|(id, rows)| pack.encode(id.number, rows))
+                group.iter().try_for_each(|(id, rows)| pack.encode(id.number, rows, packing))
             });
             written.map_err(|cause| failed(&disk.path().join(name.to_string()), cause))?;
         }

@@ -8,7 +8,7 @@ use std::io;
 
 use skyweave_error::{Error, Result};
 
-use crate::pack::{Segment, is_damage};
+use crate::pack::{Directory, Segment, is_damage};
 use crate::packs::{Contents, Notes, PackName, Packs};
 use crate::reader::Reader;
 use crate::{Epoch, SegmentId, Store};
@@ -112,11 +112,10 @@ impl Sweep<'_> {
         let bytes = |some: &[(u32, u64)]| some.iter().map(|(_, bytes)| bytes).sum::<u64>();
         let has_damage =
             |some: &[(u32, u64)]| some.iter().any(|each| notes.damaged.contains(&each.0));
-        let is_outdated = name.signer().is_none();
         if live.is_empty() {
             Verdict::Delete
         } else if !has_damage(&live)
-            && (is_outdated || has_damage(&dead) || bytes(&dead) * PARTS > bytes(segments))
+            && (notes.is_outdated || has_damage(&dead) || bytes(&dead) * PARTS > bytes(segments))
         {
             Verdict::Rewrite
         } else {
@@ -159,7 +158,7 @@ impl Sweep<'_> {
             // Its writer may have died before it synced.
             reader.file.sync()?;
             let mut reader = Reader::uncached(reader.file)?;
-            for Segment { number, columns } in &directory.0 {
+            for Segment { number, columns } in &directory.segments {
                 let segment = other.staging.segment(*number);
                 if wanted.contains(&segment)
                     && substitutes(segment).any(|substitute| substitute == other)
@@ -190,7 +189,8 @@ impl Sweep<'_> {
         notes.contents = contents;
         // The notes also hold against a segment any failure to read it, which is no proof.
         let ruined = opened.as_mut().map(|(reader, directory)| {
-            let suspects = directory.0.iter().filter(|each| notes.damaged.contains(&each.number));
+            let suspects =
+                directory.segments.iter().filter(|each| notes.damaged.contains(&each.number));
             let ruined = suspects
                 .filter(|each| reader.verify(&each.columns).is_err_and(|cause| is_damage(&cause)));
             ruined.map(|each| each.number).collect::<BTreeSet<_>>()
@@ -201,26 +201,32 @@ impl Sweep<'_> {
         match (self.judge(name, &notes, is_last), opened) {
             (Verdict::Delete, _) => self.packs.remove(name),
             (Verdict::Rewrite, Some((mut reader, mut directory))) => {
-                directory.0.retain(|each| {
+                directory.segments.retain(|each| {
                     let segment = name.staging.segment(each.number);
                     self.keep.contains(&segment) && is_last(segment)
                 });
-                self.rewrite(name, &mut reader, &directory.0)
+                self.rewrite(name, &mut reader, &directory)
             }
             _ => Ok(0),
         }
     }
 
-    fn rewrite(&self, name: PackName, reader: &mut Reader, live: &[Segment]) -> io::Result<u64> {
-        let space = self.packs.disk.space()?;
+    fn rewrite(&self, name: PackName, reader: &mut Reader, kept: &Directory) -> io::Result<u64> {
+        let (space, live) = (self.packs.disk.space()?, &kept.segments);
         if space.total_bytes > 0 && space.free_bytes < live.iter().map(Segment::bytes).sum() {
             return Ok(0);
         }
         let numbers = live[0].number..=live[live.len() - 1].number;
         let mut drafts = self.packs.drafts();
         drafts.write(self.packs.fresh_name(name.staging, numbers, name.epoch), |pack| {
-            live.iter()
-                .try_for_each(|each| self.packs.noting(name, each.number, pack.copy(each, reader)))
+            live.iter().try_for_each(|each| {
+                let copied = if kept.is_outdated {
+                    pack.convert(each, reader)
+                } else {
+                    pack.copy(each, reader)
+                };
+                self.packs.noting(name, each.number, copied)
+            })
         })?;
         let written_bytes = drafts.publish()?;
         Ok(self.packs.remove(name)?.saturating_sub(written_bytes))

@@ -13,7 +13,7 @@ use skyweave_batch::{Recipe, Recut};
 use skyweave_error::{Error, Result};
 use skyweave_ledger::Segment;
 use skyweave_protocol::{Errand, Made, Node, Priority, Sweep};
-use skyweave_store::{Epoch, SegmentId, batch_bytes, nameless};
+use skyweave_store::{Epoch, Packing, SegmentId, batch_bytes, nameless};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
@@ -210,7 +210,7 @@ impl StorageNode {
         for (number, segments) in by_staging.into_values().enumerate() {
             shares[number % WRITES_AT_ONCE].extend(segments);
         }
-        let write = |share| self.write_segments(epoch, share);
+        let write = |share| self.write_segments(Packing::Compressed, epoch, share);
         try_join_all(shares.into_iter().map(write)).await.map(drop)
     }
 }

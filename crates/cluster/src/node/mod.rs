@@ -30,7 +30,7 @@ use skyweave_protocol::{
 use skyweave_query::{Binding, Piece, Task, units_in_a_turn};
 use skyweave_sky::Cell;
 use skyweave_store::{
-    DiskCondition, DiskId, Epoch, Scratch, SegmentId, StagingId, Store, batch_bytes,
+    DiskCondition, DiskId, Epoch, Packing, Scratch, SegmentId, StagingId, Store, batch_bytes,
 };
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
@@ -167,12 +167,13 @@ impl StorageNode {
     /// Writes segments durably. Every copy that this node makes is written here.
     async fn write_segments(
         &self,
+        packing: Packing,
         epoch: Epoch,
         segments: Vec<(SegmentId, RecordBatch)>,
     ) -> Result<()> {
         let bytes = segments.iter().map(|(_, rows)| batch_bytes(rows)).sum();
         let names: Vec<_> = segments.iter().map(|(id, _)| *id).collect();
-        self.on_disk(bytes, move |store| store.stage(epoch, &segments)).await?;
+        self.on_disk(bytes, move |store| store.stage_as(packing, epoch, &segments)).await?;
         self.incarnation.note_confirmed(epoch, names.into_iter());
         Ok(())
     }
@@ -182,7 +183,10 @@ impl StorageNode {
         self.visits.note();
         let rows: usize = segments.iter().map(|(_, rows)| rows.num_rows()).sum();
         let named = segments.into_iter().map(|(number, rows)| (staging.segment(number), rows));
-        self.write_segments(epoch, named.collect()).await?;
+        // Only loads come at low priority. A visit is compressed later, when it is merged.
+        let is_load = Priority::current() == Priority::Low;
+        let packing = if is_load { Packing::Compressed } else { Packing::Quick };
+        self.write_segments(packing, epoch, named.collect()).await?;
         metrics::counter!("skyweave_rows_staged_total").increment(rows as u64);
         Ok(())
     }
@@ -251,7 +255,7 @@ impl StorageNode {
         };
         piece.stored = Some(Segment::saved(to.segment, Cell::point(unit.left.keys.start), &rows));
         self.saving.turn(&self.visits, bytes).await;
-        self.write_segments(to.epoch, vec![(to.segment, rows)]).await?;
+        self.write_segments(Packing::Quick, to.epoch, vec![(to.segment, rows)]).await?;
         Ok(piece)
     }
 }

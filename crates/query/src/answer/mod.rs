@@ -1,5 +1,6 @@
 //! Answering units. The same units and segments give the same piece on any node.
 
+mod blocks;
 mod gathered;
 mod nearest;
 mod pairs;
@@ -161,7 +162,7 @@ impl Task {
         let mut left = Run::unfiltered(self, Side::Left, &unit.left, segments)?;
         let filter_steps = left.filter_steps()?;
         if filter_steps > PIECE_STEPS && left.rows.len() > 1 {
-            return Ok(in_halves(unit, left.rows));
+            return Ok(in_halves(unit, left.span()));
         }
         effort.add(filter_steps + STEPS_PER_JOIN * unit.right.len());
         effort.add_columns(self.columns_built(Side::Left).count());
@@ -186,7 +187,7 @@ impl Task {
 
     fn search(&self, unit: &Unit, run: &Run<'_>) -> Result<Piece> {
         if run.rows.len() > 1 && self.is_too_much_for_a_piece(run)? {
-            return Ok(in_halves(unit, run.rows.clone()));
+            return Ok(in_halves(unit, run.span()));
         }
         let mut piece = Piece::default();
         self.add_rows(&mut piece, run.selected_rows(), || {

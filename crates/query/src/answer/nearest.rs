@@ -2,6 +2,7 @@
 
 use std::cell::OnceCell;
 use std::cmp::Ordering;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, Float64Array, RecordBatch, UInt32Array, new_null_array};
@@ -12,7 +13,6 @@ use skyweave_sky::join::{Nearest, Neighbour, RunRow};
 
 use super::rank::{Id, Identities, Identity};
 use super::run::Run;
-use super::searched::Searched;
 use super::{
     BYTES_PER_PAIR, COLUMNS_PER_PIECE, Effort, Job, MOST_BUILT_BYTES, PIECE_BYTES, halves,
     in_halves,
@@ -59,7 +59,8 @@ impl Size {
 impl Job<'_> {
     /// The `k` nearest of as many left rows as fit. If the unit names rivals, they must be mutual.
     pub(super) fn nearest(mut self, k: usize, keep: Keep, effort: &Effort) -> Result<Piece> {
-        let right = Ranked::of(self.right)?;
+        let runs = self.right.runs_near(self.left.points(), self.radius)?;
+        let right = Ranked::of(&runs)?;
         let k = k.min(right.runs.iter().map(|run| run.rows.len()).sum()).max(1);
         // A cell may have thousands of runs with a thousand columns each. So the largest stands for
         // them all until the partners are known, and only the runs of those are opened.
@@ -71,7 +72,7 @@ impl Job<'_> {
         let all_rows = self.left.rows.clone();
         self.left = self.left.only(0..fitting);
         let Some(mut rows) = self.partners(&right, k, effort)? else {
-            return Ok(in_halves(self.unit, all_rows));
+            return Ok(in_halves(self.unit, self.left.in_segment(all_rows)));
         };
         rows.retain(|(_, partner)| {
             keep == Keep::Left || partner.is_some() == (keep == Keep::Matched)
@@ -85,7 +86,8 @@ impl Job<'_> {
             piece.rest = self.among_few(done, neighbours, &right, count);
             done += 1;
         }
-        let rest = halves(self.left.slice, all_rows.start + done..all_rows.end);
+        let rest =
+            halves(self.left.slice, self.left.in_segment(all_rows.start + done..all_rows.end));
         piece.rest.extend(rest.map(|left| Unit { left, ..self.unit.clone() }));
         self.task.add_rows(&mut piece, before.len(), || self.gather(before, &right))?;
         Ok(piece)
@@ -131,7 +133,8 @@ impl Job<'_> {
     /// been found for it, and so finds all of those again.
     fn among_few(&self, left: usize, rows: &[Row], right: &Ranked<'_>, count: usize) -> Vec<Unit> {
         let only = |run: &Run<'_>, row: u32| {
-            let row = run.rows.start as u32 + row;
+            let row = run.rows.start + row as usize;
+            let row = run.in_segment(row..row + 1).start as u32;
             Slice { rows: row..row + 1, ..run.slice.clone() }
         };
         let mut partners: Vec<_> = rows.iter().filter_map(|(_, of)| Some((*of)?.at)).collect();
@@ -191,7 +194,8 @@ impl Job<'_> {
             dec_deg.push(points.dec_deg[row]);
         }
         let points = Points { keys: &keys, ra_deg: &ra_deg, dec_deg: &dec_deg, selected: None };
-        let rivals = Ranked::of(self.rivals)?;
+        let runs = self.rivals.runs_near(points, self.radius)?;
+        let rivals = Ranked::of(&runs)?;
         let nearest =
             self.search(points, |partner| right.identity(partners[partner]), &rivals, 1)?;
         effort.add_measured(nearest.measured());
@@ -267,8 +271,8 @@ impl Job<'_> {
 }
 
 impl<'a> Ranked<'a> {
-    fn of(searched: &'a Searched<'a>) -> Result<Self> {
-        let runs = searched.runs()?;
+    fn of(runs: &'a [Rc<Run<'a>>]) -> Result<Self> {
+        let runs = Vec::from_iter(runs.iter().map(Rc::as_ref));
         let identities = runs.iter().map(|run| run.identities()).collect::<Result<_>>()?;
         Ok(Self { runs, identities, failure: OnceCell::new() })
     }

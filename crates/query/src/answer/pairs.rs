@@ -31,7 +31,7 @@ impl Job<'_> {
         while room_bytes > 0
             && let Some((number, slice)) = slices.next()
         {
-            let right = self.right.run(number)?;
+            let right = &*self.right.run_near(number, left.points(), self.radius)?;
             let right_rows = right.selected_rows();
             if right_rows == 0 {
                 continue;
@@ -48,10 +48,10 @@ impl Job<'_> {
             if found > 1 && most_bytes > MOST_BUILT_BYTES && !self.task.binding().is_count {
                 // Halving the side with the long values soon sets them apart from the others.
                 if right.rows.len() == 1 || left.rows.len() > 1 && left_widest >= right_widest {
-                    let halves = halves(left.slice, left.rows.clone());
+                    let halves = halves(left.slice, left.span());
                     piece.rest.extend(halves.map(|half| unit(half, vec![slice.clone()])));
                 } else {
-                    let halves = halves(slice, right.rows.clone());
+                    let halves = halves(slice, right.span());
                     piece.rest.extend(halves.map(|half| unit(left.slice.clone(), vec![half])));
                 }
                 break;
@@ -60,9 +60,8 @@ impl Job<'_> {
             room_bytes = if effort.is_spent() { 0 } else { room_bytes.saturating_sub(bytes) };
 
             let probing = if prober == Side::Left { left } else { right };
-            for half in
-                halves(probing.slice, probing.rows.start + pairs.rows_done..probing.rows.end)
-            {
+            let undone = probing.rows.start + pairs.rows_done..probing.rows.end;
+            for half in halves(probing.slice, probing.in_segment(undone)) {
                 room_bytes = 0;
                 piece.rest.push(match prober {
                     Side::Left => unit(half, vec![slice.clone()]),

@@ -1,4 +1,4 @@
-//! A run: the rows of a slice, read in place, with those that fail a filter set aside.
+//! A run: the rows of a slice, or of some of its blocks, with those that fail a filter set aside.
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::HashMap;
@@ -13,6 +13,7 @@ use skyweave_ledger::Version;
 use skyweave_sky::{Key, Points, Region, rows_in};
 use skyweave_store::array_bytes;
 
+use super::blocks::{Blocks, Choice};
 use super::rank::{Identities, Ranks};
 use crate::filter::Filter;
 use crate::pace::widest_bytes;
@@ -26,7 +27,9 @@ pub(super) struct Run<'a> {
     side: Side,
     pub(super) slice: &'a Slice,
     segments: &'a dyn Segments,
-    /// Which rows of the segment these are. Everything else counts from the first of them.
+    /// Which blocks of the segment are read, if not all.
+    blocks: Option<Blocks>,
+    /// Which of the rows that are read these are. Everything else counts from the first of them.
     pub(super) rows: Range<usize>,
     /// A saved result has no keys or positions, and is never asked for its points.
     keys: ScalarBuffer<Key>,
@@ -47,23 +50,36 @@ struct Known {
 }
 
 impl<'a> Run<'a> {
-    /// The rows of `slice`, selected by the filters of `side`.
+    /// The rows of `slice` that are in `blocks`, selected by the filters of `side`.
     pub(super) fn load(
         task: &'a Task,
         side: Side,
         slice: &'a Slice,
         segments: &'a dyn Segments,
+        blocks: Option<Blocks>,
     ) -> Result<Self> {
-        let mut run = Self::unfiltered(task, side, slice, segments)?;
+        let mut run = Self::open(task, side, slice, segments, blocks)?;
         run.selected = run.passing(side)?;
         Ok(run)
     }
 
+    /// The rows of `slice` that may pass the filters of `side`, which have yet to be applied.
     pub(super) fn unfiltered(
         task: &'a Task,
         side: Side,
         slice: &'a Slice,
         segments: &'a dyn Segments,
+    ) -> Result<Self> {
+        let blocks = Choice::of(task, side, slice, segments)?.and_then(|choice| choice.blocks());
+        Self::open(task, side, slice, segments, blocks)
+    }
+
+    fn open(
+        task: &'a Task,
+        side: Side,
+        slice: &'a Slice,
+        segments: &'a dyn Segments,
+        blocks: Option<Blocks>,
     ) -> Result<Self> {
         let layout = task.layout(side);
         if layout.is_saved() {
@@ -74,6 +90,7 @@ impl<'a> Run<'a> {
                 side,
                 slice,
                 segments,
+                blocks: None,
                 rows,
                 keys,
                 ra_deg,
@@ -83,12 +100,14 @@ impl<'a> Run<'a> {
             });
         }
         let stored = |column| slice.stored(column, layout).unwrap_or(usize::MAX);
-        let columns =
-            segments.read(slice.segment, &[layout.key(), layout.ra, layout.dec].map(stored))?;
+        let columns = [layout.key(), layout.ra, layout.dec].map(stored);
+        let columns = read(segments, slice, blocks.as_ref(), &columns)?;
         let keys = values::<UInt64Type>(&columns[0])?;
         let in_keys = rows_in(&keys, slice.keys.clone());
-        let end = in_keys.end.min(slice.rows.end as usize);
-        let rows = in_keys.start.max(slice.rows.start as usize).min(end)..end;
+        let before =
+            |row: u32| blocks.as_ref().map_or(row as usize, |it| it.rows_before(row as usize));
+        let end = in_keys.end.min(before(slice.rows.end));
+        let rows = in_keys.start.max(before(slice.rows.start)).min(end)..end;
         let (ra_deg, dec_deg) =
             (values::<Float64Type>(&columns[1])?, values::<Float64Type>(&columns[2])?);
         Ok(Self {
@@ -96,6 +115,7 @@ impl<'a> Run<'a> {
             side,
             slice,
             segments,
+            blocks,
             rows,
             keys,
             ra_deg,
@@ -166,6 +186,20 @@ impl<'a> Run<'a> {
         self
     }
 
+    /// The rows of the segment from the first to the last of `rows`, which count as `self.rows` does.
+    pub(super) fn in_segment(&self, rows: Range<usize>) -> Range<usize> {
+        match &self.blocks {
+            None => rows,
+            Some(_) if rows.is_empty() => 0..0,
+            Some(blocks) => blocks.in_segment(rows.start)..blocks.in_segment(rows.end - 1) + 1,
+        }
+    }
+
+    /// The rows of the segment from this run's first to its last.
+    pub(super) fn span(&self) -> Range<usize> {
+        self.in_segment(self.rows.clone())
+    }
+
     pub(super) fn points(&self) -> Points<'_> {
         Points {
             keys: &self.keys[self.rows.clone()],
@@ -199,9 +233,11 @@ impl<'a> Run<'a> {
         Ok(converted)
     }
 
-    /// A column as it is stored, unless the segment was written without it.
+    /// All that is read of a column, as it is stored, unless the segment was written without it.
     fn whole_column(&self, column: usize) -> Result<Option<ArrayRef>> {
-        let read = |stored| Ok(self.segments.read(self.slice.segment, &[stored])?.swap_remove(0));
+        let read = |stored| {
+            Ok(read(self.segments, self.slice, self.blocks.as_ref(), &[stored])?.swap_remove(0))
+        };
         self.slice.stored(column, self.task.layout(self.side)).map(read).transpose()
     }
 
@@ -242,6 +278,18 @@ impl<'a> Run<'a> {
 
     fn outputs(&self) -> impl Iterator<Item = usize> {
         self.task.columns_built(self.side)
+    }
+}
+
+fn read(
+    segments: &dyn Segments,
+    slice: &Slice,
+    blocks: Option<&Blocks>,
+    columns: &[usize],
+) -> Result<Vec<ArrayRef>> {
+    match blocks {
+        Some(blocks) => segments.read_blocks(slice.segment, columns, &blocks.0),
+        None => segments.read(slice.segment, columns),
     }
 }
 

@@ -1,9 +1,13 @@
-//! The rows that units search, which are opened and filtered once for all that search alike.
+//! The rows that units search. A few left rows get the blocks near them, and otherwise a slice is
+//! opened and filtered once for all the units that search alike.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
+use std::rc::Rc;
 
 use skyweave_error::Result;
+use skyweave_sky::{Angle, Points};
 
+use super::blocks::Choice;
 use super::run::{Run, once};
 use crate::{Segments, Side, Slice, Task};
 
@@ -13,7 +17,15 @@ pub(super) struct Searched<'a> {
     side: Side,
     pub(super) slices: &'a [Slice],
     segments: &'a dyn Segments,
-    runs: Vec<OnceCell<Run<'a>>>,
+    opened: Vec<Opened<'a>>,
+}
+
+#[derive(Default)]
+struct Opened<'a> {
+    choice: OnceCell<Option<Choice>>,
+    /// How many blocks units have asked for so far. Once those are many, they all share one run.
+    blocks_asked_for: Cell<usize>,
+    shared: OnceCell<Rc<Run<'a>>>,
 }
 
 impl<'a> Searched<'a> {
@@ -23,23 +35,34 @@ impl<'a> Searched<'a> {
         slices: &'a [Slice],
         segments: &'a dyn Segments,
     ) -> Self {
-        Self {
-            task,
-            side,
-            slices,
-            segments,
-            runs: slices.iter().map(|_| OnceCell::new()).collect(),
+        let opened = slices.iter().map(|_| Opened::default()).collect();
+        Self { task, side, slices, segments, opened }
+    }
+
+    /// A run with all the rows of the slice with this `number` that are within `radius` of `probing`.
+    pub(super) fn run_near(
+        &self,
+        number: usize,
+        probing: Points<'_>,
+        radius: Angle,
+    ) -> Result<Rc<Run<'a>>> {
+        let Self { task, side, segments, slices, .. } = *self;
+        let slice = &slices[number];
+        let Opened { choice, blocks_asked_for, shared } = &self.opened[number];
+        let choice = once(choice, || Choice::of(task, side, slice, segments))?.as_ref();
+        let load = |blocks| Run::load(task, side, slice, segments, blocks).map(Rc::new);
+        if let Some(choice) = choice.filter(|_| shared.get().is_none())
+            && let Some(blocks) = choice.near(probing, radius)
+        {
+            blocks_asked_for.set(blocks_asked_for.get() + blocks.0.len());
+            if choice.are_few(blocks_asked_for.get()) {
+                return load(Some(blocks));
+            }
         }
+        once(shared, || load(choice.and_then(Choice::blocks))).cloned()
     }
 
-    /// The run of the slice with this `number`.
-    pub(super) fn run(&self, number: usize) -> Result<&Run<'a>> {
-        once(&self.runs[number], || {
-            Run::load(self.task, self.side, &self.slices[number], self.segments)
-        })
-    }
-
-    pub(super) fn runs(&self) -> Result<Vec<&Run<'a>>> {
-        (0..self.runs.len()).map(|number| self.run(number)).collect()
+    pub(super) fn runs_near(&self, probing: Points<'_>, radius: Angle) -> Result<Vec<Rc<Run<'a>>>> {
+        (0..self.slices.len()).map(|number| self.run_near(number, probing, radius)).collect()
     }
 }

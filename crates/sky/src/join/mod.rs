@@ -4,11 +4,13 @@
 //! rows in it, and only those are measured. Where a crowd fills windows with rows that turn out
 //! not to count, the join notices the waste and builds a tree, once the waste has paid for it.
 
+mod blocks;
 mod nearest;
 mod pairs;
 mod sweep;
 mod tree;
 
+pub use blocks::blocks_near;
 pub use nearest::{Nearest, Neighbour, RunRow};
 pub use pairs::{Pairs, pairs_within};
 

@@ -112,7 +112,7 @@ fn a_strangers_files_that_are_copied_among_ours_are_not_swept() {
 fn a_disk_of_a_newer_format_is_refused() {
     let real = Real::new();
     let label = real.files().pop_first().unwrap();
-    fs::rename(&label, label.to_str().unwrap().replace("disk-v3", "disk-v4")).unwrap();
+    fs::rename(&label, label.to_str().unwrap().replace("disk-v4", "disk-v5")).unwrap();
     let refusal = Store::open(real.folder.path(), false).err().unwrap();
     assert!(matches!(refusal, Error::InvalidInput(message) if message.contains("newer")));
 }
@@ -137,10 +137,11 @@ fn a_strangers_disk_is_not_swept_though_it_has_the_name_of_ours() {
 
 #[test]
 fn a_disk_of_the_format_before_is_labelled_anew_before_it_takes_a_pack() {
-    for was_cut_off in [false, true] {
+    for (format, was_cut_off) in ["disk-v2", "disk-v3"].map(|it| [(it, false), (it, true)]).concat()
+    {
         let real = Real::new();
         let label = real.files().pop_first().unwrap();
-        let former = PathBuf::from(label.to_str().unwrap().replace("disk-v3", "disk-v2"));
+        let former = PathBuf::from(label.to_str().unwrap().replace("disk-v4", format));
         assert_ne!(label, former);
         fs::copy(&label, &former).unwrap();
         if !was_cut_off {

@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod blocks;
 mod damage;
 mod faults;
 mod labels;

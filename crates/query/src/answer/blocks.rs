@@ -1,0 +1,97 @@
+//! Choosing the blocks of a segment that a run reads, so that a read costs about what it returns.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use skyweave_error::Result;
+use skyweave_sky::join::blocks_near;
+use skyweave_sky::{Angle, Points};
+use skyweave_store::{BLOCK_ROWS, Outline};
+
+use crate::{Segments, Side, Slice, Task};
+
+/// A segment of no more rows than this is read whole, for choosing would save next to nothing.
+const MOST_ROWS_READ_WHOLE: usize = 4 * BLOCK_ROWS;
+
+/// Finding the blocks near one row costs about as much as checking this many rows of a segment.
+const ROWS_PER_PROBE: usize = 64;
+
+/// Which blocks of a slice's segment are wanted.
+pub(super) struct Choice {
+    keys: Arc<Outline>,
+    are_wanted: Vec<bool>,
+}
+
+impl Choice {
+    /// The blocks that may have rows of `slice` which pass the filters of `side`. None if the segment
+    /// is to be read whole.
+    pub(super) fn of(
+        task: &Task,
+        side: Side,
+        slice: &Slice,
+        segments: &dyn Segments,
+    ) -> Result<Option<Self>> {
+        let layout = task.layout(side);
+        if layout.is_saved() || slice.rows.end as usize <= MOST_ROWS_READ_WHOLE {
+            return Ok(None);
+        }
+        let outline = |column| match slice.stored(column, layout) {
+            Some(stored) => segments.outline(slice.segment, stored),
+            None => Ok(None),
+        };
+        let Some(keys) = outline(layout.key())? else { return Ok(None) };
+        let Range { start, end } = slice.rows;
+        let in_rows = start as usize / BLOCK_ROWS..(end as usize).div_ceil(BLOCK_ROWS);
+        let mut are_wanted = Vec::from_iter((0..keys.least.len()).map(|block| {
+            let in_keys =
+                keys.least[block] < slice.keys.end && keys.greatest[block] >= slice.keys.start;
+            in_keys && in_rows.contains(&block)
+        }));
+        for filter in task.filters(side) {
+            filter.sieve().narrow(&mut are_wanted, &|input| outline(filter.columns[input]))?;
+        }
+        Ok(Some(Self { keys, are_wanted }))
+    }
+
+    /// Those of them that may have a row within `radius` of `probing`, unless it has too many rows for
+    /// that to be worth working out.
+    pub(super) fn near(&self, probing: Points<'_>, radius: Angle) -> Option<Blocks> {
+        let Outline { rows, least, greatest, .. } = &*self.keys;
+        (probing.keys.len() * ROWS_PER_PROBE <= *rows).then(|| {
+            let are_near = blocks_near(probing, radius, least, greatest);
+            Blocks::of(are_near.iter().zip(&self.are_wanted).map(|(near, wanted)| near & wanted))
+        })
+    }
+
+    /// Whether reading so many blocks costs less than reading the whole, which copies no plain numbers.
+    pub(super) fn are_few(&self, blocks: usize) -> bool {
+        2 * blocks <= self.are_wanted.len()
+    }
+
+    /// The wanted blocks, if they are few.
+    pub(super) fn blocks(&self) -> Option<Blocks> {
+        Some(Blocks::of(self.are_wanted.iter().copied())).filter(|it| self.are_few(it.0.len()))
+    }
+}
+
+/// Some blocks of a segment, in order. Their rows are read end to end.
+pub(super) struct Blocks(pub(super) Arc<[u32]>);
+
+impl Blocks {
+    fn of(are_wanted: impl Iterator<Item = bool>) -> Self {
+        Self((0..).zip(are_wanted).filter_map(|(block, is)| is.then_some(block)).collect())
+    }
+
+    /// Which row of the segment this row of the blocks is.
+    pub(super) fn in_segment(&self, row: usize) -> usize {
+        self.0[row / BLOCK_ROWS] as usize * BLOCK_ROWS + row % BLOCK_ROWS
+    }
+
+    /// How many rows of the blocks come before this row of the segment, if the last block is full.
+    pub(super) fn rows_before(&self, row: usize) -> usize {
+        match self.0.binary_search(&((row / BLOCK_ROWS) as u32)) {
+            Ok(place) => place * BLOCK_ROWS + row % BLOCK_ROWS,
+            Err(place) => place * BLOCK_ROWS,
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Which blocks may have a row that passes a filter, judged by their least and greatest values.
+//! This errs only towards too many.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::logical_expr::Operator;
+use datafusion::physical_expr::expressions::{BinaryExpr, Column, InListExpr, Literal};
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
+use skyweave_error::Result;
+use skyweave_store::Outline;
+
+use crate::NumberFunction;
+
+/// The part of a filter that compares plain columns with constants.
+#[derive(Debug)]
+pub(crate) enum Sieve {
+    /// Any block may pass.
+    Open,
+    Both(Box<[Sieve; 2]>),
+    Either(Box<[Sieve; 2]>),
+    /// One of the filter's inputs must be in one of these ranges, whose starts and ends are in order.
+    Among {
+        input: usize,
+        data_type: DataType,
+        ordinals: Vec<RangeInclusive<u64>>,
+    },
+}
+
+impl Sieve {
+    pub(crate) fn of(test: &dyn PhysicalExpr) -> Self {
+        if let Some(test) = test.downcast_ref::<InListExpr>().filter(|test| !test.negated()) {
+            return Self::compared(&**test.expr(), Operator::Eq, test.list()).unwrap_or(Self::Open);
+        }
+        let Some(test) = test.downcast_ref::<BinaryExpr>() else { return Self::Open };
+        let (left, operator, right) = (test.left(), *test.op(), test.right());
+        if matches!(operator, Operator::And | Operator::Or) {
+            return match (operator, Self::of(&**left), Self::of(&**right)) {
+                (Operator::And, Self::Open, only) | (Operator::And, only, Self::Open) => only,
+                (Operator::And, left, right) => Self::Both(Box::new([left, right])),
+                (_, Self::Open, _) | (_, _, Self::Open) => Self::Open,
+                (_, left, right) => Self::Either(Box::new([left, right])),
+            };
+        }
+        Self::compared(&**left, operator, std::slice::from_ref(right))
+            .or_else(|| Self::compared(&**right, operator.swap()?, std::slice::from_ref(left)))
+            .unwrap_or(Self::Open)
+    }
+
+    /// The sieve for a `column` that must compare so with any one of `values`.
+    fn compared(
+        column: &dyn PhysicalExpr,
+        operator: Operator,
+        values: &[Arc<dyn PhysicalExpr>],
+    ) -> Option<Self> {
+        // Floats are made canonical to be compared, which changes only NaN and minus zero. Outlines
+        // allow for both.
+        let call = column.downcast_ref::<ScalarFunctionExpr>();
+        let call = call.filter(|call| call.name() == NumberFunction::Canonical.function().name());
+        let column = call.and_then(|call| call.args().first()).map_or(column, |inner| &**inner);
+        let input = column.downcast_ref::<Column>()?.index();
+        let data_type = values.first()?.downcast_ref::<Literal>()?.value().data_type();
+        let ordinals = values.iter().map(|value| {
+            let value = value.downcast_ref::<Literal>()?.value();
+            let value = value.to_array().ok().filter(|value| *value.data_type() == data_type)?;
+            let equal = Outline::ordinals_of(&value)?;
+            match operator {
+                Operator::Eq => Some(equal),
+                Operator::Lt | Operator::LtEq => Some(0..=*equal.end()),
+                Operator::Gt | Operator::GtEq => Some(*equal.start()..=u64::MAX),
+                _ => None,
+            }
+        });
+        let mut ordinals = ordinals.collect::<Option<Vec<_>>>()?;
+        ordinals.sort_unstable_by_key(|range| *range.end());
+        // NaN may equal anything, and so is out of order among other values.
+        let is_in_order = ordinals.is_sorted_by_key(|range| *range.start());
+        is_in_order.then_some(Self::Among { input, data_type, ordinals })
+    }
+
+    /// Clears the flags of the blocks in which no row can pass.
+    pub(crate) fn narrow(
+        &self,
+        may_pass: &mut [bool],
+        outline_of: &dyn Fn(usize) -> Result<Option<Arc<Outline>>>,
+    ) -> Result<()> {
+        match self {
+            Self::Open => {}
+            Self::Both(both) => both.iter().try_for_each(|it| it.narrow(may_pass, outline_of))?,
+            Self::Either(either) => {
+                let mut other = may_pass.to_vec();
+                either[0].narrow(may_pass, outline_of)?;
+                either[1].narrow(&mut other, outline_of)?;
+                may_pass.iter_mut().zip(other).for_each(|(may, other)| *may |= other);
+            }
+            Self::Among { input, data_type, ordinals } => {
+                // A segment may be from before its column was given a wider type.
+                let outline = outline_of(*input)?.filter(|it| it.data_type == *data_type);
+                let bounds = outline.iter().flat_map(|it| it.least.iter().zip(&it.greatest));
+                for (may, (least, greatest)) in may_pass.iter_mut().zip(bounds) {
+                    let next = ordinals.partition_point(|range| range.end() < least);
+                    *may &= ordinals.get(next).is_some_and(|range| range.start() <= greatest);
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,252 @@
+//! How the numbers of one block are made small.
+//!
+//! Numbers become small unsigned integers: a float that was once a decimal becomes its digits, numbers
+//! in order become their steps, and the least is taken from all. The integers are then split into
+//! planes (all their lowest bytes, then all the next), and zstd gets each plane that is not noise.
+//! Every bit comes back. journal/0141-block-codecs.md compares this with other codecs.
+
+use std::cell::RefCell;
+use std::io;
+
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::kind::Number;
+
+const ZSTD_LEVEL: i32 = 1;
+
+/// A frame of zstd cannot make fewer bytes than these smaller by enough to pay for its time.
+const LEAST_COMPRESSED_BYTES: usize = 48;
+
+/// How a run of bytes is stored. This is the low two bits of its heading.
+const RAW: u64 = 0;
+const REPEATED: u64 = 1;
+const ZSTD: u64 = 2;
+
+const POWERS_OF_TEN: [f64; 16] =
+    [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15];
+const NOT_DECIMAL: u64 = POWERS_OF_TEN.len() as u64;
+const SAMPLED_FLOATS: usize = 32;
+
+/// Adding this to a float and taking it away again rounds it, without a call to the maths library.
+const ROUNDER: f64 = (3_u64 << 51) as f64;
+const SIGN: u64 = 1 << 63;
+
+thread_local! {
+    // Making a context takes longer than compressing a block.
+    static COMPRESSOR: RefCell<Option<Compressor<'static>>> = const { RefCell::new(None) };
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// Appends to a block.
+pub(crate) struct Encoder<'a> {
+    pub(crate) out: &'a mut Vec<u8>,
+    /// Without it, only what costs next to no time is done.
+    pub(crate) uses_zstd: bool,
+}
+
+impl Encoder<'_> {
+    pub(crate) fn word(&mut self, mut word: u64) {
+        while word >= 0x80 {
+            self.out.push(word as u8 | 0x80);
+            word >>= 7;
+        }
+        self.out.push(word as u8);
+    }
+
+    /// Bytes whose number the reader knows.
+    pub(crate) fn bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.run(bytes, self.uses_zstd)
+    }
+
+    fn run(&mut self, bytes: &[u8], uses_zstd: bool) -> io::Result<()> {
+        if bytes.len() > 1 && bytes[1..] == bytes[..bytes.len() - 1] {
+            self.word(u64::from(bytes[0]) << 2 | REPEATED);
+            return Ok(());
+        }
+        if uses_zstd && bytes.len() >= LEAST_COMPRESSED_BYTES {
+            let frame = COMPRESSOR.with_borrow_mut(|compressor| match compressor {
+                Some(compressor) => compressor.compress(bytes),
+                None => compressor.insert(Compressor::new(ZSTD_LEVEL)?).compress(bytes),
+            })?;
+            if frame.len() < bytes.len() - bytes.len() / 8 {
+                self.word((frame.len() as u64) << 2 | ZSTD);
+                self.out.extend(frame);
+                return Ok(());
+            }
+        }
+        self.word(RAW);
+        self.out.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    /// The ordinals of some numbers, which this uses up.
+    pub(crate) fn numbers(&mut self, number: Number, ordinals: &mut [u64]) -> io::Result<()> {
+        if !number.is_float() {
+            return self.integers(ordinals);
+        }
+        let Some(places) = decimal_places(number, ordinals) else {
+            self.word(NOT_DECIMAL);
+            return self.integers(ordinals);
+        };
+        // A few are not decimals of so many places, such as NaN and minus zero. They are kept apart.
+        let (mut odd_rows, mut odd_ordinals) = (Vec::new(), Vec::new());
+        let mut last = ordinals.iter().find_map(|&it| digits(number, it, places)).unwrap_or(SIGN);
+        for (row, ordinal) in ordinals.iter_mut().enumerate() {
+            match digits(number, *ordinal, places) {
+                Some(digits) => last = digits,
+                None => {
+                    odd_rows.push(row as u64);
+                    odd_ordinals.push(*ordinal);
+                }
+            }
+            *ordinal = last;
+        }
+        self.word(places as u64);
+        self.word(odd_rows.len() as u64);
+        [ordinals, &mut odd_rows, &mut odd_ordinals]
+            .into_iter()
+            .try_for_each(|it| self.integers(it))
+    }
+
+    /// Integers whose number the reader knows, which this uses up.
+    pub(crate) fn integers(&mut self, mut values: &mut [u64]) -> io::Result<()> {
+        if values.is_empty() {
+            return Ok(());
+        }
+        let are_steps = values.len() > 8 && values.is_sorted();
+        self.word(are_steps.into());
+        if are_steps {
+            self.word(values[0]);
+            (1..values.len()).rev().for_each(|row| values[row] -= values[row - 1]);
+            values = &mut values[1..];
+        }
+        let least = values.iter().copied().min().unwrap_or(0);
+        let used_bits = values.iter().fold(0, |bits, value| bits | (value - least));
+        let shift = used_bits.trailing_zeros() % 64;
+        let planes = (64 - (used_bits >> shift).leading_zeros()).div_ceil(8);
+        self.word(least);
+        self.word((shift << 4 | planes).into());
+        let mut plane = vec![0; values.len()];
+        for shift in (0..planes).map(|plane| shift + 8 * plane) {
+            for (byte, value) in plane.iter_mut().zip(&*values) {
+                *byte = ((value - least) >> shift) as u8;
+            }
+            self.run(&plane, self.uses_zstd && !is_noise(&plane))?;
+        }
+        Ok(())
+    }
+}
+
+/// Whether two of these bytes are alike so seldom that no code could save an eighth of them.
+fn is_noise(plane: &[u8]) -> bool {
+    let (mut counts, mut alike) = ([0; 256], 0);
+    for &byte in plane {
+        alike += counts[usize::from(byte)];
+        counts[usize::from(byte)] += 1;
+    }
+    let repeats = plane.windows(2).filter(|pair| pair[0] == pair[1]).count();
+    alike * 256 < plane.len() * plane.len() && repeats * 8 < plane.len()
+}
+
+/// How many decimal places these floats have, if most of a sample of them are short decimals.
+fn decimal_places(number: Number, ordinals: &[u64]) -> Option<usize> {
+    let sample = ordinals.iter().step_by(ordinals.len().div_ceil(SAMPLED_FLOATS).max(1));
+    let sample = sample.filter(|&&it| number.float(it).is_normal());
+    let places = |&it| (0..POWERS_OF_TEN.len()).find(|&n| digits(number, it, n).is_some());
+    let most = sample.clone().filter_map(places).max()?;
+    let fitting = sample.clone().filter(|&&it| digits(number, it, most).is_some()).count();
+    (fitting * 8 >= sample.count() * 7).then_some(most)
+}
+
+/// The digits of a float, as an ordinal, if it comes back from them bit for bit.
+#[inline]
+fn digits(number: Number, ordinal: u64, places: usize) -> Option<u64> {
+    // With more digits than this, any float is a decimal, and no smaller for it.
+    let most = if number.width == 4 { 1_u64 << 21 } else { 1 << 46 } as f64;
+    let rounded = (number.float(ordinal) * POWERS_OF_TEN[places] + ROUNDER) - ROUNDER;
+    let digits = rounded as i64 as u64 ^ SIGN;
+    (rounded.abs() < most && from_digits(number, digits, places) == ordinal).then_some(digits)
+}
+
+#[inline]
+fn from_digits(number: Number, digits: u64, places: usize) -> u64 {
+    number.of_float((digits ^ SIGN) as i64 as f64 / POWERS_OF_TEN[places])
+}
+
+/// What remains to be read of a block that has passed its checksum.
+pub(crate) struct Decoder<'a>(pub(crate) &'a [u8]);
+
+/// This is no proof of damage, for the bytes are those that were written.
+pub(crate) fn misshapen() -> io::Error {
+    io::Error::other("a block passes its checksum and cannot be decoded")
+}
+
+impl<'a> Decoder<'a> {
+    fn take(&mut self, count: usize) -> io::Result<&'a [u8]> {
+        self.0.split_off(..count).ok_or_else(misshapen)
+    }
+
+    pub(crate) fn word(&mut self) -> io::Result<u64> {
+        let word;
+        (word, self.0) = postcard::take_from_bytes(self.0).map_err(|_| misshapen())?;
+        Ok(word)
+    }
+
+    pub(crate) fn bytes(&mut self, out: &mut [u8]) -> io::Result<()> {
+        let heading = self.word()?;
+        match heading & 3 {
+            RAW => out.copy_from_slice(self.take(out.len())?),
+            REPEATED => out.fill((heading >> 2) as u8),
+            _ => {
+                let frame = self.take((heading >> 2) as usize)?;
+                let count = DECOMPRESSOR.with_borrow_mut(|it| it.decompress_to_buffer(frame, out));
+                count.ok().filter(|&count| count == out.len()).ok_or_else(misshapen)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn numbers(&mut self, number: Number, ordinals: &mut [u64]) -> io::Result<()> {
+        let places = if number.is_float() { self.word()? } else { NOT_DECIMAL };
+        if places >= NOT_DECIMAL {
+            return self.integers(ordinals);
+        }
+        let odd = vec![0; ordinals.len().min(self.word()? as usize)];
+        let (mut odd_rows, mut odd_ordinals) = (odd.clone(), odd);
+        for part in [&mut *ordinals, &mut odd_rows, &mut odd_ordinals] {
+            self.integers(part)?;
+        }
+        ordinals.iter_mut().for_each(|it| *it = from_digits(number, *it, places as usize));
+        for (row, ordinal) in odd_rows.into_iter().zip(odd_ordinals) {
+            *ordinals.get_mut(row as usize).ok_or_else(misshapen)? = ordinal;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn integers(&mut self, all: &mut [u64]) -> io::Result<()> {
+        if all.is_empty() {
+            return Ok(());
+        }
+        let are_steps = self.word()? == 1;
+        if are_steps {
+            all[0] = self.word()?;
+        }
+        let values = &mut all[usize::from(are_steps)..];
+        values.fill(self.word()?);
+        let (shape, mut plane) = (self.word()? as u32, vec![0; values.len()]);
+        for shift in (0..shape & 15).map(|plane| (shape >> 4) + 8 * plane) {
+            self.bytes(&mut plane)?;
+            for (value, &byte) in values.iter_mut().zip(&plane) {
+                *value = value.wrapping_add(u64::from(byte).wrapping_shl(shift));
+            }
+        }
+        if are_steps {
+            let mut sum = 0_u64;
+            for value in all {
+                sum = sum.wrapping_add(*value);
+                *value = sum;
+            }
+        }
+        Ok(())
+    }
+}

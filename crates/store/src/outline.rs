@@ -1,0 +1,71 @@
+//! The least and the greatest value in each block of a column, by which a read chooses its blocks.
+
+use std::ops::{Range, RangeInclusive};
+
+use arrow::array::{Array, ArrayRef};
+use arrow::compute::concat;
+use arrow::datatypes::DataType;
+use skyweave_error::{Error, Result};
+
+use crate::kind::Number;
+
+/// Every block but a column's last has this many rows. This is part of the stored format, and
+/// journal/0140-blocks.md says why it is this number.
+pub const BLOCK_ROWS: usize = 1024;
+
+/// What is known of a column of numbers without reading it.
+///
+/// Its bounds are ordinals, which are in the order of the numbers. An unsigned number, such as a key,
+/// is its own ordinal. They may err towards too much, and say nothing of nulls.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Outline {
+    /// The type of the column.
+    pub data_type: DataType,
+    /// How many rows it has.
+    pub rows: usize,
+    /// No value in a block is below this.
+    pub least: Vec<u64>,
+    /// No value in a block is above this.
+    pub greatest: Vec<u64>,
+}
+
+impl Outline {
+    /// The outline that a store would keep for `column`, if it holds numbers.
+    pub fn of(column: &dyn Array) -> Option<Self> {
+        let (number, rows) = (Number::of(column.data_type())?, column.len());
+        let bounds = |block| {
+            let rows = rows_of_block(block, rows);
+            let ordinals = number.ordinals(&column.slice(rows.start, rows.len()));
+            let widen = |(least, greatest): (u64, u64), &it| (least.min(it), greatest.max(it));
+            let (least, greatest) = ordinals.iter().fold((u64::MAX, 0), widen);
+            // Comparisons differ on where NaN belongs, so its block may hold anything.
+            let is_nan = |ordinal| number.is_float() && number.float(ordinal).is_nan();
+            if is_nan(least) || is_nan(greatest) { (0, u64::MAX) } else { (least, greatest) }
+        };
+        let (least, greatest) = (0..rows.div_ceil(BLOCK_ROWS)).map(bounds).unzip();
+        Some(Self { data_type: column.data_type().clone(), rows, least, greatest })
+    }
+
+    /// The ordinals that may count as equal to the one number in `value`, in a column of its type.
+    pub fn ordinals_of(value: &dyn Array) -> Option<RangeInclusive<u64>> {
+        let alone = Self::of(value)?;
+        // The two zeros are neighbours.
+        let slack = u64::from(alone.data_type.is_floating());
+        let (least, greatest) = (alone.least.first()?, alone.greatest.first()?);
+        Some(least.saturating_sub(slack)..=greatest.saturating_add(slack))
+    }
+}
+
+/// Which of a column's `rows` are in `block`.
+pub(crate) fn rows_of_block(block: usize, rows: usize) -> Range<usize> {
+    rows.min(block * BLOCK_ROWS)..rows.min((block + 1) * BLOCK_ROWS)
+}
+
+/// The rows of some `blocks` of a column that is at hand, end to end and in memory of their own.
+pub fn pick_blocks(column: &ArrayRef, blocks: &[u32]) -> Result<ArrayRef> {
+    let rows = blocks.iter().map(|&block| rows_of_block(block as usize, column.len()));
+    // Arrow would hand a single part back as it is.
+    let parts: Vec<_> =
+        rows.chain([0..0, 0..0]).map(|rows| column.slice(rows.start, rows.len())).collect();
+    concat(&Vec::from_iter(parts.iter().map(AsRef::as_ref))).map_err(Error::internal)
+}
