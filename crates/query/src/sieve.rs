@@ -4,9 +4,12 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{DataType, Schema};
 use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::expressions::{BinaryExpr, Column, InListExpr, Literal};
+use datafusion::physical_expr::expressions::{
+    BinaryExpr, CastExpr, Column, InListExpr, Literal, NegativeExpr,
+};
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use skyweave_error::Result;
 use skyweave_store::Outline;
@@ -56,14 +59,12 @@ impl Sieve {
     ) -> Option<Self> {
         // Floats are made canonical to be compared, which changes only NaN and minus zero. Outlines
         // allow for both.
-        let call = column.downcast_ref::<ScalarFunctionExpr>();
-        let call = call.filter(|call| call.name() == NumberFunction::Canonical.function().name());
-        let column = call.and_then(|call| call.args().first()).map_or(column, |inner| &**inner);
+        let is_canonical = is_call_of(column, NumberFunction::Canonical);
+        let column = if is_canonical { &***column.children().first()? } else { column };
         let input = column.downcast_ref::<Column>()?.index();
-        let data_type = values.first()?.downcast_ref::<Literal>()?.value().data_type();
+        let data_type = constant(&**values.first()?)?.data_type().clone();
         let ordinals = values.iter().map(|value| {
-            let value = value.downcast_ref::<Literal>()?.value();
-            let value = value.to_array().ok().filter(|value| *value.data_type() == data_type)?;
+            let value = constant(&**value).filter(|value| *value.data_type() == data_type)?;
             let equal = Outline::ordinals_of(&value)?;
             match operator {
                 Operator::Eq => Some(equal),
@@ -106,4 +107,24 @@ impl Sieve {
         }
         Ok(())
     }
+}
+
+fn is_call_of(value: &dyn PhysicalExpr, function: NumberFunction) -> bool {
+    let call = value.downcast_ref::<ScalarFunctionExpr>();
+    call.is_some_and(|call| call.name() == function.function().name())
+}
+
+/// The value of a literal, with any sign or type that planning has given it.
+fn constant(value: &dyn PhysicalExpr) -> Option<ArrayRef> {
+    fn is_constant(value: &dyn PhysicalExpr) -> bool {
+        let is_cheap = value.is::<Literal>()
+            || value.is::<CastExpr>()
+            || value.is::<NegativeExpr>()
+            || is_call_of(value, NumberFunction::Canonical)
+            || is_call_of(value, NumberFunction::Subtract);
+        is_cheap && value.children().into_iter().all(|child| is_constant(&**child))
+    }
+    let one_row = RecordBatchOptions::new().with_row_count(Some(1));
+    let one_row = RecordBatch::try_new_with_options(Schema::empty().into(), Vec::new(), &one_row);
+    is_constant(value).then(|| value.evaluate(&one_row.ok()?).ok()?.into_array(1).ok())?
 }
