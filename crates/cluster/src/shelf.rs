@@ -10,7 +10,8 @@ use arrow::array::{ArrayRef, RecordBatch};
 use skyweave_error::{Error, Result};
 use skyweave_query::{Piece, Segments, Task, Unit};
 use skyweave_store::{
-    Outline, Reading, Scratch, ScratchRows, SegmentId, Store, array_bytes, budget, pick_blocks,
+    Outline, Reading, Scratch, ScratchRows, SegmentId, Store, array_bytes, blocks_with, budget,
+    pick_blocks,
 };
 use tokio_util::sync::CancellationToken;
 
@@ -217,6 +218,15 @@ impl Segments for Shelf {
             };
             Ok(arrays.into_iter().map(|array| Values { array, is_copy: true }).collect())
         })
+    }
+
+    fn blocks_with(&self, segment: SegmentId, column: usize, ordinals: &[u64]) -> Result<Vec<u32>> {
+        let stored =
+            self.store_of(segment).map(|store| store.blocks_with(segment, column, ordinals));
+        match stored.transpose()?.flatten() {
+            Some(blocks) => Ok(blocks),
+            None => Ok(blocks_with(&self.read(segment, &[column])?[0], ordinals)),
+        }
     }
 
     /// Where none is stored, it is worked out, so that every node chooses the same blocks.

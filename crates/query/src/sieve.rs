@@ -12,9 +12,9 @@ use datafusion::physical_expr::expressions::{
 };
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use skyweave_error::Result;
-use skyweave_store::Outline;
+use skyweave_store::{Outline, SegmentId};
 
-use crate::NumberFunction;
+use crate::{NumberFunction, Segments};
 
 /// The part of a filter that compares plain columns with constants.
 #[derive(Debug)]
@@ -80,28 +80,42 @@ impl Sieve {
         is_in_order.then_some(Self::Among { input, data_type, ordinals })
     }
 
-    /// Clears the flags of the blocks in which no row can pass.
+    /// Clears the flags of the blocks in which no row can pass. `stored` says which column of the
+    /// segment each of the filter's inputs is, if it has it.
     pub(crate) fn narrow(
         &self,
         may_pass: &mut [bool],
-        outline_of: &dyn Fn(usize) -> Result<Option<Arc<Outline>>>,
+        segment @ (segments, id): (&dyn Segments, SegmentId),
+        stored: &dyn Fn(usize) -> Option<usize>,
     ) -> Result<()> {
         match self {
             Self::Open => {}
-            Self::Both(both) => both.iter().try_for_each(|it| it.narrow(may_pass, outline_of))?,
+            Self::Both(both) => {
+                both.iter().try_for_each(|it| it.narrow(may_pass, segment, stored))?
+            }
             Self::Either(either) => {
                 let mut other = may_pass.to_vec();
-                either[0].narrow(may_pass, outline_of)?;
-                either[1].narrow(&mut other, outline_of)?;
+                either[0].narrow(may_pass, segment, stored)?;
+                either[1].narrow(&mut other, segment, stored)?;
                 may_pass.iter_mut().zip(other).for_each(|(may, other)| *may |= other);
             }
             Self::Among { input, data_type, ordinals } => {
+                let Some(column) = stored(*input) else { return Ok(()) };
                 // A segment may be from before its column was given a wider type.
-                let outline = outline_of(*input)?.filter(|it| it.data_type == *data_type);
-                let bounds = outline.iter().flat_map(|it| it.least.iter().zip(&it.greatest));
+                let outline = segments.outline(id, column)?.filter(|it| it.data_type == *data_type);
+                let Some(outline) = outline else { return Ok(()) };
+                let bounds = outline.least.iter().zip(&outline.greatest);
                 for (may, (least, greatest)) in may_pass.iter_mut().zip(bounds) {
                     let next = ordinals.partition_point(|range| range.end() < least);
                     *may &= ordinals.get(next).is_some_and(|range| range.start() <= greatest);
+                }
+                let ids = ordinals.iter().map(|it| (it.start() == it.end()).then_some(*it.end()));
+                let is_worth_it = may_pass.contains(&true) && outline.is_scattered();
+                if let Some(ids) = ids.collect::<Option<Vec<_>>>().filter(|_| is_worth_it) {
+                    let found = segments.blocks_with(id, column, &ids)?;
+                    for (block, may) in (0..).zip(may_pass) {
+                        *may &= found.binary_search(&block).is_ok();
+                    }
                 }
             }
         }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
 use skyweave_ledger::{Holders, Layout, Places, Segment, Version, Versions};
 use skyweave_sky::{Cell, Key};
-use skyweave_store::{Outline, SegmentId, pick_blocks};
+use skyweave_store::{Outline, SegmentId, blocks_with, pick_blocks};
 
 use crate::Side;
 
@@ -192,6 +192,11 @@ pub trait Segments {
     /// The outline of a column of numbers, by which blocks are chosen. With none, all are read.
     fn outline(&self, _segment: SegmentId, _column: usize) -> Result<Option<Arc<Outline>>> {
         Ok(None)
+    }
+
+    /// The blocks of a column that have any of `ordinals`, which are in order.
+    fn blocks_with(&self, segment: SegmentId, column: usize, ordinals: &[u64]) -> Result<Vec<u32>> {
+        Ok(blocks_with(&self.read(segment, &[column])?[0], ordinals))
     }
 
     /// An error once nobody waits for what is being made of them. Long work asks now and then.

@@ -69,6 +69,10 @@ impl Segments for Counted<'_> {
         if self.has_blocks { self.store.outline(segment, column) } else { Ok(None) }
     }
 
+    fn blocks_with(&self, segment: SegmentId, column: usize, ordinals: &[u64]) -> Result<Vec<u32>> {
+        Ok(self.store.blocks_with(segment, column, ordinals)?.unwrap())
+    }
+
     fn check_wanted(&self) -> Result<()> {
         Ok(())
     }
@@ -98,7 +102,12 @@ fn field(
     stars.map(place).collect()
 }
 
+fn object_of(row: usize) -> i64 {
+    (fraction(row / 4) * 1e12) as i64
+}
+
 /// Stores rows whose ids and times rise with their keys. A few times are null, NaN or minus zero.
+/// Each four rows are of one object, and objects are in no order.
 fn stored(store: &Store, packing: Packing, places: &[(f64, f64)], name_bytes: usize) -> Slice {
     let key = |&(ra, dec): &(f64, f64)| Position::new(ra, dec).unwrap().key();
     let mut places = Vec::from_iter(places.iter().map(|place| (key(place), *place)));
@@ -116,6 +125,7 @@ fn stored(store: &Store, packing: Packing, places: &[(f64, f64)], name_bytes: us
         Arc::new(Float64Array::from_iter_values(places.iter().map(|(_, place)| place.1))),
         Arc::new(Float64Array::from_iter(rows().map(time))),
         Arc::new(StringArray::from_iter_values(rows().map(|row| format!("{row:name_bytes$}")))),
+        Arc::new(Int64Array::from_iter_values(rows().map(object_of))),
         Arc::new(UInt64Array::from_iter_values(places.iter().map(|(key, _)| *key))),
         Arc::new(UInt64Array::from_iter_values(rows().map(|row| row as u64))),
     ];
@@ -127,8 +137,14 @@ fn stored(store: &Store, packing: Packing, places: &[(f64, f64)], name_bytes: us
 
 fn task_of(query: Query) -> Task {
     use DataType::{Float64, Int64, Utf8};
-    let fields =
-        [("id", Int64), ("ra", Float64), ("dec", Float64), ("mjd", Float64), ("name", Utf8)];
+    let fields = [
+        ("id", Int64),
+        ("ra", Float64),
+        ("dec", Float64),
+        ("mjd", Float64),
+        ("name", Utf8),
+        ("object", Int64),
+    ];
     let schema =
         Arc::new(Schema::new(fields.map(|(name, kind)| Field::new(name, kind, true)).to_vec()));
     let layout = Arc::new(Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::USUAL_MARGIN });
@@ -282,6 +298,20 @@ fn filters_on_ids_and_times_read_only_the_blocks_in_their_ranges() {
     );
     let some = Slice { rows: 5010..35_001, ..all };
     assert_eq!(search("id IN (9, 10, 11, 30000, 30001)", &some), 3);
+}
+
+#[test]
+fn ids_in_no_order_cost_a_block_for_each() {
+    let store = store();
+    let all = stored(&store, Packing::Compressed, &field((10.0, 10.0), 1.0, 0..60_000, 0), 1);
+    for rows in [&[5000][..], &[0, 59_999], &[7, 2000, 3000, 40_000, 50_000, 59_000]] {
+        let objects = Vec::from_iter(rows.iter().map(|&row| object_of(row).to_string())).join(",");
+        let query =
+            filtered(Query::search(Source::Upload(0)), &format!("object IN ({objects}, -1)"));
+        let found = checked(&store, query, &unit(&all, None, false));
+        assert_eq!(found.rows.len(), 4 * rows.len());
+        assert!(found.values_read <= 7 * BLOCK_ROWS * rows.len(), "{}", found.values_read);
+    }
 }
 
 #[test]

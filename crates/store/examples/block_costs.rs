@@ -7,10 +7,10 @@ use std::error::Error;
 use std::fs::{File, read_to_string};
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{Array, RecordBatch};
 use arrow::ipc::reader::FileReader;
 use skyweave_store::memory::Memory;
-use skyweave_store::{Epoch, Packing, StagingId, Store};
+use skyweave_store::{Epoch, Outline, Packing, StagingId, Store};
 
 type Outcome<T> = Result<T, Box<dyn Error>>;
 
@@ -61,6 +61,22 @@ fn main() -> Outcome<()> {
                 nanoseconds(read)? / values,
                 Vec::from_iter(columns.iter().filter(|&&column| !is_copy[column]).take(8)),
             );
+            let (id, rows) = &segments[0];
+            for (column, ids) in rows.columns().iter().enumerate() {
+                let some = (0..ids.len()).step_by(ids.len().div_ceil(10));
+                let some = some.filter_map(|row| Outline::ordinals_of(&ids.slice(row, 1)));
+                // Most of a long list of ids are in other segments.
+                let mut wanted = Vec::from_iter(some.map(|it| *it.start()).chain(0..990));
+                wanted.sort_unstable();
+                if let Some(blocks) = store.blocks_with(*id, column, &wanted)? {
+                    let time =
+                        nanoseconds(|| Ok(store.blocks_with(*id, column, &wanted).map(drop)?))?;
+                    println!(
+                        "  1,000 ids in column {column}: {} blocks, {time:.0} ns",
+                        blocks.len()
+                    );
+                }
+            }
         }
     }
     Ok(())

@@ -3,12 +3,13 @@
 use std::io::{self, Write};
 
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, UInt64Type};
 
 use crate::block::{self, bytes_of_bits};
 use crate::codec::Encoder;
 use crate::column::write_stream;
 use crate::kind::{Kind, Number};
+use crate::lookup::Lookup;
 use crate::outline::rows_of_block;
 use crate::stored::{Entry, Form, Index, plain_parts};
 use crate::{BLOCK_ROWS, Outline, array_bytes};
@@ -80,7 +81,12 @@ pub(crate) fn write_column(
     };
     let mut index_bytes = Vec::new();
     if index.checksums.len() > 1 {
-        index.bounds = number.and(Outline::of(column)).map(|it| (it.least, it.greatest));
+        if let Some((number, outline)) = number.zip(Outline::of(column)) {
+            if packing == Packing::Compressed && outline.is_scattered() {
+                index.lookup = Some(Lookup::write(column, number, out.bytes, &mut out)?);
+            }
+            index.bounds = Some((outline.least, outline.greatest));
+        }
         index_bytes = postcard::to_stdvec(&index).map_err(io::Error::other)?;
     }
     let bytes = out.bytes + index_bytes.len();
@@ -128,12 +134,15 @@ fn encode_block(
 }
 
 /// Plain numbers are read in place, which takes no time and no memory. That matters most for keys and
-/// positions, so columns of their types give it up only to lose half their size.
+/// positions. A store does not know which those are, so whatever looks like keys stays plain, and
+/// other columns of their types give it up only to lose half their size.
 fn is_better_plain(column: &ArrayRef, kind: &Kind) -> io::Result<bool> {
     if column.null_count() > 0 {
         return Ok(false);
     }
-    if column.len() < LEAST_COMPRESSED_ROWS {
+    let words = column.as_primitive_opt::<UInt64Type>().map(|words| words.values());
+    let may_be_keys = words.is_some_and(|it| it.last() > Some(&u32::MAX.into()) && it.is_sorted());
+    if may_be_keys || column.len() < LEAST_COMPRESSED_ROWS {
         return Ok(true);
     }
     let (blocks, mut bytes) = (column.len().div_ceil(BLOCK_ROWS), Vec::new());

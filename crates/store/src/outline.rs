@@ -46,6 +46,19 @@ impl Outline {
         Some(Self { data_type: column.data_type().clone(), rows, least, greatest })
     }
 
+    /// Whether it looks like ids in no order, of which the bounds of blocks say next to nothing. A
+    /// store then keeps a table for [`Store::blocks_with`](crate::Store::blocks_with).
+    pub fn is_scattered(&self) -> bool {
+        let spans = self.least.iter().zip(&self.greatest).map(|(least, greatest)| greatest - least);
+        let blocks = self.least.len() as u128;
+        let all = self.greatest.iter().max().zip(self.least.iter().min());
+        let whole_span = u128::from(all.map_or(0, |(greatest, least)| greatest - least));
+        let spans = spans.map(u128::from).sum::<u128>();
+        // A block has few of the values in its span, and a value is in the spans of many blocks.
+        let is_sparse = spans > blocks * 4 * BLOCK_ROWS as u128;
+        self.data_type == DataType::Int64 && is_sparse && spans > whole_span * (4 + blocks / 16)
+    }
+
     /// The ordinals that may count as equal to the one number in `value`, in a column of its type.
     pub fn ordinals_of(value: &dyn Array) -> Option<RangeInclusive<u64>> {
         let alone = Self::of(value)?;

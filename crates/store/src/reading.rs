@@ -141,6 +141,19 @@ impl Store {
         })
     }
 
+    /// What [`blocks_with`](crate::blocks_with) would give for a column, at the cost of about a block
+    /// for each that is found. Only a compressed column that is scattered has a table for this.
+    pub fn blocks_with(
+        &self,
+        segment: SegmentId,
+        column: usize,
+        ordinals: &[u64],
+    ) -> Result<Option<Vec<u32>>> {
+        self.find(segment, Some(&[column]), |source| {
+            Ok(source.each(|column, file| column.blocks_with(file, ordinals))?.pop().flatten())
+        })
+    }
+
     /// Succeeds if the chosen columns of a segment, or all, are here and sound right now.
     ///
     /// Other copies are let go once a whole segment has passed, so it is then durable too.

@@ -1,7 +1,7 @@
 //! A column in a pack, and how to read all of it or only some of its blocks.
 //!
 //! ```text
-//! blocks | padding | index
+//! blocks | table of ids, if any | padding | index
 //! ```
 //!
 //! The index has each block's checksum and its least and greatest values. The pack's directory has
@@ -23,8 +23,9 @@ use crate::block::Decoded;
 use crate::codec::misshapen;
 use crate::column::{Column, judge};
 use crate::kind::{Kind, Number, array_of};
+use crate::lookup::Lookup;
 use crate::outline::rows_of_block;
-use crate::{Mapping, Outline, pick_blocks};
+use crate::{Mapping, Outline, blocks_with, pick_blocks};
 
 /// What a pack's directory says of a column. It begins where the one before it ends.
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,6 +54,7 @@ pub(crate) struct Index {
     pub(crate) ends: Vec<u64>,
     /// The least and the greatest ordinals, if the column holds numbers.
     pub(crate) bounds: Option<(Vec<u64>, Vec<u64>)>,
+    pub(crate) lookup: Option<Lookup>,
 }
 
 pub(crate) struct StoredColumn {
@@ -182,6 +184,21 @@ impl StoredColumn {
     /// Its outline, if it holds numbers and has an index.
     pub(crate) fn outline(&self, file: &Mapping) -> io::Result<Option<Arc<Outline>>> {
         self.entry.index.map_or(Ok(None), |_| Ok(self.opened(file)?.1.clone()))
+    }
+
+    /// The blocks that have any of `ordinals`, unless it has no table by which to find them.
+    pub(crate) fn blocks_with(
+        &self,
+        file: &Mapping,
+        ordinals: &[u64],
+    ) -> io::Result<Option<Vec<u32>>> {
+        let opened = self.entry.index.map(|_| self.opened(file)).transpose()?;
+        let Some(lookup) = opened.and_then(|(index, _)| index.lookup.as_ref()) else {
+            return Ok(None);
+        };
+        let named = lookup.blocks(file, &file.part(&self.whole.bytes)?, ordinals)?;
+        let found = blocks_with(&self.copy_blocks(file, &named)?, ordinals);
+        Ok(Some(found.into_iter().map(|place| named[place as usize]).collect()))
     }
 
     fn opened(&self, file: &Mapping) -> io::Result<&(Index, Option<Arc<Outline>>)> {

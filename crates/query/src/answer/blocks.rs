@@ -35,11 +35,8 @@ impl Choice {
         if layout.is_saved() || slice.rows.end as usize <= MOST_ROWS_READ_WHOLE {
             return Ok(None);
         }
-        let outline = |column| match slice.stored(column, layout) {
-            Some(stored) => segments.outline(slice.segment, stored),
-            None => Ok(None),
-        };
-        let Some(keys) = outline(layout.key())? else { return Ok(None) };
+        let keys = slice.stored(layout.key(), layout).map(|it| segments.outline(slice.segment, it));
+        let Some(keys) = keys.transpose()?.flatten() else { return Ok(None) };
         let Range { start, end } = slice.rows;
         let in_rows = start as usize / BLOCK_ROWS..(end as usize).div_ceil(BLOCK_ROWS);
         let mut are_wanted = Vec::from_iter((0..keys.least.len()).map(|block| {
@@ -48,7 +45,8 @@ impl Choice {
             in_keys && in_rows.contains(&block)
         }));
         for filter in task.filters(side) {
-            filter.sieve().narrow(&mut are_wanted, &|input| outline(filter.columns[input]))?;
+            let stored = |input: usize| slice.stored(filter.columns[input], layout);
+            filter.sieve().narrow(&mut are_wanted, (segments, slice.segment), &stored)?;
         }
         Ok(Some(Self { keys, are_wanted }))
     }

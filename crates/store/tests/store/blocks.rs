@@ -4,7 +4,9 @@ use arrow::array::*;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Int32Type, TimeUnit};
 use skyweave_store::memory::Memory;
-use skyweave_store::{BLOCK_ROWS, Outline, Packing, batch_bytes, nameless, pick_blocks};
+use skyweave_store::{
+    BLOCK_ROWS, Outline, Packing, batch_bytes, blocks_with, nameless, pick_blocks,
+};
 
 use crate::*;
 
@@ -200,6 +202,44 @@ fn decimals_are_compressed_and_what_a_copy_takes_is_still_known() {
     assert!(real.store.usage().stored_bytes < 21_000);
     assert_eq!(real.store.bytes_of(id(0), None), Ok(80_000));
     assert_eq!(real.store.read(id(0), &[0]).unwrap().are_copies, [true]);
+}
+
+#[test]
+fn keys_stay_in_place_however_dense_they_are() {
+    let keys = UInt64Array::from_iter_values((0..5000).map(|row| (1 << 60) + 3 * row));
+    let (real, _) = staged(Packing::Compressed, &[Arc::new(keys)]);
+    assert_eq!(real.store.read(id(0), &[0]).unwrap().are_copies, [false]);
+}
+
+#[test]
+fn ids_in_no_order_are_found_by_a_table_that_damage_cannot_make_miss_one() {
+    let ids =
+        (0..6 * BLOCK_ROWS - 9).map(|row| (row % 50 > 0).then(|| noise(row % 5000) as i64 >> 40));
+    let column: ArrayRef = Arc::new(Int64Array::from_iter(ids));
+    let (disk, rows) = (Memory::default(), nameless(vec![column.clone()]).unwrap());
+    let open = || Store::on(Arc::new(disk.clone())).unwrap();
+    let store = open();
+    store.stage_as(Packing::Compressed, Epoch(1), &[(id(0), rows)]).unwrap();
+    let ordinal = |row: usize| *Outline::ordinals_of(&column.slice(row, 1)).unwrap().start();
+    for row in (0..column.len()).filter(|&row| row % 7 == 0 && column.is_valid(row)) {
+        let found = store.blocks_with(id(0), 0, &[ordinal(row)]).unwrap().unwrap();
+        assert!(found.contains(&((row / BLOCK_ROWS) as u32)), "row {row}");
+        assert_eq!(found, blocks_with(&column, &[ordinal(row)]));
+    }
+    assert_eq!(store.blocks_with(id(0), 0, &[1, 2, 3]), Ok(Some(vec![])));
+
+    let flip = |place: usize| {
+        Arc::make_mut(&mut disk.state().files.last_mut().unwrap().bytes)[place] ^= 1;
+    };
+    let (bytes, mut refused) = (store.usage().stored_bytes as usize, 0);
+    // The first half is mostly blocks, and the second mostly the table.
+    for place in bytes / 2..bytes {
+        flip(place);
+        let found = open().blocks_with(id(0), 0, &[ordinal(2001)]);
+        refused += usize::from(found.map(|found| assert_eq!(found, Some(vec![1]))).is_err());
+        flip(place);
+    }
+    assert!((100..1000).contains(&refused), "{refused}");
 }
 
 /// Release 9d90355 wrote the fixture, from 40 stars at one position with the ids 0 to 39.
