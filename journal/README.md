@@ -451,6 +451,9 @@ These are the [known issues](../docs/known-issues.md).
 - [A batch replaces others in one version](0107-replacing-batches.md)
 - [One wheel, with the package and the command](0110-one-wheel-with-the-command.md)
 - [Checking the types of new Python files](0111-types-of-new-python.md)
+- [Columns are cut into blocks, and a read chooses among them](0140-blocks.md)
+- [How a block is compressed](0141-block-codecs.md)
+- [Finding ids that are in no order](0142-finding-ids.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)

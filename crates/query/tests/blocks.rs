@@ -14,18 +14,21 @@ use skyweave_ledger::Layout;
 use skyweave_query::{
     Binding, Condition, Find, Join, Keep, Query, Segments, Slice, Source, Task, Unit,
 };
-use skyweave_sky::{EVERY_KEY, Position, Radius};
+use skyweave_sky::{Angle, EVERY_KEY, Position, Radius, Region};
 use skyweave_store::memory::Memory;
 use skyweave_store::{
     BLOCK_ROWS, Epoch, Outline, Packing, Reading, SegmentId, StagingId, Store, nameless,
 };
+
+/// A segment, one of its columns, and which blocks of that, if not all.
+type Part = (SegmentId, usize, Option<Arc<[u32]>>);
 
 /// A store that is read as a node reads it, with a count of the values that were read.
 struct Counted<'a> {
     store: &'a Store,
     has_blocks: bool,
     values: Cell<usize>,
-    in_use: RefCell<HashMap<(SegmentId, usize, Option<Arc<[u32]>>), ArrayRef>>,
+    in_use: RefCell<HashMap<Part, ArrayRef>>,
     readings: RefCell<Vec<Reading>>,
 }
 
@@ -298,6 +301,43 @@ fn filters_on_ids_and_times_read_only_the_blocks_in_their_ranges() {
     );
     let some = Slice { rows: 5010..35_001, ..all };
     assert_eq!(search("id IN (9, 10, 11, 30000, 30001)", &some), 3);
+}
+
+#[test]
+fn a_region_reads_only_its_blocks_and_its_rivals_may_be_outside() {
+    for (ra, dec) in [(0.0, 0.0), (90.0, 41.8103), (0.0, 90.0)] {
+        let store = store();
+        let [left, right] = [0, 7].map(|seed| {
+            stored(&store, Packing::Compressed, &field((ra, dec), 0.5, 0..100_000, seed), 1)
+        });
+        // The field is densest at the pole, where a wider cone would have too many rows to be small.
+        let cone = Region::cone(Position::new(ra, dec).unwrap(), Angle::from_arcsec(10.0));
+        let strip = Region::rectangle([(ra + 359.9) % 360.0, ra + 0.1], [dec - 0.102, dec - 0.1]);
+        for region in [cone, strip].map(|region| Some(region.unwrap())) {
+            let search = Query { region: region.clone(), ..Query::search(Source::Upload(0)) };
+            let found = checked(&store, search, &unit(&left, None, false)).rows.len();
+            assert!(found > 0 || dec == 90.0);
+            if found > 0 {
+                let mutual = Query { region, ..matching(5.0, Find::Mutual, Keep::Left, &[]) };
+                assert_eq!(
+                    checked(&store, mutual, &unit(&left, Some(&right), true)).rows.len(),
+                    found
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_self_match_of_a_few_rows_has_each_pair_once() {
+    let store = store();
+    let all = stored(&store, Packing::Compressed, &field((10.0, 10.0), 0.3, 0..80_000, 0), 1);
+    for find in [Find::All, nearest(2)] {
+        let mut query =
+            filtered(matching(8.0, find, Keep::Matched, &[]), "left_id BETWEEN 1000 AND 1200");
+        query.join = query.join.map(|join| Join { right: Source::Upload(0), ..join });
+        assert!(checked(&store, query, &unit(&all, Some(&all), false)).rows.len() > 200);
+    }
 }
 
 #[test]

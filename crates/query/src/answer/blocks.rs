@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use skyweave_error::Result;
 use skyweave_sky::join::blocks_near;
-use skyweave_sky::{Angle, Points};
+use skyweave_sky::{Angle, Points, Region};
 use skyweave_store::{BLOCK_ROWS, Outline};
 
 use crate::{Segments, Side, Slice, Task};
@@ -51,11 +51,21 @@ impl Choice {
         Ok(Some(Self { keys, are_wanted }))
     }
 
+    /// Only those that may have a row in `region`. A costly one is left for the test of rows, which
+    /// can be stopped.
+    pub(super) fn within(mut self, region: Option<&Region>) -> Self {
+        if let Some(region) = region.filter(|region| !region.is_costly()) {
+            let are_touched = region.blocks_touched(&self.keys.least, &self.keys.greatest);
+            self.are_wanted.iter_mut().zip(are_touched).for_each(|(wanted, is)| *wanted &= is);
+        }
+        self
+    }
+
     /// Those of them that may have a row within `radius` of `probing`, unless it has too many rows for
     /// that to be worth working out.
     pub(super) fn near(&self, probing: Points<'_>, radius: Angle) -> Option<Blocks> {
         let Outline { rows, least, greatest, .. } = &*self.keys;
-        (probing.keys.len() * ROWS_PER_PROBE <= *rows).then(|| {
+        probing.selected_rows().nth(rows / ROWS_PER_PROBE).is_none().then(|| {
             let are_near = blocks_near(probing, radius, least, greatest);
             Blocks::of(are_near.iter().zip(&self.are_wanted).map(|(near, wanted)| near & wanted))
         })

@@ -52,7 +52,7 @@ impl<'a> Gathered<'a> {
         if units.len() * columns_read.len() > COLUMNS_PER_PIECE {
             return Ok(None);
         }
-        let open = |unit| Run::unfiltered(task, Side::Left, unit, segments);
+        let open = |unit| Run::unfiltered(task, unit, segments);
         let runs = units.iter().map(|unit| open(&unit.left)).collect::<Result<Vec<_>>>()?;
         // Each row's key and version, and where it is.
         let mut rows = Vec::new();

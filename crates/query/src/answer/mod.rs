@@ -159,7 +159,7 @@ impl Task {
         piece_bytes: usize,
         effort: &Effort,
     ) -> Result<Piece> {
-        let mut left = Run::unfiltered(self, Side::Left, &unit.left, segments)?;
+        let mut left = Run::unfiltered(self, &unit.left, segments)?;
         let filter_steps = left.filter_steps()?;
         if filter_steps > PIECE_STEPS && left.rows.len() > 1 {
             return Ok(in_halves(unit, left.span()));
@@ -206,6 +206,13 @@ impl Task {
 
     /// Whether the selected rows of a search may come to over twice the usual piece.
     fn is_too_much_for_a_piece(&self, run: &Run<'_>) -> Result<bool> {
+        // If their numbers alone are too much, no column need be decoded to find that out.
+        let fields = self.layout(Side::Left).schema.fields();
+        let width = |column: usize| fields.get(column)?.data_type().primitive_width();
+        let least_row_bytes: usize = self.columns_built(Side::Left).filter_map(width).sum();
+        if run.selected_rows() * least_row_bytes > 2 * PIECE_BYTES {
+            return Ok(true);
+        }
         let columns = self.columns_built(Side::Left).map(|column| run.column(column));
         let columns = columns.collect::<Result<Vec<_>>>()?;
         let all_bytes: usize = columns.iter().map(|column| array_bytes(column)).sum();

@@ -63,15 +63,17 @@ impl<'a> Run<'a> {
         Ok(run)
     }
 
-    /// The rows of `slice` that may pass the filters of `side`, which have yet to be applied.
+    /// The rows of a left `slice` that may be in the region and pass the filters, which have yet to
+    /// be applied.
     pub(super) fn unfiltered(
         task: &'a Task,
-        side: Side,
         slice: &'a Slice,
         segments: &'a dyn Segments,
     ) -> Result<Self> {
-        let blocks = Choice::of(task, side, slice, segments)?.and_then(|choice| choice.blocks());
-        Self::open(task, side, slice, segments, blocks)
+        let (choice, region) =
+            (Choice::of(task, Side::Left, slice, segments)?, &task.binding().query.region);
+        let blocks = choice.and_then(|choice| choice.within(region.as_ref()).blocks());
+        Self::open(task, Side::Left, slice, segments, blocks)
     }
 
     fn open(

@@ -175,6 +175,27 @@ impl Region {
         }
     }
 
+    /// For each block of sorted rows, whether it may have one that the region holds. The keys of block
+    /// `n` lie between `first_keys[n]` and `last_keys[n]`.
+    pub fn blocks_touched(&self, first_keys: &[Key], last_keys: &[Key]) -> Vec<bool> {
+        let (mut are_touched, mut pending) =
+            (vec![false; first_keys.len()], Vec::from_iter(Cell::faces()));
+        while let Some(cell) = pending.pop() {
+            let start = last_keys.partition_point(|&key| key < cell.keys().start);
+            let end = start + first_keys[start..].partition_point(|&key| key < cell.keys().end);
+            if !are_touched[start..end].contains(&false) {
+                continue;
+            }
+            match self.overlap(cell) {
+                Overlap::None => {}
+                Overlap::Unsure if end - start == 1 => are_touched[start] = self.may_touch(cell),
+                Overlap::Unsure if !cell.is_point() => pending.extend(cell.children()),
+                Overlap::Unsure | Overlap::Whole => are_touched[start..end].fill(true),
+            }
+        }
+        are_touched
+    }
+
     /// The rows of sorted `points` that the region holds, as ranges in order.
     pub fn select(&self, points: Points<'_>) -> Vec<Range<usize>> {
         let mut selected: Vec<Range<usize>> = Vec::new();
