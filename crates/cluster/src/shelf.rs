@@ -53,6 +53,9 @@ impl Kept {
 /// A segment, one of its columns, and which blocks of that, if not all.
 type Part = (SegmentId, usize, Option<Arc<[u32]>>);
 
+/// The outline of each column of a segment that has been asked for, if it has one.
+type Outlines = HashMap<(SegmentId, usize), Option<Arc<Outline>>>;
+
 /// Some values, and whether they take memory of their own.
 struct Values {
     array: ArrayRef,
@@ -66,7 +69,7 @@ pub(crate) struct Shelf {
     fetched: Fetched,
     /// The columns that have been read from the store, or from what was fetched.
     in_use: RefCell<HashMap<Part, Values>>,
-    outlines: RefCell<HashMap<(SegmentId, usize), Option<Arc<Outline>>>>,
+    outlines: RefCell<Outlines>,
     copied_bytes: Cell<usize>,
     /// Whether copies have been let go of. Whoever read them may still hold them.
     has_overflowed: Cell<bool>,
