@@ -1,5 +1,6 @@
 //! Answering units. The same units and segments give the same piece on any node.
 
+mod blocks;
 mod gathered;
 mod nearest;
 mod pairs;
@@ -158,10 +159,10 @@ impl Task {
         piece_bytes: usize,
         effort: &Effort,
     ) -> Result<Piece> {
-        let mut left = Run::unfiltered(self, Side::Left, &unit.left, segments)?;
+        let mut left = Run::unfiltered(self, &unit.left, segments)?;
         let filter_steps = left.filter_steps()?;
         if filter_steps > PIECE_STEPS && left.rows.len() > 1 {
-            return Ok(in_halves(unit, left.rows));
+            return Ok(in_halves(unit, left.span()));
         }
         effort.add(filter_steps + STEPS_PER_JOIN * unit.right.len());
         effort.add_columns(self.columns_built(Side::Left).count());
@@ -186,7 +187,7 @@ impl Task {
 
     fn search(&self, unit: &Unit, run: &Run<'_>) -> Result<Piece> {
         if run.rows.len() > 1 && self.is_too_much_for_a_piece(run)? {
-            return Ok(in_halves(unit, run.rows.clone()));
+            return Ok(in_halves(unit, run.span()));
         }
         let mut piece = Piece::default();
         self.add_rows(&mut piece, run.selected_rows(), || {
@@ -205,6 +206,13 @@ impl Task {
 
     /// Whether the selected rows of a search may come to over twice the usual piece.
     fn is_too_much_for_a_piece(&self, run: &Run<'_>) -> Result<bool> {
+        // If their numbers alone are too much, no column need be decoded to find that out.
+        let fields = self.layout(Side::Left).schema.fields();
+        let width = |column: usize| fields.get(column)?.data_type().primitive_width();
+        let least_row_bytes: usize = self.columns_built(Side::Left).filter_map(width).sum();
+        if run.selected_rows() * least_row_bytes > 2 * PIECE_BYTES {
+            return Ok(true);
+        }
         let columns = self.columns_built(Side::Left).map(|column| run.column(column));
         let columns = columns.collect::<Result<Vec<_>>>()?;
         let all_bytes: usize = columns.iter().map(|column| array_bytes(column)).sum();
