@@ -135,7 +135,16 @@ fn stored(store: &Store, packing: Packing, places: &[(f64, f64)], name_bytes: us
     let (segment, (versions, holders)) = (StagingId::fresh().segment(0), Default::default());
     store.stage_as(packing, Epoch(1), &[(segment, nameless(columns).unwrap())]).unwrap();
     let rows = 0..places.len() as u32;
-    Slice { places: None, segment, versions, shown: None, keys: EVERY_KEY, rows, holders }
+    Slice {
+        numbering: None,
+        places: None,
+        segment,
+        versions,
+        shown: None,
+        keys: EVERY_KEY,
+        rows,
+        holders,
+    }
 }
 
 fn task_of(query: Query) -> Task {
@@ -153,7 +162,8 @@ fn task_of(query: Query) -> Task {
     let layout = Arc::new(Layout { schema, id: 0, ra: 1, dec: 2, margin: Radius::USUAL_MARGIN });
     let layouts = query.sources().map(|_| layout.clone()).collect();
     let (left_since, is_count, pushdown) = Default::default();
-    Task::new(Binding { query, layouts, left_since, is_count, pushdown }).unwrap()
+    Task::new(Binding { query, layouts, left_since, is_count, is_for_group: false, pushdown })
+        .unwrap()
 }
 
 fn matching(arcsec: f64, find: Find, keep: Keep, columns: &[&str]) -> Query {
