@@ -25,7 +25,7 @@ class Watch:
         # By way of pandas, they become bytes of no fixed length.
         kinds = pa.binary(_WORD_BYTES), pa.binary(), pa.large_binary(), pa.binary_view()
         self._left_to_try = {
-            place: _VALUES_TRIED for place, field in enumerate(schema) if field.type in kinds
+            place: _VALUES_TRIED for place, kind in enumerate(schema.types) if kind in kinds
         }
 
     def check(self, rows: pa.RecordBatch) -> None:

@@ -206,7 +206,7 @@ def _check_positions_are_not_renamed(
 
     Only radians and hours matter. In a smaller unit, declinations are refused as out of range.
     """
-    noted = _native.noted_angles(schema)
+    noted = _native.noted_angles(schema) if schema.metadata else {}
     lost = sorted(name for name in noted.keys() - {*schema.names} if (noted[name] or 0) > 1)
     if not lost or names.unit is not None:
         return
@@ -225,10 +225,9 @@ def _without_categories_of_extensions(
 ) -> pa.Table | pa.RecordBatchReader:
     """Arrow for Rust would forget what such categories are, and so the frequency of periods."""
     plain = {
-        place: field.with_type(field.type.value_type)
-        for place, field in enumerate(rows.schema)
-        if pa.types.is_dictionary(field.type)
-        and isinstance(field.type.value_type, pa.BaseExtensionType)
+        place: rows.schema.field(place).with_type(kind.value_type)
+        for place, kind in enumerate(rows.schema.types)
+        if isinstance(kind, pa.DictionaryType) and isinstance(kind.value_type, pa.BaseExtensionType)
     }
     if not plain:
         return rows

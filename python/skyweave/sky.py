@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import os
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import ExitStack
+from concurrent.futures import Future
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal
 
@@ -12,6 +13,7 @@ from skyweave import _arguments, _batch, _html, _native
 from skyweave._arguments import flag, integer, radius_arcsec, text, texts, timeout_seconds
 from skyweave._call import Call
 from skyweave._follower import Follower
+from skyweave._outbox import Outbox
 from skyweave._question import Pairing, Question, Statement, version
 from skyweave._sides import Upload, check_distinct, sources
 from skyweave._tables import Names, sending
@@ -52,6 +54,7 @@ class Sky:
     ):
         self._native: _native.Sky | None = native
         self._place, self._progress, self._timeout = place, progress, timeout
+        self._outbox = Outbox()
 
     def ingest(
         self,
@@ -105,6 +108,72 @@ class Sky:
         >>> sky.receipt("night", "v1") == receipt
         True
         """
+        with self._outgoing(
+            catalog,
+            table,
+            key=key,
+            id=id,
+            ra=ra,
+            dec=dec,
+            unit=unit,
+            frame=frame,
+            match=match,
+            radius=radius,
+            part=part,
+            evolve=evolve,
+            replaces=replaces,
+            timeout=timeout,
+            progress=progress,
+        ) as (native, batch, call):
+            return self._receipt(native, catalog, native.ingest(batch, call), timeout)
+
+    def submit(self, catalog: str, table: Any, **options: Any) -> Future[Receipt]:
+        """Begins an `ingest` with the same arguments, and returns a future of its receipt.
+
+        Use it to keep many small batches under way from one thread. They are stored in no
+        particular order. Rows in memory or in a stream are copied before this returns, so you may
+        then change them. Files are read later, and must stay as they are until the future is done.
+
+        A wrong argument raises here. Any other error of `ingest` is raised by the future's
+        `result()`, so look at every future. It cannot be cancelled. While 500 batches, or about
+        256 MB, are under way, this waits for room before its `timeout` begins. Python waits
+        for all of them before it exits.
+
+        >>> visits = {f"v{n}": {"id": [n], "ra": [10.0], "dec": [20.0]} for n in range(3)}
+        >>> futures = [sky.submit("night", rows, key=key) for key, rows in visits.items()]
+        >>> [future.result().key for future in futures]
+        ['v0', 'v1', 'v2']
+        """
+        outbox = self._outbox
+        outbox.wait_for_room()
+        with (
+            self._outgoing(catalog, table, **options) as (native, batch, call),
+            _batch.before_sending(options.get("key")),
+        ):
+            receipt_of = partial(self._receipt, native, catalog, timeout=options.get("timeout"))
+            return outbox.put(native, batch, call, receipt_of)
+
+    @contextmanager
+    def _outgoing(
+        self,
+        catalog: str,
+        table: Any,
+        *,
+        key: Any = None,
+        id: object = None,
+        ra: object = None,
+        dec: object = None,
+        unit: object = None,
+        frame: object = None,
+        match: object = None,
+        radius: object = None,
+        part: object = None,
+        evolve: object = False,
+        replaces: object = None,
+        timeout: object = None,
+        progress: object = None,
+    ) -> Iterator[tuple[_native.Sky, _native.Outgoing, Call]]:
+        """Checks the arguments of `ingest`, and lends the batch for as long as its call lasts."""
         catalog, names = text("catalog", catalog), Names.checked(id, ra, dec, unit, frame)
         key = None if key is None else text("key", key)
         matches, part = _batch.matches(match, radius), None if part is None else _batch.part(part)
@@ -120,8 +189,8 @@ class Sky:
                 rows = stack.enter_context(
                     sending("table", table, names, call, known_names, key=key)
                 )
-            fields = native.ingest(rows, catalog, (key, spare_key), matches, part, changes, call)
-            return self._receipt(native, catalog, fields, timeout)
+            batch = _native.Outgoing(rows, catalog, (key, spare_key), matches, part, changes)
+            yield native, batch, call
 
     def receipt(self, catalog: str, key: str, *, timeout: float | None = None) -> Receipt | None:
         """The receipt of a batch. None means "not so far": only resending it settles a doubt."""
@@ -491,7 +560,7 @@ class Sky:
 
     def close(self) -> None:
         """Lets go of the store. Calls under way, and results already made, go on working."""
-        self._native = None
+        self._native, self._outbox = None, Outbox()
 
     def __enter__(self) -> Sky:
         return self

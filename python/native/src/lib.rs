@@ -9,6 +9,7 @@ mod call;
 mod command;
 mod grid;
 mod history;
+mod outbox;
 mod region;
 mod sky;
 mod table;
@@ -24,8 +25,9 @@ mod _native {
         command::run_command,
         grid::cells_of_grid,
         history::Following,
+        outbox::Outbox,
         region::{Region, arcsec_up_to_degrees},
-        sky::Sky,
+        sky::{Outgoing, Sky},
         table::{Feed, Table, frame_marks, noted_angles, position_columns},
     };
 

@@ -17,9 +17,49 @@ use crate::history::{BatchFields, Following, batch_fields};
 use crate::region::Region;
 use crate::table::{Table, export};
 
+/// A batch that is ready to send, and the key that it gets if it has none.
+#[pyclass(frozen, skip_from_py_object, module = "skyweave._native")]
+#[derive(Clone)]
+pub(crate) struct Outgoing {
+    pub(crate) batch: Batch,
+    pub(crate) spare_key: String,
+}
+
+#[pymethods]
+impl Outgoing {
+    #[new]
+    fn new(
+        table: &Table,
+        catalog: String,
+        keys: (Option<String>, String),
+        matches: Vec<(String, f64)>,
+        part: Option<(u32, u32)>,
+        changes: (bool, Vec<String>),
+    ) -> PyResult<Self> {
+        let ((key, spare_key), (may_evolve, replaces)) = (keys, changes);
+        let matches = matches.into_iter().map(|(name, arcsec)| Ok((name, radius(arcsec)?)));
+        let batch = Batch {
+            catalog,
+            input: table.0.clone(),
+            key,
+            matches: matches.collect::<PyResult<_>>()?,
+            part: part.map(|(index, count)| Part { index, count }),
+            may_evolve,
+            replaces,
+        };
+        Ok(Self { batch, spare_key })
+    }
+
+    /// Its rows times its columns. A table whose length is not known is taken to be a large one.
+    fn values(&self) -> u64 {
+        let table = &self.batch.input.table;
+        table.rows().map_or(8_000_000, |rows| rows * table.schema().fields().len() as u64)
+    }
+}
+
 /// An open store, or a cluster.
 #[pyclass(frozen, module = "skyweave._native")]
-pub(crate) struct Sky(client::Sky);
+pub(crate) struct Sky(pub(crate) client::Sky);
 
 #[pymethods]
 impl Sky {
@@ -53,29 +93,13 @@ impl Sky {
             .map_err(raise)
     }
 
-    #[expect(clippy::too_many_arguments)]
     fn ingest<'py>(
         &self,
-        table: &Bound<'py, Table>,
-        catalog: String,
-        keys: (Option<String>, String),
-        matches: Vec<(String, f64)>,
-        part: Option<(u32, u32)>,
-        changes: (bool, Vec<String>),
+        python: Python<'py>,
+        outgoing: &Outgoing,
         waiter: Waiter,
     ) -> PyResult<Bound<'py, PyDict>> {
-        let ((key, spare_key), (may_evolve, replaces)) = (keys, changes);
-        let matches = matches.into_iter().map(|(name, arcsec)| Ok((name, radius(arcsec)?)));
-        let batch = Batch {
-            catalog,
-            input: table.get().0.clone(),
-            key,
-            matches: matches.collect::<PyResult<_>>()?,
-            part: part.map(|(index, count)| Part { index, count }),
-            may_evolve,
-            replaces,
-        };
-        let python = table.py();
+        let Outgoing { batch, spare_key } = outgoing.clone();
         let ingest = || self.0.ingest_with_spare_key(batch, spare_key, waiter.call());
         receipt_fields(python, waiter.wait_for_change(python, ingest)?)
     }
@@ -276,7 +300,7 @@ fn radius(arcsec: f64) -> PyResult<Radius> {
 }
 
 /// The fields of a `skyweave.Receipt`.
-fn receipt_fields(python: Python<'_>, receipt: Receipt) -> PyResult<Bound<'_, PyDict>> {
+pub(crate) fn receipt_fields(python: Python<'_>, receipt: Receipt) -> PyResult<Bound<'_, PyDict>> {
     let [fields, matches, unread, timings] = [(); 4].map(|()| PyDict::new(python));
     for pairs in receipt.matches {
         match pairs.batches {

@@ -1,0 +1,101 @@
+"""The batches that `Sky.submit` has under way, and the thread that completes their futures."""
+
+import itertools
+import os
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import Any, NamedTuple
+
+from skyweave import _native
+from skyweave.errors import InvalidInput
+from skyweave.records import Receipt
+
+MOST_BATCHES = 500
+MOST_VALUES = 32_000_000
+"""Rows times columns, over all the batches under way. That is about 256 MB of numbers."""
+
+
+class _Pending(NamedTuple):
+    future: Future[Receipt]
+    receipt_of: Callable[[dict[str, Any]], Receipt]
+    values: int
+
+
+class Outbox:
+    """Its threads run only while batches are under way, and Python waits for them at exit."""
+
+    def __init__(self) -> None:
+        self._process = os.getpid()
+        self._changed = threading.Condition()
+        self._numbers = itertools.count(1)
+        self._pending: dict[int, _Pending] = {}
+        self._values = 0
+        self._native: _native.Outbox | None = None
+        self._collector: threading.Thread | None = None
+
+    def wait_for_room(self) -> None:
+        """Holds back a sender that is faster than the store."""
+        if os.getpid() != self._process:
+            raise InvalidInput("this was opened before the process forked; open it again here")
+        # A callback runs on the thread that makes room, so it could wait for ever.
+        if threading.current_thread() is not self._collector:
+            with self._changed:
+                self._changed.wait_for(self._has_room)
+
+    def put(
+        self,
+        sky: _native.Sky,
+        batch: _native.Outgoing,
+        call: object,
+        receipt_of: Callable[[dict[str, Any]], Receipt],
+    ) -> Future[Receipt]:
+        """Begins to send `batch`."""
+        pending = _Pending(Future(), receipt_of, batch.values())
+        pending.future.set_running_or_notify_cancel()
+        number = next(self._numbers)
+        with self._changed:
+            native = self._native = self._native or _native.Outbox(sky)
+        try:
+            self._add(number, pending, native)
+            native.put(number, batch, call)
+        except BaseException:
+            self._remove(number)
+            native.wake()
+            raise
+        return pending.future
+
+    def _has_room(self) -> bool:
+        return len(self._pending) < MOST_BATCHES and self._values < MOST_VALUES
+
+    def _add(self, number: int, pending: _Pending, native: _native.Outbox) -> None:
+        with self._changed:
+            self._pending[number] = pending
+            self._values += pending.values
+            if self._collector is None:
+                collector = threading.Thread(
+                    target=self._collect, args=[native], name="skyweave-outbox", daemon=False
+                )
+                collector.start()
+                self._collector = collector
+
+    def _remove(self, number: int) -> _Pending | None:
+        with self._changed:
+            if pending := self._pending.pop(number, None):
+                self._values -= pending.values
+                self._changed.notify_all()
+            return pending
+
+    def _collect(self, native: _native.Outbox) -> None:
+        while True:
+            with self._changed:
+                if not self._pending:
+                    self._collector = None
+                    return
+            for number, outcome in native.take():
+                if (pending := self._remove(number)) is None:
+                    continue
+                if isinstance(outcome, BaseException):
+                    pending.future.set_exception(outcome)
+                else:
+                    pending.future.set_result(pending.receipt_of(outcome))

@@ -1,0 +1,106 @@
+"""`Sky.submit` gives what `ingest` would, while many batches are under way."""
+
+import subprocess
+import sys
+import threading
+from concurrent.futures import Future
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import skyweave
+from skyweave import _outbox
+
+
+def part(number):
+    return {"id": [number], "ra": [10 + number / 100], "dec": [20.0]}
+
+
+def ids_in(sky, catalog):
+    return sorted(sky.search(catalog).to_arrow()["id"].to_pylist())
+
+
+def test_each_future_has_the_receipt_of_its_own_batch(sky, name, stored):
+    count = _outbox.MOST_BATCHES + 100
+    stars = stored(pa.concat_tables(pa.table(part(number)) for number in range(count)))
+    futures = [
+        sky.submit(name, part(number), key=f"k{number}", match=stars, radius=1)
+        for number in range(count)
+    ]
+    for number, future in enumerate(futures):
+        receipt = future.result()
+        assert receipt.key == f"k{number}"
+        assert receipt.matches[stars]["right_id"].to_pylist() == [number]
+    assert len({future.result().version for future in futures}) == count
+    assert futures[7].result() == sky.ingest(name, part(7), key="k7", match=stars, radius=1)
+    assert ids_in(sky, name) == list(range(count))
+
+
+def test_the_caller_may_reuse_its_arrays_at_once(sky, name):
+    rows = {"id": np.zeros(3, np.int64), "ra": np.ones(3), "dec": np.ones(3)}
+    futures = []
+    for number in range(30):
+        rows["id"][:] = range(3 * number, 3 * number + 3)
+        futures.append(sky.submit(name, rows))
+        rows["id"][:] = -1
+    assert sum(future.result().rows for future in futures) == 90
+    assert ids_in(sky, name) == list(range(90))
+
+
+def test_a_stream_and_a_file_are_sent_whole(sky, name, tmp_path):
+    batches = [pa.record_batch(part(number)) for number in range(5)]
+    (tmp_path / "more.csv").write_text("id,ra,dec\n5,1.5,2.5\n")
+    stream = pa.RecordBatchReader.from_batches(batches[0].schema, iter(batches))
+    futures = [sky.submit(name, table) for table in (stream, tmp_path / "more.csv")]
+    assert [future.result().rows for future in futures] == [5, 1]
+    assert ids_in(sky, name) == list(range(6))
+
+
+def test_a_bad_batch_fails_alone(sky, name):
+    def broken():
+        yield pa.record_batch(part(9))
+        raise OSError("the disk is gone")
+
+    sky.ingest(name, part(0), key="taken")
+    conflict = sky.submit(name, part(1), key="taken")
+    invalid = sky.submit(name, {**part(2), "dec": [91.0]})
+    with pytest.raises(skyweave.InvalidInput, match="radius"):
+        sky.submit(name, part(3), radius=1)
+    with pytest.raises(skyweave.InvalidInput, match="the disk is gone"):
+        sky.submit(name, pa.RecordBatchReader.from_batches(pa.table(part(9)).schema, broken()))
+    good = sky.submit(name, part(4))
+
+    assert isinstance(conflict.exception(), skyweave.Conflict)
+    assert isinstance(invalid.exception(), skyweave.InvalidInput)
+    assert not good.cancel()
+    assert good.result().rows == 1
+    assert ids_in(sky, name) == [0, 4]
+
+
+def test_a_full_outbox_holds_back_senders_but_not_callbacks(tmp_path, monkeypatch):
+    monkeypatch.setattr(_outbox, "MOST_BATCHES", 1)
+    sky, chained = skyweave.open(tmp_path), Future()
+
+    def send_more(_):
+        if threading.current_thread() is not sender and not chained.done():
+            chained.set_result([sky.submit("more", part(number)) for number in range(3)])
+
+    sender, futures = threading.current_thread(), []
+    while not chained.done() or len(futures) < 10:
+        futures.append(sky.submit("night", part(len(futures))))
+        futures[-1].add_done_callback(send_more)
+    versions = [future.result().version for future in futures]
+    assert versions == sorted(versions)
+    assert [future.result().rows for future in chained.result()] == [1, 1, 1]
+
+
+def test_batches_under_way_outlast_closing_and_exiting(tmp_path):
+    program = """if True:
+        import sys, skyweave
+        with skyweave.open(sys.argv[1]) as sky:
+            for number in range(100):
+                sky.submit("night", {"id": [number], "ra": [1.0], "dec": [2.0]})
+    """
+    subprocess.run([sys.executable, "-c", program, tmp_path], check=True)
+    assert ids_in(skyweave.open(tmp_path), "night") == list(range(100))
