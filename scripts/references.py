@@ -12,6 +12,7 @@ BINARY = Path(sys.executable).with_name("skyweave")
 DOCS = Path(__file__).parents[1] / "docs"
 
 PYTHON_CHAPTERS = {
+    "Matching two tables": ["match"],
     "Opening a store": ["open", "connect"],
     "Storing and asking": ["Sky"],
     "Answers": ["Result"],

@@ -21,6 +21,7 @@ from skyweave.errors import (
     OutcomeUnknown,
     Unavailable,
 )
+from skyweave.matching import match
 from skyweave.opening import connect, open
 from skyweave.records import Batch, Catalog, Catalogs, Change, Export, Receipt, RunningQuery
 from skyweave.regions import MOC, Box, Cone, Polygon, Region
@@ -53,5 +54,6 @@ __all__ = [
     "Sky",
     "Unavailable",
     "connect",
+    "match",
     "open",
 ]

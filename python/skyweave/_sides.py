@@ -5,6 +5,7 @@ from typing import Any
 
 from skyweave import _arguments, _native
 from skyweave._arguments import text, wrong
+from skyweave._indexes import with_index_as_columns
 from skyweave._tables import Names
 from skyweave.errors import InvalidInput
 
@@ -37,6 +38,14 @@ def sources(
     if not _is_same(left, right) or right_names not in (Names(), left_names):
         right_source = _source("right", right, right_names, uploads)
     return left_source, right_source, uploads
+
+
+def with_indexes(left: Any, right: Any) -> tuple[Any, Any, list[str]]:
+    """Both sides, and the columns to ask for so that their pandas indexes come back."""
+    ours = with_index_as_columns(left)
+    theirs = ours if right is left else with_index_as_columns(right)
+    columns = [f"left.{name}" for name in ours[1]] + [f"right.{name}" for name in theirs[1]]
+    return ours[0], theirs[0], columns
 
 
 def check_distinct(uploads: list[Upload], tables: list[_native.Table]) -> None:

@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
+from contextlib import closing
 from typing import TYPE_CHECKING
 
 import pyarrow as pa
@@ -29,7 +30,7 @@ class Result:
     A match copies only the columns that it needs, and `sql` copies them all.
 
     >>> pairs = sky.match("optical", "infrared", radius=2.0)
-    >>> pairs.count()
+    >>> len(pairs)
     2
     >>> pairs.to_pandas().sort_values("left_id").round(2).to_dict("list")
     {'left_id': [1, 2], 'right_id': [11, 12], 'sep_arcsec': [0.36, 1.44]}
@@ -47,6 +48,9 @@ class Result:
     ):
         self._answer, self._label, self._timeout, self._progress = answer, label, timeout, progress
         self._radius_arcsec = radius_arcsec
+        self._length: int | None = None
+        # The temporary store of `skyweave.match`, which lasts as long as its results do.
+        self._scratch: object = None
 
     @property
     def version(self) -> int:
@@ -81,6 +85,16 @@ class Result:
         with self._call(timeout) as call:
             return self._answer.count(call)
 
+    def head(self, rows: int = 5, *, timeout: float | None = None) -> pa.Table:
+        """The first rows to be found, without computing the rest. They may differ each time."""
+        wanted = _arguments.integer("rows", rows, 0, 2**63 - 1)
+        first = []
+        with closing(self._stream(self._call(timeout))) as batches:
+            while wanted and (batch := next(batches, None)) is not None:
+                first.append(batch.slice(0, wanted))
+                wanted -= len(first[-1])
+        return pa.Table.from_batches(first, self.schema)
+
     def write(self, path: str | os.PathLike[str], *, timeout: float | None = None) -> int:
         """Streams the rows to a file, which appears only whole, and counts them.
 
@@ -102,6 +116,11 @@ class Result:
         >>> sky.search("pairs").count()
         2
         """
+        if self._scratch is not None:
+            raise InvalidInput(
+                "skyweave.match has no store to save in; write the result to a file, "
+                "or match with skyweave.open(folder).match"
+            )
         with self._call(timeout) as call:
             return self._answer.save(_arguments.text("name", name), call)
 
@@ -148,6 +167,11 @@ class Result:
         bins, batches = _arguments.integer("bins", bins, 1, 10_000), self.batches(timeout=timeout)
         return _plots.separations(batches, self._radius_arcsec, bins, self._label, ax)
 
+    def __len__(self) -> int:
+        if self._length is None:
+            self._length = self.count()
+        return self._length
+
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         reader = pa.RecordBatchReader.from_batches(self.schema, self.batches())
         return reader.__arrow_c_stream__(requested_schema)
@@ -168,7 +192,7 @@ class Result:
         seconds = self._timeout if timeout is None else _arguments.timeout_seconds(timeout)
         return Call(self._label, seconds, self._progress)
 
-    def _stream(self, call: Call) -> Iterator[pa.RecordBatch]:
+    def _stream(self, call: Call) -> Generator[pa.RecordBatch, None, None]:
         with call:
             for batch in self._answer.rows(call):
                 yield batch

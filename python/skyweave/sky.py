@@ -15,7 +15,7 @@ from skyweave._call import Call
 from skyweave._follower import Follower
 from skyweave._outbox import Outbox
 from skyweave._question import Pairing, Question, Statement, version
-from skyweave._sides import Upload, check_distinct, sources
+from skyweave._sides import Upload, check_distinct, sources, with_indexes
 from skyweave._tables import Names, sending
 from skyweave._unread import UnreadMatches
 from skyweave.errors import Denied, Error, InvalidInput, NotFound
@@ -304,7 +304,8 @@ class Sky:
         Args:
             left, right: Each a catalog's name or a table, which is not stored. A string is a path
                 if it has a `/` or a table's extension. A table with no ids has its rows numbered.
-                With the same on both sides, no row is paired with itself.
+                With the same on both sides, no row is paired with itself. A pandas index that is
+                not just the rows' numbers comes back too, as `left_index` or under its own name.
             region: Selects left rows only.
             find: `"all"`, the `k` `"nearest"` (ties go to the smaller id), or `"mutual"` nearest.
                 In a self-match, `"all"` gives each pair once, with the smaller id on the left.
@@ -338,9 +339,11 @@ class Sky:
         right_names = Names.checked(
             right_id, right_ra, right_dec, right_unit, right_frame, prefix="right_"
         )
+        left, right, indexes = with_indexes(left, right)
         left_source, right_source, uploads = sources(left, left_names, right, right_names)
         pairing = Pairing.checked(right_source, radius, find, k, keep)
         question = Question.checked(left_source, pairing, region, columns, where, at, batch)
+        question.columns.extend(indexes)
         sides = (side if isinstance(side, str) else "a table" for side in (left, right))
         return self._ask(" x ".join(sides), question, uploads, allow_partial, timeout, progress)
 
