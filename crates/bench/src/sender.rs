@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
-use skyweave_client::{Answer, Batch, Radius, Sky};
+use skyweave_client::{Answer, Batch, Match, Radius, Sky};
 use skyweave_error::{Error, Result};
 
 use crate::astronomers::{Kind, Question, uploads_of};
@@ -46,7 +46,7 @@ impl<'a> Sender<'a> {
 
     fn ingest(&self, batch: Batch, due: Instant, record: &mut VisitRecord) -> Result<()> {
         let radius = Radius::from_arcsec(VISIT_RADIUS_ARCSEC)?;
-        let matches = CATALOGS.map(|catalog| (name(catalog).to_owned(), radius)).into();
+        let matches = CATALOGS.map(|catalog| Match::all_pairs(name(catalog), radius)).into();
         let receipt = self.bench.sky.ingest(Batch { matches, ..batch }, self.bench.call())?;
         if receipt.matches.iter().any(|matches| matches.batches.is_none()) {
             return Err(Error::OutcomeUnknown(
@@ -56,7 +56,7 @@ impl<'a> Sender<'a> {
         let wait_ms = since_ms(due);
         self.newest.fetch_max(receipt.version.0, SeqCst);
         let digest = |catalog| {
-            let with = receipt.matches.iter().find(|matches| matches.catalog == name(catalog));
+            let with = receipt.matches.iter().find(|matches| matches.wanted.name == name(catalog));
             Digest::of_pairs(
                 with.and_then(|matches| matches.batches.as_deref()).unwrap_or_default(),
             )

@@ -8,9 +8,8 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_batch::{ColumnNames, Stated, for_sending, small_parts};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::{Batches, Table};
-use skyweave_ledger::Part;
+use skyweave_ledger::{MatchList, Part};
 use skyweave_protocol::{Heading, Rows};
-use skyweave_sky::Radius;
 
 use crate::call::SharedProgress;
 
@@ -139,8 +138,8 @@ pub struct Batch {
     pub input: Input,
     /// Sending the same rows with the same key again adds nothing. If none is given, one is made.
     pub key: Option<String>,
-    /// The catalogs to match the rows with, and at what radius.
-    pub matches: Vec<(String, Radius)>,
+    /// The tables that the receipt is to have.
+    pub matches: MatchList,
     /// Set if these rows are one part of a bulk load, all of whose parts have the same key.
     pub part: Option<Part>,
     /// Whether the rows may add columns to the catalog, leave some out, or widen their types.
@@ -156,7 +155,7 @@ impl Batch {
             catalog: catalog.to_owned(),
             input: input.into(),
             key: None,
-            matches: Vec::new(),
+            matches: MatchList::default(),
             part: None,
             may_evolve: false,
             replaces: Vec::new(),

@@ -9,7 +9,7 @@ use arrow::compute::take_record_batch;
 use arrow::datatypes::Int64Type;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_cluster::{Gateway, Limits, Settings, StorageNode, Upkeep, Workers};
-use skyweave_ledger::{Change, EmbeddedLog, Ledger, Part, Version};
+use skyweave_ledger::{Change, EmbeddedLog, Ledger, Match, Part, Version};
 use skyweave_protocol::{Connect, Heading, Ingest, Reply, Rows, Run, Save, Service, Want};
 use skyweave_query::{Find, PIECE_BYTES, Query, Question, Source, Statement};
 use skyweave_sky::{Radius, TilingPolicy};
@@ -213,7 +213,8 @@ async fn batches_are_refused_before_their_records_fill_the_gateway() {
     let (gateway, _folder) = site_with(stars(1000), limits, Scratch::in_memory()).await;
     let send = async |number: usize, matched: usize| {
         let (catalog, key) = ("keys", format!("{number:1000}"));
-        let matches = (0..matched).map(|name| (name.to_string(), Radius::ZERO)).collect();
+        let matches =
+            (0..matched).map(|name| Match::all_pairs(name.to_string(), Radius::ZERO)).collect();
         let ingest = Ingest { matches, ..Ingest::new(catalog, key) };
         gateway.clone().ingest(ingest, sent(stars(0))).await.map(drop).map_err(|of| of.to_string())
     };

@@ -46,7 +46,10 @@ fn distort_outline(bytes: &mut Unstructured<'_>, outline: &mut Outline) -> Resul
         3 => *margin_rows = rows,
         4 => drop(cuts.remove(number)),
         5 => cuts.insert(number, cuts[number]),
-        6 => visit.matches[0].0 = String::from(*bytes.choose(&["night", "nowhere"])?),
+        6 => {
+            std::sync::Arc::make_mut(&mut visit.matches)[0].catalog =
+                String::from(*bytes.choose(&["night", "nowhere"])?)
+        }
         _ => {}
     }
     if bytes.ratio(7, 8)? {

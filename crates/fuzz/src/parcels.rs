@@ -11,7 +11,7 @@ use arrow_flight::FlightData;
 use arrow_flight::flight_service_client::FlightServiceClient;
 use futures::stream::{self, TryStreamExt};
 use prost::Message;
-use skyweave_ledger::Part;
+use skyweave_ledger::{Match, Part};
 use skyweave_protocol::{Ingest, Run, Service, Want};
 use skyweave_query::{Condition, Query, Source};
 use skyweave_sky::{Angle, Position, Radius, Region};
@@ -114,8 +114,10 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         missing: vec![0..1 << 58, 7 << 58..8 << 58],
         ..Run::new(query, Want::Rows)
     };
-    let matched =
-        Ingest { matches: vec![("stars".into(), Radius::USUAL_MARGIN)], ..ingest("stars", "a") };
+    let matched = Ingest {
+        matches: [Match::all_pairs("stars", Radius::USUAL_MARGIN)].into(),
+        ..ingest("stars", "a")
+    };
     let part = Ingest { part: Some(Part { index: 0, count: 1 }), ..ingest("new", "a") };
     let mut seeds = vec![
         record(|gateway| gateway.catalogs()),

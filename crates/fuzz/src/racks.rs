@@ -10,7 +10,7 @@ use arrow::array::RecordBatch;
 use skyweave_batch::{Chunk, ColumnNames, Cuts, Intake, Purpose, Sharing, without_keys};
 use skyweave_cluster::{DirectRoute, Gateway, Limits, Settings, StorageNode, Upkeep, Workers};
 use skyweave_error::Result;
-use skyweave_ledger::{EmbeddedLog, Ledger};
+use skyweave_ledger::{EmbeddedLog, Ledger, Match};
 use skyweave_protocol::{
     Chart, Connect, Delivered, Delivery, Handover, Moment, Node, Outline, Seal, Service, Stop,
     Visit,
@@ -156,7 +156,8 @@ impl Racks {
         let (run, fingerprint) = intake.unwrap().sort(chunk).unwrap();
         let sharing = Sharing::new(&run, tiling, layout.margin, &Scratch::in_memory()).unwrap();
         let all = Cuts::new(vec![sharing], usize::MAX);
-        let (catalog, matches) = ("night".into(), vec![("stars".into(), Radius::USUAL_MARGIN)]);
+        let (catalog, matches) =
+            ("night".into(), [Match::all_pairs("stars", Radius::USUAL_MARGIN)].into());
         let visit = Visit {
             may_evolve: false,
             catalog,

@@ -7,7 +7,7 @@ use arrow::array::RecordBatch;
 use futures::stream::{self, StreamExt};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use skyweave_ledger::{Part, Version};
+use skyweave_ledger::{Match, Part, Version};
 use skyweave_protocol::{Ingest, Rows, Run, Service, Want};
 use skyweave_query::{Condition, Find, Join, Keep, Query, Side, Source};
 use skyweave_sky::{Angle, EVERY_KEY, Key, Position, Radius, Region};
@@ -65,8 +65,9 @@ async fn call(bytes: &mut Unstructured<'_>, site: &Site) -> Result<bool> {
         let mut ingest = ingest(bytes.choose(&CATALOGS)?, bytes.choose(&["a", "b", "first"])?);
         ingest = Ingest {
             matches: few(bytes, |bytes| {
-                Ok((String::from(*bytes.choose(&CATALOGS)?), radius(bytes)?))
-            })?,
+                Ok(Match::all_pairs(*bytes.choose(&CATALOGS)?, radius(bytes)?))
+            })?
+            .into(),
             part: few(bytes, |bytes| {
                 Ok(Part { index: bytes.int_in_range(0..=1)?, count: bytes.int_in_range(0..=3)? })
             })?

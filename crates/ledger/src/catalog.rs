@@ -5,13 +5,13 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use skyweave_error::Result;
-use skyweave_sky::{Cell, Radius};
+use skyweave_sky::Cell;
 
 use crate::digest::Sums;
 use crate::history::History;
 use crate::{
-    Amendment, Fingerprint, Ids, Layout, Owner, Segment, SegmentIndex, Shape, Shapes, Version,
-    Versions,
+    Amendment, Fingerprint, Ids, Layout, MatchList, Owner, Segment, SegmentIndex, Shape, Shapes,
+    Version, Versions,
 };
 
 /// A field that lies on a corner of large cells needs four, and so this leaves it a close fit.
@@ -58,8 +58,8 @@ pub struct Batch {
     pub parts: Vec<Fingerprint>,
     /// The columns that it, or each part, was fingerprinted with. It is empty if all are the first.
     pub shapes: Vec<Shape>,
-    /// The catalogs that its receipt has matches against, until its version expires.
-    pub matches: Vec<(String, Radius)>,
+    /// The tables of its receipt, until its version expires.
+    pub matches: MatchList,
     /// A few cells that hold all its rows, until its version expires.
     pub footprint: Vec<Cell>,
 }
@@ -246,7 +246,7 @@ impl Catalog {
         for (key, batch) in &self.batches.clone() {
             if batch.version < horizon && !(batch.footprint.is_empty() && batch.matches.is_empty())
             {
-                let bare = Batch { matches: Vec::new(), footprint: Vec::new(), ..batch.clone() };
+                let bare = Batch { matches: [].into(), footprint: Vec::new(), ..batch.clone() };
                 self.batches.insert(key.clone(), bare);
             }
         }

@@ -139,7 +139,7 @@ impl Catalogs {
         let cut = self.layout_of(&commit)?.clone();
         self.check_columns(&commit, &cut, heeds_loads)?;
         let Commit { catalog: name, key, part, fingerprint, segments, matches, .. } = commit;
-        for (matched, _) in matches.iter().filter(|(matched, _)| *matched != name) {
+        for matched in matches.iter().map(|of| &of.catalog).filter(|&matched| *matched != name) {
             self.check_matchable(matched, commit.as_of)?;
         }
         self.check_replaceable((&name, &key), &commit.replaces, commit.as_of)?;

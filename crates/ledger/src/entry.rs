@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use skyweave_sky::{Cell, Radius};
+use skyweave_sky::Cell;
 use skyweave_store::{ClusterId, Epoch, SegmentId};
 
 use crate::{
-    Amendment, Beat, Contents, Doubt, Group, Holders, Ids, Layout, Member, NodeId, Nodes, Position,
-    Segment, SegmentKey, Term, Version,
+    Amendment, Beat, Contents, Doubt, Group, Holders, Ids, Layout, MatchList, Member, NodeId,
+    Nodes, Position, Segment, SegmentKey, Term, Version,
 };
 
 /// Something that is proposed.
@@ -88,8 +88,8 @@ pub struct Commit {
     pub epoch: Epoch,
     /// The batch's segments, whose versions and shapes are yet to be set.
     pub segments: Vec<Segment>,
-    /// The catalogs that its receipt has matches against, and at what radius.
-    pub matches: Vec<(String, Radius)>,
+    /// The tables of its receipt.
+    pub matches: MatchList,
     /// How its columns fit the catalog's. Without this, they must be the very same.
     pub fit: Option<Fit>,
     /// The keys of the batches to retract in the version that first shows this one, in order.

@@ -22,7 +22,42 @@ pub struct Group {
     /// The rows of all the batches. Its versions, shape and numbering are yet to be set.
     pub log: Segment,
     /// The batches by number, each with its footprint. They have no segments of their own.
+    #[serde(with = "lists_once")]
     pub commits: Vec<(Commit, Vec<Cell>)>,
+}
+
+/// Writes each distinct list of matches once, and each commit with the number of its list.
+mod lists_once {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use skyweave_sky::Cell;
+
+    use crate::{Commit, MatchList};
+
+    type Member = (Commit, Vec<Cell>);
+
+    pub(super) fn serialize<S: Serializer>(members: &[Member], out: S) -> Result<S::Ok, S::Error> {
+        let (mut lists, mut numbered) = (Vec::<&MatchList>::new(), Vec::new());
+        for (commit, footprint) in members {
+            let number =
+                lists.iter().position(|&list| *list == commit.matches).unwrap_or_else(|| {
+                    lists.push(&commit.matches);
+                    lists.len() - 1
+                });
+            let bare = Commit { matches: MatchList::default(), ..commit.clone() };
+            numbered.push(((bare, footprint), number));
+        }
+        (lists, numbered).serialize(out)
+    }
+
+    pub(super) fn deserialize<'a, D: Deserializer<'a>>(input: D) -> Result<Vec<Member>, D::Error> {
+        let (lists, numbered) = <(Vec<MatchList>, Vec<(Member, usize)>)>::deserialize(input)?;
+        let whole = |((commit, footprint), number): (Member, usize)| {
+            let matches = lists.get(number).ok_or_else(|| D::Error::custom("no such list"))?;
+            Ok((Commit { matches: matches.clone(), ..commit }, footprint))
+        };
+        numbered.into_iter().map(whole).collect()
+    }
 }
 
 /// What became of the batches of a group.

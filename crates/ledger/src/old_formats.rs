@@ -62,6 +62,10 @@ fn each<Old: Into<New>, New, All: FromIterator<New>>(old: Vec<Old>) -> All {
     old.into_iter().map(Old::into).collect()
 }
 
+fn all_pairs(old: Vec<(String, Radius)>) -> today::MatchList {
+    old.into_iter().map(|(catalog, radius)| today::Match::all_pairs(catalog, radius)).collect()
+}
+
 #[derive(Deserialize)]
 enum Entry {
     Found(ClusterId),
@@ -130,7 +134,7 @@ impl From<Commit> for today::Commit {
             fingerprint: old.fingerprint.into(),
             epoch: old.epoch,
             segments: each(old.segments),
-            matches: old.matches,
+            matches: all_pairs(old.matches),
             fit: None,
             replaces: Vec::new(),
         }
@@ -303,7 +307,7 @@ struct Batch {
 
 impl From<Batch> for today::Batch {
     fn from(Batch { version, fingerprint, parts, matches, footprint }: Batch) -> Self {
-        let (fingerprint, parts) = (fingerprint.into(), each(parts));
+        let (fingerprint, parts, matches) = (fingerprint.into(), each(parts), all_pairs(matches));
         Self { version, fingerprint, parts, shapes: Vec::new(), matches, footprint }
     }
 }

@@ -8,8 +8,8 @@ use arrow::datatypes::Schema;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
     Amendment, Beat, Change, Commit, Decision, Doubt, Entry, Fingerprint, Fit, Footprint, Group,
-    Holder, Holders, Layout, Member, Move, NodeId, Part, Position, Replacement, Seen, Segment,
-    State, Status, Target, Version, Versions, columns_changed,
+    Holder, Holders, Layout, Match, Member, Move, NodeId, Part, Position, Replacement, Seen,
+    Segment, State, Status, Target, Version, Versions, columns_changed,
 };
 use skyweave_sky::{Cell, Radius};
 use skyweave_store::{ClusterId, DiskId, Epoch, SegmentId, StagingId};
@@ -54,7 +54,7 @@ impl Cluster {
             fingerprint: Fingerprint { rows: 1, hash: 7, ..Fingerprint::default() },
             epoch: self.0.calendar.now,
             segments: vec![segment(&[0, 1, 2])],
-            matches: Vec::new(),
+            matches: [].into(),
         }
     }
 
@@ -325,7 +325,7 @@ fn a_batch_that_was_cut_for_a_dropped_catalog_does_not_join_its_successor() {
 #[test]
 fn an_attempt_is_outdated_by_a_catalog_to_match_that_its_sender_cannot_have_known() {
     let mut cluster = Cluster::new();
-    let matches = vec![("stars".into(), Radius::ZERO)];
+    let matches = [Match::all_pairs("stars", Radius::ZERO)].into();
     let visit = Commit { catalog: "visits".into(), matches, ..cluster.staged("visit") };
     assert!(matches!(cluster.apply(Entry::Commit(visit.clone())), Err(Error::NotFound(_))));
     cluster.commit("a");

@@ -15,9 +15,9 @@ use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 use skyweave_batch::Audit;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Fingerprint, Holder, Layout, Position, Segment, Version};
+use skyweave_ledger::{Fingerprint, Holder, Layout, Match, MatchList, Position, Segment, Version};
 use skyweave_query::{Task, Unit};
-use skyweave_sky::{Cell, Radius, Tiling};
+use skyweave_sky::{Cell, Tiling};
 use skyweave_store::{ClusterId, DiskId, Epoch, StagingId};
 
 use crate::{Acknowledgement, Era, Node, Peer, Sealable, Sealed, Timings};
@@ -60,8 +60,9 @@ pub struct Visit {
     pub cluster: ClusterId,
     /// The batch's key.
     pub key: String,
-    /// The catalogs to match it with, and at what radius.
-    pub matches: Vec<(String, Radius)>,
+    /// The tables that its receipt is to have.
+    #[serde(deserialize_with = "skyweave_ledger::lists::bounded_matches")]
+    pub matches: MatchList,
     /// Tells it from another batch with that key.
     pub fingerprint: Fingerprint,
     /// Whether it may still be stored if the catalog's columns change meanwhile.
@@ -111,10 +112,10 @@ impl Brief {
     /// For each of the visit's matches, its task, if the nodes are to match it.
     pub fn tasks(&self) -> Result<Vec<Option<Task>>> {
         let Visit { catalog, matches, .. } = &self.visit;
-        let task = |((name, radius), right): (&(String, Radius), &Option<Arc<Layout>>)| {
+        let task = |(wanted, right): (&Match, &Option<Arc<Layout>>)| {
             // The batch has no version yet, but whichever it gets is later than the plan's.
             let (left, since) = ((&catalog[..], &self.layout), Version(self.planned.0 + 1));
-            right.as_ref().map(|right| Task::of_receipt(left, (name, right), *radius, since))
+            right.as_ref().map(|right| Task::of_receipt(left, wanted, right, since))
         };
         matches.iter().zip(&self.matched).map(task).map(Option::transpose).collect()
     }

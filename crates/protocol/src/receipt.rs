@@ -8,9 +8,8 @@ use arrow::datatypes::SchemaRef;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Digest, Version, schema_bytes};
-use skyweave_query::{Query, Source};
-use skyweave_sky::Radius;
+use skyweave_ledger::{Digest, Match, Version, schema_bytes};
+use skyweave_query::Query;
 use skyweave_store::batch_bytes;
 
 use crate::{Era, Timings};
@@ -47,14 +46,12 @@ pub struct Receipt {
     pub digest: Option<Digest>,
 }
 
-/// A batch's pairs with one catalog.
+/// One table of a receipt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Matches {
-    /// The catalog on the right.
-    pub catalog: String,
-    /// The greatest separation of a pair.
-    pub radius: Radius,
-    /// `left_id`, `right_id` and `sep_arcsec`.
+    /// What was asked for.
+    pub wanted: Match,
+    /// `left_id`, `right_id`, `sep_arcsec` and the columns that were asked for.
     #[serde(with = "schema_bytes")]
     pub schema: SchemaRef,
     /// All the pairs. None if they were too many to gather or did not all arrive, and must be read
@@ -66,9 +63,8 @@ pub struct Matches {
 impl Receipt {
     /// The query whose answer is one of this receipt's `matches`. The batch is in `catalog`.
     pub fn query(&self, catalog: &str, matches: &Matches) -> Query {
-        let [left, right] = [catalog, &matches.catalog].map(|name| Source::Catalog(name.into()));
         let (batch, at) = (Some(self.key.clone()), Some(self.version));
-        Query { batch, at, ..Query::all_pairs(left, right, matches.radius) }
+        Query { batch, at, ..Query::of_match(catalog, &matches.wanted) }
     }
 }
 

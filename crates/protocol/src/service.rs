@@ -11,9 +11,11 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use skyweave_batch::ColumnNames;
 use skyweave_error::{Result, invalid};
-use skyweave_ledger::{Change, Digest, Layout, Mark, Origin, Part, Version, schema_bytes};
+use skyweave_ledger::{
+    Change, Digest, Layout, Mark, MatchList, Origin, Part, Version, schema_bytes,
+};
 use skyweave_query::Question;
-use skyweave_sky::{EVERY_KEY, Key, Radius};
+use skyweave_sky::{EVERY_KEY, Key};
 use skyweave_store::SegmentId;
 
 use crate::{
@@ -136,8 +138,9 @@ pub struct Ingest {
     pub catalog: String,
     /// The batch's name. Sending it again with the same rows adds nothing.
     pub key: String,
-    /// The catalogs to match it with, and at what radius.
-    pub matches: Vec<(String, Radius)>,
+    /// The tables that its receipt is to have.
+    #[serde(deserialize_with = "skyweave_ledger::lists::bounded_matches")]
+    pub matches: MatchList,
     /// Set if these rows are only one part of the batch, which is visible once all parts are in.
     pub part: Option<Part>,
     /// Any version that the sender knows of. If the catalog was dropped since, this is refused.

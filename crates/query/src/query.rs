@@ -1,10 +1,7 @@
 //! What a caller asks. Everything here changes the answer; nothing here tunes speed.
 
-use std::fmt;
-use std::num::NonZeroU16;
-
 use serde::{Deserialize, Serialize};
-use skyweave_ledger::Version;
+use skyweave_ledger::{Condition, Find, Keep, Match, Version};
 use skyweave_sky::{Radius, Region};
 
 /// A search of one table or, with a [`Join`], a match of two.
@@ -23,10 +20,10 @@ pub struct Query {
     ///
     /// For a match, the columns to add after `left_id`, `right_id` and `sep_arcsec`: `left_mag`,
     /// `right_mag`, or `mag` for each side that has one. `*` stands for every column.
-    #[serde(deserialize_with = "crate::lists::bounded")]
+    #[serde(deserialize_with = "skyweave_ledger::lists::bounded")]
     pub columns: Vec<String>,
     /// Rows take part only if they meet all of these.
-    #[serde(deserialize_with = "crate::lists::bounded")]
+    #[serde(deserialize_with = "skyweave_ledger::lists::bounded")]
     pub conditions: Vec<Condition>,
     /// The snapshot to ask; the latest if none.
     pub at: Option<Version>,
@@ -57,6 +54,14 @@ impl Query {
         Self { join: Some(join), ..Self::search(left) }
     }
 
+    /// What `wanted` asks about the rows of `catalog`.
+    pub fn of_match(catalog: &str, wanted: &Match) -> Self {
+        let Match { catalog: right, radius, find, keep, columns, conditions, name: _ } =
+            wanted.clone();
+        let join = Some(Join { right: Source::Catalog(right), radius, find, keep });
+        Self { join, columns, conditions, ..Self::search(Source::Catalog(catalog.into())) }
+    }
+
     /// The left source, and then the right one if there is one.
     pub fn sources(&self) -> impl Iterator<Item = &Source> {
         std::iter::once(&self.left).chain(self.join.as_ref().map(|join| &join.right))
@@ -83,51 +88,4 @@ pub struct Join {
     pub find: Find,
     /// Which left rows appear.
     pub keep: Keep,
-}
-
-/// Which of a left row's partners count. A row is never its own partner.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Find {
-    /// All. In a self-match each pair comes once, with the smaller id on the left. The exception
-    /// is [`Keep::Left`], where every row is on the left of all its pairs.
-    All,
-    /// This many of the nearest. Ties go to the smaller id, and then to the earlier row.
-    Nearest(NonZeroU16),
-    /// The nearest, if the left row is also its nearest, among left rows in the region or out.
-    Mutual,
-}
-
-/// Which left rows appear. One with no partner has nulls on the right.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Keep {
-    /// Those with a partner.
-    Matched,
-    /// Those with a partner and those without.
-    Left,
-    /// Those without.
-    Unmatched,
-}
-
-/// One of the two sides of a match.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Side {
-    /// The side whose rows own their pairs.
-    Left,
-    /// The other.
-    Right,
-}
-
-impl fmt::Display for Side {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        out.write_str(if *self == Self::Left { "left" } else { "right" })
-    }
-}
-
-/// A SQL condition that filters rows before they are matched, such as `mag < 20`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Condition {
-    /// The condition. A column is called `mag`, or `left_mag` or `right_mag` to pick a side.
-    pub sql: String,
-    /// The side to filter. If none, each `AND` term filters every side that has its columns.
-    pub side: Option<Side>,
 }

@@ -20,7 +20,7 @@ pub struct Statement {
     /// The SQL.
     pub text: String,
     /// What it calls each of the tables that come with it and are not stored.
-    #[serde(deserialize_with = "crate::lists::bounded")]
+    #[serde(deserialize_with = "skyweave_ledger::lists::bounded")]
     pub uploads: Vec<String>,
     /// The snapshot to ask; the latest if none.
     pub at: Option<Version>,

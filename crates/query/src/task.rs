@@ -7,8 +7,7 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 use skyweave_batch::{columns_by_name, heading_bytes};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Layout, Version};
-use skyweave_sky::Radius;
+use skyweave_ledger::{Layout, Match, Version};
 use tokio_util::sync::CancellationToken;
 
 use crate::filter::Filter;
@@ -167,18 +166,17 @@ impl Task {
         Ok(Self { binding, filters, pair_test: None, outputs, built: schema.clone(), schema })
     }
 
-    /// All the pairs between a batch and a catalog, for its receipt. Each side is a catalog's name
-    /// and layout, and the batch is no older than `since`.
+    /// One table of a batch's receipt. `left` is the name and layout of the batch's catalog, `right`
+    /// is the layout of the other, and the batch is no older than `since`.
     pub fn of_receipt(
         left: (&str, &Arc<Layout>),
-        right: (&str, &Arc<Layout>),
-        radius: Radius,
+        wanted: &Match,
+        right: &Arc<Layout>,
         since: Version,
     ) -> Result<Self> {
-        let source = |name: &str| Source::Catalog(name.to_owned());
         Self::new(Binding {
-            query: Query::all_pairs(source(left.0), source(right.0), radius),
-            layouts: vec![left.1.clone(), right.1.clone()],
+            query: Query::of_match(left.0, wanted),
+            layouts: vec![left.1.clone(), right.clone()],
             left_since: since,
             is_for_group: false,
             is_count: false,
@@ -348,6 +346,8 @@ fn columns_called<'a>(
 
 #[cfg(test)]
 mod tests {
+    use skyweave_sky::Radius;
+
     use super::*;
 
     #[test]

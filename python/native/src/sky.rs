@@ -7,8 +7,8 @@ use arrow_pyarrow::ToPyArrow;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use skyweave_client::{
-    self as client, Batch, CatalogSummary, Condition, Find, Join, Keep, Language, Part, Query,
-    Radius, Receipt, Running, Side, Source, Statement, TilingPolicy, Version,
+    self as client, Batch, CatalogSummary, Condition, Find, Join, Keep, Language, Match, Part,
+    Query, Radius, Receipt, Running, Side, Source, Statement, TilingPolicy, Version,
 };
 
 use crate::answer::Answer;
@@ -37,7 +37,8 @@ impl Outgoing {
         changes: (bool, Vec<String>),
     ) -> PyResult<Self> {
         let ((key, spare_key), (may_evolve, replaces)) = (keys, changes);
-        let matches = matches.into_iter().map(|(name, arcsec)| Ok((name, radius(arcsec)?)));
+        let matches =
+            matches.into_iter().map(|(name, arcsec)| Ok(Match::all_pairs(name, radius(arcsec)?)));
         let batch = Batch {
             catalog,
             input: table.0.clone(),
@@ -305,9 +306,9 @@ pub(crate) fn receipt_fields(python: Python<'_>, receipt: Receipt) -> PyResult<B
     for pairs in receipt.matches {
         match pairs.batches {
             Some(batches) => {
-                matches.set_item(pairs.catalog, export(python, pairs.schema, batches)?)
+                matches.set_item(pairs.wanted.name, export(python, pairs.schema, batches)?)
             }
-            None => unread.set_item(pairs.catalog, pairs.radius.angle().arcsec()),
+            None => unread.set_item(pairs.wanted.name, pairs.wanted.radius.angle().arcsec()),
         }?;
     }
     for (phase, took) in receipt.timings.0 {

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use arrow::array::RecordBatch;
 use skyweave_client::{
-    Batch, Call, Condition, Find, Join, Keep, Query, Radius, Receipt, Side, Sky, Source,
+    Batch, Call, Condition, Find, Join, Keep, Match, Query, Radius, Receipt, Side, Sky, Source,
 };
 use skyweave_error::{Error, Result};
 use skyweave_synth::Measurement;
@@ -75,8 +75,9 @@ impl<'a> Caller<'a> {
         answered: &mut Answered,
     ) -> Result<()> {
         let Plan { pipeline, wanted, .. } = self.plan;
-        let named =
-            |of: &Wanted| Ok((pipeline.catalog(of.table), Radius::from_arcsec(of.radius_arcsec)?));
+        let named = |of: &Wanted| {
+            Ok(Match::all_pairs(pipeline.catalog(of.table), Radius::from_arcsec(of.radius_arcsec)?))
+        };
         let matches = wanted.iter().filter(|of| of.is_plain()).map(named).collect::<Result<_>>()?;
         let receipt = sky.ingest(Batch { matches, ..batch }, self.call(due)?)?;
         answered.version = Some(receipt.version.0);
@@ -193,6 +194,6 @@ impl Answered {
 
 /// The table that is `wanted` of `catalog`, if the receipt has it.
 fn pairs_in(receipt: &Receipt, catalog: &str, wanted: &Wanted) -> Option<Vec<RecordBatch>> {
-    let matches = receipt.matches.iter().find(|matches| matches.catalog == catalog);
+    let matches = receipt.matches.iter().find(|matches| matches.wanted.name == catalog);
     matches.filter(|_| wanted.is_plain())?.batches.clone()
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use arrow::array::RecordBatch;
 use serde_json::{Map, Value, json};
 use skyweave_batch::Purpose;
-use skyweave_client::{Batch, Input, Matches, Part, Radius, Receipt, open_table};
+use skyweave_client::{Batch, Input, Match, MatchList, Matches, Part, Radius, Receipt, open_table};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::write_file;
 
@@ -66,7 +66,7 @@ impl Ingest {
     pub(crate) fn run(self) -> Result<()> {
         let watch = self.store.watch();
         let matches = self.matches.iter().map(|text| self.match_of(text));
-        let matches = matches.collect::<Result<Vec<_>>>()?;
+        let matches = matches.collect::<Result<MatchList>>()?;
         let unsent = |error| self.before_sending(error);
         let table = open_table(&self.path, watch.call()).map_err(unsent)?;
         let input = Input::stated(
@@ -75,7 +75,7 @@ impl Ingest {
             self.columns.stated(Default::default()),
         )?;
         if let Some(folder) = &self.output {
-            let mut outputs = matches.iter().map(|(catalog, _)| pairs_file(folder, catalog));
+            let mut outputs = matches.iter().map(|wanted| pairs_file(folder, &wanted.name));
             outputs.try_for_each(|output| input.table.check_not_overwritten_by(&output))?;
         }
         let sky = self.store.open_or_create().map_err(unsent)?;
@@ -104,7 +104,7 @@ impl Ingest {
         let receipt = receipt.map_err(|error| file.blame(error))?;
 
         let deliver = |matches: &Matches| {
-            let path = self.output.as_ref().map(|folder| pairs_file(folder, &matches.catalog));
+            let path = self.output.as_ref().map(|folder| pairs_file(folder, &matches.wanted.name));
             let Some(batches) = &matches.batches else {
                 let query = receipt.query(&self.catalog, matches);
                 let (answer, call) = (sky.query(query, Vec::new(), watch.call())?, watch.call());
@@ -168,13 +168,13 @@ impl Ingest {
         }
     }
 
-    fn match_of(&self, text: &str) -> Result<(String, Radius)> {
+    fn match_of(&self, text: &str) -> Result<Match> {
         let (catalog, radius) = match text.split_once('=') {
             Some((catalog, radius)) => (catalog, values::radius(radius)),
             None => (text, self.radius.ok_or_else(|| invalid!("add =RADIUS, or give --radius"))),
         };
         let radius = radius.map_err(|error| error.within(format_args!("--match {text}")))?;
-        Ok((catalog.to_owned(), radius))
+        Ok(Match::all_pairs(catalog, radius))
     }
 }
 
@@ -190,7 +190,7 @@ fn count_of(batches: &[RecordBatch]) -> u64 {
 fn to_json(catalog: &str, receipt: &Receipt, counts: &[u64]) -> Value {
     let pairs = receipt.matches.iter().enumerate().map(|(number, matches)| {
         let count = counts.get(number).copied().or(matches.batches.as_deref().map(count_of));
-        (matches.catalog.clone(), count.into())
+        (matches.wanted.name.clone(), count.into())
     });
     let timings = receipt.timings.0.iter();
     let timings = timings.map(|(phase, took)| (phase.clone(), took.as_secs_f64().into()));

@@ -40,7 +40,7 @@ impl Forgery {
                 created: Version(1),
                 cluster: ClusterId::fresh(),
                 key,
-                matches: Vec::new(),
+                matches: [].into(),
                 fingerprint,
             },
             staging: StagingId::fresh(),

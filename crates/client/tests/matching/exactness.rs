@@ -10,7 +10,8 @@ use proptest::prelude::*;
 use proptest::sample::select;
 use proptest::test_runner::{Config, RngSeed};
 use skyweave_client::{
-    Angle, Batch, Call, Cell, Find, Keep, Position, Query, Radius, Region, Source, TilingPolicy,
+    Angle, Batch, Call, Cell, Find, Keep, Match, Position, Query, Radius, Region, Source,
+    TilingPolicy,
 };
 use skyweave_reference::{Method, Question};
 
@@ -132,11 +133,11 @@ proptest! {
     fn receipts_have_each_pair_once_and_never_change((arcsec, [left, right], policies) in scene()) {
         let mut store = Store::new(policies[0]);
         store.ingest("right", table(&right));
-        let matches = ["right", "left"].map(|name| (name.to_owned(), Radius::from_arcsec(arcsec).unwrap()));
+        let matches = ["right", "left"].map(|name| Match::all_pairs(name, Radius::from_arcsec(arcsec).unwrap()));
         let mut receipts = Vec::new();
         for (visit, policy) in left.chunks(left.len().div_ceil(3)).zip(policies) {
             store.reopen(policy);
-            let batch = Batch { matches: matches.to_vec(), ..Batch::new("left", table(visit)) };
+            let batch = Batch { matches: matches.clone().into(), ..Batch::new("left", table(visit)) };
             receipts.push(store.sky.ingest(batch, Call::default())?);
         }
         store.ingest("right", table(&right));

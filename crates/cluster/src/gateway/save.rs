@@ -178,7 +178,7 @@ impl Gateway {
             fingerprint: Fingerprint { rows, ..Fingerprint::default() },
             epoch: staging.lease.epoch,
             segments,
-            matches: Vec::new(),
+            matches: [].into(),
             fit: None,
             replaces: Vec::new(),
         });

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_cluster::Settings;
 use skyweave_error::{Error, Result};
-use skyweave_ledger::Version;
+use skyweave_ledger::{Match, Version};
 use skyweave_protocol::{Acknowledgement, Heading, Ingest, Receipt, Rows, Service};
 use skyweave_sky::Radius;
 use tokio::time::{Instant, sleep};
@@ -37,7 +37,7 @@ async fn site(adjust: impl FnOnce(&mut Settings)) -> Site {
 
 /// Sends a batch that is to be matched with its own catalog.
 async fn begin(site: &Site, key: &str, rows: Rows) -> Result<Acknowledgement> {
-    let matches = vec![("stars".to_owned(), Radius::from_arcsec(1.0)?)];
+    let matches = [Match::all_pairs("stars", Radius::from_arcsec(1.0)?)].into();
     site.gateway().ingest(Ingest { matches, ..Ingest::new("stars", key) }, rows).await
 }
 

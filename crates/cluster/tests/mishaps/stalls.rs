@@ -7,6 +7,7 @@ use futures::poll;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use skyweave_cluster::telemetry;
 use skyweave_error::{Error, Result};
+use skyweave_ledger::Match;
 use skyweave_protocol::{Ingest, Rows, Run, Service, Shipment, Want};
 use skyweave_query::{Query, Question, Source, Statement};
 use skyweave_sky::Radius;
@@ -99,7 +100,8 @@ async fn a_reader_that_stalls_just_after_asking_for_more_is_ended() {
 #[tokio::test(start_paused = true)]
 async fn a_sender_that_never_reads_its_pairs_is_ended_and_is_not_told_that_nothing_was_stored() {
     let site = with_a_steward(Site::with_stars().await);
-    let (matches, as_of) = (vec![("stars".into(), Radius::ZERO)], site.state().await.version());
+    let (matches, as_of) =
+        ([Match::all_pairs("stars", Radius::ZERO)].into(), site.state().await.version());
     let ingest = Ingest { matches, as_of, ..Ingest::new("night", "a") };
     let unread = site.gateway().ingest(ingest, stars()).await.unwrap();
     assert!(fence_passes(&site, 3 * IDLE).await);

@@ -142,7 +142,7 @@ fn a_handover_is_refused_as_of_a_version_before_its_catalog_was_dropped_or_its_m
             admin.clone().ingest(ingest, rows(stars(40))).await.unwrap().receipt.version
         };
         cargo.outline.visit.created = anew("night", as_of).await;
-        cargo.outline.visit.matches[0].0 = "comets".into();
+        std::sync::Arc::make_mut(&mut cargo.outline.visit.matches)[0].catalog = "comets".into();
         let latest = anew("comets", as_of).await;
 
         let genuine = racks.deliver_all(&racks.route(&cargo).await.unwrap()).await.unwrap();

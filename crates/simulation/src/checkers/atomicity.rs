@@ -102,7 +102,7 @@ pub(crate) fn on_result(
             // A batch that is sent again is matched as of its own version.
             let since = batch_at(asked_at).map_or(asked_at, |batch| batch.version);
             history.was_saved_since(&parcel.catalog, asked_at)
-                || ingest.matches.iter().any(|(name, _)| history.was_saved_since(name, since))
+                || ingest.matches.iter().any(|of| history.was_saved_since(&of.catalog, since))
         }
         Err(Error::Denied(_) | Error::Cancelled(_)) => false,
     };

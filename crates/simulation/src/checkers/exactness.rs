@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use skyweave_ledger::Match;
 use skyweave_protocol::Receipt;
 use skyweave_reference::{Claim, Question, Report, Source};
-use skyweave_sky::Radius;
 
 use super::{Promise, completeness};
 use crate::history::Parcel;
@@ -31,12 +31,7 @@ pub(crate) fn on_sums(world: &World, what: &str, given: &[Sums], expected: &[Sum
 }
 
 /// A receipt has a batch's pairs with all that its version shows, itself included.
-pub(crate) fn on_receipt(
-    world: &World,
-    parcel: &Parcel,
-    asked: &[(String, Radius)],
-    receipt: &Receipt,
-) {
+pub(crate) fn on_receipt(world: &World, parcel: &Parcel, asked: &[Match], receipt: &Receipt) {
     let what = format!("the receipt of {}", parcel.key);
     if receipt.has_expired {
         if receipt.version >= world.history.lock().state.calendar.horizon {
@@ -45,8 +40,8 @@ pub(crate) fn on_receipt(
         return;
     }
     let own: BTreeSet<_> = parcel.rows.iter().map(|row| &row.id).collect();
-    for (catalog, radius) in asked {
-        let matches = receipt.matches.iter().filter(|matches| matches.catalog == *catalog);
+    for Match { name, catalog, radius, .. } in asked {
+        let matches = receipt.matches.iter().filter(|matches| matches.wanted.name == *name);
         let claims =
             matches.flat_map(|matches| claims(matches.batches.as_deref().unwrap_or_default()));
         let (inner, outer): (Vec<Claim>, _) =

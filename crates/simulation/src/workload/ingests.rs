@@ -6,9 +6,8 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use skyweave_client::Doubt;
 use skyweave_error::Error;
-use skyweave_ledger::{Change, Part};
+use skyweave_ledger::{Change, Match, Part};
 use skyweave_protocol::Ingest;
-use skyweave_sky::Radius;
 use tokio::time::sleep;
 
 use super::{Client, within};
@@ -42,7 +41,7 @@ impl Client {
             parcels[1].replaces = vec![earlier.key.clone()];
         }
         let matched = ["night", "stars"].into_iter().filter(|_| !dice.one_in(3));
-        let matches: Vec<_> = matched.map(|name| (name.to_owned(), self.radius())).collect();
+        let matches: Vec<_> = matched.map(|name| Match::all_pairs(name, self.radius())).collect();
         let send = async |parcel: Parcel| match dice.within(0..6) {
             0 => self.send(parcel.into()).await,
             _ => self.send_matching(parcel.into(), matches.clone()).await,
@@ -79,7 +78,11 @@ impl Client {
         };
         let visit = async {
             sleep(Duration::from_millis(dice.within(0..20))).await;
-            self.send_matching(parcel("night".into()), vec![(stars(), self.radius())]).await;
+            self.send_matching(
+                parcel("night".into()),
+                vec![Match::all_pairs(stars(), self.radius())],
+            )
+            .await;
         };
         join(visit, change).await;
     }
@@ -124,17 +127,17 @@ impl Client {
         let mut matches = Vec::new();
         for other in ["night", "stars"].into_iter().filter(|_| parcel.part.is_none()) {
             if self.world.dice.one_in(3) {
-                matches.push((other.to_owned(), self.radius()));
+                matches.push(Match::all_pairs(other, self.radius()));
             }
         }
         self.send_matching(parcel, matches).await;
     }
 
-    async fn send_matching(&self, parcel: Arc<Parcel>, matches: Vec<(String, Radius)>) {
+    async fn send_matching(&self, parcel: Arc<Parcel>, matches: Vec<Match>) {
         let (world, Parcel { catalog, key, part, rows, extras, replaces }) =
             (&self.world, &*parcel);
         let ingest = Ingest {
-            matches: matches.clone(),
+            matches: matches[..].into(),
             part: *part,
             may_evolve: world.has_revisions,
             replaces: replaces.clone(),

@@ -14,11 +14,11 @@ use futures::future::try_join_all;
 use skyweave_batch::committed_rows;
 use skyweave_error::{Error, Result};
 use skyweave_ledger::{
-    Commit, Layout, NodeId, Numbering, Places, Segment, Snapshot, State, Version, Versions,
+    Commit, Layout, Match, NodeId, Numbering, Places, Segment, Snapshot, State, Version, Versions,
 };
 use skyweave_protocol::Work;
 use skyweave_query::{PIECE_BYTES, Piece, Plan, Task, Unit};
-use skyweave_sky::{Cell, Radius, rows_in};
+use skyweave_sky::{Cell, rows_in};
 use skyweave_store::{SegmentId, StagingId, batch_bytes, nameless};
 use tokio::sync::oneshot;
 
@@ -53,8 +53,7 @@ pub(super) struct GroupMatches {
 
 /// One match, and the batches that ask for it.
 struct Wanted {
-    catalog: String,
-    radius: Radius,
+    asked: Match,
     batches: BTreeMap<Version, oneshot::Sender<RecordBatch>>,
 }
 
@@ -94,14 +93,10 @@ impl GroupMatches {
     pub(super) fn add(&mut self, number: u64, commit: &Commit) -> Vec<SharedPairs> {
         let Some(version) = self.numbering.version(number) else { return Vec::new() };
         self.has_retraction |= !commit.replaces.is_empty();
-        let ask = |&(ref catalog, radius): &(String, Radius)| {
-            let is_same = |of: &Wanted| of.catalog == *catalog && of.radius == radius;
+        let ask = |asked: &Match| {
+            let is_same = |of: &Wanted| of.asked == *asked;
             let place = self.wanted.iter().position(is_same).unwrap_or_else(|| {
-                self.wanted.push(Wanted {
-                    catalog: catalog.clone(),
-                    radius,
-                    batches: BTreeMap::new(),
-                });
+                self.wanted.push(Wanted { asked: asked.clone(), batches: BTreeMap::new() });
                 self.wanted.len() - 1
             });
             let (sender, pairs) = oneshot::channel();
@@ -155,14 +150,14 @@ impl Gateway {
     /// Finds what it can of a group's pairs. `state` has the group.
     pub(super) async fn match_group(self: &Arc<Self>, mut group: GroupMatches, state: &State) {
         let mut all = std::mem::take(&mut group.wanted);
-        all.retain(|of| of.catalog != group.catalog || !group.has_retraction);
+        all.retain(|of| of.asked.catalog != group.catalog || !group.has_retraction);
         all.sort_by_key(|wanted| Reverse(wanted.batches.len()));
         all.truncate(MOST_MATCHES);
         let (mut local, mut lefts) = (Vec::new(), BTreeMap::new());
         for wanted in all {
             match self.plan_match(&group, wanted, &mut lefts, state) {
                 Ok(of)
-                    if of.wanted.radius.angle()
+                    if of.wanted.asked.radius.angle()
                         <= of.job.plan.task.binding().layouts[1].margin.angle() =>
                 {
                     local.push(of);
@@ -200,9 +195,9 @@ impl Gateway {
         // No other entry comes between a group's batches, and none of them changes any columns.
         let Versions { oldest, newest } = left.snapshot.versions;
         let own = state.catalogs.at(&group.catalog, newest)?;
-        let right = state.catalogs.at(&wanted.catalog, newest)?;
+        let right = state.catalogs.at(&wanted.asked.catalog, newest)?;
         let sides = [own, right].map(|of| (&of.name[..], of.layout_at(newest)));
-        let task = Task::of_receipt(sides[0], sides[1], wanted.radius, oldest)?.for_group()?;
+        let task = Task::of_receipt(sides[0], &wanted.asked, sides[1].1, oldest)?.for_group()?;
         let sources = vec![left.snapshot.clone(), right.at(newest)];
         let plan = Plan { task: Arc::new(task), tiling: state.tiling.clone(), sources };
         Ok(Matching { wanted, job: self.job(plan, state, self.desk.issue_for_receipt()), left })

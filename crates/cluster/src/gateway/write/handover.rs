@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use skyweave_batch::Audit;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Segment, State, Target, Version};
+use skyweave_ledger::{Match, Segment, State, Target, Version};
 use skyweave_protocol::{Brief, Handover, Ingest, Remainder, Seal, Visit, Voucher};
-use skyweave_sky::{Cell, Radius};
+use skyweave_sky::Cell;
 
 use super::commit::commit_of;
 use super::staging::Staging;
@@ -114,7 +114,7 @@ fn is_undisturbed(state: &State, brief: &Brief, version: Version, segments: &[Se
         let catalog = state.catalogs.at(name, version);
         catalog.is_ok_and(|of| of.shapes.at(brief.planned) == of.shapes.at(version))
     };
-    let is_same = |(name, radius): &(String, Radius)| {
+    let is_same = |Match { catalog: name, radius, .. }: &Match| {
         let Ok(right) = state.catalogs.at(name, version) else { return false };
         let mut near = segments.iter().flat_map(|of| {
             let tail = right.segments.tail_near(of.cell, radius.angle());

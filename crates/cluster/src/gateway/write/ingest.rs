@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use skyweave_batch::{Columns, Cuts, Intake, Joining, Purpose};
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Entry, Fingerprint, Seen, State, Target, Version, conflict};
+use skyweave_ledger::{Entry, Fingerprint, Match, Seen, State, Target, Version, conflict};
 use skyweave_protocol::{Acknowledgement, Heading, Ingest, Rows, Stopwatch};
-use skyweave_sky::Radius;
 
 use super::commit::{Stored, commit_of, replaced_by};
 use super::receipt::catalog_for_batch;
@@ -131,7 +130,7 @@ impl Gateway {
             state.check_attempt(catalog, key, *part, *as_of)?;
             state.catalogs.check_name(catalog, false)?;
             let earlier = state.catalogs.earlier(catalog, key, *part)?;
-            for (name, _) in matches.iter().filter(|(name, _)| name != catalog) {
+            for name in matches.iter().map(|of| &of.catalog).filter(|&name| name != catalog) {
                 match earlier {
                     None => state.catalogs.check_matchable(name, *as_of)?,
                     // What it was matched with may be forgotten, and `NotFound` would deny the batch.
@@ -229,7 +228,7 @@ pub(in crate::gateway) fn check_names(catalog: &str, key: &str) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn check_batch(catalog: &str, key: &str, matches: &[(String, Radius)]) -> Result<()> {
+pub(super) fn check_batch(catalog: &str, key: &str, matches: &[Match]) -> Result<()> {
     check_names(catalog, key)?;
     // The ledger and every gateway keep their names.
     const MOST_MATCHES: usize = 100;
@@ -239,7 +238,7 @@ pub(super) fn check_batch(catalog: &str, key: &str, matches: &[(String, Radius)]
         ));
     }
     let mut named = std::collections::HashSet::new();
-    if let Some((twice, _)) = matches.iter().find(|(name, _)| !named.insert(name)) {
+    if let Some(twice) = matches.iter().map(|of| &of.name).find(|&name| !named.insert(name)) {
         return Err(invalid!("'{twice}' is to be matched twice; name it once"));
     }
     Ok(())

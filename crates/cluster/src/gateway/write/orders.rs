@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use skyweave_batch::heading_bytes;
 use skyweave_error::{Error, Result, invalid};
-use skyweave_ledger::{Catalog, Members, NodeId, Nodes, Segment, Snapshot, State};
+use skyweave_ledger::{Catalog, Match, Members, NodeId, Nodes, Segment, Snapshot, State};
 use skyweave_protocol::{
     Access, Brief, Chart, MOST_ROWS_OF_A_VISIT, Order, Outline, Patience, Route, Seal, Stop, Visit,
 };
 use skyweave_query::Plan;
-use skyweave_sky::{Cell, Radius, Tiling, TilingPolicy};
+use skyweave_sky::{Cell, Tiling, TilingPolicy};
 use skyweave_store::StagingId;
 
 use super::copies::first_choice;
@@ -171,7 +171,7 @@ fn group<'a>(
 /// For each of a visit's matches, its catalog if the nodes can find the pairs. Those with the
 /// visit's own catalog depend on its version, and those beyond the margin on other nodes.
 fn matched_on_nodes<'a>(state: &'a State, visit: &Visit) -> Result<Vec<Option<&'a Catalog>>> {
-    let right = |(name, radius): &(String, Radius)| {
+    let right = |Match { catalog: name, radius, .. }: &Match| {
         let right = state.catalogs.at(name, state.version())?;
         right.check_has_positions()?;
         let is_local = *name != visit.catalog && radius.angle() <= right.layout.margin.angle();

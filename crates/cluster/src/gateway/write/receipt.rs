@@ -7,10 +7,10 @@ use arrow::array::RecordBatch;
 use futures::future::{FutureExt, ready};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use skyweave_error::{Error, Result};
-use skyweave_ledger::{Batch, Catalog, Load, State, Version};
+use skyweave_ledger::{Batch, Catalog, Load, Match, State, Version};
 use skyweave_protocol::{Acknowledgement, Ingest, Matches, Receipt, Sequel, Stopwatch, Timings};
 use skyweave_query::{Plan, Task};
-use skyweave_sky::{Cell, Radius};
+use skyweave_sky::Cell;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::commit::Stored;
@@ -185,7 +185,7 @@ fn receipt_for(
     catalog: &Catalog,
     key: &str,
     batch: &Batch,
-    matches: &[(String, Radius)],
+    matches: &[Match],
 ) -> Result<(Receipt, Vec<Plan>)> {
     let (version, mut plans) = (batch.version, Vec::new());
     let mut receipt = bare(key, version, batch.fingerprint.rows);
@@ -195,12 +195,12 @@ fn receipt_for(
         return Ok((receipt, plans));
     }
     let left = catalog.only(batch);
-    for &(ref name, radius) in matches {
-        let right = catalog_for_batch(state, name, key, version)?;
+    for wanted in matches {
+        let right = catalog_for_batch(state, &wanted.catalog, key, version)?;
         let sides = [catalog, right].map(|of| (&of.name[..], of.layout_at(version)));
-        let task = Arc::new(Task::of_receipt(sides[0], sides[1], radius, version)?);
+        let task = Arc::new(Task::of_receipt(sides[0], wanted, sides[1].1, version)?);
         let schema = task.schema().clone();
-        receipt.matches.push(Matches { catalog: name.clone(), radius, schema, batches: None });
+        receipt.matches.push(Matches { wanted: wanted.clone(), schema, batches: None });
         let sources = vec![left.clone(), right.at(version)];
         plans.push(Plan { task, tiling: state.tiling.clone(), sources });
     }

@@ -6,7 +6,7 @@
 
 use parking_lot::Mutex;
 use skyweave_error::{Result, invalid};
-use skyweave_ledger::{Batch, Catalogs, Load};
+use skyweave_ledger::{Batch, Catalogs, Load, Match};
 
 use crate::gateway::Gateway;
 
@@ -75,7 +75,7 @@ fn bytes_of_all(catalogs: &Catalogs) -> usize {
 }
 
 fn bytes_of(key: &str, batch: &Batch) -> usize {
-    let names: usize = batch.matches.iter().map(|(name, _)| name.len()).sum();
+    let names: usize = batch.matches.iter().flat_map(Match::texts).map(String::len).sum();
     let written = key.len() + names + size_of_val(&*batch.parts) + size_of_val(&*batch.shapes);
     // The nodes of the map that it is in are about half full.
     let besides = 2 * size_of::<Batch>()

@@ -97,7 +97,7 @@ impl Scene {
             fingerprint: Fingerprint::default(),
             epoch: self.state.calendar.now,
             segments: cells.zip(0..).map(segment).collect(),
-            matches: Vec::new(),
+            matches: [].into(),
         }));
     }
 

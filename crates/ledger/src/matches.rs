@@ -1,0 +1,96 @@
+//! What a batch is matched with as it arrives.
+//!
+//! The ledger keeps this with the batch, so that its receipt can be given again.
+
+use std::fmt;
+use std::num::NonZeroU16;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use skyweave_sky::Radius;
+
+/// The tables of one receipt. Most batches of a night ask for the same, and then share the list.
+pub type MatchList = Arc<[Match]>;
+
+/// One table of a receipt. The batch's rows are on the left.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Match {
+    /// What the receipt calls the table.
+    pub name: String,
+    /// The catalog on the right.
+    pub catalog: String,
+    /// The greatest separation of a pair, inclusive.
+    pub radius: Radius,
+    /// Which of a left row's partners count.
+    pub find: Find,
+    /// Which left rows appear.
+    pub keep: Keep,
+    /// The columns to add after `left_id`, `right_id` and `sep_arcsec`, named as in a query.
+    #[serde(deserialize_with = "crate::lists::bounded")]
+    pub columns: Vec<String>,
+    /// Rows take part only if they meet all of these.
+    #[serde(deserialize_with = "crate::lists::bounded")]
+    pub conditions: Vec<Condition>,
+}
+
+impl Match {
+    /// Every pair with `catalog` within `radius`, in a table that is named after that catalog.
+    pub fn all_pairs(catalog: impl Into<String>, radius: Radius) -> Self {
+        let (catalog, (columns, conditions)) = (catalog.into(), Default::default());
+        let (find, keep) = (Find::All, Keep::Matched);
+        Self { name: catalog.clone(), catalog, radius, find, keep, columns, conditions }
+    }
+
+    /// Every name and condition in it.
+    pub fn texts(&self) -> impl Iterator<Item = &String> {
+        let conditions = self.conditions.iter().map(|condition| &condition.sql);
+        [&self.name, &self.catalog].into_iter().chain(&self.columns).chain(conditions)
+    }
+}
+
+/// Which of a left row's partners count. A row is never its own partner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Find {
+    /// All. In a self-match each pair comes once, with the smaller id on the left. The exception
+    /// is [`Keep::Left`], where every row is on the left of all its pairs.
+    All,
+    /// This many of the nearest. Ties go to the smaller id, and then to the earlier row.
+    Nearest(NonZeroU16),
+    /// The nearest, if the left row is also its nearest, among left rows in the region or out.
+    Mutual,
+}
+
+/// Which left rows appear. One with no partner has nulls on the right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Keep {
+    /// Those with a partner.
+    Matched,
+    /// Those with a partner and those without.
+    Left,
+    /// Those without.
+    Unmatched,
+}
+
+/// One of the two sides of a match.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Side {
+    /// The side whose rows own their pairs.
+    Left,
+    /// The other.
+    Right,
+}
+
+impl fmt::Display for Side {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(if *self == Self::Left { "left" } else { "right" })
+    }
+}
+
+/// A SQL condition that filters rows before they are matched, such as `mag < 20`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Condition {
+    /// The condition. A column is called `mag`, or `left_mag` or `right_mag` to pick a side.
+    pub sql: String,
+    /// The side to filter. If none, each `AND` term filters every side that has its columns.
+    pub side: Option<Side>,
+}
