@@ -67,8 +67,9 @@ def test_an_answer_counts_though_it_comes_after_the_next_gateway_was_asked(clust
                 assert answer.result().to_pydict() == ANSWER
             finally:
                 # Closing a socket would not wake a thread that is reading it.
-                with suppress(OSError):
-                    gateway.shutdown(socket.SHUT_RDWR)
+                for end in (gateway, first):
+                    with suppress(OSError):
+                        end.shutdown(socket.SHUT_RDWR)
 
 
 def test_a_dead_gateway_and_a_frozen_one_are_got_round(cluster):
