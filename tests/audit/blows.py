@@ -58,7 +58,7 @@ def flipped_while_stopped(nemesis, names):
 
 @contextmanager
 def flipped_while_running(nemesis, names):
-    _flip(nemesis, names, ["*.pack"])
+    _flip(nemesis, names, lambda name: ["*.pack"])
     yield
 
 
@@ -69,6 +69,14 @@ def keep_old_disks(nemesis):
                 eventually(partial(is_still, nemesis.victims.process(name)), every_seconds=0.01)
                 disks.copy(_disk(nemesis, name), _old_disk(nemesis, name))
     nemesis.await_progress()
+
+
+def take_reserves(nemesis, members):
+    """Frees the zeroed room that they have in hand, as a file system that copies on write does."""
+    for name in members:
+        with paused(nemesis, [name]):
+            eventually(partial(is_still, nemesis.victims.process(name)), every_seconds=0.01)
+            disks.free_zeros(_disk(nemesis, name))
 
 
 def kill(nemesis, names):
@@ -89,7 +97,7 @@ def roll_back(nemesis, names):
 
 
 def damage(nemesis, names):
-    _flip(nemesis, names, ["*.pack", "*.log", "label"])
+    _flip(nemesis, names, disks.files_to_harm)
 
 
 def send(nemesis, names, number):
@@ -107,11 +115,13 @@ def _old_disk(nemesis, name):
     return nemesis.cluster.folder / "old-disks" / name
 
 
-def _flip(nemesis, names, patterns):
+def _flip(nemesis, names, patterns_for):
     # The number of files depends on timing, and must not sway the choice of later faults.
     random = nemesis.random.spawn(1)[0]
     nodes = nemesis.victims.all(role="node")
-    counts = {name: disks.flip_bytes(_disk(nemesis, name), patterns, random) for name in names}
+    counts = {
+        name: disks.flip_bytes(_disk(nemesis, name), patterns_for(name), random) for name in names
+    }
     assert any(counts.get(name) for name in nodes), "the nodes had no packs to damage"
 
 

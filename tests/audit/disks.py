@@ -1,10 +1,24 @@
 """Harm that is done to one process's folder."""
 
+import itertools
 import os
 import subprocess
 from contextlib import suppress
 
 FLIPS_PER_FILE = 5
+# A member of the ledger reads its label first, so a damaged label would hide a damaged log.
+_MEMBERS_FILES = itertools.cycle([["*.log"], ["*.log", "label"], ["*.log"], ["label"]])
+
+
+def files_to_harm(name):
+    """The patterns for one process. For members of the ledger, they change at every call."""
+    return next(_MEMBERS_FILES) if name.startswith("ledger") else ["*.pack"]
+
+
+def cut_in_half(path):
+    """The zeros that a member's log has yet to be written over do not count."""
+    data = path.read_bytes()
+    os.truncate(path, len(data.rstrip(b"\0") if path.suffix == ".log" else data) // 2)
 
 
 def copy(disk, old_disk):
@@ -15,6 +29,11 @@ def copy(disk, old_disk):
     line = ["cp", "-a", disk, old_disk]
     copied = subprocess.run(line, stderr=subprocess.PIPE, text=True, start_new_session=True)
     assert copied.returncode == 0, copied.stderr
+
+
+def free_zeros(disk):
+    for path in disk.glob("*.log"):
+        subprocess.run(["fallocate", "--dig-holes", path], check=True)
 
 
 def roll_back(disk, old_disk):

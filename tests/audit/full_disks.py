@@ -49,14 +49,28 @@ def filled(nemesis, names):
         yield
 
 
+def _times_stopped(nemesis, member):
+    return (nemesis.cluster.folder / "logs" / f"{member}.log").read_bytes().count(b"cannot write")
+
+
 def fill(choose, is_restarted, nemesis):
     names = choose(nemesis.victims)
+    members = [name for name in names if name in nemesis.victims.all(role="ledger")]
+    before = {name: _times_stopped(nemesis, name) for name in members}
+
+    def have_stopped():
+        # Once three have, the ledger may give the others nothing more to write.
+        stopped = sum(_times_stopped(nemesis, name) > times for name, times in before.items())
+        return stopped >= min(len(members), 3)
+
     with nemesis.fault(names) as fault:
+        blows.take_reserves(nemesis, members)
         with filled(nemesis, names):
             if is_restarted:
                 with blows.killed(nemesis, names):
                     pass
             nemesis.hold(fault)
+            nemesis.wait_for("members that say they cannot write", have_stopped)
             time.sleep(FULL_SECONDS)
         nemesis.await_progress()
 

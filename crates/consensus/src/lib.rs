@@ -36,6 +36,7 @@ mod protocol;
 mod record;
 #[cfg(test)]
 mod simulation;
+mod tenancy;
 mod view;
 
 pub use client::{AppendError, Client, Stretch};

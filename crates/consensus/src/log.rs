@@ -1,12 +1,12 @@
 //! A member's log, as it is in memory. The files follow it, and are read only at a start.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use bytes::Bytes;
 use raft::eraftpb::{Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-use crate::record::{Base, End, Mark, Name, Record, Slot, encode};
+use crate::record::{Base, End, Mark, Name, Record, Roster, Slot, encode};
 use crate::view::View;
 
 #[derive(Default)]
@@ -17,6 +17,8 @@ pub(crate) struct Log {
     slots: VecDeque<Slot>,
     /// The index of each proposal that is among the slots.
     names: HashMap<Name, u64>,
+    /// The changes of voters that are among the slots, by their indexes.
+    changes: BTreeMap<u64, Record>,
     /// What the committed slots amount to.
     pub(crate) view: View,
     /// The files may differ from this index on.
@@ -84,6 +86,13 @@ impl Log {
         self.base.mark.index > 0 || self.slots.iter().any(|slot| slot.term as u32 != 0)
     }
 
+    /// Who votes after the last slot, whether or not that is committed.
+    pub(crate) fn last_roster(&self) -> Roster {
+        let mut roster = self.base.roster.clone();
+        self.changes.iter().for_each(|(index, change)| roster.apply(*index, change));
+        roster
+    }
+
     pub(crate) fn index_of(&self, name: Name) -> Option<u64> {
         self.names.get(&name).copied()
     }
@@ -111,8 +120,10 @@ impl Log {
         while let Some(dropped) = self.slots.pop_back_if(|last| last.mark.index >= index) {
             self.forget(&dropped);
         }
-        if let Some(Record::Proposed { name, .. }) = slot.record() {
-            self.names.insert(name, index);
+        match slot.record() {
+            Some(Record::Proposed { name, .. }) => drop(self.names.insert(name, index)),
+            Some(Record::Inherited { .. }) | None => {}
+            Some(change) => drop(self.changes.insert(index, change)),
         }
         self.unsaved_from = self.unsaved_from.min(index);
         self.bytes_put += slot.bytes();
@@ -132,6 +143,7 @@ impl Log {
     }
 
     fn forget(&mut self, slot: &Slot) {
+        self.changes.remove(&slot.mark.index);
         if let Some(Record::Proposed { name, .. }) = slot.record() {
             self.names.remove(&name);
         }

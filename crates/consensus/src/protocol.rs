@@ -1,10 +1,13 @@
 //! What clients ask of members and members of each other, and the trait that carries it.
 
+use std::collections::BTreeMap;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::record::{Base, Content, End, Identity, Mark, Name, Roster, Slot, blob};
+use crate::tenancy::{Occupant, Tenancy};
 
 /// The way to one member.
 #[async_trait]
@@ -48,6 +51,11 @@ impl Request {
     /// Asks a member what it is doing. [`Answer::into_status`] reads the reply.
     pub fn status() -> Self {
         Self(Ask::Status)
+    }
+
+    /// Whether it asks for something to be appended.
+    pub fn is_proposal(&self) -> bool {
+        matches!(self.0, Ask::Propose(_))
     }
 
     /// Whether a gateway may send this. All else must come from a member.
@@ -98,6 +106,7 @@ pub(crate) enum Ask {
         place: usize,
         old: Identity,
         new: Identity,
+        occupant: Occupant,
     },
     /// Asks a waiting member to take part in a new epoch.
     Pledge {
@@ -230,6 +239,11 @@ pub struct Status {
     /// A hash of all the members' names, without which places could not be compared.
     pub(crate) names: u64,
     pub(crate) identity: Identity,
+    pub(crate) occupant: Occupant,
+    /// The turn in which its folder last served.
+    pub(crate) tenancy: Option<Tenancy>,
+    /// Who last took each place, by the whole of its log.
+    pub(crate) tenancies: BTreeMap<usize, Tenancy>,
     pub(crate) disk: DiskStatus,
     pub(crate) pledge: Option<Pledge>,
     pub(crate) running: Option<RunningStatus>,
@@ -245,9 +259,25 @@ impl Status {
         self.disk.is_writable && self.running.as_ref().is_some_and(|running| running.is_voting)
     }
 
+    /// Whether this process runs in Raft, or has done so.
+    pub(crate) fn has_run(&self) -> bool {
+        self.running.is_some() || self.tenancy.is_some_and(|held| held.occupant == self.occupant)
+    }
+
+    /// Whether these records show that another machine has taken this one's place.
+    pub(crate) fn is_replaced_in(&self, tenancies: &BTreeMap<usize, Tenancy>) -> bool {
+        let newest = tenancies.get(&self.place);
+        newest.is_some_and(|newest| newest.has_replaced(self.occupant, self.tenancy))
+    }
+
     /// Whether it believes that it leads.
     pub fn is_leader(&self) -> bool {
         self.running.as_ref().is_some_and(|running| running.is_leader)
+    }
+
+    /// The position at which its epoch began, if it is running. Any later entry is of that epoch.
+    pub fn epoch_began(&self) -> Option<u64> {
+        self.running.as_ref().map(|running| running.roster.began)
     }
 
     /// Its identity in Raft, if it is running there. Every start of a member has another.

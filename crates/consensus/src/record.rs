@@ -1,9 +1,13 @@
 //! What the slots of the replicated log hold, and the checksums that tie each to the one before.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use raft::eraftpb::{ConfState, Entry, EntryType};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::tenancy::{Occupant, Tenancy};
 
 /// What one process is called in Raft. It is random, and is never used again.
 pub(crate) type Identity = u64;
@@ -101,11 +105,14 @@ pub(crate) enum Record {
     Epoch {
         epoch: u32,
         voters: Vec<Identity>,
+        /// There is none for a member that takes no part in the beginning.
+        occupants: Vec<Option<Occupant>>,
     },
     /// A member gets a new identity. Until the next `Settle`, a quorum is needed with either.
     Swap {
         place: usize,
         identity: Identity,
+        occupant: Occupant,
     },
     Settle,
     /// What a client proposed.
@@ -150,15 +157,24 @@ pub(crate) struct Roster {
     pub(crate) voters: Vec<Identity>,
     /// The identity that is being replaced, and its place.
     pub(crate) outgoing: Option<(usize, Identity)>,
+    /// Who last took each place, in this epoch or an earlier one.
+    pub(crate) tenancies: BTreeMap<usize, Tenancy>,
 }
 
 impl Roster {
     pub(crate) fn apply(&mut self, index: u64, record: &Record) {
         match *record {
-            Record::Epoch { epoch, ref voters } => {
-                *self = Self { epoch, began: index, voters: voters.clone(), ..Self::default() };
+            Record::Epoch { epoch, ref voters, ref occupants } => {
+                (self.epoch, self.began, self.outgoing) = (epoch, index, None);
+                self.voters.clone_from(voters);
+                self.tenancies.extend(occupants.iter().enumerate().filter_map(
+                    |(place, occupant)| {
+                        Some((place, Tenancy { occupant: (*occupant)?, since: (epoch, index) }))
+                    },
+                ));
             }
-            Record::Swap { place, identity } => {
+            Record::Swap { place, identity, occupant } => {
+                self.tenancies.insert(place, Tenancy { occupant, since: (self.epoch, index) });
                 let old = std::mem::replace(&mut self.voters[place], identity);
                 self.outgoing = Some((place, old));
             }

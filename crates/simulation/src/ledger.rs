@@ -41,6 +41,7 @@ pub(crate) fn start(world: &Arc<World>, place: usize) -> BoxFuture<'static, ()> 
     let settings = Settings {
         names: (0..LEDGER_MEMBERS).map(|place| Host::Member(place).to_string()).collect(),
         place,
+        machine: 0,
         may_found: world.history.lock().state.position == Position(0),
         presumed_lost: Vec::new(),
         presume_lost_after: None,
@@ -92,7 +93,19 @@ impl Link for Wire {
         if self.world.network.lock().silent.contains(&to) && self.world.dice.one_in(2) {
             return Err(Failure::Refused("connection refused".into()));
         }
-        let serve = async move { Some(find()?.answer(request).await) };
+        let caller = Arc::new(());
+        let (world, waiting) = (self.world.clone(), Arc::downgrade(&caller));
+        let serve = async move {
+            let (member, is_proposal) = (find()?, request.is_proposal());
+            let late_copies = member.late_copies();
+            let reply = member.answer(request).await;
+            if is_proposal && member.late_copies() > late_copies {
+                world.trace.count("late copies of proposals", 1);
+            } else if is_proposal && reply.is_ok() && waiting.strong_count() == 0 {
+                world.trace.count("proposals that outlasted their calls", 1);
+            }
+            Some(reply)
+        };
         let reply = self.world.call(self.from, to, serve).await;
         reply.unwrap_or_else(|| Err(Failure::Lost("connection reset".into())))
     }
@@ -108,7 +121,13 @@ impl Link for Wire {
 pub(crate) fn follow(world: &World, place: usize) {
     let Some(member) = world.ledger.lock()[place].member.clone() else { return };
     let after = {
-        let history = world.history.lock();
+        let mut history = world.history.lock();
+        // The old disks begin a new epoch just after all that they had.
+        if let Some(last_kept) = &mut history.last_kept
+            && let Some(began) = member.status().and_then(|status| status.epoch_began())
+        {
+            *last_kept = Position(began).min(*last_kept);
+        }
         history.last_kept.unwrap_or(history.state.position)
     };
     for (position, bytes) in member.committed_after(after.0) {

@@ -182,7 +182,9 @@ impl Story {
             self.cluster.take_down(Host::Member(member), true, RESTORING_MS);
         }
         world.reset_connections(|to| matches!(to, Host::Member(_)));
-        world.ledger.lock().iter_mut().zip(old).for_each(|(machine, old)| machine.disk = old);
+        for (machine, old) in world.ledger.lock().iter_mut().zip(old) {
+            (machine.disk, machine.member) = (old, None);
+        }
         world.history.lock().last_kept = Some(last_kept);
         world.history.lock().rolled_back_ms = Some(self.cluster.now_ms());
         for gateway in (1..world.setup.gateways).filter(|_| !world.dice.one_in(3)) {

@@ -47,6 +47,8 @@ const REACHED: &[(&str, u64)] = &[
     ("power cuts in mid-write", 330),
     ("stuck disks of the ledger", 275),
     ("old or empty disks of the ledger", 275),
+    ("late copies of proposals", 825),
+    ("proposals that outlasted their calls", 825),
     ("calls doubled", 440),
     ("one-way partitions", 605),
     ("clock jumps", 495),

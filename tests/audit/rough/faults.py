@@ -1,7 +1,6 @@
 """Faults that strike a rack and a whole machine, and must not stop the clients; and riots."""
 
 import itertools
-import os
 import signal
 import subprocess
 import threading
@@ -133,9 +132,10 @@ def rotting(nemesis, names):
 @contextmanager
 def cut_short(nemesis, names):
     with blows.killed(nemesis, names):
-        for name, pattern in itertools.product(names, ["*.pack", "*.log", "label"]):
-            for path in nemesis.victims.process(name)["dir"].rglob(pattern):
-                os.truncate(path, path.stat().st_size // 2)
+        for name in names:
+            for pattern in disks.files_to_harm(name):
+                for path in nemesis.victims.process(name)["dir"].rglob(pattern):
+                    disks.cut_in_half(path)
         yield
 
 

@@ -22,6 +22,10 @@ pub struct MemoryDisk(Arc<Mutex<Contents>>);
 struct Contents {
     files: BTreeMap<String, File>,
     delay: Duration,
+    name_delay: Duration,
+    room_bytes: Option<usize>,
+    /// How many more steps are taken before the disk halts, and whether one has then been tried.
+    halt: Option<(usize, bool)>,
     is_full: bool,
     is_stuck: bool,
 }
@@ -44,6 +48,26 @@ impl MemoryDisk {
     /// Makes every sync take this long.
     pub fn set_delay(&self, delay: Duration) {
         self.0.lock().delay = delay;
+    }
+
+    /// Makes a new or replaced file take this much longer, as the sync of its folder does.
+    pub fn set_name_delay(&self, delay: Duration) {
+        self.0.lock().name_delay = delay;
+    }
+
+    /// Refuses any new file with which the files would take more than this.
+    pub fn set_room(&self, room_bytes: Option<usize>) {
+        self.0.lock().room_bytes = room_bytes;
+    }
+
+    /// Lets so many more changes and syncs through, and holds up all later ones for ever.
+    pub fn halt_after(&self, steps: usize) {
+        self.0.lock().halt = Some((steps, false));
+    }
+
+    /// Whether [`Self::halt_after`] has held something up.
+    pub fn has_halted(&self) -> bool {
+        self.0.lock().halt.is_some_and(|(_, has_halted)| has_halted)
     }
 
     /// Makes every write fail, or succeed again.
@@ -87,7 +111,17 @@ impl MemoryDisk {
         self.0.lock().files.values().map(|file| file.bytes.len()).sum()
     }
 
+    async fn step(&self) {
+        if let Some((steps, has_halted)) = &mut self.0.lock().halt {
+            (*steps, *has_halted) = (steps.saturating_sub(1), *steps == 0);
+        }
+        if self.has_halted() {
+            std::future::pending().await
+        }
+    }
+
     async fn sync(&self) -> io::Result<()> {
+        self.step().await;
         while self.0.lock().is_stuck {
             sleep(Duration::from_millis(100)).await;
         }
@@ -128,6 +162,7 @@ impl Disk for MemoryDisk {
         bytes: Vec<u8>,
         syncs: bool,
     ) -> io::Result<()> {
+        self.step().await;
         self.with(name, |file| {
             let end = offset + bytes.len();
             file.bytes.resize(file.bytes.len().max(end), 0);
@@ -143,15 +178,25 @@ impl Disk for MemoryDisk {
 
     async fn replace(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
         self.sync().await?;
+        let Contents { name_delay, room_bytes, .. } = *self.0.lock();
+        if room_bytes.is_some_and(|room| self.bytes_used() + bytes.len() > room) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.0.lock().files.insert(name.into(), File { bytes, unsynced: Vec::new() });
+        self.step().await;
+        if !name_delay.is_zero() {
+            sleep(name_delay).await;
+        }
         Ok(())
     }
 
     async fn shorten(&self, name: &str, bytes: usize) -> io::Result<()> {
+        self.step().await;
         self.with(name, |file| file.bytes.truncate(bytes))
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
+        self.step().await;
         self.0.lock().files.remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into())
     }
 }

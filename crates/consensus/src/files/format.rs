@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::record::{Base, End, Slot, encode_onto};
+use crate::tenancy::Tenancy;
 
 pub(super) const LABEL: &str = "label";
 const FORMAT: u8 = 1;
@@ -25,6 +26,8 @@ pub(crate) struct Label {
     pub(crate) place: usize,
     /// The highest epoch that this member has pledged itself to.
     pub(crate) promised: u32,
+    /// The turn in which this folder last served.
+    pub(crate) tenancy: Option<Tenancy>,
     /// False from when an empty or damaged disk begins to be filled until it has caught up.
     pub(crate) is_whole: bool,
     /// Where the files of an earlier kind of ledger ended when the folder was first labelled.

@@ -8,10 +8,11 @@
 mod format;
 mod recover;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use tokio::sync::{Mutex, Notify};
 use tokio::time::Instant;
@@ -23,6 +24,8 @@ use crate::Disk;
 use crate::record::Slot;
 
 const PROBE: &str = "probe";
+/// A disk that takes longer than this over one sync counts as one that cannot be written.
+pub(crate) const STUCK_AFTER: Duration = Duration::from_secs(2);
 
 /// What the files lack.
 pub(crate) struct Changes {
@@ -94,7 +97,7 @@ impl Spares {
     }
 }
 
-/// When a step of a save last ended. A long save is told from a stuck one by this.
+/// From when the present step of a save has [`STUCK_AFTER`] to end. A long save is told from a stuck one by this.
 pub(crate) type Progress = Arc<parking_lot::Mutex<Option<Instant>>>;
 
 /// A member's files, as the one task that writes them knows them.
@@ -105,6 +108,8 @@ pub(crate) struct Files {
     /// Each file of the log, with the highest index that it has a slot for.
     chain: VecDeque<(Extent, u64)>,
     tail: Tail,
+    /// The label that would complete a mending whose files have all been written.
+    mended: Option<(Label, u64)>,
     pub(crate) progress: Progress,
 }
 
@@ -125,6 +130,7 @@ impl Files {
             label: None,
             chain: VecDeque::new(),
             tail: Tail::Closed,
+            mended: None,
             progress: Progress::default(),
         }
     }
@@ -135,6 +141,11 @@ impl Files {
 
     fn note_progress(&self) {
         *self.progress.lock() = Some(Instant::now());
+    }
+
+    /// A new file or label is synced, and then its name is.
+    fn allow_two_syncs(&self) {
+        *self.progress.lock() = Some(Instant::now() + STUCK_AFTER);
     }
 
     /// Succeeds if the disk takes writes, and all that was found on it is durable. It alters nothing.
@@ -156,6 +167,9 @@ impl Files {
         if self.tail == Tail::Inherited {
             self.probe().await?;
         }
+        if let Some((label, first_file)) = self.mended.clone() {
+            self.relabel(&label, first_file).await?;
+        }
         let mut first_file = self.label.as_ref().map_or(0, |(_, first_file)| *first_file);
         if scope != Scope::Later {
             self.tail = Tail::Closed;
@@ -165,11 +179,31 @@ impl Files {
             self.chain.clear();
             self.relabel(&label, first_file).await?;
         }
-        self.append(label.ledger, slots).await?;
+        let appended = self.append(label.ledger, slots).await;
+        match (scope, &appended) {
+            (Scope::Mending, Ok(())) => self.mended = Some((label.clone(), first_file)),
+            (Scope::Mending, Err(_)) => self.discard_from(first_file).await,
+            _ => {}
+        }
+        appended?;
         let is_cut = |(_, highest): &&(Extent, u64)| *highest <= label.base.mark.index;
         let cut = self.chain.iter().rev().skip(1).rev().take_while(is_cut).last();
         first_file = first_file.max(cut.map_or(0, |(extent, _)| extent.number + 1));
         self.relabel(&label, first_file).await
+    }
+
+    /// Deletes the part of a copy that a failed mending has written, and the spare files beyond it.
+    async fn discard_from(&mut self, first_file: u64) {
+        self.chain.retain(|(extent, _)| extent.number < first_file);
+        let last_kept = self.chain.back().map_or(first_file - 1, |(extent, _)| extent.number);
+        let mut next = self.spares.next.lock().await;
+        next.1 = false;
+        let names = self.disk().list().await.unwrap_or_default();
+        let numbers = BTreeSet::from_iter(names.iter().filter_map(|name| file_number(name)));
+        // Each file names the one before it, so the last goes first.
+        for number in numbers.range(last_kept + 1..).rev() {
+            let _ = self.disk().remove(&file_name(*number)).await;
+        }
     }
 
     /// Gives a number that is above those of all the files that have been written to.
@@ -186,9 +220,10 @@ impl Files {
         if self.label.as_ref().is_some_and(|old| (&old.0, old.1) == (label, first_file)) {
             return Ok(());
         }
+        self.allow_two_syncs();
         self.disk().replace(LABEL, encode_label(label, first_file)).await?;
         self.note_progress();
-        self.label = Some((label.clone(), first_file));
+        (self.label, self.mended) = (Some((label.clone(), first_file)), None);
         self.chain.retain(|(extent, _)| extent.number >= first_file);
         self.spares.first_kept.store(first_file, Ordering::Relaxed);
         self.spares.given_up.notify_one();
@@ -207,6 +242,7 @@ impl Files {
                     Batch { ledger, after, synced_bytes: last.bytes, bytes }
                 }
                 _ => {
+                    self.allow_two_syncs();
                     let after = Extent { number: self.spares.take().await?, bytes: 0 };
                     self.note_progress();
                     let mut batch = Batch { ledger, after, synced_bytes: 0, bytes };

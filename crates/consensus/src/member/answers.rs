@@ -13,6 +13,8 @@ use crate::record::{Identity, Mark};
 
 /// How many pieces' worth of slots are copied in one answer.
 const PIECES_IN_A_COPY: usize = 4;
+/// A follower takes no more entries while its disk is this many pieces' worth behind its memory.
+const MOST_UNSAVED_PIECES: usize = 128;
 
 impl Member {
     /// Answers a request. Whoever carries it must have checked that its sender may ask this.
@@ -25,7 +27,7 @@ impl Member {
             Ask::Confirm { ledger } => self.confirm_for_a_follower(ledger).await,
             Ask::Copy { ledger, marks, pledged } => self.give_copy(ledger, marks, pledged),
             Ask::Vouch { place, identity } => self.vouch(place, identity).await,
-            Ask::Admit { place, old, new } => self.admit(place, old, new).await,
+            Ask::Admit { place, old, new, occupant } => self.admit(place, old, new, occupant).await,
             other => self.answer_about_itself(other).await,
         };
         said.map(Answer)
@@ -36,7 +38,9 @@ impl Member {
         let Ask::Raft { ledger, epoch, from, message } = request.0 else { return };
         let Ok(message) = Message::parse_from_carllerche_bytes(&message) else { return };
         let core = &mut *self.core.lock();
-        if message.msg_type == MessageType::MsgAppend && !core.disk.is_writable() {
+        let most_bytes = MOST_UNSAVED_PIECES * self.settings.tuning.piece_bytes;
+        let has_room = core.disk.is_writable() && core.disk.unsaved_bytes(core.log()) < most_bytes;
+        if message.msg_type == MessageType::MsgAppend && !has_room {
             // The entries would only pile up in memory. The leader sends them again.
             return;
         }

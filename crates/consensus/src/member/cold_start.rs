@@ -15,7 +15,7 @@ use super::waiting::LONG_PATIENCE;
 use crate::heritage::log_of;
 use crate::plan::{Census, Plan};
 use crate::protocol::{Ask, Failure, Pledge, Said, Status, refused};
-use crate::record::{Identity, Record, Roster, first_term};
+use crate::record::{Identity, Record, first_term};
 
 impl Member {
     /// Begins an epoch of `ledger`, or of a new one, with those that are in the census.
@@ -72,8 +72,8 @@ impl Member {
             }
             None => None,
         };
-        let (ticket, mut roster) = ((pledge.founder, Some(pledge)), Roster::default());
-        {
+        let ticket = (pledge.founder, Some(pledge));
+        let roster = {
             let core = &mut *self.core.lock();
             core.check(ticket)?;
             if let Some(stretch) = inherited {
@@ -82,14 +82,15 @@ impl Member {
             }
             // The others get identities that nobody has, which they can later replace like any other.
             let voter = |of: &Option<&Status>| of.map_or_else(|| self.draw(core), |of| of.identity);
-            let record =
-                Record::Epoch { epoch: pledge.epoch, voters: able.iter().map(voter).collect() };
-            roster.apply(
-                core.log_mut().push(first_term(pledge.epoch), &record, Bytes::new()),
-                &record,
-            );
+            let record = Record::Epoch {
+                epoch: pledge.epoch,
+                voters: able.iter().map(voter).collect(),
+                occupants: able.iter().map(|status| status.map(|status| status.occupant)).collect(),
+            };
+            core.log_mut().push(first_term(pledge.epoch), &record, Bytes::new());
             self.save_soon(core);
-        }
+            core.log().last_roster()
+        };
         let index = roster.began;
         self.take_seat(ticket, roster, index).await
     }
@@ -160,6 +161,7 @@ mod tests {
         let settings = Settings {
             names: (0..count).map(|place| place.to_string()).collect(),
             place,
+            machine: 0,
             may_found: true,
             presumed_lost: Vec::new(),
             presume_lost_after: None,

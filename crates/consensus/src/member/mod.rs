@@ -27,7 +27,8 @@ pub(crate) use self::serving::HOLD;
 use crate::files::{Files, Spares};
 use crate::log::Log;
 use crate::protocol::{Excuse, Pledge, Status};
-use crate::record::{Identity, encode};
+use crate::record::{Identity, Slot, encode};
+use crate::tenancy::Occupant;
 use crate::{Disk, Heritage, Link};
 
 /// How to run one member.
@@ -37,6 +38,9 @@ pub struct Settings {
     pub names: Vec<String>,
     /// Which of those this is.
     pub place: usize,
+    /// Tells this machine from one that replaces it. It should outlast a restart, and must not be
+    /// kept in the member's folder.
+    pub machine: u64,
     /// Whether it may help to found a new, empty ledger.
     pub may_found: bool,
     /// The places that a cold start is not to wait for. If they are a majority, a person is asked.
@@ -101,11 +105,14 @@ struct Core {
     seat: Seat,
     pledge: Option<Pledge>,
     excuse: Excuse,
+    /// Whether this process has served under an earlier identity.
+    has_served: bool,
     disk: DiskState,
     /// How many random numbers have been drawn.
     draws: u64,
     /// How many read indexes have been begun.
     confirmations: u64,
+    late_copies: u64,
 }
 
 enum Seat {
@@ -200,6 +207,9 @@ impl Member {
             place: self.settings.place,
             names: self.names_hash,
             identity: core.identity,
+            occupant: self.occupant(),
+            tenancy: core.disk.tenancy,
+            tenancies: core.log().last_roster().tenancies,
             disk: core.disk.status(core.log()),
             pledge: core.pledge,
             running: core.running().map(|running| running.status(self.settings.place)),
@@ -235,6 +245,21 @@ impl Member {
         self.core.lock().log().view.entry_count()
     }
 
+    /// How many copies of proposals it has not appended, because another copy was or may have been.
+    pub fn late_copies(&self) -> u64 {
+        self.core.lock().late_copies
+    }
+
+    /// About how much memory its log takes.
+    pub fn log_bytes(&self) -> usize {
+        self.core.lock().log().slots_after(0).map(Slot::bytes).sum()
+    }
+
+    fn occupant(&self) -> Occupant {
+        let Settings { seed, machine, .. } = self.settings;
+        Occupant { process: xxh3_64(&seed.to_le_bytes()), machine }
+    }
+
     /// A number that is never 0.
     fn draw(&self, core: &mut Core) -> u64 {
         core.draws += 1;
@@ -244,6 +269,7 @@ impl Member {
     /// Leaves Raft if it is running there, and gives up its identity and any pledge for good.
     fn renew(&self, core: &mut Core) {
         if let Seat::Running(running) = &mut core.seat {
+            core.has_served |= running.is_serving();
             core.seat = Seat::Waiting(std::mem::take(running.log_mut()).into());
         }
         (core.identity, core.pledge) = (self.draw(core), None);

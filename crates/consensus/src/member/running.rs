@@ -16,6 +16,7 @@ use super::{Core, Member, Seat};
 use crate::log::Log;
 use crate::protocol::{Ask, Request, RunningStatus};
 use crate::record::{Identity, Name, Record, Roster};
+use crate::tenancy::Occupant;
 
 const HEARTBEAT_TICKS: usize = 2;
 /// A leader that has not heard from a quorum in this many ticks steps down.
@@ -145,7 +146,7 @@ impl Running {
     }
 
     /// Begins one joint change. [`Self::feed`] ends it, under this leader or the next.
-    pub(super) fn swap(&mut self, place: usize, identity: Identity) {
+    pub(super) fn swap(&mut self, place: usize, identity: Identity, occupant: Occupant) {
         let single =
             |change_type, node_id| ConfChangeSingle { change_type, node_id, ..Default::default() };
         let changes = vec![
@@ -154,8 +155,8 @@ impl Running {
         ];
         let transition = ConfChangeTransition::Explicit;
         let change = ConfChangeV2 { transition, changes: changes.into(), ..Default::default() };
-        let _ =
-            self.node.propose_conf_change(Record::Swap { place, identity }.encode().into(), change);
+        let record = Record::Swap { place, identity, occupant };
+        let _ = self.node.propose_conf_change(record.encode().into(), change);
     }
 
     /// Hands the library all that has come since it was last asked for its orders.
@@ -318,6 +319,13 @@ impl Member {
                 let settle = Record::Settle.encode().into();
                 let _ = running.node.propose_conf_change(settle, ConfChangeV2::default());
             }
+            if !disk.is_writable() {
+                // The library keeps a note of every `Ready` until the disk has caught up. So
+                // heartbeats bypass it, and what would have to wait for the disk is dropped.
+                let mut messages = std::mem::take(&mut running.node.raft.msgs);
+                messages.retain(|message| running.is_leader() || needs_no_disk(message));
+                self.send(running, messages);
+            }
             if !running.node.has_ready() {
                 return;
             }
@@ -344,14 +352,8 @@ impl Member {
                 let context = state.request_ctx.try_into().map_or(0, u64::from_le_bytes);
                 running.confirmed = (context, state.index);
             }
-            // No vote is ever stored, so only what speaks of the log has to wait for the disk.
-            let (at_once, later) = ready.take_persisted_messages().into_iter().partition(|of| {
-                use MessageType::*;
-                matches!(
-                    of.msg_type,
-                    MsgHeartbeatResponse | MsgRequestVoteResponse | MsgRequestPreVoteResponse
-                )
-            });
+            let (at_once, later) =
+                ready.take_persisted_messages().into_iter().partition(needs_no_disk);
             self.send(running, at_once);
             let number = ready.number();
             running.node.advance_append_async(ready);
@@ -393,4 +395,13 @@ impl Member {
             }
         }
     }
+}
+
+/// No vote is ever stored, so only what speaks of the log has to wait for the disk.
+fn needs_no_disk(message: &Message) -> bool {
+    use MessageType::{MsgHeartbeatResponse, MsgRequestPreVoteResponse, MsgRequestVoteResponse};
+    matches!(
+        message.msg_type,
+        MsgHeartbeatResponse | MsgRequestVoteResponse | MsgRequestPreVoteResponse
+    )
 }

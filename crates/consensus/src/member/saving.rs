@@ -12,13 +12,14 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Core, Member};
 use crate::HeritageSummary;
 use crate::disk::is_damage;
-use crate::files::{Changes, Files, Found, Inventory, Label, Progress, Scope, recover};
+use crate::files::{
+    Changes, Files, Found, Inventory, Label, Progress, STUCK_AFTER, Scope, recover,
+};
 use crate::log::Log;
 use crate::protocol::DiskStatus;
 use crate::record::End;
+use crate::tenancy::Tenancy;
 
-/// A disk that has not finished one step of a save in this long counts as one that cannot be written.
-const STUCK_AFTER: Duration = Duration::from_secs(2);
 const RETRY_WRITING_AFTER: Duration = Duration::from_millis(250);
 /// A disk that could not be read is tried again, for a quorum may be waiting for it.
 const RETRY_READING_AFTER: Duration = Duration::from_secs(3);
@@ -33,6 +34,7 @@ const OVERTAKEN: &str = "the old build has run here since the move to this one b
 pub(super) struct DiskState {
     /// What the label is to say.
     pub(super) promised: u32,
+    pub(super) tenancy: Option<Tenancy>,
     pub(super) is_whole: bool,
     inherited: Option<End>,
     pub(super) generation: u64,
@@ -54,12 +56,17 @@ pub(super) struct Saved {
     /// There is none unless the log is whole.
     end: Option<End>,
     promised: u32,
+    bytes_put: usize,
 }
 
 impl DiskState {
     pub(super) fn is_writable(&self) -> bool {
         let stalled_since = self.saving_since.map(|at| self.progress.lock().unwrap_or(at).max(at));
         !self.is_failing && stalled_since.is_none_or(|since| since.elapsed() < STUCK_AFTER)
+    }
+
+    pub(super) fn unsaved_bytes(&self, log: &Log) -> usize {
+        log.bytes_put.saturating_sub(self.saved.bytes_put)
     }
 
     /// The old files count only until the new log is whole.
@@ -137,10 +144,13 @@ impl Member {
                     self.warn(&format!("this disk is damaged ({cause}), and will be replaced"));
                 }
                 core.disk.promised = label.as_ref().map_or(0, |label| label.promised);
+                let own = label.as_ref().filter(|label| label.place == self.settings.place);
+                core.disk.tenancy = own.and_then(|label| label.tenancy);
                 core.disk.damaged = Some(label);
             }
             Found::Sound(label, log) => {
                 (core.disk.promised, core.disk.is_whole) = (label.promised, label.is_whole);
+                core.disk.tenancy = label.tenancy;
                 core.disk.saved.end = label.is_whole.then(|| log.usable_end());
                 core.disk.inventory = files.inventory();
                 *core.log_mut() = *log;
@@ -212,6 +222,7 @@ impl Member {
         if generation == core.disk.saved.generation {
             return None;
         }
+        let tenancy = core.disk.tenancy;
         let log = core.log_mut();
         let (names, place) = (self.settings.names.clone(), self.settings.place);
         let label = Label {
@@ -219,6 +230,7 @@ impl Member {
             names,
             place,
             promised,
+            tenancy,
             is_whole,
             inherited,
             base: log.base.clone(),
@@ -229,7 +241,8 @@ impl Member {
             from => (Scope::Later, from - 1),
         };
         let slots = log.slots_after(after).cloned().collect();
-        let saved = Saved { generation, promised, end: is_whole.then(|| log.usable_end()) };
+        let end = is_whole.then(|| log.usable_end());
+        let saved = Saved { generation, promised, end, bytes_put: log.bytes_put };
         log.unsaved_from = log.last().index + 1;
         (core.disk.needs_mending, core.disk.saving_since) = (false, Some(Instant::now()));
         Some((Changes { label, slots, scope }, saved))
@@ -273,7 +286,10 @@ impl Member {
             }
         }
         self.stirred.notify_one();
-        if outcome.is_err() {
+        if outcome.is_err() && scope == Scope::Mending {
+            // Each try takes all the room that is left for a moment, and others may need that.
+            sleep(self.settings.tuning.scrub_every).await;
+        } else if outcome.is_err() {
             sleep(RETRY_WRITING_AFTER).await;
         }
     }

@@ -12,6 +12,7 @@ use super::{Core, Member};
 use crate::log::Log;
 use crate::protocol::{Ask, Failure, News, Outcome, Proposal, Said, Seen, Value, Wanted, refused};
 use crate::record::{Content, Identity, Mark, Record};
+use crate::tenancy::Occupant;
 
 /// A request waits this long for an election, so that it goes on the moment that there is a leader.
 pub(crate) const HOLD: Duration = Duration::from_millis(500);
@@ -127,8 +128,10 @@ impl Member {
             let is_known = log.index_of(name).is_some() || running.queued.contains(&name);
             if is_known && !planted!(AppendsEveryCopy) {
                 // An earlier copy has been appended, and this one only waits for it.
+                core.late_copies += 1;
             } else if seen.head < log.base.trimmed && !planted!(ForgetsWhatWasTrimmed) {
-                return Ok(said(log, Outcome::Overtaken));
+                core.late_copies += 1;
+                return Ok(said(core.log(), Outcome::Overtaken));
             } else if !has_own_pieces(log, proposal) {
                 // A leader that has been deposed may not have them, and another does.
                 return refused("it lacks the pieces of this value");
@@ -293,6 +296,7 @@ impl Member {
         place: usize,
         old: Identity,
         new: Identity,
+        occupant: Occupant,
     ) -> Result<Said, Failure> {
         let leader = self.leader_by(Instant::now() + HOLD).await?;
         if leader.place == self.settings.place {
@@ -300,7 +304,7 @@ impl Member {
                 Some(now) if *now == new => Some(Ok(())),
                 Some(now) if *now == old => (running.is_in_office() && !running.is_changing())
                     .then(|| {
-                        running.swap(place, new);
+                        running.swap(place, new, occupant);
                         self.stirred.notify_one();
                         Ok(())
                     }),
@@ -308,7 +312,8 @@ impl Member {
             };
             self.under(leader, begin).await??;
         } else {
-            self.ask_leader(leader, Ask::Admit { place, old, new }, LONG_PATIENCE).await?;
+            self.ask_leader(leader, Ask::Admit { place, old, new, occupant }, LONG_PATIENCE)
+                .await?;
         }
         self.under(leader, |running| running.roster.has(new).then_some(Said::Done)).await
     }

@@ -11,6 +11,7 @@ use super::{Core, Member};
 use crate::plan::{Census, Plan};
 use crate::protocol::{Ask, Copy, Excuse, Failure, Pledge, Request, Said, Status};
 use crate::record::{Identity, Roster};
+use crate::tenancy::advice_to_the_replaced;
 
 /// A member that has not answered in this long is absent.
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
@@ -52,6 +53,8 @@ impl Member {
     pub(super) async fn wait_for_a_seat(&self) -> io::Result<()> {
         let (operator, mut last_reason) = (&mut Operator::new(self), String::new());
         let mut named = self.settings.presumed_lost.clone();
+        // What a person has said holds for one start only.
+        named.retain(|_| !self.core.lock().has_served);
         named.sort_unstable();
         named.dedup();
         let named = Excuse { named, overdue: None };
@@ -184,11 +187,14 @@ impl Member {
         let old = running.and_then(|running| running.roster.voters.get(place).copied());
         if is_joining {
             self.be_vouched_for(census, ticket.0, own.disk.end.is_none()).await?;
+            if running.is_some_and(|running| own.is_replaced_in(&running.roster.tenancies)) {
+                return Err(advice_to_the_replaced(&self.settings.names[place]));
+            }
             self.say("a quorum is running; taking a copy of the ledger");
         }
         let mut copied = self.copy(source, ledger, ticket).await?;
         if let Some(old) = old.filter(|_| is_joining && !copied.0.has(ticket.0)) {
-            let admit = Ask::Admit { place, old, new: ticket.0 };
+            let admit = Ask::Admit { place, old, new: ticket.0, occupant: own.occupant };
             self.ask(source, admit, LONG_PATIENCE)
                 .await
                 .map_err(|of| obstacle("the leader", of))?;
@@ -317,13 +323,13 @@ impl Member {
             let core = &mut *self.core.lock();
             core.check(ticket)?;
             core.disk.is_whole = true;
+            core.disk.tenancy = roster.tenancies.get(&self.settings.place).copied();
             core.disk.promised = core.disk.promised.max(roster.epoch);
             self.save_soon(core);
         }
         self.flush().await?;
         let core = &mut *self.core.lock();
         core.check(ticket)?;
-        // What a person has said holds for one start only.
         core.excuse = Excuse::default();
         self.say(&format!("running in epoch {} as {:x}", roster.epoch, ticket.0));
         self.start_raft(core, roster, index).map_err(|cause| format!("Raft to start ({cause})"))

@@ -44,7 +44,9 @@ impl Member {
                 let mut rosters = ours.filter_map(|(_, of)| Some(&of.running.as_ref()?.roster));
                 // A census takes time, and may catch the members in the middle of a change.
                 let was_lost = std::mem::replace(&mut seemed_lost, census.should_halt());
-                if rosters.any(|of| of.age() > running.roster.age() && !of.has(identity)) {
+                if census.is_replaced()
+                    || rosters.any(|of| of.age() > running.roster.age() && !of.has(identity))
+                {
                     self.warn("the others have gone on without this process");
                     return self.renew(core);
                 } else if was_lost && seemed_lost {

@@ -11,6 +11,7 @@
 use crate::heritage::are_outvoted;
 use crate::protocol::{Excuse, Status};
 use crate::record::{End, Identity, Roster};
+use crate::tenancy::advice_to_the_replaced;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Plan {
@@ -32,10 +33,12 @@ pub(crate) struct Census<'a> {
     place: usize,
     /// The ledger that this member belongs to, or should.
     pub(crate) ledger: Option<u64>,
-    /// A member is absent if it did not answer, or belongs to another ledger.
+    /// A member is absent if it did not answer, belongs to another ledger, or is a replaced machine.
     pub(crate) statuses: Vec<Option<Status>>,
     /// This member's ledger and that of most members, if they differ.
     pub(crate) foreign: Option<(u64, u64)>,
+    /// The places at which a machine answered that the newest log shows to have been replaced.
+    replaced: Vec<usize>,
 }
 
 impl<'a> Census<'a> {
@@ -66,7 +69,19 @@ impl<'a> Census<'a> {
         {
             (status.disk.end, status.disk.is_damaged) = (None, true);
         }
-        Self { names, place, ledger, statuses, foreign }
+        let newest = statuses.iter().flatten().filter(|status| status.disk.end.is_some());
+        let newest = newest.max_by_key(|status| status.disk.end);
+        let replaced = Vec::from_iter((0..names.len()).filter(|other| {
+            let both = statuses[*other].as_ref().zip(newest);
+            both.is_some_and(|(status, newest)| status.is_replaced_in(&newest.tenancies))
+        }));
+        replaced.iter().filter(|other| **other != place).for_each(|other| statuses[*other] = None);
+        Self { names, place, ledger, statuses, foreign, replaced }
+    }
+
+    /// Whether this very machine has been replaced.
+    pub(crate) fn is_replaced(&self) -> bool {
+        self.replaced.contains(&self.place)
     }
 
     /// The plan. `unconfirmed` is a majority that the operator has named as lost, with the file by
@@ -92,7 +107,13 @@ impl<'a> Census<'a> {
             Some(source) => Plan::Join(source),
             None => {
                 let own = self.statuses[self.place].as_ref().map(|own| own.excuse.clone());
-                self.plan_cold_start(&own.unwrap_or_default()).unwrap_or_else(Plan::Wait)
+                Plan::Wait(self.plan_cold_start(&own.unwrap_or_default()).err().unwrap_or_else(
+                    || {
+                        "most members to agree on who is lost. Give each that is waiting the same \
+                     --presume-lost or --presume-lost-after, and see what its log asks for"
+                            .into()
+                    },
+                ))
             }
         }
     }
@@ -107,9 +128,14 @@ impl<'a> Census<'a> {
         self.running().filter(|(_, status, _)| status.is_voting()).count()
     }
 
-    /// Any one member's excuse will do, for those that were running were not restarted to give it.
+    /// A quorum must be willing, so that a flag which was forgotten on one machine decides nothing.
+    /// Those that have been running were not restarted to give a flag, and go along with the rest.
     fn plan_any_cold_start(&self) -> Option<Plan> {
-        self.present().find_map(|(_, status)| self.plan_cold_start(&status.excuse).ok())
+        let plan_of = |status: &Status| self.plan_cold_start(&status.excuse).ok();
+        let willing =
+            self.present().filter(|(_, status)| status.has_run() || plan_of(status).is_some());
+        let is_agreed = willing.count() >= self.quorum();
+        self.present().find_map(|(_, status)| plan_of(status)).filter(|_| is_agreed)
     }
 
     /// The plan, if it is one that no further answer could change.
@@ -132,8 +158,17 @@ impl<'a> Census<'a> {
         let can_recover = self.newest_roster().is_some_and(|of| self.can_recover(of, is_excused));
         let has_no_log = self.present().all(|(_, of)| of.disk.end.unwrap_or_default().index == 0);
         let is_hasty = planted!(HearsOnlyFour) && self.present().count() > 3;
+        let replaced =
+            self.named(self.replaced.iter().copied().filter(|place| !is_excused(*place)));
 
-        let founder = if is_new && has_no_log && !may_found {
+        let founder = if self.is_replaced() {
+            return Err(advice_to_the_replaced(&self.names[self.place]));
+        } else if !replaced.is_empty() {
+            return Err(format!(
+                "{replaced}: the machine that answers there has been replaced. Give every member the \
+                 address of its replacement. If that is gone, start {replaced} on an empty folder"
+            ));
+        } else if is_new && has_no_log && !may_found {
             return Err("members that have the ledger, or --found for a new one".into());
         } else if is_new && may_found && !can_recover {
             if absent.count() > 0 || self.writable().count() < self.names.len() {

@@ -178,7 +178,7 @@ impl Follower {
         Some(())
     }
 
-    async fn fold(&self) -> Option<()> {
+    pub(super) async fn fold(&self) -> Option<()> {
         let log = self.log.lock().await.clone();
         let folded = self.client.fold(log.last()?.0, postcard::to_stdvec(&log).unwrap()).await;
         folded

@@ -43,13 +43,17 @@ impl Nemesis {
         places
     }
 
-    /// Counts the place's disk as bad from now on, if the promise allows that.
-    fn spoil(&mut self, place: usize) -> bool {
+    fn note_returns(&mut self) {
         for other in 0..PLACES {
             let began = self.world.process(self.machine(other)).map(|process| process.began);
             let is_back = self.is_voting(other);
             self.spoiled[other].take_if(|since| is_back && began.is_some_and(|at| at > *since));
         }
+    }
+
+    /// Counts the place's disk as bad from now on, if the promise allows that.
+    fn spoil(&mut self, place: usize) -> bool {
+        self.note_returns();
         let lost = self.world.state.lock().presumed_lost.clone();
         let is_bad = |other: &usize| *other == place || self.spoiled[*other].is_some();
         let may =
@@ -128,6 +132,8 @@ impl Nemesis {
     /// A new machine takes the place. The old one runs on, and some never hear of the change.
     pub(super) fn replace(&mut self, place: usize, misled: &[usize]) -> Option<usize> {
         self.spoil(place).then_some(())?;
+        // The new machine starts in this very instant, and its first process is to count as later.
+        self.spoiled[place] = Some(Instant::now() - ms(1));
         self.world.count("old machines");
         let (old, new) = {
             let state = &mut *self.world.state.lock();
@@ -152,11 +158,12 @@ impl Nemesis {
     }
 
     pub(super) async fn strike(&mut self) {
+        self.note_returns();
         let (world, places) = (self.world.clone(), self.shuffled());
         let (first, machines) = (places[0], places.map(|place| self.machine(place)));
         let everyone = world.state.lock().machines.len();
         let some = |odds| Vec::from_iter((0..everyone).filter(|_| world.one_in(odds)));
-        match world.below(20) {
+        match world.below(21) {
             0 | 1 => self.restart(first, 3000),
             2 => places[..2 + world.below(2)].iter().for_each(|place| self.restart(*place, 3000)),
             3 => self.pause(first, world.span(4000)),
@@ -208,6 +215,7 @@ impl Nemesis {
             16 => self.leave_one_copy(places).await,
             17 => self.split_around_an_old_machine(places).await,
             18 => self.strand_a_leader(machines[0]).await,
+            19 => self.go_back_to_an_old_address(places).await,
             _ => self.interrupt_cold_starts(places).await,
         }
     }
@@ -228,6 +236,29 @@ impl Nemesis {
         let most_ms = |place| if place == holder { 6000 } else { 200 };
         (0..PLACES)
             .for_each(|place| self.start_after(self.machine(place), world.span(most_ms(place))));
+    }
+
+    /// A replacement has the last copy of some entries, and in the cold start all have the old address.
+    async fn go_back_to_an_old_address(&mut self, places: [usize; PLACES]) {
+        let (world, holder) = (self.world.clone(), places[0]);
+        let Some(old) = self.is_voting(holder).then(|| self.replace(holder, &[])).flatten() else {
+            return;
+        };
+        sleep(ms(world.within(200..3000))).await;
+        if !self.is_voting(holder) {
+            return;
+        }
+        self.note_returns();
+        self.leave_one_copy(places).await;
+        tracing::info!("all are given the address of machine {old} for m{holder}");
+        world.count("cold starts with only old addresses");
+        world.state.lock().machines.iter_mut().for_each(|machine| machine.addresses[holder] = old);
+        if world.one_in(2) {
+            world.kill(old, true);
+            world.start(old, false);
+        }
+        sleep(ms(world.within(500..4000))).await;
+        self.correct_addresses();
     }
 
     /// The old machine, a member that has not heard of its replacement and one more are cut off together.

@@ -6,7 +6,9 @@
 #![allow(clippy::unwrap_used, clippy::expect_used, clippy::panic)]
 
 mod clients;
+mod disks;
 mod faults;
+mod replacements;
 mod schedules;
 mod story;
 mod world;
@@ -27,6 +29,7 @@ pub(crate) enum Planted {
     KeepsItsIdentity,
     HearsOnlyFour,
     BeginsFromAnyDisk,
+    ForgetsReplacements,
     IgnoresChecksums,
     NeverMends,
     SkipsSync,
@@ -100,9 +103,15 @@ fn no_seed_breaks_a_promise() {
     println!("{totals:#?}");
     assert!(failures.is_empty(), "{failures:#?}");
     if seeds.end - seeds.start >= 300 {
-        for what in
-            ["acknowledged", "in doubt", "refused", "checkpoints read", "epochs", "old machines"]
-        {
+        for what in [
+            "acknowledged",
+            "in doubt",
+            "refused",
+            "checkpoints read",
+            "epochs",
+            "old machines",
+            "cold starts with only old addresses",
+        ] {
             assert!(totals.get(what).is_some_and(|count| *count > 0), "no seed had {what}");
         }
     }
@@ -127,7 +136,7 @@ fn is_caught(planted: Planted, harms: &[&str]) {
     println!("{planted:?}: seed {seed}: {violation}");
 }
 
-const LOSS: &[&str] = &["a fork", "is lost", "has gone back", "was taken"];
+const LOSS: &[&str] = &["a fork", "is lost", "has gone back", "which was taken"];
 const STALE_PIN: &[&str] = &["a pin gave"];
 
 macro_rules! catches {
@@ -144,6 +153,7 @@ catches! {
     catches_an_identity_that_is_kept: KeepsItsIdentity => LOSS,
     catches_a_cold_start_on_four_disks: HearsOnlyFour => LOSS,
     catches_a_cold_start_from_an_older_disk: BeginsFromAnyDisk => LOSS,
+    catches_a_cold_start_that_counts_a_replaced_machine: ForgetsReplacements => LOSS,
     catches_checksums_that_are_ignored: IgnoresChecksums => &["is damaged"],
     catches_damage_that_is_never_mended: NeverMends => &["never mended"],
     catches_a_write_that_is_not_synced: SkipsSync => LOSS,

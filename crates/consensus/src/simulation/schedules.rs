@@ -20,12 +20,12 @@ use crate::{
     Stretch,
 };
 
-fn nemesis_of(world: &Arc<World>) -> Nemesis {
+pub(super) fn nemesis_of(world: &Arc<World>) -> Nemesis {
     let (spoiled, copies) = Default::default();
     Nemesis { world: world.clone(), spoiled, allowance: 2, copies }
 }
 
-async fn founded(seed: u64) -> (Arc<World>, Nemesis, Follower) {
+pub(super) async fn founded(seed: u64) -> (Arc<World>, Nemesis, Follower) {
     let world = World::new(seed);
     let (nemesis, follower) = (nemesis_of(&world), Follower::new(&world, 0));
     (0..PLACES).for_each(|place| world.start(CLIENTS + place, true));
@@ -34,7 +34,7 @@ async fn founded(seed: u64) -> (Arc<World>, Nemesis, Follower) {
     (world, nemesis, follower)
 }
 
-fn member_at(nemesis: &Nemesis, place: usize) -> Arc<Member> {
+pub(super) fn member_at(nemesis: &Nemesis, place: usize) -> Arc<Member> {
     nemesis.world.process(nemesis.machine(place)).unwrap().member.clone()
 }
 
@@ -116,6 +116,12 @@ async fn a_proposal_that_no_client_would_make_is_not_appended() {
         propose(3, Content::Checkpoint { position: 1 << 40, pieces: Vec::new() }, 1).await,
     ];
     assert_eq!((taken, leader.last_index()), ([false; 3], piece));
+
+    let content = Content::Entry { pieces: (0..=1 << 16).collect() };
+    let (seen, data, wanted) = (news.seen, Bytes::new(), Wanted::Nothing);
+    let proposal = Proposal { name: (1, 4), seen, content, data, wanted };
+    let refusal = leader.answer(Request(Ask::Propose(proposal))).await.unwrap_err();
+    assert_eq!(refusal, crate::Failure::Hopeless("a value may have at most 65536 pieces".into()));
 }
 
 /// Old files with the entries at the positions from 1 to `last`.
@@ -223,7 +229,11 @@ impl Link for Relapsing {
     async fn call(&self, request: &Request) -> Reply {
         let joiner = self.joiner.get().unwrap().status().unwrap();
         let (mut log, mut roster) = (Log::empty(7), Roster::default());
-        let began = Record::Epoch { epoch: 1, voters: vec![joiner.identity, 2, 3, 4, 5] };
+        let began = Record::Epoch {
+            epoch: 1,
+            voters: vec![joiner.identity, 2, 3, 4, 5],
+            occupants: Vec::new(),
+        };
         roster.apply(log.push(first_term(1), &began, Bytes::new()), &began);
         if matches!(request.0, Ask::Status) {
             let running = Some(RunningStatus { roster, ..RunningStatus::default() });
@@ -237,7 +247,8 @@ impl Link for Relapsing {
             return refused("it has gone");
         } else if *copies == 1 {
             for (place, identity) in [(3, 14), (4, 15)] {
-                log.push(first_term(1) + 1, &Record::Swap { place, identity }, Bytes::new());
+                let swap = Record::Swap { place, identity, occupant: Default::default() };
+                log.push(first_term(1) + 1, &swap, Bytes::new());
                 log.push(first_term(1) + 1, &Record::Settle, Bytes::new());
             }
         }
@@ -255,6 +266,7 @@ async fn a_joiner_runs_under_the_newest_roster_that_it_has_copied() {
     let settings = Settings {
         names: (0..PLACES).map(|place| place.to_string()).collect(),
         place: 0,
+        machine: 0,
         may_found: false,
         presumed_lost: Vec::new(),
         presume_lost_after: None,

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::clients::History;
+use crate::protocol::{Answer, Said};
 use crate::{Failure, Heritage, Link, Member, MemoryDisk, Reply, Request, Settings, Tuning};
 
 pub(super) const PLACES: usize = 5;
@@ -51,6 +52,10 @@ pub(super) struct State {
     pub(super) cuts: Vec<(Instant, Vec<usize>, Vec<usize>)>,
     /// Until this time, one message in so many is lost, as many are very late, and as many double.
     pub(super) weather: Option<(Instant, u64)>,
+    /// Whether all the machines look alike to their members.
+    pub(super) are_clones: bool,
+    /// Whether bits flip in each entry that a returning member is given.
+    pub(super) damages_copies: bool,
     pub(super) presumed_lost: Vec<usize>,
     pub(super) presume_lost_after: Option<Duration>,
     /// The machines whose disks have been damaged under a running member.
@@ -187,6 +192,7 @@ impl World {
         let settings = Settings {
             names: (0..PLACES).map(|place| format!("m{place}")).collect(),
             place,
+            machine: if state.are_clones { 0 } else { machine as u64 },
             may_found,
             presumed_lost: state.presumed_lost.clone(),
             presume_lost_after: state.presume_lost_after,
@@ -282,7 +288,14 @@ impl Link for Wire {
         // The request goes on, even if its caller gives up.
         let exchange = tokio::spawn(async move {
             inner.travel(from, to).await.then_some(())?;
-            let reply = process.run(&inner, process.member.answer(request)).await?;
+            let mut reply = process.run(&inner, process.member.answer(request)).await?;
+            if let Ok(Answer(Said::Copy(copy))) = &mut reply
+                && inner.state.lock().damages_copies
+            {
+                for slot in &mut copy.slots {
+                    slot.data = slot.data.iter().map(|byte| byte ^ 1).collect();
+                }
+            }
             inner.travel(to, from).await.then_some(reply)
         });
         match exchange.await {

@@ -4,67 +4,100 @@
 //! request or a reply. A request with the number 0 has no reply, and an empty frame is a ping.
 
 use std::io;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use super::budget::Share;
 
 /// Its last byte rises with any change to requests or replies.
 pub(super) const GREETING: [u8; 8] = *b"skyledg1";
 
 /// Large values travel in pieces, so no honest frame comes near this.
-const MOST_FRAME_BYTES: usize = 16 << 20;
-/// A connection that has this much waiting to be sent takes no more.
+pub(super) const MOST_FRAME_BYTES: usize = 16 << 20;
+/// A connection that has this much waiting to be sent takes no more requests.
 const MOST_WAITING_BYTES: usize = 32 << 20;
 pub(super) const BUFFER_BYTES: usize = 64 << 10;
+/// A connection is closed if the other end stops for this long in the middle of sending or taking
+/// a frame, because the frame holds memory that others may need.
+const STALLED_AFTER: Duration = Duration::from_secs(10);
 
-/// Reads the next frame into `body`, and gives its number.
-pub(super) async fn read_frame(
+/// Reads the length of the next frame's body, and the frame's number.
+pub(super) async fn read_header(
     from: &mut (impl AsyncRead + Unpin),
-    body: &mut Vec<u8>,
-) -> io::Result<u64> {
+    most_bytes: usize,
+) -> io::Result<(usize, u64)> {
     let (bytes, number) = (from.read_u32_le().await? as usize, from.read_u64_le().await?);
-    if bytes > MOST_FRAME_BYTES {
+    if bytes > most_bytes {
         return Err(io::Error::other("a frame is too large"));
     }
-    body.resize(bytes, 0);
-    from.read_exact(body).await.map(|_| number)
+    Ok((bytes, number))
+}
+
+pub(super) async fn read_body<T: DeserializeOwned>(
+    from: &mut (impl AsyncRead + Unpin),
+    bytes: usize,
+) -> io::Result<T> {
+    let mut body = vec![0; bytes];
+    for part in body.chunks_mut(BUFFER_BYTES) {
+        timeout(STALLED_AFTER, from.read_exact(part)).await??;
+    }
+    postcard::from_bytes(&body).map_err(io::Error::other)
 }
 
 /// The frames that wait to be sent on one connection. Those that wait together share a write.
 #[derive(Default)]
 pub(super) struct Outbox {
-    waiting: Mutex<Vec<u8>>,
+    waiting: Mutex<(Vec<u8>, Vec<Share>)>,
     filled: Notify,
 }
 
 impl Outbox {
     pub(super) fn is_full(&self) -> bool {
-        self.waiting.lock().len() > MOST_WAITING_BYTES
+        self.waiting.lock().0.len() > MOST_WAITING_BYTES
     }
 
-    pub(super) fn push(&self, number: u64, value: &impl Serialize) -> io::Result<()> {
+    /// Adds a frame. The `shares` are given back when it has been sent.
+    pub(super) fn push(
+        &self,
+        number: u64,
+        value: &impl Serialize,
+        shares: impl IntoIterator<Item = Share>,
+    ) -> io::Result<()> {
         let body = postcard::to_stdvec(value).map_err(io::Error::other)?;
-        let mut waiting = self.waiting.lock();
-        waiting.extend((body.len() as u32).to_le_bytes());
-        waiting.extend(number.to_le_bytes());
-        waiting.extend(body);
+        let (frames, held) = &mut *self.waiting.lock();
+        frames.extend((body.len() as u32).to_le_bytes());
+        frames.extend(number.to_le_bytes());
+        frames.extend(body);
+        held.extend(shares);
         self.filled.notify_one();
         Ok(())
     }
 
     pub(super) fn ping(&self) -> io::Result<()> {
-        self.push(0, &())
+        self.push(0, &(), None)
+    }
+
+    /// Any frame answers a ping, so these do not pile up for a caller that reads nothing.
+    pub(super) fn answer_ping(&self) -> io::Result<()> {
+        let is_idle = self.waiting.lock().0.is_empty();
+        if is_idle { self.ping() } else { Ok(()) }
     }
 
     /// Returns only if the connection breaks.
     pub(super) async fn keep_sending(&self, mut to: impl AsyncWrite + Unpin) -> io::Result<()> {
         loop {
             self.filled.notified().await;
-            let frames = std::mem::take(&mut *self.waiting.lock());
-            to.write_all(&frames).await?;
-            to.flush().await?;
+            let (frames, _shares) = std::mem::take(&mut *self.waiting.lock());
+            for part in frames.chunks(BUFFER_BYTES) {
+                timeout(STALLED_AFTER, to.write_all(part)).await??;
+            }
+            timeout(STALLED_AFTER, to.flush()).await??;
         }
     }
 }

@@ -21,7 +21,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::sync::CancellationToken;
 
-use super::frames::{BUFFER_BYTES, GREETING, Outbox, read_frame};
+use super::frames::{BUFFER_BYTES, GREETING, MOST_FRAME_BYTES, Outbox, read_body, read_header};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// To give up sooner and begin again would only take more from a machine that is short of time.
@@ -112,7 +112,7 @@ impl Link for TlsLink {
         let call = Call { connection, number: 1 + connection.calls_made.fetch_add(1, Relaxed) };
         let (reply, replied) = oneshot::channel();
         connection.calls.lock().insert(call.number, reply);
-        let pushed = connection.outbox.push(call.number, request);
+        let pushed = connection.outbox.push(call.number, request, None);
         pushed.map_err(|cause| Failure::Refused(cause.to_string()))?;
         tokio::select! {
             biased;
@@ -125,7 +125,7 @@ impl Link for TlsLink {
         let connection = self.connection(SEND_RECONNECTS_EVERY);
         let is_open = connection.opening.initialized() && !connection.closed.is_cancelled();
         if is_open && !connection.outbox.is_full() {
-            let _ = connection.outbox.push(0, &request);
+            let _ = connection.outbox.push(0, &request, None);
         }
     }
 
@@ -166,13 +166,16 @@ impl Connection {
     }
 
     async fn keep_receiving(&self, from: impl AsyncRead + Unpin) -> io::Result<()> {
-        let (mut from, mut body) = (BufReader::with_capacity(BUFFER_BYTES, from), Vec::new());
+        let mut from = BufReader::with_capacity(BUFFER_BYTES, from);
         loop {
-            let number = read_frame(&mut from, &mut body).await?;
+            let (bytes, number) = read_header(&mut from, MOST_FRAME_BYTES).await?;
             self.unanswered_pings.store(0, Relaxed);
-            let caller = self.calls.lock().remove(&number);
-            if let Some(caller) = caller {
-                let _ = caller.send(postcard::from_bytes(&body).map_err(io::Error::other)?);
+            if bytes == 0 {
+                continue;
+            }
+            let reply = read_body(&mut from, bytes).await?;
+            if let Some(caller) = self.calls.lock().remove(&number) {
+                let _ = caller.send(reply);
             }
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! What a member does is in `skyweave_consensus`. Here it gets its ports, its folder and its links.
 
+mod budget;
 mod calling;
 mod etcd_files;
 mod frames;
@@ -25,6 +26,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 use uuid::Uuid;
+use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::calling::{connect, leader, statuses, voters};
 use self::etcd_files::EtcdFiles;
@@ -121,6 +123,7 @@ impl LedgerMember {
         let place_of = |name| names.iter().position(|listed| listed == name).unwrap_or_default();
         let settings = Settings {
             place: place_of(&self.name),
+            machine: self.machine(),
             may_found: self.found,
             presumed_lost: self.presumed_lost.iter().map(place_of).collect(),
             presume_lost_after: self.presume_lost_after,
@@ -197,6 +200,14 @@ impl LedgerMember {
             "another process is using {}; give each a --dir of its own",
             self.dir.display()
         ))
+    }
+
+    /// What tells this machine from one that replaces it. Two members on one host are two machines.
+    fn machine(&self) -> u64 {
+        let host = ["/etc/machine-id", "/proc/sys/kernel/hostname"];
+        let host = host.map(|path| std::fs::read_to_string(path).unwrap_or_default()).concat();
+        let folder = std::path::absolute(&self.dir).unwrap_or_default();
+        xxh3_64(format!("{host} {} {}", self.peer_listen, folder.display()).as_bytes())
     }
 
     fn me(&self) -> Result<&Member> {

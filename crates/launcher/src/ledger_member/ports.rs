@@ -9,26 +9,48 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use skyweave_consensus::{Member, Request};
+use postcard::ser_flavors::Size;
+use skyweave_consensus::{Failure, Member, Reply, Request};
 use skyweave_security::{Gate, is_ledger_member};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use super::frames::{BUFFER_BYTES, GREETING, Outbox, read_frame};
+use super::budget::{Budget, Limits, PortBudget, Share};
+use super::frames::{BUFFER_BYTES, GREETING, MOST_FRAME_BYTES, Outbox, read_body, read_header};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A connection's further requests are not read while it has this many in hand.
-const MOST_CALLS: usize = 4096;
+/// What a call takes besides its request: first its task, and then a reply of up to this size.
+const CALL_BYTES: usize = 8 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Port {
     Gateways,
     Members,
+}
+
+impl Port {
+    fn limits(self) -> Limits {
+        match self {
+            // The largest honest request is a piece of 256 KiB that names 65,536 others.
+            Self::Gateways => Limits {
+                connections: 2048,
+                frame_bytes: 1 << 20,
+                connection_bytes: 32 << 20,
+                port_bytes: 256 << 20,
+            },
+            // A member can pass on all that its gateways may send, with no heartbeat waiting behind that.
+            Self::Members => Limits {
+                connections: 2048,
+                frame_bytes: MOST_FRAME_BYTES,
+                connection_bytes: 320 << 20,
+                port_bytes: 1280 << 20,
+            },
+        }
+    }
 }
 
 /// Verifies each caller, and has the `member`'s own runtime serve those that pass.
@@ -39,16 +61,19 @@ pub(super) async fn keep_accepting(
     member: Arc<Member>,
     runtime: Handle,
 ) {
-    let gate = Gate::new(0);
+    let (gate, budget) = (Gate::new(0), PortBudget::new(port.limits()));
     loop {
         let (socket, place) = gate.accept(&listener).await;
         let (acceptor, member, runtime) = (acceptor.clone(), member.clone(), runtime.clone());
+        let budget = budget.clone();
         tokio::spawn(async move {
             let verified =
                 place.unless_evicted(timeout(HANDSHAKE_TIMEOUT, verify(&acceptor, socket, port)));
-            if let Some(Ok(Ok((stream, greeting)))) = verified.await {
+            if let Some(Ok(Ok((stream, greeting)))) = verified.await
+                && let Some(budget) = budget.admit()
+            {
                 place.admit_member();
-                runtime.spawn(serve(stream, greeting, port, member));
+                runtime.spawn(serve(stream, greeting, port, budget.into(), member));
             }
         });
     }
@@ -72,6 +97,7 @@ async fn serve(
     mut stream: TlsStream<TcpStream>,
     greeting: [u8; 8],
     port: Port,
+    budget: Arc<Budget>,
     member: Arc<Member>,
 ) -> io::Result<()> {
     // The socket moves to this runtime, or else every message would wake two threads.
@@ -88,7 +114,7 @@ async fn serve(
     let ((from, to), outbox) = (tokio::io::split(stream), Arc::new(Outbox::default()));
     tokio::select! {
         biased;
-        ended = keep_receiving(from, port, &member, &outbox) => ended,
+        ended = keep_receiving(from, port, &budget, &member, &outbox) => ended,
         ended = outbox.keep_sending(to) => ended,
     }
 }
@@ -96,33 +122,44 @@ async fn serve(
 async fn keep_receiving(
     from: impl AsyncRead + Unpin,
     port: Port,
+    budget: &Arc<Budget>,
     member: &Arc<Member>,
     outbox: &Arc<Outbox>,
 ) -> io::Result<()> {
-    let (mut from, mut body) = (BufReader::with_capacity(BUFFER_BYTES, from), Vec::new());
-    let calls = Arc::new(Semaphore::new(MOST_CALLS));
+    let mut from = BufReader::with_capacity(BUFFER_BYTES, from);
     loop {
-        while outbox.is_full() {
-            sleep(Duration::from_millis(10)).await;
-        }
-        let number = read_frame(&mut from, &mut body).await?;
-        if body.is_empty() {
-            outbox.ping()?;
+        let (bytes, number) = read_header(&mut from, budget.frame_bytes).await?;
+        if bytes == 0 {
+            outbox.answer_ping()?;
+            continue;
+        } else if number == 0 && port == Port::Members {
+            member.receive(read_body(&mut from, bytes).await?);
             continue;
         }
-        let request: Request = postcard::from_bytes(&body).map_err(io::Error::other)?;
+        // A request is held once as it came, and again if it is passed on to the leader.
+        let share = budget.take(CALL_BYTES + 2 * bytes).await;
+        let request: Request = read_body(&mut from, bytes).await?;
         if port == Port::Gateways && !request.is_open_to_clients() {
             return Err(io::ErrorKind::PermissionDenied.into());
-        } else if number == 0 {
-            member.receive(request);
-            continue;
         }
-        let turn = calls.clone().acquire_owned().await;
-        let (member, outbox) = (member.clone(), outbox.clone());
+        let (budget, member, outbox) = (budget.clone(), member.clone(), outbox.clone());
         tokio::spawn(async move {
-            let _turn = turn;
-            outbox.push(number, &member.answer(request).await)
+            let (reply, further) = fit(member.answer(request).await, &budget);
+            outbox.push(number, &reply, share.into_iter().chain(further))
         });
+    }
+}
+
+/// A reply that waited for room would hold its memory meanwhile. So one that does not fit is given
+/// up, and its caller asks again, as it does after any answer that is lost.
+fn fit(reply: Reply, budget: &Budget) -> (Reply, Option<Share>) {
+    let bytes = postcard::serialize_with_flavor(&reply, Size::default()).unwrap_or(usize::MAX);
+    if bytes <= CALL_BYTES {
+        return (reply, None);
+    }
+    match budget.try_take(bytes) {
+        None => (Err(Failure::Lost("it has too many answers waiting to be read".into())), None),
+        share => (reply, share),
     }
 }
 

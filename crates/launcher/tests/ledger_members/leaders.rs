@@ -46,13 +46,15 @@ async fn outlast_leaders(injure: fn(&mut Members, usize), heal: fn(&mut Members,
         }
     };
     let faults = async {
+        let mut last_victim = None;
         for _ in 0..3 {
             progress().await;
             let leader = members.leader().await;
             injure(&mut members, leader);
             progress().await;
             heal(&mut members, leader);
-            members.until_voting(&ALL).await;
+            // This one may still be returning at the next blow. A third that is down is not promised.
+            members.until_voting(last_victim.replace(leader).as_slice()).await;
         }
         progress().await;
         done.set(true);

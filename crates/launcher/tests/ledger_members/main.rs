@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, clippy::expect_used)]
 
 mod damage;
+mod floods;
 mod growth;
 mod leaders;
 mod members;
@@ -89,9 +90,28 @@ async fn catches_up_before_it_votes(mut members: Members) {
     for file in [members.files(0, "label"), members.files(0, ".log")].concat() {
         assert_eq!(fs::metadata(file).unwrap().permissions().mode() & 0o777, 0o600);
     }
+    // The test may have made the first member's folder, but each of the others made its own.
+    assert_eq!(fs::metadata(&members.settings[1].dir).unwrap().permissions().mode() & 0o777, 0o700);
     members.signal(&[0], Signal::CONT);
     members.until_voting(&[0]).await;
     members.kill(&[1, 2]);
+    members.check().await;
+}
+
+/// It still counts as down then, so the quorum is lost. Only its copy makes a third sound disk.
+#[tokio::test]
+async fn two_more_may_be_lost_between_a_members_copy_and_its_vote_once_all_five_answer() {
+    let mut members = Members::founded().await;
+    members.kill(&[0]);
+    members.append().await;
+    let let_go = returning::start_and_hold_before_its_vote(&mut members, 0).await;
+    assert!(members.has_stored(0, "entry 39;"));
+    members.kill(&[1, 2]);
+    members.wipe(1);
+    members.wipe(2);
+    let_go();
+    members.start(&[1, 2], false);
+    members.until_voting(&ALL).await;
     members.check().await;
 }
 
@@ -124,7 +144,7 @@ async fn two_wiped_members_return_at_once_even_if_told_to_found() {
 async fn a_member_that_dies_while_returning_does_not_block_the_next() {
     let mut members = Members::founded().await;
     members.kill(&[0, 1]);
-    returning::start_and_kill_in_mid_return(&mut members, 0, 1).await;
+    returning::copy_but_fail_to_start(&mut members, 0).await;
     members.start(&[1], false);
     members.until_voting(&[1]).await;
     members.start(&[0], false);

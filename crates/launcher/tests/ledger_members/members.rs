@@ -216,7 +216,10 @@ impl Members {
     }
 
     pub(crate) fn wipe(&self, member: usize) {
-        fs::remove_dir_all(&self.settings[member].dir).unwrap();
+        // It goes in one step, for a member that is running would make new files meanwhile.
+        let (folder, aside) = (&self.settings[member].dir, self.folder.path().join("wiped"));
+        fs::rename(folder, &aside).unwrap();
+        fs::remove_dir_all(aside).unwrap();
     }
 
     /// Copies the member's disk as it is now. Calling the result puts the copy back.

@@ -2,13 +2,14 @@
 //!
 //! These are real members. Member 4 moves to another host, and member 0 is never told.
 
+use std::mem::replace;
 use std::process::Child;
 
 use rustix::process::{Pid, Signal, kill_process};
 use skyweave_launcher::ledger_member::LedgerMember;
 use skyweave_ledger::Log;
 
-use crate::members::{Members, connect, status, until};
+use crate::members::{ALL, Members, RUNNING, connect, until};
 
 #[tokio::test]
 async fn a_member_that_restarts_with_the_old_address_makes_no_quorum_with_the_old_machine() {
@@ -30,26 +31,61 @@ async fn a_member_that_restarts_with_the_old_address_makes_no_quorum_with_the_ol
 #[tokio::test]
 async fn the_replacement_is_remembered_though_every_member_that_knew_of_it_restarts() {
     let (mut members, before, old) = about_to_replace().await;
-    let old_settings = before[4].clone();
-    let identity = async || status(&old_settings).await.and_then(|of| of.running_identity());
-    let old_identity = identity().await.unwrap();
     old.signal(Signal::STOP);
     members.pause(&[0]);
     start_replacement(&mut members).await;
+    // Only members 1 and 2 and the new machine get these entries.
+    members.until_voting(&[1, 2, 3, 4]).await;
+    members.kill(&[3]);
     members.append().await;
-    until("the last disk has it all", async || members.has_stored(3, "entry 39;")).await;
-    members.kill(&[1, 2, 3, 4]);
+    members.kill(&[1, 2, 4]);
     members.signal(&[0], Signal::CONT);
     old.signal(Signal::CONT);
 
     // Two of the three lose their disks as well, and all have the old address again.
     members.wipe(1);
     members.wipe(2);
-    members.settings = before;
+    let (after, runs) = (replace(&mut members.settings, before), members.times_said(4, RUNNING));
     members.start(&[1, 2, 3], false);
-    // Everyone now takes the old machine for the member. It may be that only as a newcomer that has caught up.
-    members.until_voting(&[0, 1, 2, 3, 4]).await;
-    assert_ne!(identity().await.unwrap(), old_identity);
+    members.until_said(4, "another machine has replaced this one as m4").await;
+    for member in 1..4 {
+        members.until_said(member, "m4: the machine that answers there has been replaced").await;
+        assert!(!members.has_run(member));
+    }
+    assert_eq!(members.times_said(4, RUNNING), runs);
+    correct_addresses_and_check(members, after).await;
+}
+
+#[tokio::test]
+async fn a_cold_start_waits_for_a_replacement_though_one_member_finds_the_old_machine() {
+    let (mut members, _, _old) = about_to_replace().await;
+    start_replacement(&mut members).await;
+    members.kill(&[0]);
+    members.until_voting(&[1, 2, 3, 4]).await;
+    members.kill(&[3]);
+    members.append().await;
+    members.kill(&[1, 2, 4]);
+    members.wipe(1);
+    members.wipe(2);
+    let waits = ALL.map(|member| members.times_said(member, "m2 is empty, m3 is waiting"));
+    members.start(&[0, 1, 2, 3], false);
+    for (member, before) in waits.into_iter().enumerate().take(4) {
+        let has_looked = || members.times_said(member, "m2 is empty, m3 is waiting") > before;
+        until("it waits, or starts", async || has_looked() || members.has_run(member)).await;
+        assert!(!members.has_run(member));
+    }
+    let settings = members.settings.clone();
+    correct_addresses_and_check(members, settings).await;
+}
+
+/// Starts all five again with the addresses that member 1 has in these `settings`.
+async fn correct_addresses_and_check(mut members: Members, settings: Vec<LedgerMember>) {
+    let addresses = settings[1].members.clone();
+    members.kill(&ALL);
+    members.settings = settings;
+    members.settings.iter_mut().for_each(|settings| settings.members.clone_from(&addresses));
+    members.start(&ALL, false);
+    members.until_voting(&ALL).await;
     members.check().await;
 }
 
@@ -77,6 +113,8 @@ async fn about_to_replace() -> (Members, Vec<LedgerMember>, OldMachine) {
         move_to_spare_host(&mut members.settings[member], 4);
         start(&mut members, member).await;
     }
+    // Until it votes, the last to return still counts as down.
+    members.until_voting(&[1, 2, 3]).await;
     let old = OldMachine(members.disown(4));
     (members, before, old)
 }

@@ -1,8 +1,9 @@
 //! A machine whose address another has taken over cannot speak for the member any more.
 
 use std::fs::{self, File};
-use std::net::{SocketAddr, TcpListener as FreePort};
+use std::net::SocketAddr;
 use std::process::{Child, Command};
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 use skyweave_launcher::ledger_member::LedgerMember;
 use skyweave_ledger::Log;
@@ -11,6 +12,7 @@ use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
+use crate::damage::make_read_only;
 use crate::members::{ALL, Members, RUNNING, connect, status, until};
 
 #[tokio::test]
@@ -99,10 +101,37 @@ async fn a_member_takes_no_copy_while_the_others_have_another_address_for_it() {
     members.check().await;
 }
 
+#[tokio::test]
+async fn a_member_whose_address_leads_to_another_machine_gets_no_pledge_and_no_vote() {
+    let mut members = Members::founded().await;
+    let roll_backs = [2, 3].map(|member| members.back_up(member));
+    members.kill(&[0, 1]);
+    members.append().await;
+    members.kill(&ALL);
+    roll_backs.into_iter().for_each(|roll_back| roll_back());
+    // The stray has a copy of the newest disk, so it tries to begin an epoch. The member itself cannot.
+    let stray = elsewhere(&members.settings[4], "stray");
+    let folders = [&members.settings[4].dir, &stray.dir];
+    assert!(Command::new("cp").arg("-r").args(folders).status().unwrap().success());
+    let (mend, stored) = (make_read_only(&members, 4), ALL.map(|member| members.stored(member)));
+    members.start(&ALL, false);
+    members.until_said(0, "the disk of m4 to be writable").await;
+    let stray = Machine::start(stray);
+    until("it is refused", async || stray.said().contains("to find the same m4")).await;
+    assert!(ALL.map(|member| members.stored(member)) == stored);
+    mend();
+    members.until_voting(&ALL).await;
+    until("it is refused again", async || stray.said().contains("cannot reach this member")).await;
+    members.check().await;
+    assert!(!stray.said().contains(RUNNING));
+}
+
 /// The settings of `member` on another machine, which finds itself at the member's address.
 fn elsewhere(member: &LedgerMember, machine: &str) -> LedgerMember {
-    let held = [(); 2].map(|()| FreePort::bind((member.listen.ip(), 0)).unwrap());
-    let [listen, peer_listen] = held.map(|port| port.local_addr().unwrap());
+    // A port that the kernel chose could be that of a member which is down.
+    static PORTS: AtomicU16 = AtomicU16::new(2400);
+    let [listen, peer_listen] =
+        [(); 2].map(|()| SocketAddr::new(member.listen.ip(), PORTS.fetch_add(1, Relaxed)));
     let dir = member.dir.with_extension(machine);
     let mut settings = LedgerMember { listen, peer_listen, dir, ..member.clone() };
     let own = settings.members.iter_mut().find(|listed| listed.name == member.name).unwrap();

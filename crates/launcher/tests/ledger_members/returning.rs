@@ -2,29 +2,34 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::time::Duration;
 
-use crate::members::{ALL, Members};
+use crate::members::{ALL, Members, until};
 
 /// Runs the member until it ends by itself, and returns what it said.
 fn run_to_its_end(members: &Members, member: usize) -> String {
     String::from_utf8(members.command(member, false).output().unwrap().stderr).unwrap()
 }
 
-/// Starts the member, and kills it so many milliseconds after it has begun to copy the ledger.
-pub(crate) async fn start_and_kill_in_mid_return(
+/// Starts a member that has a sound disk. It is admitted and stores its copy, but cannot write the
+/// label that comes just before its vote until the result is called.
+pub(crate) async fn start_and_hold_before_its_vote(
     members: &mut Members,
     member: usize,
-    after_ms: u64,
-) {
-    const COPYING: &str = "taking a copy";
-    let before = members.times_said(member, COPYING);
+) -> impl FnOnce() + use<> {
+    let draft = members.settings[member].dir.join("label.new");
+    let _ = fs::remove_file(&draft);
+    fs::create_dir(&draft).unwrap();
+    let before = members.times_said(member, "cannot write");
     members.start(&[member], false);
-    while members.times_said(member, COPYING) == before {
-        tokio::task::yield_now().await;
-    }
-    tokio::time::sleep(Duration::from_millis(after_ms)).await;
+    until("it is held", async || members.times_said(member, "cannot write") > before).await;
+    assert!(!members.has_run(member));
+    move || fs::remove_dir(draft).unwrap()
+}
+
+pub(crate) async fn copy_but_fail_to_start(members: &mut Members, member: usize) {
+    let let_go = start_and_hold_before_its_vote(members, member).await;
     members.kill(&[member]);
+    let_go();
 }
 
 #[tokio::test]
@@ -59,19 +64,19 @@ async fn a_member_that_is_given_other_names_says_so_and_leaves_its_folder() {
 }
 
 /// Two more disks are empty, so the ledger starts again only if this member still has its data.
+/// The members' simulation stops such a return at every other step.
 #[tokio::test]
-async fn a_member_that_was_killed_at_any_moment_of_its_return_can_complete_a_cold_quorum() {
+async fn the_data_that_last_served_is_kept_through_any_number_of_failed_starts() {
     let mut members = Members::founded().await;
-    for after_ms in [0, 1, 3, 10, 30] {
-        members.kill(&[1, 2]);
-        members.append().await;
-        members.start(&[1, 2], false);
-        members.until_voting(&ALL).await;
+    for _ in 0..2 {
         members.kill(&[0]);
         for _ in 0..3 {
-            start_and_kill_in_mid_return(&mut members, 0, after_ms).await;
-            let last = format!("entry {};", members.acknowledged.len() - 1);
-            assert!(members.has_stored(0, &last));
+            members.append().await;
+            copy_but_fail_to_start(&mut members, 0).await;
+            let stored = members.stored(0);
+            let stored = String::from_utf8_lossy(&stored).replace('\0', "");
+            let has = |number| stored.contains(&format!("entry {number};"));
+            assert!((0..members.acknowledged.len()).all(has));
         }
         members.kill(&ALL);
         members.wipe(3);

@@ -48,6 +48,7 @@ impl Members {
         let settings = Settings {
             names: places.iter().map(|place| format!("m{place}")).collect(),
             place,
+            machine: 0,
             may_found: true,
             presumed_lost: Vec::new(),
             presume_lost_after: None,

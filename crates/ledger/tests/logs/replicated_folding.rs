@@ -31,6 +31,9 @@ async fn assert_nothing_is_left(members: &Members) {
     let last = log.pin().await.unwrap();
     assert_eq!(members.member(0).entry_count(), 1);
     assert_eq!(log.read(Position(0), last).await.unwrap().checkpoint, Some(checkpoint_at(last, 0)));
+    // That entry and the two empty checkpoints around it are three small slots.
+    let log_bytes = members.member(0).log_bytes();
+    assert!(log_bytes < 4 * 72, "{log_bytes}");
     // The files are the one that is being written, the one before it at most, and a spare.
     assert!(members.disks[0].bytes_used() < 13 << 20, "{}", members.disks[0].bytes_used());
 }
