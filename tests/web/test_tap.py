@@ -8,6 +8,7 @@ from dataclasses import replace
 import astropy.units as u
 import pytest
 import pyvo
+import requests
 from astropy.table import Table
 from astroquery.utils.tap.core import TapPlus
 
@@ -124,6 +125,13 @@ def test_csv_is_whole_or_an_error(anonymous):
     assert sync(anonymous, adql, FORMAT="csv", MAXREC=2).text == 'id,text\n0,"a,0"\n1,"a,1"\n'
     cut = sync(anonymous, adql, FORMAT="csv", MAXREC=1)
     assert cut.status_code == 400 and "more rows than MAXREC" in cut.text
+    assert sync(anonymous, adql, FORMAT="csv", MAXREC=0).text == "id,text\n"
+
+
+def test_jobs_are_listed_after_a_date_that_has_no_time(anonymous):
+    url = sync(anonymous, "SELECT TOP 1 id FROM optical").url.partition("/sync")[0]
+    asked = (requests.get(f"{url}/async", {"AFTER": day}) for day in ("2027-01-01", "2027-13-01"))
+    assert [reply.status_code for reply in asked] == [200, 400]
 
 
 @pytest.mark.parametrize("mode", ["run_sync", "run_async"])

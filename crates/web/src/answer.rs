@@ -38,6 +38,8 @@ pub(crate) enum Ending {
     Whole,
     /// There are more than were wanted.
     Overflow,
+    /// There are some, but only the columns were asked for, so nobody takes this for all of them.
+    NoneWanted,
     /// The rest could not be had.
     Failed(Error),
 }
@@ -107,10 +109,10 @@ impl Answer {
         most_rows: u64,
     ) -> BoxStream<'static, Result<Vec<u8>>> {
         let slices = self.batches.map_ok(|batch| stream::iter(slices(batch)).map(Ok)).try_flatten();
-        let next = async |state: Option<(BoxStream<'static, _>, Box<dyn Encoder>, u64)>| {
+        let next = move |state: Option<(BoxStream<'static, _>, Box<dyn Encoder>, u64)>| async move {
             let (mut slices, mut encoder, rows_left) = state?;
             tokio::task::yield_now().await;
-            let (bytes, rows_left) = step(&mut *encoder, slices.next().await, rows_left);
+            let (bytes, rows_left) = step(&mut *encoder, slices.next().await, rows_left, most_rows);
             Some((bytes, rows_left.map(|rows_left| (slices, encoder, rows_left))))
         };
         let steps = stream::unfold(Some((slices.boxed(), encoder, most_rows)), next);
@@ -127,6 +129,7 @@ fn step(
     encoder: &mut dyn Encoder,
     next: Option<Result<RecordBatch>>,
     rows_left: u64,
+    most_rows: u64,
 ) -> (Result<Pieces>, Option<u64>) {
     let Some(next) = next else { return (encoder.end(Ending::Whole).map(one_piece), None) };
     let encoded = next.and_then(|slice| {
@@ -137,7 +140,8 @@ fn step(
     match encoded {
         Ok((bytes, Some(rows_left))) => (Ok(bytes), Some(rows_left)),
         Ok((bytes, None)) => {
-            let end = encoder.end(Ending::Overflow);
+            let end =
+                encoder.end(if most_rows == 0 { Ending::NoneWanted } else { Ending::Overflow });
             (end.map(|end| Box::new(bytes.chain([end])) as Pieces), None)
         }
         Err(error) => (encoder.end(Ending::Failed(error)).map(one_piece), None),

@@ -104,7 +104,7 @@ impl Encoder for VoTable {
         let writer = self.writer.take().ok_or_else(ended)?;
         let tail = match ending {
             Ending::Whole => writer.tail(&[]),
-            Ending::Overflow => writer.tail(&[query_status("OVERFLOW", "")]),
+            Ending::Overflow | Ending::NoneWanted => writer.tail(&[query_status("OVERFLOW", "")]),
             Ending::Failed(error) if self.is_for_tap => {
                 writer.tail(&[query_status("ERROR", &error.to_string())])
             }
@@ -133,7 +133,7 @@ impl Encoder for Separated {
     }
 
     fn end(&mut self, ending: Ending) -> Result<Vec<u8>> {
-        if overflowed(ending)? {
+        if !matches!(ending, Ending::NoneWanted) && overflowed(ending)? {
             return Err(invalid!(
                 "there are more rows than MAXREC, which this format cannot say; raise it, or ask for votable"
             ));
@@ -210,7 +210,7 @@ impl Encoder for BreakingOff {
 fn overflowed(ending: Ending) -> Result<bool> {
     match ending {
         Ending::Whole => Ok(false),
-        Ending::Overflow => Ok(true),
+        Ending::Overflow | Ending::NoneWanted => Ok(true),
         Ending::Failed(error) => Err(error),
     }
 }

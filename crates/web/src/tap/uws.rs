@@ -151,5 +151,12 @@ fn no_such_part() -> Error {
 }
 
 fn time(parameters: &Parameters, name: &str) -> Result<Option<SystemTime>> {
+    // DALI allows a date alone, which means its midnight.
+    let date = parameters.get::<String>(name)?;
+    if let Some(midnight) =
+        date.and_then(|date| format!("{date}T00:00:00").parse::<Timestamp>().ok())
+    {
+        return Ok(Some(midnight.into()));
+    }
     Ok(parameters.get::<Timestamp>(name)?.map(SystemTime::from))
 }
