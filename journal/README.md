@@ -468,6 +468,13 @@ These are the [known issues](../docs/known-issues.md).
 - [Columns are cut into blocks, and a read chooses among them](0140-blocks.md)
 - [How a block is compressed](0141-block-codecs.md)
 - [Finding ids that are in no order](0142-finding-ids.md)
+- [A match with no store, and a DataFrame's index](0180-a-match-with-no-store.md)
+- [Reading the files that archives and tools hand out](0181-ordinary-files.md)
+- [Rows with no position](0182-rows-with-no-position.md)
+- [Positions that are sexagesimal, nested or oddly named](0183-positions-in-other-forms.md)
+- [Four more ways in which a text file was silently misread](0184-four-silent-misreadings.md)
+- [Alerts in Avro](0185-alerts-in-avro.md)
+- [Files and HATS over HTTP](0186-hats-over-http.md)
 - [The scripts that had to be adapted](adapted-scripts.md)
 - [Every call to the system was made to fail in turn](failing-every-call.md)
 - [102,500 random statements with more types and forms](richer-random-statements.md)

@@ -165,3 +165,9 @@ def path(name: str, value: object) -> str:
     if not given or "\0" in given:
         raise wrong(name, value, "give a path")
     return os.path.join(os.getcwd(), os.path.expanduser(given))
+
+
+def place(name: str, value: object) -> str:
+    """Where to read from: an address as it is, or else an absolute path."""
+    is_address = isinstance(value, str) and value.startswith(("s3://", "http://", "https://"))
+    return str(value) if is_address else path(name, value)

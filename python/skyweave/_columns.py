@@ -55,6 +55,8 @@ def table_of(
         schema = pa.schema((name, array.type) for name, array in arrays.items())
         names = names.completed_by(known := known_names())
         position = _native.position_columns(schema, names)
+        # Sexagesimal text is parsed later, and its unit with it.
+        position = [name for name in position if not _is_text(arrays[name].type)]
         bare = [name for name in position if not str(units.get(name, ""))]
         for name in [name for name in position if name not in bare]:
             if (factor := _degrees_in(name, units[name])) != 1:
@@ -71,6 +73,10 @@ def table_of(
         for name, array in arrays.items()
     ]
     return pa.Table.from_arrays(list(arrays.values()), schema=pa.schema(fields))
+
+
+def _is_text(kind: pa.DataType) -> bool:
+    return pa.types.is_string(kind) or pa.types.is_large_string(kind)
 
 
 def _labels(column: Any, unit: Any) -> dict[str, str] | None:

@@ -124,7 +124,7 @@ class _Agreement:
 def _meaning_of(schema: pa.Schema) -> _Meaning:
     masked = (name.removesuffix(".mask") for name in schema.names if name.endswith(".mask"))
     entries: _Meaning = {(name, "mask") for name in masked}
-    for name, labels in _native.Table.of_memory(schema, [], (None,) * 5).meaning().items():
+    for name, labels in _native.Table.of_memory(schema, [], None).meaning().items():
         pairs = zip(("unit", "frame"), labels, strict=True)
         entries |= {(name, kind, label) for kind, label in pairs if label is not None}
     return entries

@@ -50,7 +50,8 @@ def with_indexes(left: Any, right: Any) -> tuple[Any, Any, list[str]]:
 
 def check_distinct(uploads: list[Upload], tables: list[_native.Table]) -> None:
     """One table is two only with two sets of positions. Else each row would be its own partner."""
-    if len(uploads) == 2 and _is_same(*(given for _, given, _ in uploads)):
+    has_one_hdu = len({names.hdu for *_, names in uploads}) == 1
+    if len(uploads) == 2 and has_one_hdu and _is_same(*(given for _, given, _ in uploads)):
         left, right = (table.position_columns() for table in tables)
         if left is not None and left == right:
             raise InvalidInput(
@@ -86,4 +87,5 @@ def _is_catalog_name(source: object) -> bool:
         isinstance(source, str)
         and os.sep not in source
         and not source.lower().endswith(_EXTENSIONS)
+        and not ("." in source and os.path.isfile(source))
     )

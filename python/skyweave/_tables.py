@@ -3,7 +3,8 @@
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from typing import Any, NamedTuple
+from functools import partial
+from typing import Any, Literal, NamedTuple
 
 import pyarrow as pa
 
@@ -16,7 +17,9 @@ from skyweave import (
     _datasets,
     _native,
     _nested,
+    _reading,
     _rereading,
+    _unused,
 )
 from skyweave._arguments import is_instance
 from skyweave._call import Call
@@ -26,21 +29,25 @@ from skyweave.result import Result
 
 
 class Names(NamedTuple):
-    """The columns that have these roles, and the positions' unit and frame. None is found out."""
+    """The columns that have these roles, and all else said of a table. None is found out."""
 
     id: str | None = None
     ra: str | None = None
     dec: str | None = None
     unit: str | None = None
     frame: str | None = None
+    hdu: str | None = None
+    null: list[tuple[str | None, str]] | None = None
+    as_text: list[str] | None = None
 
     @classmethod
     def checked(cls, *given: object, prefix: str = "") -> "Names":
         """From the arguments whose names are the roles after `prefix`."""
-        return cls._make(
+        roles = (
             None if column is None else _arguments.text(prefix + role, column)
-            for role, column in zip(cls._fields, given, strict=True)
+            for role, column in zip(cls._fields[:5], given[:5], strict=True)
         )
+        return cls(*roles, **_reading.choices(*given[5:], prefix))
 
     def completed_by(self, others: "Names | None") -> "Names":
         """These names, and those of `others` for the roles that have none."""
@@ -64,23 +71,43 @@ def sending(
     call: Call,
     known_names: Callable[[], Names | None] = Names,
     *,
+    purpose: Literal["ingest", "match", "sql"] = "ingest",
+    skip_invalid: object = False,
     key: str | None = None,
     later: Iterable[object] = (),
-) -> Iterator[_native.Table]:
-    """`table`, for one call.
+) -> Iterator[tuple[_native.Table, int]]:
+    """`table` for one call, and how many of its rows were skipped.
 
     `known_names` gives those of the catalog that it will join, or None if they may not be read.
     `key` is the one that the caller gave its batch. `later` are the tables that the same call sends
     after this one.
     """
+    skips = _arguments.flag("skip_invalid", skip_invalid)
+
+    def with_plain_roles(native: _native.Table) -> tuple[_native.Table, Names]:
+        if purpose == "sql" or not native.needs_known_roles():
+            return native, names
+        known = known_names() or Names()
+        roles = known[:3] if known.ra else None
+        native, (id, ra, dec) = native.with_plain_roles(names, roles, skips, call)
+        return native, names._replace(id=id, ra=ra, dec=dec)
+
+    def skipping(native: _native.Table) -> tuple[_native.Table, int]:
+        if not skips:
+            return native, 0
+        completed = names.completed_by(known_names())
+        return native.without_invalid_rows(completed, purpose == "match", call)
+
     if isinstance(table, str | os.PathLike):
-        is_address = isinstance(table, str) and table.startswith("s3://")
-        yield _native.Table.of_path(
-            table if is_address else _arguments.path(argument, table), names, call
-        )
+        opened = _native.Table.of_path(_arguments.place(argument, table), names, call)
+        native, names = with_plain_roles(opened)
+        yield skipping(native.as_stated(names))
         return
+    if (names.hdu or names.as_text) and purpose != "sql":
+        raise InvalidInput(f"hdu and as_text are for files, and {argument} is none; leave them out")
     try:
-        rows = _to_arrow(argument, table, names, known_names)
+        convert = partial(_to_arrow, argument, names=names, known_names=known_names)
+        rows = _unused.converted(table, convert) if purpose == "match" else convert(table)
         _check_positions_are_not_renamed(argument, rows.schema, names, known_names)
         rows = _without_categories_of_extensions(rows)
         if _is_from_duckdb(table) and any(map(_is_from_duckdb, later)):
@@ -102,6 +129,10 @@ def sending(
     except (pa.ArrowException, TypeError, ValueError, OverflowError) as cause:
         raise InvalidInput(f"{argument} cannot be read as Arrow ({cause}); mend it") from cause
     try:
+        if isinstance(table, Result) and purpose == "ingest":
+            # Its rows come in another order each time, and a key needs the same batch again.
+            native = native.in_one_order(call)
+        native, names = with_plain_roles(native)
         if names.unit is not None:
             native = native.in_degrees(names.completed_by(known_names()))
         elif native.positions_to_convert(names):
@@ -113,7 +144,7 @@ def sending(
             native = native.in_degrees(completed)
         elif names.frame is not None:
             native = native.in_degrees(names.completed_by(known_names()))
-        yield native
+        yield skipping(native)
     except InvalidInput:
         if feeder is None or (failure := feeder.failure) is None:
             raise

@@ -34,6 +34,7 @@ class Receipt:
         retracted: Whether the batch has been retracted since. Its rows are then not in the
             catalog, and sending it again has not brought them back. A new key does.
         retracted_at: The first version without the batch, if it has been retracted.
+        skipped: How many rows `skip_invalid` left out of the table. Only `ingest` knows that.
     """
 
     key: str
@@ -46,6 +47,7 @@ class Receipt:
     timings: dict[str, float] = field(compare=False)
     retracted: bool = field(default=False, compare=False)
     retracted_at: int | None = field(default=None, compare=False)
+    skipped: int = field(default=0, compare=False)
 
     def __repr__(self) -> str:
         matches = "".join(

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any, overload
 
@@ -125,9 +126,9 @@ class Polygon(Region):
 class MOC(Region):
     """A multi-order coverage map of NESTED HEALPix cells.
 
-    It is made from the IVOA's text, from half-open ranges of order-29 indices (such as a result's
-    `missing`), from cells of one `order`, or from a `mocpy.MOC`. It may have up to a million
-    separate ranges.
+    It is made from the path of a FITS file, from the IVOA's text, from half-open ranges of order-29
+    indices (such as a result's `missing`), from cells of one `order`, or from a `mocpy.MOC`. It may
+    have up to a million separate ranges.
 
     >>> text = MOC("3/10-12 4/200")
     >>> ranges = MOC([(0, 4**29)])
@@ -144,6 +145,9 @@ class MOC(Region):
             last = 12 * 4**order - 1
             indices = tuple(integer("an item of cells", index, 0, last) for index in indices)
             super().__init__("moc_of_cells", order, indices)
+        elif isinstance(given, os.PathLike) or (isinstance(given, str) and "." in given):
+            ranges = _native.Region.ranges_in_file(_arguments.place("cells", given))
+            super().__init__("moc_of_ranges", tuple(ranges))
         elif isinstance(given, str):
             super().__init__("moc_of_text", _arguments.text("cells", given))
         else:

@@ -48,6 +48,7 @@ class Result:
     ):
         self._answer, self._label, self._timeout, self._progress = answer, label, timeout, progress
         self._radius_arcsec = radius_arcsec
+        self._skipped: dict[str, int] = {}
         self._length: int | None = None
         # The temporary store of `skyweave.match`, which lasts as long as its results do.
         self._scratch: object = None
@@ -69,6 +70,11 @@ class Result:
         No left row inside them is answered, and every one outside them is.
         """
         return self._answer.missing() or None
+
+    @property
+    def skipped(self) -> dict[str, int]:
+        """How many rows `skip_invalid` left out of the `"left"` table and the `"right"` one."""
+        return dict(self._skipped)
 
     @property
     def missing_moc(self) -> mocpy.MOC | None:

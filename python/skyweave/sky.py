@@ -37,12 +37,18 @@ class Sky:
     A forked child opens or connects anew.
 
     A *table* is a pyarrow, pandas, Polars or astropy table, an Arrow stream, a dict of columns, or
-    the path, pattern or s3:// address of some files. Its ids are integers or strings, and
+    the path, pattern or address of some files. Its ids are integers or strings, and
     its positions ICRS degrees. `id`, `ra` and `dec` name those columns, if their UCDs or usual
     names don't. `unit` says that the positions are in `"deg"`, `"hour"` (RA only) or `"rad"`, and
     `frame="icrs"` that they are ICRS, whatever the table suggests.
     A `SkyCoord` in any frame may be one of its columns, or be the table, with ids counted from 0.
     Its distances and motions become columns too. A `Time` becomes a timestamp in UTC.
+
+    Positions may be sexagesimal text, and a name such as `"candidate.ra"` leads into a structure.
+    `hdu` chooses a table of a FITS file or a VOTable, by its name or its number from 1. `null` is a
+    value that means a missing one, such as -999, or a list of them, or a dict of those by column.
+    `as_text` names columns of a text file that only look like numbers. `skip_invalid=True` leaves
+    out the rows that have no valid position, and counts them in `skipped`.
 
     A *radius* is inclusive: a number of arcseconds up to 3,600, or an astropy angle.
 
@@ -67,6 +73,10 @@ class Sky:
         dec: str | None = None,
         unit: str | None = None,
         frame: str | None = None,
+        hdu: int | str | None = None,
+        null: Any = None,
+        as_text: str | Sequence[str] | None = None,
+        skip_invalid: bool = False,
         match: str | Sequence[str] | None = None,
         radius: Any = None,
         part: tuple[int, int] | None = None,
@@ -117,6 +127,10 @@ class Sky:
             dec=dec,
             unit=unit,
             frame=frame,
+            hdu=hdu,
+            null=null,
+            as_text=as_text,
+            skip_invalid=skip_invalid,
             match=match,
             radius=radius,
             part=part,
@@ -124,8 +138,8 @@ class Sky:
             replaces=replaces,
             timeout=timeout,
             progress=progress,
-        ) as (native, batch, call):
-            return self._receipt(native, catalog, native.ingest(batch, call), timeout)
+        ) as (native, batch, call, skipped):
+            return self._receipt(native, catalog, native.ingest(batch, call), timeout, skipped)
 
     def submit(self, catalog: str, table: Any, **options: Any) -> Future[Receipt]:
         """Begins an `ingest` with the same arguments, and returns a future of its receipt.
@@ -147,10 +161,12 @@ class Sky:
         outbox = self._outbox
         outbox.wait_for_room()
         with (
-            self._outgoing(catalog, table, **options) as (native, batch, call),
+            self._outgoing(catalog, table, **options) as (native, batch, call, skipped),
             _batch.before_sending(options.get("key")),
         ):
-            receipt_of = partial(self._receipt, native, catalog, timeout=options.get("timeout"))
+            receipt_of = partial(
+                self._receipt, native, catalog, timeout=options.get("timeout"), skipped=skipped
+            )
             return outbox.put(native, batch, call, receipt_of)
 
     @contextmanager
@@ -165,6 +181,10 @@ class Sky:
         dec: object = None,
         unit: object = None,
         frame: object = None,
+        hdu: object = None,
+        null: object = None,
+        as_text: object = None,
+        skip_invalid: object = False,
         match: object = None,
         radius: object = None,
         part: object = None,
@@ -172,9 +192,12 @@ class Sky:
         replaces: object = None,
         timeout: object = None,
         progress: object = None,
-    ) -> Iterator[tuple[_native.Sky, _native.Outgoing, Call]]:
+    ) -> Iterator[tuple[_native.Sky, _native.Outgoing, Call, int]]:
         """Checks the arguments of `ingest`, and lends the batch for as long as its call lasts."""
-        catalog, names = text("catalog", catalog), Names.checked(id, ra, dec, unit, frame)
+        catalog, names = (
+            text("catalog", catalog),
+            Names.checked(id, ra, dec, unit, frame, hdu, null, as_text),
+        )
         key = None if key is None else text("key", key)
         matches, part = _batch.matches(match, radius), None if part is None else _batch.part(part)
         changes = flag("evolve", evolve), texts("replaces", replaces)
@@ -186,11 +209,13 @@ class Sky:
         ):
             with _batch.before_sending(key):
                 known_names = partial(self._names_in, catalog, call)
-                rows = stack.enter_context(
-                    sending("table", table, names, call, known_names, key=key)
+                rows, skipped = stack.enter_context(
+                    sending(
+                        "table", table, names, call, known_names, key=key, skip_invalid=skip_invalid
+                    )
                 )
             batch = _native.Outgoing(rows, catalog, (key, spare_key), matches, part, changes)
-            yield native, batch, call
+            yield native, batch, call, skipped
 
     def receipt(self, catalog: str, key: str, *, timeout: float | None = None) -> Receipt | None:
         """The receipt of a batch. None means "not so far": only resending it settles a doubt."""
@@ -200,7 +225,12 @@ class Sky:
         return None if fields is None else self._receipt(native, catalog, fields, timeout)
 
     def _receipt(
-        self, native: _native.Sky, catalog: str, fields: dict[str, Any], timeout: float | None
+        self,
+        native: _native.Sky,
+        catalog: str,
+        fields: dict[str, Any],
+        timeout: float | None,
+        skipped: int = 0,
     ) -> Receipt:
         # Like a result, a receipt goes on working once this has been closed.
         sky = Sky(native, self._place, self._progress, self._timeout)
@@ -219,7 +249,7 @@ class Sky:
 
         if fields["unread"]:
             fields["matches"] = UnreadMatches(fields["unread"], read)
-        return Receipt(**fields)
+        return Receipt(**fields, skipped=skipped)
 
     def batches(
         self, catalog: str, since: int | None = None, *, timeout: float | None = None
@@ -284,11 +314,21 @@ class Sky:
         dec: str | None = None,
         unit: str | None = None,
         frame: str | None = None,
+        hdu: int | str | None = None,
+        null: Any = None,
+        as_text: str | Sequence[str] | None = None,
         right_id: str | None = None,
         right_ra: str | None = None,
         right_dec: str | None = None,
         right_unit: str | None = None,
         right_frame: str | None = None,
+        right_hdu: int | str | None = None,
+        right_null: Any = None,
+        right_as_text: str | Sequence[str] | None = None,
+        # This lets a table with a few bad rows be used as it is. It is off because rows would be
+        # left out unasked. Turn it on once you know why they have no position. See
+        # journal/0182-rows-with-no-position.md.
+        skip_invalid: bool = False,
         batch: str | None = None,
         at: int | None = None,
         # This gives an answer where unreachable data would fail the call, a gain that was not
@@ -322,7 +362,7 @@ class Sky:
             id, ra, dec: The columns of a left table, and with `right_` those of a right one.
                 Rows are numbered from 0 with `id="row_number"`, and also if a column that
                 is taken for the ids by its name would not lead back to each row.
-            unit, frame: Those of a left table's positions, and with `right_` of a right one's.
+            unit, frame, hdu, null, as_text: For a left table, and with `right_` for a right one.
             batch: The key of one batch of the left catalog. Only its rows are matched, and at its
                 own version, so the pairs are those of its receipt. A catalog that was created
                 after the batch is `NotFound`.
@@ -335,17 +375,18 @@ class Sky:
         >>> sky.match("optical", "infrared", 2, keep="unmatched").to_arrow()["left_id"].to_pylist()
         [3]
         """
-        left_names = Names.checked(id, ra, dec, unit, frame)
-        right_names = Names.checked(
-            right_id, right_ra, right_dec, right_unit, right_frame, prefix="right_"
-        )
+        left_names = Names.checked(id, ra, dec, unit, frame, hdu, null, as_text)
+        roles = right_id, right_ra, right_dec, right_unit, right_frame
+        right_names = Names.checked(*roles, right_hdu, right_null, right_as_text, prefix="right_")
         left, right, indexes = with_indexes(left, right)
         left_source, right_source, uploads = sources(left, left_names, right, right_names)
         pairing = Pairing.checked(right_source, radius, find, k, keep)
         question = Question.checked(left_source, pairing, region, columns, where, at, batch)
         question.columns.extend(indexes)
         sides = (side if isinstance(side, str) else "a table" for side in (left, right))
-        return self._ask(" x ".join(sides), question, uploads, allow_partial, timeout, progress)
+        return self._ask(
+            " x ".join(sides), question, uploads, allow_partial, timeout, progress, skip_invalid
+        )
 
     def search(
         self,
@@ -381,6 +422,9 @@ class Sky:
         text: str,
         *,
         tables: Mapping[str, Any] | None = None,
+        hdu: int | str | None = None,
+        null: Any = None,
+        as_text: str | Sequence[str] | None = None,
         at: int | None = None,
         # `match` says why this is off, and when to turn it on.
         allow_partial: bool = False,
@@ -392,6 +436,7 @@ class Sky:
         Args:
             text: The SQL. A cross-match is a join on `separation_arcsec`.
             tables: More tables that it may name, which are not stored.
+            hdu, null, as_text: How to read each of those.
             at, allow_partial: As for `match`.
 
         >>> sky.sql("SELECT id FROM optical WHERE mag < 20 ORDER BY mag").to_arrow().to_pydict()
@@ -406,7 +451,8 @@ class Sky:
         """
         tables = {} if tables is None else tables
         statement = Statement.checked(text, tables, at)
-        uploads = [(f"tables[{name!r}]", table, Names()) for name, table in tables.items()]
+        names = Names.checked(*[None] * 5, hdu, null, as_text)
+        uploads = [(f"tables[{name!r}]", table, names) for name, table in tables.items()]
         return self._ask("sql", statement, uploads, allow_partial, timeout, progress)
 
     def explain(
@@ -612,19 +658,26 @@ class Sky:
         allow_partial: object,
         timeout: object,
         progress: object,
+        skip_invalid: object = False,
     ) -> Result:
         allow_partial = flag("allow_partial", allow_partial)
         limits = (label, self._seconds(timeout), self._shows(progress))
         native = self._open()
         with Call(*limits) as call, ExitStack() as stack:
             given = [table for _, table, _ in uploads]
-            tables = [
-                stack.enter_context(sending(*upload, call, later=given[number + 1 :]))
+            purpose = "match" if isinstance(question, Question) else "sql"
+            send = partial(sending, call=call, purpose=purpose, skip_invalid=skip_invalid)
+            sent = {
+                upload[0]: stack.enter_context(send(*upload, later=given[number + 1 :]))
                 for number, upload in enumerate(uploads)
-            ]
+            }
+            tables = [table for table, _ in sent.values()]
             if isinstance(question, Question):
                 check_distinct(uploads, tables)
             answer = native.query(question, tables, allow_partial, call)
         pairing = question.pairing if isinstance(question, Question) else None
         radius = pairing.radius_arcsec if pairing else None
-        return Result(answer, *limits, radius)
+        result = Result(answer, *limits, radius)
+        if skip_invalid:
+            result._skipped = {side: skipped for side, (_, skipped) in sent.items()}
+        return result

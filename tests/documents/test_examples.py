@@ -14,6 +14,7 @@ from astroquery.xmatch import XMatch
 
 import skyweave
 from tests.documents.reader import ROOT, Reader
+from tests.files.test_alerts import write_alerts
 from tests.skies import crowds
 from tests.web.clients import as_astropy
 
@@ -71,6 +72,8 @@ def test_the_examples_of_files_run(reader):
     rows = b"source_id,ra,dec,parallax\n1,0,90,7.4\n"
     Path("gaia_source/GaiaSource_0.csv.gz").write_bytes(gzip.compress(rows))
     boto3.resource("s3").create_bucket(Bucket="survey").upload_file("targets.fits", "dr2/0.fits")
+    Path("ztf_public_20240101").mkdir()
+    write_alerts(Path("ztf_public_20240101/1.avro"), [1])
     reader.follow(ROOT / "docs/files.md")
 
 

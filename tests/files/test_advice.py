@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from astropy.coordinates import Angle
 from astropy.table import Table
 
 from skyweave import InvalidInput
@@ -38,18 +39,19 @@ def test_galactic_positions_are_not_offered_without_a_warning(refusal):
 
 
 @pytest.mark.parametrize("column", SEXAGESIMAL)
-def test_a_sexagesimal_position_is_quoted(refusal, column):
-    message = refusal(STARS | {column: SEXAGESIMAL[column]})
+def test_a_sexagesimal_position_among_decimal_ones_is_quoted(refusal, column):
+    stars = {name: [values[0]] * 3 for name, values in STARS.items()}
+    message = refusal(stars | {column: [SEXAGESIMAL[column][0], "1.5", "2.5"]})
     assert f"the text '{SEXAGESIMAL[column][0]}'" in message
     assert "sexagesimal" in message
 
 
-def test_sexagesimal_positions_with_a_unit_are_not_promised_a_conversion(load, tmp_path):
+def test_sexagesimal_positions_with_a_unit_are_converted_once(load, tmp_path):
     table = Table(STARS | SEXAGESIMAL, units={"ra": "hourangle"})
     table.write(tmp_path / "a.ecsv")
     for given in (tmp_path / "a.ecsv", table):
-        with pytest.raises(InvalidInput, match=r"column 'ra'.*sexagesimal"):
-            load(given)
+        expected = sorted(Angle(SEXAGESIMAL["ra"], "hourangle").deg)
+        assert load(given).to_arrow()["ra"].to_pylist() == pytest.approx(expected)
 
 
 @pytest.mark.parametrize("column", ["ra", "dec"])

@@ -40,13 +40,13 @@ def test_a_bad_row_is_named_with_its_extension(load, tmp_path):
 
 
 def test_another_kind_of_table_that_may_hold_sources_is_refused(select, tmp_path):
-    notes = fits.table_to_hdu(Table({"note": ["first"]}))
+    notes = fits.table_to_hdu(Table({"x": [1.0], "y": [2.0]}))
     as_text = fits.TableHDU.from_columns(
         [fits.Column(name, "E9.3", array=[1]) for name in ("ra", "dec")]
     )
     cases = [(chip(0), chip(1, flux=[1, 2, 3])), (notes, chip(0)), (chip(0), as_text)]
     for number, tables in enumerate(cases):
-        with pytest.raises(InvalidInput, match=r"extensions 1 and 2.*hdu="):
+        with pytest.raises(InvalidInput, match=r"extensions 1 and 2.*set hdu"):
             select(write(tmp_path / f"{number}.fits", *tables))
 
 
@@ -57,7 +57,7 @@ def _in_degrees(*names):
 def test_a_further_table_with_positions_under_other_names_is_not_passed_over(select, tmp_path):
     twins = fits.table_to_hdu(Table({"TARGET_RA": [1.0], "TARGET_DEC": [2.0]}))
     for number, table in enumerate([twins, _in_degrees("X_WORLD", "Y_WORLD")]):
-        with pytest.raises(InvalidInput, match=r"extensions 1 and 2.*hdu="):
+        with pytest.raises(InvalidInput, match=r"extensions 1 and 2.*set hdu"):
             select(write(tmp_path / f"{number}.fits", chip(0), table))
 
 

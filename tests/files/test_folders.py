@@ -285,3 +285,11 @@ def test_the_footers_of_a_folder_are_not_all_held_at_once(tmp_path):
     rows, more_mib = subprocess.check_output([sys.executable, "-c", script, tmp_path]).split()
     assert int(rows) == 8000
     assert int(more_mib) < 300
+
+
+def test_the_empty_objects_that_mark_folders_are_no_tables(load, bucket, tmp_path):
+    partition(tmp_path)
+    prefix = upload(bucket, tmp_path, "all/hive.parquet")
+    bucket.put_object(Key="all/hive.parquet/", Body=b"")
+    for place in [prefix, "s3://vault/all"]:
+        assert load(place).to_arrow().to_pydict() == PARTITIONED.to_pydict()

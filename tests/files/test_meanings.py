@@ -223,7 +223,7 @@ def test_a_csv_whose_column_happens_to_be_whole_or_empty_joins_its_catalog(sky, 
 @pytest.mark.parametrize(
     "text",
     [
-        "# name,ra,dec\nvega,1,2\ndeneb,3,4\n",
+        "# name,g,r\nvega,1,2\ndeneb,3,4\n",
         "# name, ra (h), dec\n# from a paper\nvega,18:36:56,+38 47 01\ndeneb,20:41:26,+45 16 49\n",
         "#name,kind\nvega,star\nM31,galaxy\n",
     ],

@@ -2,6 +2,7 @@
 
 import pytest
 
+import skyweave
 from skyweave import InvalidInput
 from tests.files.test_text_lines import ECSV, units_of, vizier
 
@@ -65,8 +66,11 @@ def test_words_that_would_turn_a_column_of_numbers_into_text_are_refused(read, b
         read("a.csv", f"name,x\n{between}vega,9\nsirius,10\n")
 
 
-def test_a_first_row_of_limits_is_a_row(read):
-    assert len(read("a.csv", "name,g,r\nvega,<20.5,>21\nsirius,1,2\ndeneb,3,4\n")) == 3
+def test_a_first_row_of_limits_is_a_row(tmp_path):
+    (tmp_path / "a.csv").write_text("name,g,r\nvega,<20.5,>21\nsirius,1,2\ndeneb,3,4\n")
+    with skyweave.open(tmp_path / "sky") as sky:
+        rows = sky.sql("SELECT * FROM t", tables={"t": tmp_path / "a.csv"}, as_text=["g", "r"])
+        assert len(rows) == 3
 
 
 @pytest.mark.parametrize("rule", ["=====,=====", "========,"])

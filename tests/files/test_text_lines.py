@@ -106,7 +106,7 @@ def test_the_files_of_a_folder_must_agree_on_their_units(select, tmp_path):
         select(tmp_path)
 
 
-@pytest.mark.parametrize("comment", ["#altair|9", "# altair|9", "#a note", '# 5|"wide'])
+@pytest.mark.parametrize("comment", ["#name|mag", "#a note", '# 5|"wide'])
 @pytest.mark.parametrize(
     ("name", "head", "mark", "form"),
     [
@@ -202,10 +202,13 @@ def test_what_is_written_is_not_read_as_a_rule_or_a_comment(select, tmp_path, na
 def test_a_file_beside_its_gzip_is_refused(select, tmp_path, name):
     for written in name, f"{name}.gz":
         select({"n": [1]}).write(tmp_path / written)
-    with pytest.raises(InvalidInput, match=rf"{name} seems to be unpacked from .*{name}\.gz"):
+    with pytest.raises(InvalidInput, match=rf"{name} and .*{name}\.gz seem to be copies"):
         select(tmp_path)
     assert select(tmp_path / "*.gz").count() == 1
-    (tmp_path / name).rename(tmp_path / f"other_{name}")
+    respelt = (tmp_path / name).rename(tmp_path / name.replace("fits", "fit").replace("csv", "CSV"))
+    with pytest.raises(InvalidInput, match="seem to be copies"):
+        select(tmp_path)
+    respelt.rename(tmp_path / f"other_{name}")
     assert select(tmp_path).count() == 2
 
 

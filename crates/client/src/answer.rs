@@ -96,6 +96,12 @@ impl Answer {
         if has_other_ids {
             return Self::prepare(sky, question, uploads, call);
         }
+        if let Question::Query(query) = &question
+            && !query.conditions.is_empty()
+        {
+            let screen = |(number, input): (usize, Input)| input.screened_for(query, number);
+            uploads = uploads.into_iter().enumerate().map(screen).collect::<Result<_>>()?;
+        }
         let (version, question) = (prepared.version, question.pinned(prepared.version));
         let key = uuid::Uuid::new_v4().to_string();
         Ok(Self {

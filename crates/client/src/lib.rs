@@ -44,6 +44,7 @@ mod runtime;
 mod save;
 mod sending;
 mod session;
+mod skipping;
 mod sky;
 mod stripes;
 
@@ -61,7 +62,7 @@ pub use sky::Sky;
 pub use skyweave_backup::Summary as BackupSummary;
 pub use skyweave_batch::{ColumnNames, Icrs, PositionUnit, Stated};
 pub use skyweave_error::{Error, Result};
-pub use skyweave_formats::Table;
+pub use skyweave_formats::{NullValue, Opening, Table};
 pub use skyweave_ledger::{Event, Layout, Match, MatchList, Part, Status, Version};
 pub use skyweave_protocol::{
     CatalogSummary, Health, Matches, Metrics, NodeHealth, Receipt, Running, Timings,

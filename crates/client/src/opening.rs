@@ -8,16 +8,16 @@ use std::sync::mpsc::{RecvTimeoutError, channel};
 use skyweave_error::{Error, Result};
 use skyweave_store::spawn_detached;
 
-use crate::{Call, Table};
+use crate::{Call, Opening, Table};
 
 /// Does what [`Table::open`] does, unless the call must stop first. That may take long, for all of
 /// a CSV file is read, and a bucket or a network disk may not answer.
 ///
 /// The work has a thread of its own. If the call stops, that thread ends at its next read.
-pub fn open_table(path: impl Into<PathBuf>, call: Call) -> Result<Table> {
+pub fn open_table(path: impl Into<PathBuf>, opening: Opening, call: Call) -> Result<Table> {
     let (path, is_abandoned) = (path.into(), Arc::new(AtomicBool::new(false)));
     let watched = is_abandoned.clone();
-    on_own_thread("skyweave-opening", call, move || Table::open_until(path, &watched))
+    on_own_thread("skyweave-opening", call, move || Table::open_until(path, opening, &watched))
         .inspect_err(|_| is_abandoned.store(true, Relaxed))
 }
 

@@ -1,5 +1,6 @@
 //! Objects in S3, for callers that block. The `AWS_` variables and the user's profile say how to reach them.
 
+use std::collections::HashSet;
 use std::io::{self, Cursor, Read};
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,6 +11,8 @@ use object_store::aws::{AmazonS3, AmazonS3ConfigKey};
 use object_store::path::Path as Key;
 use object_store::{ClientConfigKey, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use skyweave_error::{Error, Result, invalid};
+
+use crate::web::WebFile;
 
 const REQUEST_BYTES: u64 = 4 << 20;
 const REQUESTS_AT_ONCE: usize = 8;
@@ -22,9 +25,13 @@ pub(crate) struct Bucket {
 
 /// An object as it was when it was found. Once it has been replaced, it cannot be read.
 #[derive(Clone, Debug)]
-pub(crate) struct Object {
-    bucket: Arc<Bucket>,
-    found: ObjectMeta,
+pub(crate) enum Object {
+    InBucket {
+        bucket: Arc<Bucket>,
+        found: ObjectMeta,
+    },
+    /// A file on a web server is fetched in pieces in the same way.
+    OnWeb(Arc<WebFile>),
 }
 
 impl Bucket {
@@ -38,17 +45,27 @@ impl Bucket {
 
     pub(crate) fn object(self: &Arc<Self>, key: &str) -> Result<Option<Object>> {
         match wait(self.store.head(&parse(key)?))? {
-            Ok(found) => Ok(Some(Object { bucket: self.clone(), found })),
+            Ok(found) => Ok(Some(Object::InBucket { bucket: self.clone(), found })),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(cause) => Err(self.refusal(&cause)),
         }
     }
 
-    /// The objects under `folder`, however deep.
-    pub(crate) fn list(self: &Arc<Self>, folder: &str) -> Result<Vec<Object>> {
-        let listed = self.store.list(Some(&parse(folder)?));
-        let objects = listed.map_ok(|found| Object { bucket: self.clone(), found });
-        wait(objects.try_collect())?.map_err(|cause| self.refusal(&cause))
+    /// The objects under `folder`, however deep, by their keys. Some writers mark each folder with an
+    /// empty object, and those are left out.
+    pub(crate) fn list(self: &Arc<Self>, folder: &str) -> Result<Vec<(String, Object)>> {
+        let folder = parse(folder)?;
+        let listed: Vec<_> = wait(self.store.list(Some(&folder)).try_collect())?
+            .map_err(|cause| self.refusal(&cause))?;
+        let keys = listed.iter().map(|found| found.location.as_ref());
+        let above =
+            keys.flat_map(|key: &str| key.match_indices('/').map(move |(end, _)| &key[..end]));
+        let folders: HashSet<_> = above.chain([folder.as_ref()]).collect();
+        let objects =
+            listed.iter().filter(|of| of.size > 0 || !folders.contains(of.location.as_ref()));
+        let object =
+            |found: &ObjectMeta| Object::InBucket { bucket: self.clone(), found: found.clone() };
+        Ok(objects.map(|found| (found.location.to_string(), object(found))).collect())
     }
 
     fn refusal(&self, cause: &object_store::Error) -> Error {
@@ -72,12 +89,11 @@ impl Bucket {
 }
 
 impl Object {
-    pub(crate) fn key(&self) -> &str {
-        self.found.location.as_ref()
-    }
-
     pub(crate) fn size_bytes(&self) -> u64 {
-        self.found.size
+        match self {
+            Self::InBucket { found, .. } => found.size,
+            Self::OnWeb(file) => file.size_bytes,
+        }
     }
 
     /// Hands the bytes of `parts` to `keep` in order, piece by piece, each with its offset.
@@ -87,7 +103,7 @@ impl Object {
         mut keep: impl FnMut(u64, &[u8]) -> Result<()> + Send,
     ) -> Result<()> {
         let pieces = parts.into_iter().flat_map(|Range { start, end }| {
-            let end = end.min(self.found.size);
+            let end = end.min(self.size_bytes());
             (start..end)
                 .step_by(REQUEST_BYTES as usize)
                 .map(move |at| at..end.min(at + REQUEST_BYTES))
@@ -98,19 +114,22 @@ impl Object {
             .boxed();
         wait(async move {
             while let Some(piece) = fetched.next().await {
-                let (offset, bytes) = piece.map_err(|cause| self.bucket.refusal(&cause))?;
+                let (offset, bytes) = piece?;
                 keep(offset, &bytes)?;
             }
             Ok(())
         })?
     }
 
-    async fn get(&self, piece: Range<u64>) -> object_store::Result<(u64, bytes::Bytes)> {
-        let options = GetOptions::new()
-            .with_range(Some(piece.clone()))
-            .with_if_match(self.found.e_tag.clone());
-        let reply = self.bucket.store.get_opts(&self.found.location, options).await?;
-        Ok((piece.start, reply.bytes().await?))
+    async fn get(&self, piece: Range<u64>) -> Result<(u64, bytes::Bytes)> {
+        let (bucket, found) = match self {
+            Self::InBucket { bucket, found } => (bucket, found),
+            Self::OnWeb(file) => return Ok((piece.start, file.get(piece).await?)),
+        };
+        let options =
+            GetOptions::new().with_range(Some(piece.clone())).with_if_match(found.e_tag.clone());
+        let bytes = async { bucket.store.get_opts(&found.location, options).await?.bytes().await };
+        Ok((piece.start, bytes.await.map_err(|cause| bucket.refusal(&cause))?))
     }
 
     /// Its bytes in order, from `offset` on. A failure has an [`Error`] inside.
@@ -152,7 +171,7 @@ fn parse(key: &str) -> Result<Key> {
 }
 
 /// Runs `work` on a thread and a runtime of its own, since the caller's thread may be in another.
-fn wait<T: Send>(work: impl Future<Output = T> + Send) -> Result<T> {
+pub(crate) fn wait<T: Send>(work: impl Future<Output = T> + Send) -> Result<T> {
     let run = || {
         tokio::runtime::Builder::new_current_thread()
             .enable_all()

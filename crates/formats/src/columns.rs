@@ -13,7 +13,7 @@ use crate::batch::assemble;
 use crate::input::InputFile;
 use crate::parallel::Job;
 use crate::partitions::PartitionTypes;
-use crate::recipe::Column;
+use crate::recipe::{Column, Recipe};
 use crate::source::Selection;
 
 /// The columns that one file gives to its table.
@@ -120,7 +120,7 @@ impl Reading {
 /// Refuses to convert a `column` whose unit only some of the `files` declare. By itself, each of
 /// the others would be taken for degrees.
 pub(crate) fn check_unit_is_shared(files: &[FileColumns], column: usize) -> Result<()> {
-    let fields = files.iter().map(|own| (&own.file, &own.columns[column].field));
+    let fields = files.iter().filter_map(|own| Some((&own.file, &own.columns.get(column)?.field)));
     let with = fields.clone().find_map(|(file, field)| Some((file, unit_of(field)?)));
     match (with, fields.clone().find(|(_, field)| unit_of(field).is_none())) {
         (Some((with, unit)), Some((without, field))) => Err(invalid!(
@@ -139,6 +139,7 @@ pub(crate) fn share(files: &mut [FileColumns]) -> Result<SchemaRef> {
     let partition_types = PartitionTypes::of(inputs.iter());
     for FileColumns { file, columns, .. } in files.iter_mut() {
         partition_types.add_columns(file, columns);
+        refuse_namesakes(columns);
     }
     let (first, first_names) = (&inputs[0], files[0].names());
     let mut fields: Vec<_> = files[0].columns.iter().map(|column| column.field.clone()).collect();
@@ -185,6 +186,21 @@ pub(crate) fn share(files: &mut [FileColumns]) -> Result<SchemaRef> {
     Ok(Arc::new(Schema::new(fields)))
 }
 
+/// Leaves one column for each name. If there were several, it is refused when it is used.
+fn refuse_namesakes(columns: &mut Vec<Column>) {
+    let mut counts = HashMap::<_, usize>::new();
+    columns.iter().for_each(|column| *counts.entry(column.field.name().clone()).or_default() += 1);
+    columns.retain_mut(|column| {
+        let Some(count) = counts.remove(column.field.name()) else { return false };
+        if count > 1 {
+            let name = column.field.name();
+            column.recipe =
+                Recipe::Refused(format!("is one of two columns named `{name}`; rename one"));
+        }
+        true
+    });
+}
+
 /// The type without what writers choose freely inside it: nullability, metadata and item names.
 pub(crate) fn loosened(data_type: &DataType) -> DataType {
     let child =
@@ -205,11 +221,9 @@ pub(crate) fn positions(
     (first, first_names): (&InputFile, &[String]),
     (file, names): (&InputFile, &[String]),
 ) -> Result<Vec<usize>> {
-    let mut unclaimed = HashMap::new();
-    for (position, name) in names.iter().enumerate() {
-        if unclaimed.insert(name, position).is_some() {
-            return Err(invalid!("{file} has two columns named `{name}`; rename one"));
-        }
+    let mut unclaimed = HashMap::<_, Vec<_>>::new();
+    for (position, name) in names.iter().enumerate().rev() {
+        unclaimed.entry(name).or_default().push(position);
     }
     let missing = |name: &str, with: &InputFile, without: &InputFile| {
         invalid!(
@@ -219,9 +233,11 @@ pub(crate) fn positions(
     };
     let positions = first_names
         .iter()
-        .map(|name| unclaimed.remove(name).ok_or_else(|| missing(name, first, file)))
+        .map(|name| {
+            unclaimed.get_mut(name).and_then(Vec::pop).ok_or_else(|| missing(name, first, file))
+        })
         .collect::<Result<_>>()?;
-    match unclaimed.keys().min() {
+    match unclaimed.iter().filter(|(_, left)| !left.is_empty()).map(|(name, _)| name).min() {
         Some(name) => Err(missing(name, file, first)),
         None => Ok(positions),
     }

@@ -10,7 +10,7 @@ use skyweave_error::{Error, Result};
 
 use crate::batch::{Batches, assemble};
 use crate::columns::check_unit_is_shared;
-use crate::source::{Selection, Source};
+use crate::source::{Doubt, Selection, Source};
 
 pub(crate) struct InDegrees {
     source: Arc<dyn Source>,
@@ -102,8 +102,8 @@ impl Source for InDegrees {
         Some(self.source.with_text_in(names)?.and_then(wrap))
     }
 
-    fn drops_zeros_of(&self, name: &str) -> bool {
-        self.source.drops_zeros_of(name)
+    fn doubt_about(&self, name: &str) -> Option<Doubt> {
+        self.source.doubt_about(name)
     }
 
     fn as_parsed_earlier(&self) -> Option<Arc<dyn Source>> {

@@ -1,6 +1,6 @@
 //! Finds the files that a path, a pattern or an address names.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
@@ -12,7 +12,8 @@ use skyweave_error::{Error, Result, invalid};
 use crate::bucket::{Bucket, Object};
 use crate::format::{EXTENSIONS, Format, extension, is_gzipped};
 use crate::hats::{CATALOG_PROPERTIES, describes_copies};
-use crate::input::{InputFile, look_at, unreadable};
+use crate::input::{InputFile, is_on_web, look_at, unreadable};
+use crate::kind::is_named_as_table;
 use crate::partitions::{Partition, partition_of};
 use crate::pattern::{Progress, Steps, WILDCARDS};
 
@@ -23,9 +24,14 @@ const NOT_DATA_ENDINGS: &str = "bib crc css gif htm html ini ipynb jpeg jpg js l
 const NOT_DATA_STARTS: &str =
     "changelog checksum citation copying licence license manifest md5sum readme sha1sum sha256sum";
 
-/// The one or more files at or under `path`, sorted, and the format that they share.
-pub(crate) fn find(path: &Path) -> Result<(Format, Vec<InputFile>)> {
+/// The one or more files at or under `path`, sorted. Their names must give one format.
+pub(crate) fn find(path: &Path) -> Result<Vec<InputFile>> {
     let text = path.to_string_lossy();
+    if is_on_web(path) {
+        let absent =
+            || invalid!("there is no file and no HATS catalog at {text}; check the address");
+        return Ok(vec![InputFile::on_web(&text)?.ok_or_else(absent)?]);
+    }
     let mut files = match (text.strip_prefix("s3://"), fs::metadata(path)) {
         (Some(address), _) => in_bucket(address)?,
         (_, Ok(found)) if found.is_dir() => Walk::from(path, &Steps::default())?,
@@ -39,8 +45,11 @@ pub(crate) fn find(path: &Path) -> Result<(Format, Vec<InputFile>)> {
         (_, Err(cause)) => return Err(unreadable(path, &cause)),
     };
     files.sort_by(|left, right| left.path.cmp(&right.path));
+    // An ending such as `.txt` counts only if all the files have it, for notes are named so too.
+    let is_like_first = |file: &InputFile| extension(&file.path) == extension(&files[0].path);
+    let are_alike = files.iter().all(|file| is_named_as_table(&file.path) && is_like_first(file));
     let unknown = files.iter().find(|file| file.path != path && Format::of(&file.path).is_err());
-    if let Some(unknown) = unknown {
+    if let Some(unknown) = unknown.filter(|_| !are_alike) {
         return Err(invalid!(
             "{unknown} may hold rows, but its name does not end in {EXTENSIONS}; convert or rename \
              it, move it away, or name only the other files with a pattern such as '**/*.parquet'"
@@ -49,24 +58,26 @@ pub(crate) fn find(path: &Path) -> Result<(Format, Vec<InputFile>)> {
     let Some(first) = files.first() else {
         return Err(invalid!("{} holds no table; name some {EXTENSIONS} files", path.display()));
     };
-    let format = Format::of(&first.path)?;
-    if let Some(other) = files.iter().find(|file| Format::of(&file.path) != Ok(format)) {
+    let format = Format::of(&first.path).ok();
+    if let Some(other) = files.iter().find(|file| Format::of(&file.path).ok() != format) {
         return Err(invalid!("{first} and {other} have different formats; move one of them away"));
     }
-    check_none_is_unpacked(&files)?;
-    Ok((format, files))
+    check_none_is_a_copy(&files)?;
+    Ok(files)
 }
 
-/// Refuses `a.csv.gz` beside `a.csv`. Their rows would count twice, and neither can be passed over,
-/// because one may have been edited. The `files` are sorted.
-fn check_none_is_unpacked(files: &[InputFile]) -> Result<()> {
-    for packed in files.iter().filter(|file| is_gzipped(&file.path)) {
-        let unpacked = packed.path.with_extension("");
-        if files.binary_search_by(|file| file.path.cmp(&unpacked)).is_ok() {
+/// Refuses two files whose names differ only in their endings, as `a.fit` and `a.fits.gz` do. Their
+/// rows would count twice, and neither can be passed over, because one may have been edited.
+fn check_none_is_a_copy(files: &[InputFile]) -> Result<()> {
+    let mut by_stem = HashMap::new();
+    for file in files {
+        let unpacked =
+            if is_gzipped(&file.path) { file.path.with_extension("") } else { file.path.clone() };
+        if let Some(other) = by_stem.insert(unpacked.with_extension(""), file) {
             return Err(invalid!(
-                "{} seems to be unpacked from {packed}, so its rows would be read twice; move one \
-                 of them away, or name only one kind with a pattern such as '**/*.gz'",
-                unpacked.display()
+                "{other} and {file} seem to be copies of one table, so its rows would be read twice; \
+                 move one of them away, rename it if it is another table, or name only one kind \
+                 with a pattern such as '**/*.gz'"
             ));
         }
     }
@@ -215,8 +226,9 @@ fn in_bucket(address: &str) -> Result<Vec<InputFile>> {
     let wildcard = first_wildcard(&bucket, key)?;
     // Some buckets may be read but not listed.
     if wildcard.is_none()
-        && Format::of(Path::new(key)).is_ok()
+        && is_named_as_table(Path::new(key))
         && let Some(object) = bucket.object(key)?
+        && (object.size_bytes() > 0 || bucket.list(key)?.is_empty())
     {
         return Ok(vec![file(key, object)]);
     }
@@ -224,7 +236,7 @@ fn in_bucket(address: &str) -> Result<Vec<InputFile>> {
     let steps =
         wildcard.map(|_| Steps::parse(&key[folder.len()..])).transpose()?.unwrap_or_default();
     let (root, objects) = (PathBuf::from(format!("s3://{name}/{folder}")), bucket.list(folder)?);
-    let listed = |object: &Object| file(object.key(), object.clone());
+    let listed = |(key, object): &(String, Object)| file(key, object.clone());
     let mut copies = HashSet::new();
     for file in objects.iter().map(listed) {
         let is_properties = CATALOG_PROPERTIES.iter().any(|name| file.path.ends_with(name));

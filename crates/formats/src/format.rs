@@ -3,7 +3,6 @@
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
-use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -12,9 +11,6 @@ use flate2::write::GzEncoder;
 use skyweave_error::{Error, Result, invalid};
 
 use crate::decimals::check_fit_doubles;
-use crate::input::InputFile;
-use crate::sequential::Sequential;
-use crate::source::Source;
 use crate::{csv, ecsv, fits, parquet, votable};
 
 /// A way of keeping a table in a file. All but Parquet may be gzipped as well.
@@ -46,19 +42,6 @@ impl Format {
                 path.display()
             )),
         }
-    }
-
-    pub(crate) fn open(self, files: Vec<InputFile>) -> Result<Arc<dyn Source>> {
-        Ok(match self {
-            Self::Parquet => Arc::new(parquet::Files::open(files)?),
-            // The Gaia archive gives its ECSV files the names of CSV.
-            Self::Csv if csv::Sheet::open(files[0].clone())?.layout.declared.is_none() => {
-                Arc::new(csv::Files::open(files)?)
-            }
-            Self::Csv | Self::Ecsv => Arc::new(Sequential::<ecsv::Part>::open(files)?),
-            Self::Fits => Arc::new(Sequential::<fits::Part>::open(files)?),
-            Self::VoTable => Arc::new(Sequential::<votable::Part>::open(files)?),
-        })
     }
 
     /// Writes to `file`, which will be known as `path`.

@@ -1,4 +1,4 @@
-//! One file of a table, on a disk, in a bucket or in memory, which must not change once it has been found.
+//! One file of a table, on a disk, on a server or in memory, which must not change once it has been found.
 
 use std::fmt;
 use std::fs::{File, Metadata};
@@ -6,16 +6,19 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use flate2::read::MultiGzDecoder;
 use skyweave_error::{Error, Result, invalid};
+use tempfile::TempPath;
 
-use crate::bucket::Object;
+use crate::Opening;
+use crate::bucket::{Bucket, Object};
 use crate::format::is_gzipped;
 use crate::partitions::Partition;
+use crate::web::{self, Found};
 
 /// A file as it was when its table was opened. No descriptor is kept, because a folder may hold
 /// more files than a process may have open.
@@ -26,6 +29,10 @@ pub(crate) struct InputFile {
     /// Which extension of a FITS file is meant, if it has several tables.
     extension: Option<usize>,
     place: Place,
+    pub(crate) opening: Arc<Opening>,
+    is_gzipped: Arc<OnceLock<bool>>,
+    /// Keeps the copy on the disk, if the file had to be downloaded whole.
+    _copy: Option<Arc<TempPath>>,
     /// Set once nobody waits for its table to be opened any more.
     is_abandoned: Arc<AtomicBool>,
 }
@@ -37,14 +44,55 @@ enum Place {
         absolute: PathBuf,
         found: Metadata,
     },
-    Bucket(Object),
+    Remote(Object),
     Memory(Bytes),
 }
 
 /// What a file holds, from its start.
 pub(crate) type Contents = Box<dyn Read + Send>;
 
+/// Whether `path` is the address of something on a web server.
+pub(crate) fn is_on_web(path: &Path) -> bool {
+    ["http://", "https://"].iter().any(|scheme| path.to_string_lossy().starts_with(scheme))
+}
+
 impl InputFile {
+    /// The one file at a path or an address, unless there is none.
+    pub(crate) fn at(path: &Path) -> Result<Option<Self>> {
+        let text = path.to_string_lossy();
+        let found = if let Some(address) = text.strip_prefix("s3://") {
+            let (name, key) = address.split_once('/').unwrap_or((address, ""));
+            let key =
+                Vec::from_iter(key.split('/').filter(|step| !["", "."].contains(step))).join("/");
+            let file = |object| Self::in_bucket(format!("s3://{name}/{key}"), object);
+            Bucket::named(name)?.object(&key).map(|object| object.map(file))
+        } else if is_on_web(path) {
+            Self::on_web(&text)
+        } else {
+            let found = look_at(path)?.filter(Metadata::is_file);
+            found.map(|found| Self::on_disk(path.to_owned(), found)).transpose()
+        };
+        match found {
+            // This is how S3 says that a key is missing to those who may not list the whole bucket.
+            Err(Error::Denied(_)) => Ok(None),
+            found => found,
+        }
+    }
+
+    pub(crate) fn on_web(address: &str) -> Result<Option<Self>> {
+        let file = |found| match found {
+            Found::InParts(file) => {
+                Ok(Self::new(address.into(), Place::Remote(Object::OnWeb(file))))
+            }
+            Found::Copied(copy) => {
+                let found = copy.metadata().map_err(|cause| unreadable(&copy, &cause))?;
+                let place = Place::Disk { absolute: copy.to_path_buf(), found };
+                Ok(Self { _copy: Some(Arc::new(copy)), ..Self::new(address.into(), place) })
+            }
+        };
+        web::find(address)?.map(file).transpose()
+    }
+
     pub(crate) fn on_disk(path: PathBuf, found: Metadata) -> Result<Self> {
         if !found.is_file() {
             return Err(invalid!("{} is not a regular file; save it as one", path.display()));
@@ -54,7 +102,7 @@ impl InputFile {
     }
 
     pub(crate) fn in_bucket(address: String, object: Object) -> Self {
-        Self::new(address.into(), Place::Bucket(object))
+        Self::new(address.into(), Place::Remote(object))
     }
 
     /// Bytes that can be read only from start to end, and that messages call `name`.
@@ -63,12 +111,13 @@ impl InputFile {
     }
 
     fn new(path: PathBuf, place: Place) -> Self {
-        Self { path, partition: Vec::new(), extension: None, place, is_abandoned: Arc::default() }
+        let (partition, extension, opening, is_gzipped, _copy, is_abandoned) = Default::default();
+        Self { path, partition, extension, place, opening, is_gzipped, _copy, is_abandoned }
     }
 
-    /// The same file, which cannot be read any further once `is_abandoned` is set.
-    pub(crate) fn until(self, is_abandoned: &Arc<AtomicBool>) -> Self {
-        Self { is_abandoned: is_abandoned.clone(), ..self }
+    /// The same file with its caller's choices. It cannot be read once `is_abandoned` is set.
+    pub(crate) fn opened(self, opening: &Arc<Opening>, is_abandoned: &Arc<AtomicBool>) -> Self {
+        Self { opening: opening.clone(), is_abandoned: is_abandoned.clone(), ..self }
     }
 
     fn check_wanted(&self) -> Result<()> {
@@ -86,7 +135,31 @@ impl InputFile {
         Self { extension: Some(number), ..self.clone() }
     }
 
-    /// The contents, decompressed if the name ends in `.gz`. Only a reader that goes on to their
+    /// Its name does not tell, for archives and browsers pack and unpack files without renaming them.
+    pub(crate) fn is_gzipped(&self) -> Result<bool> {
+        const SIGN: &[u8] = b"\x1f\x8b";
+        if let Some(&known) = self.is_gzipped.get() {
+            return Ok(known);
+        } else if matches!(self.place, Place::Memory(_)) {
+            // An upload is bounded by its own size, and would not be once unpacked.
+            return Ok(false);
+        }
+        let mut first = Vec::new();
+        let read = self.stored_from(0)?.take(SIGN.len() as u64).read_to_end(&mut first);
+        let is_too_short = read.map_err(|cause| self.unreadable(&cause))? < SIGN.len();
+        Ok(*self
+            .is_gzipped
+            .get_or_init(|| first == SIGN || (is_too_short && is_gzipped(&self.path))))
+    }
+
+    /// The first `bytes` of the contents, or all of them if they are fewer.
+    pub(crate) fn head(&self, bytes: usize) -> Result<Vec<u8>> {
+        let mut head = Vec::new();
+        let read = self.contents()?.take(bytes as u64).read_to_end(&mut head);
+        read.map(|_| head).map_err(|cause| self.unreadable(&cause))
+    }
+
+    /// The contents, decompressed if they are gzipped. Only a reader that goes on to their
     /// end has had them checked.
     pub(crate) fn contents(&self) -> Result<Contents> {
         self.contents_from(0)
@@ -94,7 +167,7 @@ impl InputFile {
 
     /// The contents after their first `offset` bytes, which they must have.
     pub(crate) fn contents_from(&self, offset: u64) -> Result<Contents> {
-        if !is_gzipped(&self.path) {
+        if !self.is_gzipped()? {
             return self.stored_from(offset);
         }
         let mut contents: Contents = Box::new(MultiGzDecoder::new(self.stored_from(0)?));
@@ -113,7 +186,7 @@ impl InputFile {
 
     fn stored_from(&self, offset: u64) -> Result<Contents> {
         let rest_bytes = self.size_bytes().checked_sub(offset).ok_or_else(|| self.cut_short())?;
-        if let Place::Bucket(object) = &self.place {
+        if let Place::Remote(object) = &self.place {
             return Ok(Box::new(WhileWanted(self.clone(), object.reader(offset))));
         } else if let Place::Memory(bytes) = &self.place {
             return Ok(Box::new(io::Cursor::new(bytes.slice(offset as usize..))));
@@ -133,7 +206,7 @@ impl InputFile {
                 let file = File::open(absolute).map_err(failed)?;
                 self.check_unchanged().map(|()| file)
             }
-            Place::Bucket(object) => {
+            Place::Remote(object) => {
                 let no_room = |cause| Error::writing(&std::env::temp_dir(), &cause);
                 let copy = tempfile::tempfile().map_err(no_room)?;
                 copy.set_len(object.size_bytes()).map_err(no_room)?;
@@ -170,7 +243,7 @@ impl InputFile {
     pub(crate) fn size_bytes(&self) -> u64 {
         match &self.place {
             Place::Disk { found, .. } => found.len(),
-            Place::Bucket(object) => object.size_bytes(),
+            Place::Remote(object) => object.size_bytes(),
             Place::Memory(bytes) => bytes.len() as u64,
         }
     }

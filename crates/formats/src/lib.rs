@@ -1,10 +1,12 @@
 //! Reads and writes tables as Parquet, FITS, VOTable, ECSV and CSV, in order and in bounded memory.
+//! It also reads Avro, and the text tables of IPAC, CDS and SExtractor.
 //!
 //! A [`Table`] is rows that a caller hands over, wherever they are. [`write_file`] and
 //! [`write_csv`] hand rows back. Threads belong to one call or one iterator and end with it, so
 //! all of this works in a forked child.
 
 mod astropy;
+mod avro;
 mod batch;
 mod blanks;
 mod bucket;
@@ -12,15 +14,20 @@ mod columns;
 mod csv;
 mod decimals;
 mod degrees;
+mod derived;
 mod ecsv;
 mod files;
 mod fits;
+mod fixed;
 mod format;
 mod frames;
 mod hats;
 mod input;
+mod kind;
 mod lent;
 mod notes;
+mod one_order;
+mod opening;
 mod output;
 mod packed;
 mod pandas;
@@ -28,6 +35,7 @@ mod parallel;
 mod parquet;
 mod partitions;
 mod pattern;
+mod positions;
 mod printed;
 mod recipe;
 mod sequential;
@@ -37,12 +45,17 @@ mod table;
 mod text;
 mod vizier;
 pub mod votable;
+mod web;
 
 pub use batch::Batches;
 pub use csv::{csv_header, csv_rows, read_csv};
+pub use fits::read_moc;
 pub use format::Format;
 pub use frames::mark_frame;
 pub use hats::{HatsCatalog, HatsCollection, RowsByCell};
+pub use kind::is_named_as_table;
 pub use notes::noted_columns;
+pub use opening::{NullValue, Opening};
 pub use output::{is_closed_pipe, write_csv, write_file, write_file_while};
+pub use positions::valid_positions;
 pub use table::Table;

@@ -12,6 +12,20 @@ use skyweave_error::{Error, Result, invalid};
 use crate::batch::{Batches, assemble};
 use crate::columns::FileColumns;
 
+/// The key of a field's metadata with which Python says why it could not convert that column.
+const REFUSAL: &str = "skyweave.refusal";
+
+/// Why a column of a text file that looks like numbers may be meant as text.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Doubt {
+    /// As numbers, its values lose some leading zeros.
+    Zeros,
+    /// As integers, they lose a `+`.
+    Plus,
+    /// A few of them are no numbers, so it is refused unless it is asked for as text.
+    Strays,
+}
+
 pub(crate) trait Source: Send + Sync {
     fn schema(&self) -> SchemaRef;
 
@@ -39,9 +53,9 @@ pub(crate) trait Source: Send + Sync {
         None
     }
 
-    /// Whether this column was guessed to hold numbers, and so has lost some leading zeros.
-    fn drops_zeros_of(&self, _name: &str) -> bool {
-        false
+    /// Why the guess of this column's type might be wrong, if it might.
+    fn doubt_about(&self, _name: &str) -> Option<Doubt> {
+        None
     }
 
     /// The same text files as earlier releases parsed them, if that may differ.
@@ -81,6 +95,11 @@ impl Selection {
 
     /// Selects from a batch that a caller claims has the schema `whole`.
     pub(crate) fn take(&self, batch: &RecordBatch, whole: &SchemaRef) -> Result<RecordBatch> {
+        if let Some(refusal) =
+            self.columns.iter().find_map(|&at| whole.field(at).metadata().get(REFUSAL))
+        {
+            return Err(invalid!("{refusal}"));
+        }
         let (found, batch) = (batch.schema_ref(), conform(batch, whole)?);
         for (found, declared) in found.fields().iter().zip(whole.fields()) {
             if let Some([new, known]) = clashing_units(found, declared) {

@@ -1,23 +1,26 @@
 //! Rows that a caller hands over, whether in files, in memory or in a stream.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use arrow::array::{RecordBatch, RecordBatchReader};
-use arrow::datatypes::SchemaRef;
+use arrow::array::{BooleanArray, RecordBatch, RecordBatchReader};
+use arrow::datatypes::{FieldRef, SchemaRef};
 use parking_lot::Mutex;
 use skyweave_batch::Stated;
 use skyweave_error::{Error, Result, invalid};
 
 use crate::batch::{Batches, bounded};
 use crate::degrees::InDegrees;
+use crate::derived::{Derived, Kept, Rule};
 use crate::hats::HatsCatalog;
 use crate::input::InputFile;
 use crate::notes::AsNoted;
-use crate::source::{Generated, Memory, Selection, Source, Stream};
-use crate::{files, lent, spool};
+use crate::one_order::InOneOrder;
+use crate::source::{Doubt, Generated, Memory, Selection, Source, Stream};
+use crate::{Opening, files, kind, lent, spool};
 
 /// Rows that a caller hands over: files, batches in memory, or a stream. Cheap to clone.
 #[derive(Clone)]
@@ -27,6 +30,8 @@ pub struct Table {
     hats: Option<Arc<HatsCatalog>>,
     origin: Arc<Origin>,
     is_lent: bool,
+    /// Whether its position was made from sexagesimal values, which used up any stated unit.
+    pub(crate) has_parsed_position: bool,
 }
 
 /// Where a table's rows are read from. It is empty for a table that is not in files.
@@ -40,19 +45,25 @@ struct Origin {
 
 impl Table {
     /// A file, or the files under a folder or of a shell's pattern in the order of their paths, on
-    /// a disk or at `s3://bucket/key`. A server must never call this with a user's path. Names
+    /// a disk or at `s3://bucket/key`, or one file or HATS catalog on the web.
+    /// A server must never call this with a user's path. Names
     /// that start with `.` or `_` are skipped, as are documents and checksums. Any other file of an
     /// unknown kind is refused. Columns are matched by name, and a folder `band=g` adds one.
     ///
     /// This reads the headers or footers of files, but the whole of CSV files to find their types.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
-        Self::open_until(path, &Arc::default())
+        Self::open_until(path, Opening::default(), &Arc::default())
     }
 
-    /// The same, but it stops reading and fails once another thread sets `is_abandoned`.
-    pub fn open_until(path: impl AsRef<Path>, is_abandoned: &Arc<AtomicBool>) -> Result<Self> {
+    /// The same, with some choices. It stops reading and fails once another thread sets `is_abandoned`.
+    pub fn open_until(
+        path: impl AsRef<Path>,
+        opening: Opening,
+        is_abandoned: &Arc<AtomicBool>,
+    ) -> Result<Self> {
+        let opening = Arc::new(opening);
         let watched = |files: Vec<InputFile>| {
-            Vec::from_iter(files.into_iter().map(|file| file.until(is_abandoned)))
+            Vec::from_iter(files.into_iter().map(|file| file.opened(&opening, is_abandoned)))
         };
         let hats = HatsCatalog::find(path.as_ref())?;
         let (source, files) = match &hats {
@@ -61,16 +72,21 @@ impl Table {
                 (hats.open(files.clone())?, files)
             }
             None => {
-                let (format, files) = files::find(path.as_ref())?;
-                let files = watched(files);
-                (format.open(files.clone())?, files)
+                let files = watched(files::find(path.as_ref())?);
+                (kind::open(files.clone())?, files)
             }
         };
         let hats = hats.map_or_else(|| HatsCatalog::around(&files), |hats| Ok(Some(hats)))?;
-        let has_guessed_types = source.with_text_in(&[]).is_some();
+        // A store may turn guessed integers into text, which would not bring back their `+`.
+        let drops_plus = |field: &FieldRef| source.doubt_about(field.name()) == Some(Doubt::Plus);
+        let has_guessed_types =
+            source.with_text_in(&[]).is_some() && !source.schema().fields().iter().any(drops_plus);
         let origin =
             Arc::new(Origin { place: path.as_ref().canonicalize().ok(), files, has_guessed_types });
-        Ok(Self { hats: hats.map(Arc::new), origin, ..Self::whole(source) })
+        let table = Self { hats: hats.map(Arc::new), origin, ..Self::whole(source) };
+        let as_text = Vec::from_iter(opening.as_text.iter().map(String::as_str));
+        table.select(&as_text)?;
+        table.with_text_in(&as_text)?.with_nulls(&opening.nulls)
     }
 
     /// Batches in memory. One that doesn't fit `schema` is an error when it is read.
@@ -101,6 +117,7 @@ impl Table {
             hats: None,
             origin: Arc::default(),
             is_lent: false,
+            has_parsed_position: false,
         }
     }
 
@@ -208,11 +225,51 @@ impl Table {
         Ok(Self { selection, ..self.clone() })
     }
 
+    /// The same table, in which each of the `rules` replaces one of its columns or else adds one.
+    pub(crate) fn deriving(&self, rules: Vec<(Option<usize>, Rule)>) -> Result<Self> {
+        if rules.is_empty() {
+            return Ok(self.clone());
+        }
+        let (mut columns, mut placed) = (self.selection.columns.clone(), BTreeMap::new());
+        let mut free_places = self.source.schema().fields().len()..;
+        for (replaced, mut rule) in rules {
+            rule.needs.iter_mut().for_each(|column| *column = columns[*column]);
+            if replaced.is_none() {
+                columns.extend(free_places.next());
+            }
+            placed.insert(columns[replaced.unwrap_or(columns.len() - 1)], rule);
+        }
+        let source = Arc::new(Derived::new(self.source.clone(), Arc::new(placed)));
+        Ok(Self { selection: Selection::of(&source.schema(), columns)?, source, ..self.clone() })
+    }
+
+    /// Only the rows that `keep` chooses by these `columns`, of which there are so many `rows` if
+    /// that is known. The table must be one that can be read again.
+    pub fn keeping(
+        &self,
+        columns: &[&str],
+        rows: Option<u64>,
+        keep: impl Fn(&RecordBatch) -> Result<BooleanArray> + Send + Sync + 'static,
+    ) -> Result<Self> {
+        let (source, needs) = (self.source.clone(), self.select(columns)?.selection.columns);
+        Ok(Self {
+            source: Arc::new(Kept { source, needs, keep: Arc::new(keep), rows }),
+            ..self.clone()
+        })
+    }
+
+    /// The same rows in an order that depends only on their values.
+    pub fn in_one_order(self) -> Result<Self> {
+        let table = self.repeatable()?;
+        Ok(Self { source: Arc::new(InOneOrder(table.source)), ..table })
+    }
+
     /// The same table, with each of these columns converted to degrees if it is in another unit of
     /// angle. A column in a unit that is not known is left as it is. What is `stated` overrules
     /// what the table declares, and needs the columns to be RA and declination, in that order.
     pub fn with_degrees_in(&self, columns: &[usize], stated: Stated) -> Result<Self> {
         let columns: Vec<_> = columns.iter().map(|&at| self.selection.columns[at]).collect();
+        let stated = Stated { unit: stated.unit.filter(|_| !self.has_parsed_position), ..stated };
         let source = Arc::new(InDegrees::new(self.source.clone(), &columns, stated)?);
         let selection = Selection::of(&source.schema(), self.selection.columns.clone())?;
         Ok(Self { source, selection, ..self.clone() })
@@ -229,19 +286,18 @@ impl Table {
 
     /// The same table, but if it is CSV, any leading zeros of the ids in this column are kept.
     pub fn with_ids_in(self, name: Option<&str>) -> Result<Self> {
-        match name.filter(|name| self.source.drops_zeros_of(name)) {
+        let needs_text =
+            |name: &&str| self.source.doubt_about(name).is_some_and(|of| of != Doubt::Plus);
+        match name.filter(needs_text) {
             Some(name) => self.with_text_in(&[name]),
             None => Ok(self),
         }
     }
 
-    /// The columns of a CSV table that are read as numbers, and so lose their leading zeros.
+    /// The columns of a CSV table that look like numbers, but must be read as text to keep their spelling.
     pub fn padded_columns(&self) -> Vec<&str> {
-        let fields = self.selection.schema.fields().iter().filter(|of| of.data_type().is_numeric());
-        fields
-            .map(|of| of.name().as_str())
-            .filter(|name| self.source.drops_zeros_of(name))
-            .collect()
+        let names = self.selection.schema.fields().iter().map(|field| field.name().as_str());
+        names.filter(|name| self.source.doubt_about(name).is_some()).collect()
     }
 
     /// Whether its files declare no types, so that those were guessed from the values.

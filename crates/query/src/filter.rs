@@ -56,19 +56,7 @@ impl Filter {
         sides: &[(Side, &Layout)],
         stop: &CancellationToken,
     ) -> Result<Vec<(Side, Self)>> {
-        let parsed = SESSION.sql_to_expr_with_alias(
-            &grammar::restrict(&condition.sql)?,
-            &SESSION.config_options().sql_parser.dialect,
-        );
-        let mut terms = match parsed.map_err(|cause| unusable(&condition.sql, &cause))? {
-            ExprWithAlias { expr, alias: None } => vec![expr],
-            _ => {
-                return Err(invalid!(
-                    "the condition '{}' ends in a stray word; write it as SQL",
-                    condition.sql
-                ));
-            }
-        };
+        let terms = terms_of(condition)?;
         let check = |part: &Sql| {
             let name = match part {
                 Sql::Identifier(name) => Some(name),
@@ -83,35 +71,26 @@ impl Filter {
         let sides =
             sides.iter().filter(|(side, _)| condition.side.is_none_or(|only| only == *side));
         let mut filters = Vec::new();
-        while let Some(term) = terms.pop() {
-            match term {
-                Sql::BinaryOp { left, op: BinaryOperator::And, right } => {
-                    terms.extend([*right, *left])
-                }
-                Sql::Nested(inner) => terms.push(*inner),
-                term => {
-                    let mut fitting = Vec::new();
-                    for &(side, layout) in sides.clone() {
-                        fitting.extend(
-                            Self::on_side(&term, side, layout, stop)?.map(|filter| (side, filter)),
-                        );
-                    }
-                    // `right.mag` is the right side's, even if the left has a struct called `right`.
-                    if fitting.iter().any(|(side, _)| names_side(&term, *side)) {
-                        fitting.retain(|(side, _)| names_side(&term, *side));
-                    }
-                    let named = sides.clone().filter(|(side, _)| names_side(&term, *side));
-                    if fitting.is_empty() || named.count() > 1 {
-                        let columns = sides
-                            .map(|(side, layout)| format!("{side}: {}", layout.column_names()));
-                        return Err(invalid!(
-                            "the condition '{term}' needs columns that no one side has; use those of a single side ({})",
-                            columns.collect::<Vec<_>>().join("; ")
-                        ));
-                    }
-                    filters.append(&mut fitting);
-                }
+        for term in terms {
+            let mut fitting = Vec::new();
+            for &(side, layout) in sides.clone() {
+                fitting
+                    .extend(Self::on_side(&term, side, layout, stop)?.map(|filter| (side, filter)));
             }
+            // `right.mag` is the right side's, even if the left has a struct called `right`.
+            if fitting.iter().any(|(side, _)| names_side(&term, *side)) {
+                fitting.retain(|(side, _)| names_side(&term, *side));
+            }
+            let named = sides.clone().filter(|(side, _)| names_side(&term, *side));
+            if fitting.is_empty() || named.count() > 1 {
+                let columns =
+                    sides.map(|(side, layout)| format!("{side}: {}", layout.column_names()));
+                return Err(invalid!(
+                    "the condition '{term}' needs columns that no one side has; use those of a single side ({})",
+                    columns.collect::<Vec<_>>().join("; ")
+                ));
+            }
+            filters.append(&mut fitting);
         }
         Ok(filters)
     }
@@ -133,7 +112,7 @@ impl Filter {
     }
 
     /// The filter for `term`, or none if this side lacks one of its columns.
-    fn on_side(
+    pub(crate) fn on_side(
         term: &Sql,
         side: Side,
         layout: &Layout,
@@ -217,13 +196,13 @@ impl Filter {
         Ok(Cost::of_row(&self.test, &self.batch(columns, rows)?).times(rows).steps)
     }
 
-    fn batch(&self, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+    pub(crate) fn batch(&self, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
         RecordBatch::try_new_with_options(self.schema.clone(), columns, &options)
             .map_err(Error::internal)
     }
 
-    fn narrow_slice(
+    pub(crate) fn narrow_slice(
         &self,
         rows: &RecordBatch,
         shown: Option<&BooleanArray>,
@@ -243,6 +222,32 @@ impl Filter {
         }
         Ok(())
     }
+}
+
+/// The terms that `condition` joins with `AND`, in their order.
+pub(crate) fn terms_of(condition: &Condition) -> Result<Vec<Sql>> {
+    let parsed = SESSION.sql_to_expr_with_alias(
+        &grammar::restrict(&condition.sql)?,
+        &SESSION.config_options().sql_parser.dialect,
+    );
+    let mut terms = match parsed.map_err(|cause| unusable(&condition.sql, &cause))? {
+        ExprWithAlias { expr, alias: None } => vec![expr],
+        _ => {
+            return Err(invalid!(
+                "the condition '{}' ends in a stray word; write it as SQL",
+                condition.sql
+            ));
+        }
+    };
+    let mut found = Vec::new();
+    while let Some(term) = terms.pop() {
+        match term {
+            Sql::BinaryOp { left, op: BinaryOperator::And, right } => terms.extend([*right, *left]),
+            Sql::Nested(inner) => terms.push(*inner),
+            term => found.push(term),
+        }
+    }
+    Ok(found)
 }
 
 /// Whether a name in `term` has that of `side` in front, as `right.mag` has.

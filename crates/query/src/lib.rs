@@ -25,6 +25,7 @@ mod pushdown;
 mod query;
 mod question;
 mod schedule;
+mod screen;
 mod sieve;
 mod sort_keys;
 mod task;

@@ -46,6 +46,13 @@ impl Region {
     }
 
     #[staticmethod]
+    fn ranges_in_file(python: Python<'_>, path: std::path::PathBuf) -> PyResult<Vec<(Key, Key)>> {
+        let ranges =
+            python.detach(|| guarded(|| skyweave_formats::read_moc(&path))).map_err(raise)?;
+        Ok(ranges.into_iter().map(|keys| (keys.start, keys.end)).collect())
+    }
+
+    #[staticmethod]
     fn moc_of_cells(order: u8, cells: Vec<u64>) -> PyResult<Self> {
         let ranges = cells.into_iter().map(|index| Ok(Cell::new(order, index)?.keys()));
         Self::checked(|| client::Region::moc(ranges.collect::<Result<Vec<_>>>()?))

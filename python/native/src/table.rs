@@ -12,35 +12,49 @@ use arrow::error::ArrowError;
 use arrow_pyarrow::{IntoPyArrow, PyArrowType};
 use pyo3::prelude::*;
 use skyweave_batch::{Intake, OTHER_FRAME, Purpose, degrees_per_unit};
-use skyweave_client::{self as client, ColumnNames, Input, Radius, Stated};
+use skyweave_client::{
+    self as client, ColumnNames, Input, NullValue, Opening, Radius, Stated, on_own_thread,
+};
 use skyweave_formats::{mark_frame, noted_columns};
 
 use crate::batch::Batch;
 use crate::call::{Waiter, guarded, raise};
 
-/// The columns of ids, RA and declination, and the positions' unit and frame, where the caller gave them.
-#[derive(FromPyObject)]
-pub(crate) struct Names(
-    Option<String>,
-    Option<String>,
-    Option<String>,
-    Option<String>,
-    Option<String>,
-);
+/// From a `skyweave._tables.Names`.
+#[derive(Default, FromPyObject)]
+pub(crate) struct Names {
+    id: Option<String>,
+    ra: Option<String>,
+    dec: Option<String>,
+    unit: Option<String>,
+    frame: Option<String>,
+    hdu: Option<String>,
+    null: Option<Vec<(Option<String>, String)>>,
+    as_text: Option<Vec<String>>,
+}
 
 impl From<Names> for ColumnNames {
-    fn from(Names(id, ra, dec, ..): Names) -> Self {
+    fn from(Names { id, ra, dec, .. }: Names) -> Self {
         Self { id, ra, dec }
     }
 }
 
 impl Names {
     fn stated(&self) -> PyResult<Stated> {
-        let Self(.., unit, frame) = self;
         Ok(Stated {
-            unit: unit.as_deref().map(str::parse).transpose().map_err(raise)?,
-            frame: frame.as_deref().map(str::parse).transpose().map_err(raise)?,
+            unit: self.unit.as_deref().map(str::parse).transpose().map_err(raise)?,
+            frame: self.frame.as_deref().map(str::parse).transpose().map_err(raise)?,
         })
+    }
+
+    fn opening(&self) -> Opening {
+        let nulls =
+            self.null.iter().flatten().cloned().map(|(column, text)| NullValue { column, text });
+        Opening {
+            hdu: self.hdu.clone(),
+            nulls: nulls.collect(),
+            as_text: self.as_text.clone().unwrap_or_default(),
+        }
     }
 }
 
@@ -52,16 +66,20 @@ pub(crate) struct Table(pub(crate) Input);
 impl Table {
     #[staticmethod]
     fn of_path(python: Python<'_>, path: PathBuf, names: Names, waiter: Waiter) -> PyResult<Self> {
-        let stated = names.stated()?;
-        let open = || Input::stated(client::open_table(path, waiter.call())?, names.into(), stated);
-        waiter.wait(python, open).map(Self)
+        let table =
+            waiter.wait(python, || client::open_table(path, names.opening(), waiter.call()))?;
+        Ok(Self(Input { table, names: names.into() }))
     }
 
     #[staticmethod]
-    fn of_memory(schema: PyArrowType<Schema>, batches: Vec<Batch>, names: Names) -> PyResult<Self> {
+    fn of_memory(
+        schema: PyArrowType<Schema>,
+        batches: Vec<Batch>,
+        names: Option<Names>,
+    ) -> PyResult<Self> {
         let (schema, batches) =
             (Arc::new(schema.0), batches.into_iter().map(|batch| batch.0).collect());
-        Self::of_arrow(client::Table::from_batches(schema, batches), names)
+        Self::of_arrow(client::Table::from_batches(schema, batches), names.unwrap_or_default())
     }
 
     /// A stream of whatever is then sent to the feed.
@@ -75,6 +93,63 @@ impl Table {
         });
         let reader = Box::new(RecordBatchIterator::new(batches, Arc::new(schema.0)));
         Ok((Self::of_arrow(client::Table::from_stream(reader), names)?, Feed(Some(sender))))
+    }
+
+    /// Whether [`Self::with_plain_roles`] may have anything to do.
+    fn needs_known_roles(&self) -> bool {
+        self.0.table.needs_known_roles(&self.0.names)
+    }
+
+    /// The same table with ordinary columns for its id and position, and their names.
+    fn with_plain_roles(
+        &self,
+        python: Python<'_>,
+        names: Names,
+        known: Option<[String; 3]>,
+        may_lack: bool,
+        waiter: Waiter,
+    ) -> PyResult<(Self, [Option<String>; 3])> {
+        let (unit, table) = (names.stated()?.unit, self.0.table.clone());
+        let known = known.as_ref().map(|all| all.each_ref().map(String::as_str));
+        let names = table.roles_in_catalog(names.into(), known);
+        let work = move || table.with_plain_roles(names, unit, may_lack);
+        let (table, names) =
+            waiter.wait(python, || on_own_thread("positions", waiter.call(), work))?;
+        let ColumnNames { id, ra, dec } = names.clone();
+        Ok((Self(Input { table, names }), [id, ra, dec]))
+    }
+
+    /// A table of files, with its position converted and its roles as the files and `names` give them.
+    fn as_stated(&self, names: Names) -> PyResult<Self> {
+        let stated = names.stated()?;
+        guarded(|| Input::stated(self.0.table.clone(), names.into(), stated))
+            .map(Self)
+            .map_err(raise)
+    }
+
+    /// The rows that have a valid position where `names` leads, and the number of the others.
+    fn without_invalid_rows(
+        &self,
+        python: Python<'_>,
+        names: Names,
+        is_matched: bool,
+        waiter: Waiter,
+    ) -> PyResult<(Self, u64)> {
+        let mut input = self.0.clone();
+        (input.names.ra, input.names.dec) =
+            (input.names.ra.or(names.ra), input.names.dec.or(names.dec));
+        let work = move || input.without_invalid_rows(is_matched);
+        let (input, skipped) =
+            waiter.wait(python, || on_own_thread("positions", waiter.call(), work))?;
+        Ok((Self(input), skipped))
+    }
+
+    /// The same rows in an order that depends only on their values.
+    fn in_one_order(&self, python: Python<'_>, waiter: Waiter) -> PyResult<Self> {
+        let Input { table, names } = self.0.clone();
+        let table = waiter
+            .wait(python, || on_own_thread("copy", waiter.call(), || table.in_one_order()))?;
+        Ok(Self(Input { table, names }))
     }
 
     /// The columns that `names` leads to as its positions, if they are in another unit than degrees.
@@ -117,7 +192,8 @@ impl Table {
 
 impl Table {
     fn of_arrow(table: client::Table, names: Names) -> PyResult<Self> {
-        let table = guarded(|| table.lent().as_noted()).map_err(raise)?;
+        let table = guarded(|| table.lent().as_noted()?.with_nulls(&names.opening().nulls))
+            .map_err(raise)?;
         Ok(Self(Input { table, names: names.into() }))
     }
 }

@@ -1,6 +1,14 @@
 //! Which columns of a file hold its ids and positions.
 
-use skyweave_client::{ColumnNames, Icrs, PositionUnit, Stated};
+use std::path::Path;
+
+use skyweave_client::{
+    Call, ColumnNames, Icrs, Input, Opening, PositionUnit, Stated, Table, on_own_thread,
+};
+use skyweave_error::Result;
+
+use super::ReadingOptions;
+use crate::terminal;
 
 #[derive(clap::Args)]
 #[command(
@@ -22,6 +30,13 @@ pub(crate) struct ColumnOptions {
     /// Give icrs if the positions are ICRS, though the file or their names say otherwise
     #[arg(long)]
     frame: Option<Icrs>,
+    #[command(flatten)]
+    pub(crate) reading: ReadingOptions,
+    // This lets a file with a few bad rows be used as it is. It is off because rows would be left
+    // out unasked. Turn it on once you know why they have no position. See journal/0182-rows-with-no-position.md.
+    /// Leave out the rows that have no valid position, and say how many they are
+    #[arg(long)]
+    skip_invalid: bool,
 }
 
 impl ColumnOptions {
@@ -30,6 +45,32 @@ impl ColumnOptions {
             || self.ra.is_some()
             || self.dec.is_some()
             || self.stated(Stated::default()).is_any()
+            || self.reading.with(Opening::default()) != Opening::default()
+    }
+
+    /// `table` with its position in degrees, and the number of rows that were left out for having none.
+    pub(crate) fn input(
+        &self,
+        (path, table): (&Path, Table),
+        (names, stated): (ColumnNames, Stated),
+        is_matched: bool,
+        call: Call,
+    ) -> Result<(Input, u64)> {
+        let skips = self.skip_invalid;
+        let (input, skipped) = on_own_thread("positions", call, move || {
+            let (table, names) = table.with_plain_roles(names, stated.unit, skips)?;
+            let input = Input::stated(table, names, stated)?;
+            match (skips, is_matched) {
+                (true, _) => input.without_invalid_rows(is_matched),
+                (false, true) => Ok((input.with_sound_ids()?, 0)),
+                (false, false) => Ok((input, 0)),
+            }
+        })?;
+        if skips {
+            let (path, rows) = (path.display(), terminal::rows(skipped));
+            terminal::note(format_args!("{path}: skipped {rows} with no valid position"));
+        }
+        Ok((input, skipped))
     }
 
     /// This unit and frame, but for any that `own` has.

@@ -1,7 +1,10 @@
 //! A region of the sky, for the engine and, from the same numbers, for the reference.
 
+use std::path::Path;
+
 use skyweave_client::{Angle, Position, Region};
 use skyweave_error::{Result, invalid};
+use skyweave_formats::read_moc;
 use skyweave_reference as reference;
 
 use super::values;
@@ -22,8 +25,8 @@ pub(crate) struct RegionOptions {
     #[arg(long, value_name = "RA,DEC,RA,DEC,...", allow_hyphen_values = true)]
     #[arg(value_parser = values::vertices)]
     polygon: Option<Box<[[f64; 2]]>>,
-    /// A multi-order coverage map, such as '3/10-12 4/200'
-    #[arg(long, value_name = "TEXT")]
+    /// A multi-order coverage map: a FITS file, or text such as '3/10-12 4/200'
+    #[arg(long, value_name = "MOC")]
     moc: Option<String>,
 }
 
@@ -38,7 +41,11 @@ impl RegionOptions {
             let vertices = vertices.iter().map(|&[ra, dec]| Position::new(ra, dec));
             Region::polygon(&vertices.collect::<Result<Vec<_>>>()?)
         });
-        let moc = self.moc.as_deref().map(Region::moc_from_text);
+        let moc = self.moc.as_deref().map(|given| match Path::new(given) {
+            // The text of a MOC has no point in it.
+            path if given.contains('.') || path.is_file() => Region::moc(read_moc(path)?),
+            _ => Region::moc_from_text(given),
+        });
         cone.or(rectangle).or(polygon).or(moc).transpose()
     }
 

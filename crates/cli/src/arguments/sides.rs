@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf, absolute};
 
 use skyweave_batch::Purpose;
 use skyweave_client::{
-    Icrs, Input, PositionUnit, Radius, Side, Sky, Source, Stated, Table, on_own_thread, open_table,
+    Icrs, NullValue, Opening, PositionUnit, Radius, Side, Sky, Source, Stated, Table, open_table,
 };
 use skyweave_error::{Result, invalid};
 use skyweave_formats::Format;
@@ -17,7 +17,7 @@ use crate::watch::Watch;
 
 #[derive(clap::Args)]
 pub(crate) struct SideOptions {
-    /// A file, a folder, a quoted pattern, an s3:// address, or a catalog of the store
+    /// A file, a folder, a quoted pattern, an s3:// or https:// address, or a catalog of the store
     #[arg(help_heading = None)]
     left: PathBuf,
     /// Likewise. The same as LEFT makes a self-match, which pairs no row with itself
@@ -40,6 +40,15 @@ pub(crate) struct SideOptions {
     /// As --frame, for LEFT only
     #[arg(long, value_name = "FRAME")]
     left_frame: Option<Icrs>,
+    /// As --hdu, for LEFT only
+    #[arg(long, value_name = "TABLE")]
+    left_hdu: Option<String>,
+    /// As --null, for LEFT only
+    #[arg(long, value_name = "[COLUMN=]VALUE", allow_hyphen_values = true)]
+    left_null: Vec<NullValue>,
+    /// As --as-text, for LEFT only
+    #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
+    left_as_text: Vec<String>,
     /// As --id, for RIGHT only
     #[arg(long, value_name = "COLUMN")]
     right_id: Option<String>,
@@ -55,6 +64,15 @@ pub(crate) struct SideOptions {
     /// As --frame, for RIGHT only
     #[arg(long, value_name = "FRAME")]
     right_frame: Option<Icrs>,
+    /// As --hdu, for RIGHT only
+    #[arg(long, value_name = "TABLE")]
+    right_hdu: Option<String>,
+    /// As --null, for RIGHT only
+    #[arg(long, value_name = "[COLUMN=]VALUE", allow_hyphen_values = true)]
+    right_null: Vec<NullValue>,
+    /// As --as-text, for RIGHT only
+    #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
+    right_as_text: Vec<String>,
 }
 
 /// Both sides, opened.
@@ -84,7 +102,7 @@ impl SideOptions {
         if files.is_empty() && self.both.is_given() {
             return Err(invalid!(
                 "both sides are catalogs, whose id, ra and dec are fixed; \
-                 leave out --id, --ra and --dec, and --unit and --frame"
+                 leave out --id, --ra and --dec, and the other options for files"
             ));
         }
         files.iter().for_each(InputFile::announce);
@@ -93,6 +111,14 @@ impl SideOptions {
             None => temporary_store(output).map(|(sky, folder)| (sky, Some(folder)))?,
         };
         Ok(Sides { sky, sources, files, _folder })
+    }
+
+    fn own_opening(&self, side: Side) -> Opening {
+        let (hdu, nulls, as_text) = match side {
+            Side::Left => (&self.left_hdu, &self.left_null, &self.left_as_text),
+            Side::Right => (&self.right_hdu, &self.right_null, &self.right_as_text),
+        };
+        Opening { hdu: hdu.clone(), nulls: nulls.clone(), as_text: as_text.clone() }
     }
 
     /// `opened` keeps the left side's table as it was before any conversion, for a self-match.
@@ -125,13 +151,26 @@ impl SideOptions {
                      leave out --{side}-unit and --{side}-frame"
                 ));
             }
+            if self.own_opening(side) != Opening::default() {
+                return Err(invalid!(
+                    "'{name}' is a catalog; leave out --{side}-hdu, --{side}-null and --{side}-as-text"
+                ));
+            }
             return Ok(Source::Catalog(name));
         }
-        let twin = files.first().filter(|left| is_same_file(&left.path, path));
-        let table = twin.and(opened.take()).map_or_else(|| open_table(path, watch.call()), Ok)?;
+        let [left_opening, opening] =
+            [Side::Left, side].map(|side| self.both.reading.with(self.own_opening(side)));
+        let twin = files
+            .first()
+            .filter(|left| is_same_file(&left.path, path) && left_opening.hdu == opening.hdu);
+        if twin.is_some() && left_opening != opening {
+            return Err(invalid!("both sides are one table; give --null and --as-text for both"));
+        }
+        let table =
+            twin.and(opened.take()).map_or_else(|| open_table(path, opening, watch.call()), Ok)?;
         *opened = Some(table.clone());
-        let input = Input::stated(table, self.both.names(own), self.both.stated(stated))?;
-        let input = on_own_thread("ids", watch.call(), || input.with_sound_ids())?;
+        let roles = (self.both.names(own), self.both.stated(stated));
+        let (input, _) = self.both.input((path, table), roles, true, watch.call())?;
         let file = InputFile::new(path, input, Purpose::Upload(Radius::USUAL_MARGIN))?;
         let (id, position) = file.columns();
         // One file with two sets of positions is two tables.

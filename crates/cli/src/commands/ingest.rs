@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use arrow::array::RecordBatch;
 use serde_json::{Map, Value, json};
 use skyweave_batch::Purpose;
-use skyweave_client::{Batch, Input, Match, MatchList, Matches, Part, Radius, Receipt, open_table};
+use skyweave_client::{Batch, Match, MatchList, Matches, Part, Radius, Receipt, open_table};
 use skyweave_error::{Error, Result, invalid};
 use skyweave_formats::write_file;
 
@@ -32,7 +32,7 @@ Examples:
 pub(crate) struct Ingest {
     /// The catalog, which its first batch creates
     catalog: String,
-    /// A Parquet, FITS, VOTable, ECSV or CSV file, a folder, a quoted pattern or an s3:// address
+    /// A file, a folder, a quoted pattern, or an s3:// or https:// address
     path: PathBuf,
     /// A name for the batch. Sending the same rows with the same key again adds nothing
     #[arg(long)]
@@ -68,15 +68,11 @@ impl Ingest {
         let matches = self.matches.iter().map(|text| self.match_of(text));
         let matches = matches.collect::<Result<MatchList>>()?;
         let unsent = |error| self.before_sending(error);
-        let table = open_table(&self.path, watch.call()).map_err(unsent)?;
-        let input = Input::stated(
-            table,
-            self.columns.names([&None; 3]),
-            self.columns.stated(Default::default()),
-        )?;
+        let opening = self.columns.reading.with(Default::default());
+        let table = open_table(&self.path, opening, watch.call()).map_err(unsent)?;
         if let Some(folder) = &self.output {
             let mut outputs = matches.iter().map(|wanted| pairs_file(folder, &wanted.name));
-            outputs.try_for_each(|output| input.table.check_not_overwritten_by(&output))?;
+            outputs.try_for_each(|output| table.check_not_overwritten_by(&output))?;
         }
         let sky = self.store.open_or_create().map_err(unsent)?;
         let catalogs = match sky.catalogs(watch.call()) {
@@ -88,6 +84,13 @@ impl Ingest {
             Some(catalog) => Purpose::Preview(&catalog.layout),
             None => Purpose::Create(Radius::USUAL_MARGIN),
         };
+        let mut names = self.columns.names([&None; 3]);
+        if let Purpose::Preview(layout) = purpose {
+            names = table.roles_in_catalog(names, layout.role_names());
+        }
+        let roles = (names, self.columns.stated(Default::default()));
+        let (input, skipped) =
+            self.columns.input((&self.path, table), roles, false, watch.call()).map_err(unsent)?;
         let file = InputFile::new(&self.path, input, purpose)?;
         file.announce();
 
@@ -127,6 +130,7 @@ impl Ingest {
             &self.catalog,
             &receipt,
             counts.as_deref().unwrap_or_default(),
+            skipped,
         ));
         let (rows, catalog, version) =
             (terminal::rows(receipt.rows), self.catalog, receipt.version);
@@ -187,7 +191,7 @@ fn count_of(batches: &[RecordBatch]) -> u64 {
 }
 
 /// `counts` has the number of pairs in each match, or is empty if reading or writing them failed.
-fn to_json(catalog: &str, receipt: &Receipt, counts: &[u64]) -> Value {
+fn to_json(catalog: &str, receipt: &Receipt, counts: &[u64], skipped: u64) -> Value {
     let pairs = receipt.matches.iter().enumerate().map(|(number, matches)| {
         let count = counts.get(number).copied().or(matches.batches.as_deref().map(count_of));
         (matches.wanted.name.clone(), count.into())
@@ -199,6 +203,7 @@ fn to_json(catalog: &str, receipt: &Receipt, counts: &[u64]) -> Value {
         "key": receipt.key,
         "version": receipt.version.0,
         "rows": receipt.rows,
+        "skipped": skipped,
         "parts_awaited": receipt.parts_awaited,
         "matches": pairs.collect::<Map<_, _>>(),
         "expired": receipt.has_expired,

@@ -7,7 +7,7 @@ use skyweave_client::{ColumnNames, Input, Statement, Version, on_own_thread, ope
 use skyweave_error::{Result, invalid};
 use skyweave_formats::Format;
 
-use crate::arguments::{OutputOptions, StoreOptions, temporary_store};
+use crate::arguments::{OutputOptions, ReadingOptions, StoreOptions, temporary_store};
 
 const EXAMPLES: &str = "\
 Files alone need no store, except to --save. Their temporary one is in TMPDIR, or else beside the output.
@@ -27,6 +27,8 @@ pub(crate) struct Sql {
     /// Let it call a file, a folder, a pattern or an s3:// address by this name. Nothing is stored
     #[arg(long = "table", value_name = "NAME=FILE", value_parser = named_file)]
     tables: Vec<(String, PathBuf)>,
+    #[command(flatten)]
+    reading: ReadingOptions,
     /// Ask the store as it was at this version
     #[arg(long, value_name = "VERSION")]
     at: Option<u64>,
@@ -43,7 +45,13 @@ impl Sql {
         let text = on_own_thread("statement", watch.call(), move || text_of(&given))?;
         output.map(Format::of).transpose()?;
         let open = |(name, path): &(String, PathBuf)| {
-            Ok((name.clone(), Input::new(open_table(path, watch.call())?, ColumnNames::default())?))
+            Ok((
+                name.clone(),
+                Input::new(
+                    open_table(path, self.reading.with(Default::default()), watch.call())?,
+                    ColumnNames::default(),
+                )?,
+            ))
         };
         let (uploads, inputs) = self.tables.iter().map(open).collect::<Result<_>>()?;
         let needs_store = self.tables.is_empty() || self.output.is_saved();

@@ -7,7 +7,7 @@ use std::iter;
 use memchr::memchr_iter;
 use skyweave_error::Result;
 
-use super::layout::{Layout, NOT_TEXT, flawed, loss_in, newlines};
+use super::layout::{Layout, NOT_TEXT, SUBSTITUTE, as_text, flawed, loss_in, newlines};
 use super::records::{Flaw, Records, is_rule, whole_records_bytes};
 use super::{delimiter_of, is_placeholder};
 use crate::input::{Contents, InputFile};
@@ -84,10 +84,10 @@ impl Sheet {
     /// The same records in blocks of at most so many. A flaw is left for [`parse`](Self::parse).
     pub(crate) fn divide(&self, block: Block, most_rows: usize) -> Vec<Block> {
         let is_long = block.most_rows() > most_rows;
-        let Some(text) = is_long.then(|| str::from_utf8(&block.text).ok()).flatten() else {
+        let Some(text) = is_long.then(|| as_text(&block.text)) else {
             return vec![block];
         };
-        let (mut records, mut fields) = (Records::new(text, self.layout.delimiter), Vec::new());
+        let (mut records, mut fields) = (Records::new(&text, self.layout.delimiter), Vec::new());
         let (mut blocks, mut start, mut first_line) = (Vec::new(), 0, block.first_line);
         while start < text.len() {
             let is_full = (0..most_rows).all(|_| records.next_into(&mut fields) == Ok(true));
@@ -99,16 +99,18 @@ impl Sheet {
     }
 
     /// Calls `visit` with the fields of each line of a block that may be a row, with whether it
-    /// may also be a comment, and with a way to find the line's number.
+    /// may also be a comment, and with a way to find the line's number. Only the fields at the
+    /// `used` positions need be text.
     pub(crate) fn parse(
         &self,
         block: &Block,
+        used: &[usize],
         mut visit: impl FnMut(&[Cow<str>], bool, &dyn Fn() -> u64) -> Result<()>,
     ) -> Result<()> {
         let bytes = &block.text;
         let line_at = |position: usize| block.first_line + newlines(&bytes[..position]);
-        let text = str::from_utf8(bytes)
-            .map_err(|cause| flawed(&self.file, line_at(cause.valid_up_to()), NOT_TEXT))?;
+        let text = as_text(bytes);
+        let (is_all_text, text) = (matches!(text, Cow::Borrowed(_)), &*text);
         let (mut records, mut fields) = (Records::new(text, self.layout.delimiter), Vec::new());
         records.reads_null_words = self.reads_null_words;
         loop {
@@ -140,6 +142,17 @@ impl Sheet {
                 };
                 let flaw = format!("has {found} fields where the header has {wanted}; {remedy}");
                 return Err(flawed(&self.file, line(), flaw));
+            }
+            if !is_all_text && used.iter().any(|&at| fields[at].contains(SUBSTITUTE)) {
+                return Err(flawed(&self.file, line(), NOT_TEXT));
+            }
+            // These must go before the types are guessed, for they may be words among numbers.
+            for null in &self.file.opening.nulls {
+                for (field, name) in fields.iter_mut().zip(&self.layout.names) {
+                    if *field == null.text && null.is_for(name) {
+                        *field = Cow::from("");
+                    }
+                }
             }
             visit(&fields, is_hashed, &line)?;
         }

@@ -4,16 +4,17 @@ use std::borrow::Cow;
 use std::fmt::Display;
 use std::iter::zip;
 
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{DataType, Field};
 use memchr::memchr_iter;
-use skyweave_batch::ColumnNames;
 use skyweave_error::{Error, Result, invalid};
 
+use super::commented::{Commented, fields_in};
 use super::records::{Flaw, Records, is_rule};
 use super::subheading::{Line, Subheading, holds_numbers, is_number, lines_after, unit_in};
 use super::values::{is_label, is_placeholder};
 use crate::ecsv;
 use crate::input::InputFile;
+use crate::positions::names_a_position;
 use crate::vizier::Declarations;
 
 /// What may separate the fields of a file that does not have the separator of its name.
@@ -65,8 +66,24 @@ impl Layout {
         }
 
         // Bytes that aren't text are reported with their own line, when their block is parsed.
-        let text = rest.utf8_chunks().next().map_or("", |chunk| chunk.valid());
+        let text = &*as_text(rest);
         let declared = ecsv_header(&comments, file)?;
+        if declared.is_none()
+            && let Some(Commented { names, units, delimiter }) = Commented::find(&comments, text)
+            && names.len() <= most_columns
+        {
+            let (is_ruled, header_bytes, first_line) = (false, comments_bytes, line);
+            return Ok(Self {
+                comments,
+                names,
+                units,
+                declared,
+                delimiter,
+                is_ruled,
+                header_bytes,
+                first_line,
+            });
+        }
         let delimiter = match &declared {
             Some(ecsv) => ecsv.delimiter,
             None => delimiter_in(text, expected(text)),
@@ -75,7 +92,7 @@ impl Layout {
         records.next_into(&mut names).map_err(|flaw| flawed(file, line, flaw))?;
         let mut end = records.position;
         let is_ended = text[..end].ends_with('\n');
-        if !is_ended && (end < rest.len() || !is_all) {
+        if str::from_utf8(&rest[..end]).is_err() || (!is_ended && (end < rest.len() || !is_all)) {
             return Err(flawed(file, line, NOT_TEXT));
         } else if let Err(flaw) = records.check_line_ends() {
             return Err(flawed(file, line, flaw));
@@ -186,10 +203,24 @@ fn delimiter_in(text: &str, expected: u8) -> u8 {
         let (names, next) = widths(delimiter);
         names > 1 && next.is_none_or(|next| next == names)
     };
+    // Names and values may have spaces of their own, so it takes more to show that those divide them.
+    let is_spaced = || {
+        let mut lines =
+            text.lines().filter(|line| !line.starts_with('#')).map(|line| fields_in(line, b' '));
+        let names = lines.next().unwrap_or_default();
+        let is_row = |row: Vec<Cow<str>>| {
+            row.len() == names.len() && row.iter().filter(|field| is_number(field)).count() > 1
+        };
+        names_a_position(&names) || lines.take(4).any(is_row)
+    };
     if widths(expected).0 > 1 {
         return expected;
     }
-    DELIMITERS.into_iter().find(divides).unwrap_or(expected)
+    let first = text.lines().next().unwrap_or_default();
+    let shows_position = |&delimiter: &u8| names_a_position(&fields_in(first, delimiter));
+    (DELIMITERS.into_iter().find(divides))
+        .or_else(|| DELIMITERS.into_iter().find(shows_position))
+        .unwrap_or_else(|| if is_spaced() { b' ' } else { expected })
 }
 
 /// Whether the `first` line after the `comments` may be a row, whose header is among them, as in
@@ -205,11 +236,6 @@ fn may_be_a_row(first: &[Cow<str>], below: &[Line], comments: &str, delimiter: u
             && words.len() == first.len()
             && (has_number || !repeats_a_name)
     };
-    let names_positions = || {
-        let field = |name: &Cow<str>| Field::new(name.trim(), DataType::Float64, true);
-        let schema = Schema::new(Vec::from_iter(first.iter().map(field)));
-        ColumnNames::default().positions(&schema).len() == 2
-    };
     let is_a_name = |(position, field): (usize, &Cow<str>)| {
         let is_word = !field.is_empty() && !is_placeholder(field);
         let is_usual = ["id", "name"].iter().any(|usual| usual.eq_ignore_ascii_case(field));
@@ -218,7 +244,7 @@ fn may_be_a_row(first: &[Cow<str>], below: &[Line], comments: &str, delimiter: u
             || (is_word && holds_numbers(below, position))
     };
     comments.lines().any(may_be_header)
-        && !names_positions()
+        && !names_a_position(first)
         && (has_number || !first.iter().enumerate().any(is_a_name))
 }
 
@@ -232,8 +258,17 @@ fn ecsv_header(comments: &str, file: &InputFile) -> Result<Option<ecsv::Header>>
     header.map(Some).ok_or_else(|| invalid!("{file} has an unsound ECSV header; write it again"))
 }
 
-pub(super) const NOT_TEXT: &str =
-    "is not a line of UTF-8 text; save it as UTF-8, with .gz in its name if it is gzipped";
+pub(super) const NOT_TEXT: &str = "is not a line of UTF-8 text; save it as UTF-8";
+
+/// What stands for each byte that is not text. It is one byte too, so that no offset changes.
+pub(super) const SUBSTITUTE: char = '\x1a';
+
+pub(super) fn as_text(bytes: &[u8]) -> Cow<'_, str> {
+    let chunks = bytes.utf8_chunks();
+    let mended =
+        chunks.flat_map(|of| of.valid().chars().chain(of.invalid().iter().map(|_| SUBSTITUTE)));
+    str::from_utf8(bytes).map_or_else(|_| mended.collect(), Cow::from)
+}
 
 pub(super) fn newlines(text: &[u8]) -> u64 {
     memchr_iter(b'\n', text).count() as u64

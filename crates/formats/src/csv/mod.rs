@@ -4,10 +4,12 @@
 //! field is null, and so is the word `null` without quotes. Files and uploads share all this code.
 
 mod blocks;
+mod commented;
 mod layout;
 mod memory;
 mod read;
 mod records;
+mod strays;
 mod subheading;
 mod survey;
 mod values;
@@ -18,7 +20,8 @@ use std::path::Path;
 pub(crate) use blocks::{Block, Sheet};
 pub use memory::read_csv;
 pub(crate) use read::Files;
-pub(crate) use values::{Fit, is_placeholder};
+pub(crate) use survey::{COMMENT_OR_ROW, looks_like_a_row};
+pub(crate) use values::{Column, Fit, is_placeholder};
 pub(crate) use write::write;
 pub use write::{csv_header, csv_rows};
 

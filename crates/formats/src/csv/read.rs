@@ -1,5 +1,6 @@
 //! A table of CSV files, whose types are found by a survey before its rows are read.
 
+use std::collections::HashMap;
 use std::iter::zip;
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use skyweave_error::{Error, Result, invalid};
 
 use super::blocks::{Block, Sheet};
 use super::layout::flawed;
+use super::strays::Census;
 use super::survey::{Rows, Survey};
 use super::values::{Column, Fit, is_label};
 use crate::batch::{Batches, assemble};
@@ -17,7 +19,7 @@ use crate::input::InputFile;
 use crate::parallel::{Job, in_order};
 use crate::recipe;
 use crate::sequential::Jobs;
-use crate::source::{Selection, Source};
+use crate::source::{Doubt, Selection, Source};
 
 pub(crate) struct Files {
     schema: SchemaRef,
@@ -25,8 +27,8 @@ pub(crate) struct Files {
     types: Vec<DataType>,
     /// The types that earlier releases found, if they read the files in another way.
     earlier_types: Option<Vec<DataType>>,
-    /// The columns in which some whole number has leading zeros.
-    padded: Vec<String>,
+    /// The columns that look like numbers and may yet be text, each with why it is refused if it is.
+    doubts: Doubts,
     /// Why the rows cannot be read. That waits until they are asked for, because an earlier release
     /// may have stored them, and they must then still get their receipt.
     refusal: Option<Error>,
@@ -46,6 +48,7 @@ struct Part {
     keeps_nan: bool,
 }
 
+type Doubts = HashMap<String, (Doubt, Option<String>)>;
 type SurveyJobs = Box<dyn Iterator<Item = Job<(usize, Survey)>>>;
 type Surveys = Box<dyn Iterator<Item = Result<(usize, Survey)>>>;
 
@@ -90,7 +93,15 @@ impl Files {
         zip(&parts, &surveys).for_each(|(part, survey)| part.merge(&survey.plain, &mut plain));
         let (mut fits, mut earlier_fits) = (plain.clone(), plain.clone());
         let (mut refusal, mut drops_lines) = (None, false);
+        let (mut censuses, mut strays) =
+            (vec![Census::default(); names.len()], vec![None; names.len()]);
         for (part, survey) in zip(&mut parts, surveys) {
+            for (column, own) in
+                part.positions.iter().filter_map(|&at| survey.censuses.get(at)).enumerate()
+            {
+                censuses[column].merge(own);
+                strays[column] = strays[column].take().or_else(|| own.refusal(&part.sheet.file));
+            }
             if let Some(line) = survey.repeated_header {
                 if plain.iter().any(|fit| fit.is_typed()) {
                     return Err(flawed(&part.sheet.file, line, REPEATED_HEADER));
@@ -110,46 +121,62 @@ impl Files {
             part.blocks = survey.blocks;
         }
 
+        let has_unit = |column: usize| {
+            parts.iter().any(|part| part.sheet.layout.unit(part.positions[column]).is_some())
+        };
         let data_type = |(column, fit): (usize, &Fit)| {
-            let has_unit = |part: &Part| part.sheet.layout.unit(part.positions[column]).is_some();
             let are_padded_numbers =
-                || parts.iter().any(has_unit) || (!is_label(&names[column]) && fit.shows_numbers());
+                || has_unit(column) || (!is_label(&names[column]) && fit.shows_numbers());
             if fit.is_padded() && !are_padded_numbers() { DataType::Utf8 } else { fit.data_type() }
         };
         let types: Vec<_> = fits.iter().enumerate().map(data_type).collect();
         let earlier: Vec<_> = earlier_fits.iter().map(|fit| fit.literal_type()).collect();
-        let differs = drops_lines || earlier != types || fits.iter().any(|fit| fit.has_nan());
-        let padded = zip(names, &fits).filter(|(_, fit)| fit.is_padded());
-        let padded = padded.map(|(name, _)| name.clone()).collect();
+        let doubt = |column: usize| {
+            let (fit, kind) = (fits[column], &types[column]);
+            // VizieR writes nothing but numbers in a column of them.
+            let has_strays = !is_label(&names[column])
+                && !sheets[0].is_vizier
+                && censuses[column].is_of_numbers(has_unit(column) || fit.shows_numbers());
+            if has_strays && strays[column].is_some() {
+                Some((Doubt::Strays, strays[column].clone()))
+            } else if fit.is_padded() && kind.is_numeric() {
+                Some((Doubt::Zeros, None))
+            } else {
+                (fit.has_plus() && kind.is_integer()).then_some((Doubt::Plus, None))
+            }
+        };
+        let doubts: Doubts =
+            (0..names.len()).filter_map(|at| Some((names[at].clone(), doubt(at)?))).collect();
+        let differs = drops_lines
+            || doubts.values().any(|(doubt, _)| *doubt == Doubt::Strays)
+            || earlier != types
+            || fits.iter().any(|fit| fit.has_nan());
         let parts = parts.into_iter().map(Arc::new).collect();
         Ok(Self {
             earlier_types: differs.then_some(earlier),
-            padded,
             refusal,
-            ..Self::new(types, parts)?
+            ..Self::new(types, doubts, parts)?
         })
     }
 
-    fn new(types: Vec<DataType>, parts: Vec<Arc<Part>>) -> Result<Self> {
+    fn new(types: Vec<DataType>, doubts: Doubts, parts: Vec<Arc<Part>>) -> Result<Self> {
         let of_file = |part: &Arc<Part>| {
             let mut own_types = types.clone();
             zip(&part.positions, &types).for_each(|(&at, of)| own_types[at] = of.clone());
             let own = part.sheet.layout.fields(|position| own_types[position].clone());
             let fields = part.positions.iter().map(|&position| own[position].clone());
             let stored = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
-            FileColumns::new(&part.sheet.file, stored.clone(), recipe::Column::all_stored(&stored))
+            let mut columns = recipe::Column::all_stored(&stored);
+            for column in &mut columns {
+                if let Some((_, Some(refusal))) = doubts.get(column.field.name()) {
+                    column.recipe = recipe::Recipe::Refused(refusal.clone());
+                }
+            }
+            FileColumns::new(&part.sheet.file, stored, columns)
         };
         let mut columns: Vec<_> = parts.iter().map(of_file).collect();
         let schema = columns::share(&mut columns)?;
-        Ok(Self {
-            schema,
-            types,
-            earlier_types: None,
-            padded: Vec::new(),
-            refusal: None,
-            parts,
-            columns,
-        })
+        Ok(Self { schema, types, earlier_types: None, doubts, refusal: None, parts, columns })
     }
 
     pub(super) fn jobs(&self, selection: &Selection) -> Result<Jobs> {
@@ -206,13 +233,14 @@ impl Part {
             .map(|field| Column::new(field.data_type(), surveyed_rows, self.keeps_nan))
             .collect();
         let mut rows = 0;
-        self.sheet.parse(block, |fields, is_hashed, _| {
+        let used = Vec::from_iter(selected.iter().map(|&column| self.positions[column]));
+        self.sheet.parse(block, &used, |fields, is_hashed, _| {
             if is_hashed && !self.keeps_hashed {
                 return Ok(());
             }
             rows += 1;
-            zip(&mut columns, selected)
-                .try_for_each(|(column, &index)| column.push(&fields[self.positions[index]]))
+            zip(&mut columns, &used)
+                .try_for_each(|(column, &position)| column.push(&fields[position]))
                 .ok_or_else(|| self.sheet.file.changed())
         })?;
         if rows != surveyed_rows {
@@ -224,7 +252,7 @@ impl Part {
     fn line_of(&self, block: usize, row: u64) -> Option<u64> {
         let (mut rows, mut found) = (0, None);
         let parsed =
-            self.sheet.parse(&self.sheet.blocks().nth(block)?.ok()?, |_, is_hashed, line| {
+            self.sheet.parse(&self.sheet.blocks().nth(block)?.ok()?, &[], |_, is_hashed, line| {
                 if !is_hashed || self.keeps_hashed {
                     found = found.or_else(|| (rows == row).then(line));
                     rows += 1;
@@ -258,12 +286,14 @@ impl Source for Files {
             if names.contains(&name.as_str()) { DataType::Utf8 } else { found.clone() }
         });
         let (earlier_types, refusal) = (self.earlier_types.clone(), self.refusal.clone());
-        let files = Self::new(types.collect(), self.parts.clone());
+        let mut doubts = self.doubts.clone();
+        doubts.retain(|name, _| !names.contains(&name.as_str()));
+        let files = Self::new(types.collect(), doubts, self.parts.clone());
         Some(files.map(|files| Arc::new(Self { earlier_types, refusal, ..files }) as _))
     }
 
-    fn drops_zeros_of(&self, name: &str) -> bool {
-        self.padded.iter().any(|padded| padded == name)
+    fn doubt_about(&self, name: &str) -> Option<Doubt> {
+        self.doubts.get(name).map(|(doubt, _)| *doubt)
     }
 
     fn as_parsed_earlier(&self) -> Option<Arc<dyn Source>> {
@@ -271,7 +301,9 @@ impl Source for Files {
         let literal = |part: &Arc<Part>| {
             Arc::new(Part { keeps_hashed: true, keeps_nan: true, ..Part::clone(part) })
         };
-        Some(Arc::new(Self::new(types, self.parts.iter().map(literal).collect()).ok()?))
+        Some(Arc::new(
+            Self::new(types, Doubts::new(), self.parts.iter().map(literal).collect()).ok()?,
+        ))
     }
 
     fn locate(&self, mut row: u64) -> Option<String> {

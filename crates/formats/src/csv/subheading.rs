@@ -165,7 +165,7 @@ fn is_word(field: &str) -> bool {
     !field.is_empty() && !is_placeholder(field) && !is_number(field.trim_matches(is_mark))
 }
 
-fn is_usual(unit: &str) -> bool {
+pub(super) fn is_usual(unit: &str) -> bool {
     USUAL_UNITS.split(' ').any(|usual| usual.eq_ignore_ascii_case(unit))
 }
 

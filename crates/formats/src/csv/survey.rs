@@ -7,6 +7,8 @@ use skyweave_error::{Error, Result};
 
 use super::blocks::{Block, Sheet};
 use super::layout::flawed;
+use super::strays::Census;
+use super::subheading::is_number;
 use super::values::Fit;
 
 /// What some blocks of one file hold. Its fits are in the file's order.
@@ -16,7 +18,10 @@ pub(super) struct Survey {
     pub(super) plain: Vec<Fit>,
     /// Of the lines that start with `#` and yet have a field for each column. Empty if there are none.
     pub(super) hashed: Vec<Fit>,
+    pub(super) censuses: Vec<Census>,
     first_hashed_line: Option<u64>,
+    /// The first of those lines that [looks like a row](looks_like_a_row).
+    rowlike_line: Option<u64>,
     /// The first line with a `#` that looks like a comment, and yet may be a row. It has a space
     /// after its `#`, or nothing in its other fields, or a quote that it does not close.
     doubtful_line: Option<u64>,
@@ -35,12 +40,16 @@ impl Survey {
     pub(super) fn of(sheet: &Sheet, block: &Block) -> Result<Self> {
         let names = &sheet.layout.names;
         let mut survey = Self { plain: vec![Fit::ANY; names.len()], ..Self::default() };
+        survey.censuses.resize(names.len(), Census::default());
         let mut rows = Rows::default();
         let may_have_decimal_commas = sheet.layout.delimiter == b';' && !sheet.is_vizier;
-        sheet.parse(block, |fields, is_hashed, line| {
+        sheet.parse(block, &[], |fields, is_hashed, line| {
             let fits = if is_hashed {
                 rows.hashed += 1;
                 survey.first_hashed_line.get_or_insert_with(line);
+                if looks_like_a_row(fields) {
+                    survey.rowlike_line.get_or_insert_with(line);
+                }
                 let is_padded =
                     fields.len() > 1 && fields[1..].iter().all(|field| field.is_empty());
                 if fields[0].starts_with("# ") || is_padded {
@@ -63,7 +72,12 @@ impl Survey {
                 );
                 return Err(flawed(&sheet.file, line(), flaw));
             }
-            zip(fits, fields).for_each(|(fit, field)| fit.admit(field));
+            for ((fit, census), field) in zip(fits, &mut survey.censuses).zip(fields) {
+                fit.admit(field);
+                if !is_hashed {
+                    census.count(field, fit.has_text(), line);
+                }
+            }
             Ok(())
         })?;
         survey.doubtful_line = survey.doubtful_line.or_else(|| block.unclosed_hashed_line());
@@ -77,6 +91,9 @@ impl Survey {
             fits.resize(fits.len().max(more.len()), Fit::ANY);
             zip(fits, more).for_each(|(fit, more)| fit.merge(more));
         }
+        self.censuses.resize(next.censuses.len(), Census::default());
+        zip(&mut self.censuses, &next.censuses).for_each(|(census, more)| census.merge(more));
+        self.rowlike_line = self.rowlike_line.or(next.rowlike_line);
         self.blocks.extend(next.blocks);
         self.first_hashed_line = self.first_hashed_line.or(next.first_hashed_line);
         self.doubtful_line = self.doubtful_line.or(next.doubtful_line);
@@ -86,19 +103,32 @@ impl Survey {
     /// Whether the lines that start with `#` and have all their fields are rows, given what the
     /// table's other rows have in this file's `first` column.
     ///
-    /// astropy takes them for comments in a TSV, and for rows in a CSV, where a name may be `#12`.
-    /// But among numbers such a line has been commented out, and if all are such, they are the table.
+    /// astropy takes them for rows in a CSV, where a name may be `#12`. In a TSV it writes such rows
+    /// too, but reads them as comments, so they may be either. Among numbers such a line has been
+    /// commented out, and if all are such, they are the table.
     pub(super) fn keeps_hashed(&self, sheet: &Sheet, first: Fit) -> Result<bool, Error> {
-        if first.is_typed() || (sheet.layout.delimiter == b'\t' && first.has_text()) {
+        if first.is_typed() {
             return Ok(false);
+        } else if sheet.layout.delimiter.is_ascii_whitespace() && first.has_text() {
+            return self
+                .rowlike_line
+                .map_or(Ok(false), |line| Err(flawed(&sheet.file, line, COMMENT_OR_ROW)));
         }
         let spoils_numbers = zip(&self.plain, &self.hashed)
             .any(|(plain, hashed)| plain.is_typed() && hashed.has_text());
-        let flaw = "may be a comment or a row; wherever a line starts with `#`, \
-            delete it if it is a comment, and put its first field in quotes if it is a row";
         let line = self.doubtful_line.or(self.first_hashed_line.filter(|_| spoils_numbers));
-        line.map_or(Ok(true), |line| Err(flawed(&sheet.file, line, flaw)))
+        line.map_or(Ok(true), |line| Err(flawed(&sheet.file, line, COMMENT_OR_ROW)))
     }
+}
+
+pub(crate) const COMMENT_OR_ROW: &str = "may be a comment or a row; wherever a line starts with `#`, \
+    delete it if it is a comment, and put its first field in quotes if it is a row";
+
+/// Whether a line that starts with `#`, and has a field for each column, has a number in it or
+/// starts as a name such as `#12` does. A remark or a copy of the header does neither.
+pub(crate) fn looks_like_a_row(fields: &[Cow<str>]) -> bool {
+    let is_a_name = |first: &Cow<str>| !first.starts_with("# ") && first.contains(char::is_numeric);
+    fields.first().is_some_and(is_a_name) || fields.iter().any(|field| is_number(field))
 }
 
 /// Whether `fields` are the header of a file that was joined to this one. It may start with a

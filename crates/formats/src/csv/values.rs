@@ -41,6 +41,7 @@ const FIRST_PLACEHOLDER: u8 = 4;
 const LITERAL_TEXT: u8 = 8;
 /// A minus sign or a decimal point, which a label of digits would not have.
 const NUMERIC_SIGN: u8 = 16;
+const PLUS: u8 = 32;
 
 /// The placeholders that every release has known.
 const FIRST_PLACEHOLDERS: [&str; 9] =
@@ -90,7 +91,7 @@ impl Fit {
         let (size, is_negative) = (value.unsigned_abs(), field.starts_with('-'));
         let float_holds_it =
             size.leading_zeros() + size.trailing_zeros() + f64::MANTISSA_DIGITS >= u128::BITS;
-        self.some |= bit_if(is_negative, NUMERIC_SIGN);
+        self.some |= bit_if(is_negative, NUMERIC_SIGN) | bit_if(field.starts_with('+'), PLUS);
         // Only a float keeps the sign of `-0`, which matters in the degrees of a declination.
         self.every &= bit_if(float_holds_it, FLOAT)
             | bit_if(
@@ -165,6 +166,11 @@ impl Fit {
         self.some & NAN != 0
     }
 
+    /// Whether some whole number has a `+`.
+    pub(super) fn has_plus(self) -> bool {
+        self.some & PLUS != 0
+    }
+
     /// Whether some whole number has leading zeros.
     pub(super) fn is_padded(self) -> bool {
         self.padded_digits > 0
@@ -223,7 +229,7 @@ fn boolean(field: &str) -> Option<bool> {
 }
 
 /// A column that is being filled.
-pub(super) enum Column {
+pub(crate) enum Column {
     Signed(Int64Builder),
     Unsigned(UInt64Builder),
     Float { values: Float64Builder, keeps_nan: bool },
@@ -232,7 +238,7 @@ pub(super) enum Column {
 }
 
 impl Column {
-    pub(super) fn new(data_type: &DataType, rows: usize, keeps_nan: bool) -> Self {
+    pub(crate) fn new(data_type: &DataType, rows: usize, keeps_nan: bool) -> Self {
         match data_type {
             DataType::Int64 => Self::Signed(Int64Builder::with_capacity(rows)),
             DataType::UInt64 => Self::Unsigned(UInt64Builder::with_capacity(rows)),
@@ -245,7 +251,7 @@ impl Column {
     }
 
     /// Appends a field, or returns `None` if it is not of this column's type.
-    pub(super) fn push(&mut self, field: &str) -> Option<()> {
+    pub(crate) fn push(&mut self, field: &str) -> Option<()> {
         match self {
             Self::Signed(column) => column.append_option(number(field)?),
             Self::Unsigned(column) => column.append_option(number(field)?),
@@ -261,7 +267,7 @@ impl Column {
         Some(())
     }
 
-    pub(super) fn finish(self) -> ArrayRef {
+    pub(crate) fn finish(self) -> ArrayRef {
         match self {
             Self::Signed(mut column) => Arc::new(column.finish()),
             Self::Unsigned(mut column) => Arc::new(column.finish()),

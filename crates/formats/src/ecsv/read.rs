@@ -11,7 +11,7 @@ use skyweave_error::{Result, invalid};
 use super::values::Declared;
 use crate::astropy;
 use crate::batch::{BATCH_BYTES, assemble};
-use crate::csv::{Block, Sheet};
+use crate::csv::{Block, COMMENT_OR_ROW, Sheet, looks_like_a_row};
 use crate::input::InputFile;
 use crate::parallel::Job;
 use crate::recipe::Column;
@@ -101,8 +101,11 @@ impl Part {
         };
         let mut columns: Vec<_> = zip(fields, &selection.columns).map(declared).collect();
         let mut rows = 0;
-        self.sheet.parse(block, |values, is_hashed, line| {
+        self.sheet.parse(block, &selection.columns, |values, is_hashed, line| {
             if is_hashed && !self.keeps_hashed {
+                if self.schema.field(0).data_type().is_string() && looks_like_a_row(values) {
+                    return Err(invalid!("line {} of {file} {COMMENT_OR_ROW}", line()));
+                }
                 return Ok(());
             }
             rows += 1;

@@ -1,13 +1,16 @@
-//! FITS binary tables. A file's like tables are read as one, and one is written.
+//! FITS tables. A file's like tables are read as one, and one is written.
 
+mod ascii;
 mod column;
 mod datasum;
 mod header;
+mod moc;
 mod plus;
 mod read;
 mod tables;
 mod write;
 
+pub use moc::read_moc;
 pub(crate) use read::Part;
 pub(crate) use write::write;
 

@@ -1,4 +1,4 @@
-//! Reads one binary table, and decodes runs of its rows side by side.
+//! Reads one table, and decodes runs of its rows side by side.
 
 use std::io::{self, Read};
 use std::iter;
@@ -8,6 +8,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
 use skyweave_error::{Error, Result, invalid};
 
+use super::ascii::AsciiColumn;
 use super::column::{Column, Heap};
 use super::datasum::DataSum;
 use super::header::Header;
@@ -16,7 +17,6 @@ use super::{BLOCK_BYTES, MOST_COLUMNS, plus, unsound};
 use crate::astropy::{self, TimeFormat, UNSOUND_HEADER, time_column};
 use crate::batch::{BATCH_BYTES, BATCH_ROWS, assemble};
 use crate::ecsv;
-use crate::format::is_gzipped;
 use crate::frames::mark_frame;
 use crate::input::{Contents, InputFile};
 use crate::packed::Shape;
@@ -24,6 +24,7 @@ use crate::parallel::Job;
 use crate::recipe::{self, Recipe};
 use crate::sequential::{Jobs, SequentialFile};
 use crate::source::Selection;
+use crate::text::decode;
 
 const DOUBTFUL_NULL: &str = "has a TNULL that astropy and the FITS standard take for different \
     values; write it with another fill_value or, in Python, pass Table.read(path) to take astropy's";
@@ -31,7 +32,9 @@ const DOUBTFUL_NULL: &str = "has a TNULL that astropy and the FITS standard take
 pub(crate) struct Part {
     file: InputFile,
     schema: SchemaRef,
+    /// A table has only one of these two kinds.
     columns: Vec<Column>,
+    ascii_columns: Vec<AsciiColumn>,
     /// What the stored columns stand for.
     restored: Vec<recipe::Column>,
     rows: u64,
@@ -72,7 +75,10 @@ impl SequentialFile for Part {
 
     fn jobs(self: Arc<Self>, selection: Selection) -> Result<Jobs> {
         let [start, heap_start, end] = self.offsets;
-        let needs_heap = selection.columns.iter().any(|&column| self.columns[column].is_in_heap());
+        let needs_heap = selection
+            .columns
+            .iter()
+            .any(|&column| self.columns.get(column).is_some_and(Column::is_in_heap));
         let heap = needs_heap.then(|| self.heap().map(Arc::new)).transpose()?;
         let bytes_per_row = self.row_bytes + ((end - heap_start) / self.rows.max(1)) as usize;
         let rows_at_once = (BATCH_BYTES / 2 / bytes_per_row).clamp(1, BATCH_ROWS);
@@ -115,13 +121,24 @@ impl Part {
         }
         let count = |key| header.number::<u64>(key, None).ok_or_else(|| unsound(&file, key));
         let (mut columns, mut row_bytes) = (Vec::new(), 0);
+        let (mut ascii_columns, mut fields) = (Vec::new(), Vec::new());
         for number in 1..=count("TFIELDS")? as usize {
-            let mut column = Column::new(header, number, row_bytes)
-                .ok_or_else(|| unsound(&file, &format!("column {number}")))?;
-            mark_frame(|key| header.text(key).map(str::to_owned), number, &mut column.field);
-            frames.get(column.field.name()).inspect(|frame| frame.mark(&mut column.field));
-            row_bytes += column.bytes;
-            columns.push(column);
+            let flawed = || unsound(&file, &format!("column {number}"));
+            let mut field = if header.text("XTENSION") == Some("TABLE") {
+                row_bytes = count("NAXIS1")? as usize;
+                ascii_columns
+                    .push_mut(AsciiColumn::new(header, number).ok_or_else(flawed)?)
+                    .span
+                    .field
+                    .clone()
+            } else {
+                let column = Column::new(header, number, row_bytes).ok_or_else(flawed)?;
+                row_bytes += column.bytes;
+                columns.push_mut(column).field.clone()
+            };
+            mark_frame(|key| header.text(key).map(str::to_owned), number, &mut field);
+            frames.get(field.name()).inspect(|frame| frame.mark(&mut field));
+            fields.push(field);
         }
         if count("NAXIS1")? != row_bytes as u64 || !(1..=Shape::ROW_BYTES).contains(&row_bytes) {
             return Err(unsound(&file, "NAXIS1"));
@@ -132,20 +149,29 @@ impl Part {
         if rows > bytes / row_bytes as u64 || heap > bytes {
             return Err(unsound(&file, "size"));
         }
-        let fields: Vec<_> = columns.iter().map(|column| column.field.clone()).collect();
         let schema = Arc::new(Schema::new(fields));
         let mut restored = restore(&file, header, &schema)?;
         let is_in_doubt = |column: &&mut recipe::Column| {
             let mut needs = Vec::new();
             column.list_needs(&mut needs).is_ok()
-                && needs.iter().any(|&at| columns[at].has_doubtful_null)
+                && needs.iter().any(|&at| columns.get(at).is_some_and(|of| of.has_doubtful_null))
         };
         for column in restored.iter_mut().filter(is_in_doubt) {
             column.recipe = Recipe::Refused(DOUBTFUL_NULL.into());
         }
         let offsets = [0, heap, bytes].map(|at| start + at);
         let declared_sum = header.data_sum();
-        Ok(Self { file, schema, columns, restored, rows, row_bytes, offsets, declared_sum })
+        Ok(Self {
+            file,
+            schema,
+            columns,
+            ascii_columns,
+            restored,
+            rows,
+            row_bytes,
+            offsets,
+            declared_sum,
+        })
     }
 
     fn decode(
@@ -155,7 +181,13 @@ impl Part {
         heap: Option<&Heap>,
     ) -> Result<RecordBatch> {
         let rows = bytes.chunks(self.row_bytes);
-        let decode = |&column: &usize| self.columns[column].decode(rows.clone(), heap, &self.file);
+        let texts =
+            Vec::from_iter(rows.clone().take_while(|_| self.columns.is_empty()).map(decode));
+        let lines = Vec::from_iter(texts.iter().map(|text| &**text));
+        let decode = |&column: &usize| match self.ascii_columns.get(column) {
+            Some(column) => column.decode(&lines, &self.file),
+            None => self.columns[column].decode(rows.clone(), heap, &self.file),
+        };
         let columns = selection.columns.iter().map(decode).collect::<Result<_>>()?;
         assemble(&selection.schema, columns, rows.len())
     }
@@ -163,7 +195,7 @@ impl Part {
     fn heap(&self) -> Result<Heap> {
         let [_, start, end] = self.offsets;
         let bytes = end - start;
-        if !is_gzipped(&self.file.path) {
+        if !self.file.is_gzipped()? {
             return Ok(Heap { file: self.file.open_parts(Some(start..end))?, start, bytes });
         }
         let contents = self.file.contents_from(start)?;
@@ -192,7 +224,7 @@ impl Part {
             }
         }
         // A compressed file has its own checksum at its end.
-        if is_gzipped(&self.file.path) {
+        if self.file.is_gzipped()? {
             io::copy(contents, &mut io::sink()).map_err(|cause| self.file.unreadable(&cause))?;
         }
         Ok(())

@@ -7,14 +7,16 @@
 use std::io::{self, Read};
 
 use arrow::datatypes::{DataType, Field, Schema};
-use skyweave_batch::{ColumnNames, has_twin_names};
 use skyweave_error::{Result, invalid};
 
 use super::header::Header;
 use super::{BLOCK_BYTES, MOST_COLUMNS, unsound};
-use crate::format::is_gzipped;
 use crate::frames::FRAME_KEYWORDS;
 use crate::input::{Contents, InputFile};
+use crate::positions::count_axes;
+
+/// In FITS_LDAC, a table of this name holds the header of an image, and comes before its sources.
+const LDAC_CARDS: &str = "LDAC_IMHEAD";
 
 /// A table of a file, binary or not.
 pub(super) struct Extension {
@@ -25,24 +27,34 @@ pub(super) struct Extension {
     pub(super) start: u64,
 }
 
-/// The first binary table, and every other that has rows of the same columns.
+/// The tables that the caller has named, or else the first that may hold sources, and every other
+/// that has rows of the same columns.
 pub(super) fn choose(file: &InputFile) -> Result<Vec<Extension>> {
     let mut tables = all_tables(file)?;
-    let Some(first) = tables.iter().position(Extension::is_binary) else {
-        return Err(invalid!("{file} has no binary table; save its table as one"));
-    };
-    let first = tables.remove(first);
+    let listed = Vec::from_iter(tables.iter().take(20).map(Extension::label)).join(", ");
+    if tables.is_empty() {
+        return Err(invalid!(
+            "{file} has no binary table and no ASCII table; save its table as one"
+        ));
+    } else if let Some(hdu) = &file.opening.hdu {
+        tables.retain(|table| {
+            hdu.parse() == Ok(table.number) || hdu.eq_ignore_ascii_case(table.name())
+        });
+        return Some(tables).filter(|tables| !tables.is_empty()).ok_or_else(|| {
+            invalid!("{file} has no table '{hdu:.70}'; set hdu to one of {listed}")
+        });
+    }
+    let first = tables.remove(tables.iter().position(Extension::may_hold_sources).unwrap_or(0));
     let (first_number, names) = (first.number, first.names());
     let has_positions = first.count_axes() == 2;
     let mut chosen = vec![first];
-    for table in tables.into_iter().filter(Extension::has_rows) {
-        if table.is_binary() && table.names() == names {
+    for table in tables.into_iter().filter(|table| table.has_rows() && table.name() != LDAC_CARDS) {
+        if table.names() == names {
             chosen.push(table);
         } else if !has_positions || table.count_axes() > 0 {
             return Err(invalid!(
                 "{file} has tables of different kinds in its extensions {first_number} and {}, \
-                 and it is not clear which is meant; save the one that you want by itself or, \
-                 in Python, pass Table.read(path, hdu=...) in place of the path",
+                 and it is not clear which is meant; set hdu to one of {listed}",
                 table.number
             ));
         }
@@ -51,8 +63,22 @@ pub(super) fn choose(file: &InputFile) -> Result<Vec<Extension>> {
 }
 
 impl Extension {
-    fn is_binary(&self) -> bool {
-        self.header.text("XTENSION") == Some("BINTABLE")
+    fn name(&self) -> &str {
+        self.header.text("EXTNAME").unwrap_or_default()
+    }
+
+    /// Its number and its name, as messages list them.
+    fn label(&self) -> String {
+        match self.name() {
+            "" => self.number.to_string(),
+            name => format!("{} ({name:.40})", self.number),
+        }
+    }
+
+    /// Any two columns of floats might be a position that the caller is going to name.
+    fn may_hold_sources(&self) -> bool {
+        let forms = self.of_columns("TFORM");
+        self.count_axes() > 0 || forms.filter(|form| form.contains(['D', 'E', 'F'])).count() >= 2
     }
 
     /// A compressed image is kept in a binary table, but has no rows of its own.
@@ -60,27 +86,27 @@ impl Extension {
         self.header.text("ZIMAGE") != Some("T") && self.header.number("NAXIS2", None) != Some(0_u64)
     }
 
+    /// The value of one keyword for each column, which is empty where there is none.
+    fn of_columns(&self, stem: &str) -> impl Iterator<Item = &str> {
+        let columns = self.header.number("TFIELDS", None).unwrap_or(0).min(MOST_COLUMNS);
+        (1..=columns)
+            .map(move |number| self.header.text(&format!("{stem}{number}")).unwrap_or_default())
+    }
+
     /// The names of its columns, sorted.
     fn names(&self) -> Vec<String> {
-        let columns = self.header.number("TFIELDS", None).unwrap_or(0).min(MOST_COLUMNS);
-        let name = |number| self.header.text(&format!("TTYPE{number}")).unwrap_or_default().into();
-        let mut names: Vec<String> = (1..=columns).map(name).collect();
+        let mut names = Vec::from_iter(self.of_columns("TTYPE").map(str::to_owned));
         names.sort();
         names
     }
 
-    /// How many of RA and declination it may hold, to judge by its columns' names and units.
     fn count_axes(&self) -> usize {
-        let field = |name| Field::new(name, DataType::Null, true);
-        let schema = Schema::new(Vec::from_iter(self.names().into_iter().map(field)));
-        let units =
-            (1..=schema.fields().len()).filter_map(|at| self.header.text(&format!("TUNIT{at}")));
-        let is_angle =
-            |unit: &&str| ["deg", "rad"].iter().any(|word| unit.to_lowercase().starts_with(word));
-        if has_twin_names(&schema) || units.filter(is_angle).count() >= 2 {
-            return 2;
-        }
-        ColumnNames::default().positions(&schema).len()
+        let field = |(name, unit): (&str, &str)| {
+            Field::new(name, DataType::Null, true)
+                .with_metadata([("unit".into(), unit.into())].into())
+        };
+        let fields = self.of_columns("TTYPE").zip(self.of_columns("TUNIT")).map(field);
+        count_axes(&Schema::new(Vec::from_iter(fields)))
     }
 }
 
@@ -95,7 +121,7 @@ fn all_tables(file: &InputFile) -> Result<Vec<Extension>> {
     let mut tables = Vec::new();
     for number in 1.. {
         let bytes = data_bytes.ok_or_else(|| unsound(file, "size"))?;
-        if is_gzipped(&file.path) {
+        if file.is_gzipped()? {
             file.skip(&mut contents, bytes)?;
         } else if bytes > 0 {
             contents = file.contents_from(start + bytes)?;

@@ -1,14 +1,12 @@
 //! The Java-style properties in which HATS describes a catalog.
 
 use std::collections::HashMap;
-use std::fs::Metadata;
 use std::io::Read;
 use std::path::Path;
 
-use skyweave_error::{Error, Result};
+use skyweave_error::Result;
 
-use crate::bucket::Bucket;
-use crate::input::{InputFile, look_at};
+use crate::input::InputFile;
 
 /// Real ones have a few kilobytes.
 const MOST_BYTES: u64 = 1 << 20;
@@ -17,23 +15,7 @@ pub(super) type Properties = HashMap<String, String>;
 
 /// The properties at `path`, or none if that is no file.
 pub(super) fn read(path: &Path) -> Result<Option<Properties>> {
-    if let Some(address) = path.to_string_lossy().strip_prefix("s3://") {
-        return in_bucket(address)?.as_ref().map(of_file).transpose();
-    }
-    let Some(found) = look_at(path)?.filter(Metadata::is_file) else { return Ok(None) };
-    of_file(&InputFile::on_disk(path.to_owned(), found)?).map(Some)
-}
-
-fn in_bucket(address: &str) -> Result<Option<InputFile>> {
-    let (name, key) = address.split_once('/').unwrap_or((address, ""));
-    let key = Vec::from_iter(key.split('/').filter(|step| !["", "."].contains(step))).join("/");
-    match Bucket::named(name)?.object(&key) {
-        // This is how S3 says that a key is missing to those who may not list the whole bucket.
-        Err(Error::Denied(_)) => Ok(None),
-        found => {
-            Ok(found?.map(|object| InputFile::in_bucket(format!("s3://{name}/{key}"), object)))
-        }
-    }
+    InputFile::at(path)?.as_ref().map(of_file).transpose()
 }
 
 pub(super) fn of_file(file: &InputFile) -> Result<Properties> {

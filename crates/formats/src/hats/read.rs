@@ -10,11 +10,11 @@ use skyweave_error::{Result, invalid};
 use super::properties::{self, Properties};
 use super::{
     CATALOG_PROPERTIES, COLLECTION_PROPERTIES, FILING, INDEX, OWN_INDEX_PROPERTY, ROLE_PROPERTIES,
+    listed,
 };
-use crate::files;
-use crate::format::Format;
-use crate::input::{InputFile, unreadable};
+use crate::input::{InputFile, is_on_web, unreadable};
 use crate::source::Source;
+use crate::{files, is_named_as_table, parquet};
 
 /// What a HATS catalog says about itself.
 #[derive(Debug)]
@@ -29,8 +29,8 @@ impl HatsCatalog {
     /// The catalog that `path` is, or is the `dataset` of, or the main one if it is a collection.
     pub(crate) fn find(path: &Path) -> Result<Option<Self>> {
         // Each look into a bucket is a request, and neither a pattern nor a file is a catalog.
-        if is_in_bucket(path)
-            && (path.to_string_lossy().contains(['*', '?']) || Format::of(path).is_ok())
+        if is_remote(path)
+            && (path.to_string_lossy().contains(['*', '?']) || is_named_as_table(path))
         {
             return Ok(None);
         }
@@ -49,7 +49,7 @@ impl HatsCatalog {
     /// The catalog that these `files` are partitions of, which says where their positions are.
     pub(crate) fn around(files: &[InputFile]) -> Result<Option<Self>> {
         let folder_of = |file: &InputFile| {
-            let path = match is_in_bucket(&file.path) {
+            let path = match is_remote(&file.path) {
                 true => file.path.clone(),
                 false => std::path::absolute(&file.path).ok()?,
             };
@@ -79,7 +79,7 @@ impl HatsCatalog {
     }
 
     pub(crate) fn is_whole_on_disk(&self) -> bool {
-        self.is_whole && !is_in_bucket(&self.folder)
+        self.is_whole && !is_remote(&self.folder)
     }
 
     fn at(folder: &Path) -> Result<Option<Self>> {
@@ -123,14 +123,16 @@ impl HatsCatalog {
     /// Beside the partitions there may be other tables, such as a thumbnail that repeats some rows.
     pub(crate) fn partitions(&self) -> Result<Vec<InputFile>> {
         let dataset = self.folder.join("dataset");
-        if is_in_bucket(&dataset) {
-            return Ok(files::find(&dataset.join("Norder=*/**/*"))?.1);
+        if is_on_web(&dataset) {
+            return listed::partitions(&self.folder, &self.properties);
+        } else if is_remote(&dataset) {
+            return files::find(&dataset.join("Norder=*/**/*"));
         }
         let mut partitions = Vec::new();
         for entry in fs::read_dir(&dataset).map_err(|cause| unreadable(&dataset, &cause))? {
             let entry = entry.map_err(|cause| unreadable(&dataset, &cause))?;
             if is_order(&entry.path()) {
-                partitions.extend(files::find(&entry.path())?.1);
+                partitions.extend(files::find(&entry.path())?);
             }
         }
         if partitions.is_empty() {
@@ -145,7 +147,7 @@ impl HatsCatalog {
 
     /// Opens the partitions, and checks that they have as many rows as the properties say.
     pub(crate) fn open(&self, partitions: Vec<InputFile>) -> Result<Arc<dyn Source>> {
-        let source = Format::Parquet.open(partitions)?;
+        let source = Arc::new(parquet::Files::open(partitions)?);
         let promised = self.properties.get("hats_nrows").and_then(|rows| rows.parse::<u64>().ok());
         match promised.zip(source.rows()) {
             Some((promised, found)) if promised != found => Err(invalid!(
@@ -158,8 +160,8 @@ impl HatsCatalog {
     }
 }
 
-fn is_in_bucket(path: &Path) -> bool {
-    path.to_string_lossy().starts_with("s3://")
+fn is_remote(path: &Path) -> bool {
+    path.to_string_lossy().starts_with("s3://") || is_on_web(path)
 }
 
 /// Whether `folder` is one that holds a catalog's partitions of one order.

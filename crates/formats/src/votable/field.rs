@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringArray};
 use arrow::datatypes::{DataType, Field};
-use skyweave_error::Result;
+use skyweave_error::{Error, Result};
 
 use super::definitions::Definitions;
 use super::flawed;
@@ -36,10 +36,21 @@ const DATATYPES: [(&str, Element); 12] = [
     ("doubleComplex", Element::Float { bytes: 8 }),
 ];
 
+/// Some services use these, which the standard lacks.
+const UNSIGNED_DATATYPES: [(&str, Element); 3] = [
+    ("unsignedShort", Element::Integer { bytes: 2, is_signed: false }),
+    ("unsignedInt", Element::Integer { bytes: 4, is_signed: false }),
+    ("unsignedLong", Element::Integer { bytes: 8, is_signed: false }),
+];
+
 /// A column of a table that is being read.
 pub(super) struct Column {
     pub(super) field: Field,
     pub(super) shape: Shape,
+    /// Why its values cannot be read, although TABLEDATA lets them be passed over.
+    pub(super) flaw: Option<Error>,
+    /// Otherwise its cells in TABLEDATA are not looked at, and become nulls.
+    pub(super) is_wanted: bool,
     pub(super) is_bits: bool,
     /// A complex number is read as a list of two.
     pub(super) is_complex: bool,
@@ -58,11 +69,16 @@ impl Column {
         let name = name.ok_or_else(|| flawed("has a FIELD with no name; name it"))?.to_owned();
         let wrong =
             |what| flawed(format_args!("gives `{name:.200}` no sound {what}; mend its FIELD"));
-        let datatype = DATATYPES.iter().find(|(known, _)| xml.attribute("datatype") == Some(known));
-        let &(datatype, element) = datatype.ok_or_else(|| wrong("datatype"))?;
+        let mut datatypes = DATATYPES.into_iter().chain(UNSIGNED_DATATYPES);
+        let known = datatypes.find(|(known, _)| xml.attribute("datatype") == Some(known));
+        let (datatype, element) = known.unwrap_or(("char", Element::Char));
         let is_complex = datatype.ends_with("Complex");
-        let shape = shape(element, xml.attribute("arraysize").unwrap_or("1").trim(), is_complex)
-            .ok_or_else(|| wrong("arraysize"))?;
+        let shape = shape(element, xml.attribute("arraysize").unwrap_or("1").trim(), is_complex);
+        let flaw = known
+            .is_none()
+            .then(|| wrong("datatype"))
+            .or_else(|| shape.is_none().then(|| wrong("arraysize")));
+        let shape = shape.filter(|_| flaw.is_none()).unwrap_or_else(|| Shape::of(&DataType::Utf8));
         let kept = |&key: &&str| Some((key.to_owned(), xml.attribute(key)?.to_owned()));
         let mut metadata: HashMap<_, _> = KEPT.iter().filter_map(kept).collect();
         let [id, reference] = ["ID", "ref"].map(|key| xml.attribute(key).map(str::to_owned));
@@ -89,6 +105,8 @@ impl Column {
         let mut column = Self {
             field,
             shape,
+            flaw,
+            is_wanted: true,
             is_bits,
             is_complex,
             null_text: None,

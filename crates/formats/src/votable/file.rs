@@ -9,7 +9,7 @@ use skyweave_error::{Error, Result};
 
 use super::{Reader, Serialization, Writer};
 use crate::batch::{BATCH_BYTES, assemble};
-use crate::input::InputFile;
+use crate::input::{Contents, InputFile};
 use crate::parallel::Job;
 use crate::sequential::{Jobs, SequentialFile};
 use crate::source::Selection;
@@ -23,7 +23,7 @@ pub(crate) struct Part {
 
 impl SequentialFile for Part {
     fn open(file: InputFile) -> Result<Vec<Self>> {
-        let schema = Reader::new(file.contents()?).map_err(|error| error.within(&file))?.schema();
+        let schema = reader(&file, &[])?.schema();
         Ok(vec![Self { file, schema }])
     }
 
@@ -40,8 +40,7 @@ impl SequentialFile for Part {
     }
 
     fn jobs(self: Arc<Self>, Selection { columns, schema }: Selection) -> Result<Jobs> {
-        let reader =
-            Reader::new(self.file.contents()?).map_err(|error| error.within(&self.file))?;
+        let reader = reader(&self.file, &columns)?;
         if reader.schema() != self.schema {
             return Err(self.file.changed());
         }
@@ -52,6 +51,13 @@ impl SequentialFile for Part {
         });
         Ok(Box::new([Job::new(BATCHES_AHEAD * BATCH_BYTES, BATCHES_AHEAD, batches)].into_iter()))
     }
+}
+
+/// A reader of these `columns`, which are in order.
+fn reader(file: &InputFile, columns: &[usize]) -> Result<Reader<Contents>> {
+    Reader::of_table(file.contents()?, file.opening.hdu.as_deref())
+        .and_then(|reader| reader.wanting(|column| columns.binary_search(&column).is_ok()))
+        .map_err(|error| error.within(file))
 }
 
 pub(crate) fn write(

@@ -5,7 +5,7 @@ use std::iter::zip;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{Fields, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
 use skyweave_error::Result;
 
 use super::binary::Stream;
@@ -15,6 +15,7 @@ use super::xml::{Tag, Xml, too_large};
 use super::{flawed, tabledata};
 use crate::batch::{BATCH_BYTES, BATCH_ROWS, assemble};
 use crate::packed::{Packed, Shape};
+use crate::positions::count_axes;
 use crate::text::decode;
 
 const COLUMNS: usize = 10_000;
@@ -30,6 +31,8 @@ pub struct Reader<R> {
     columns: Vec<Column>,
     /// Gone after the last row or an error.
     data: Option<Data>,
+    /// Whether the caller has named the table, so that any others do not matter.
+    is_chosen: bool,
     promised_rows: Option<u64>,
     rows: u64,
 }
@@ -43,20 +46,38 @@ enum Data {
 impl<R: Read> Reader<R> {
     /// Reads as far as the first row. `input` need not be buffered.
     pub fn new(input: R) -> Result<Self> {
-        Self::open(input, true)
+        Self::of_table(input, None)?.wanting(|_| true)
+    }
+
+    /// The same for the table with this name or number, if one is given. Its flawed columns are not
+    /// refused yet.
+    pub(crate) fn of_table(input: R, chosen: Option<&str>) -> Result<Self> {
+        Self::open(input, true, chosen)
+    }
+
+    /// The same reader, which need not give the values of any other columns.
+    pub(crate) fn wanting(mut self, is_wanted: impl Fn(usize) -> bool) -> Result<Self> {
+        for (position, column) in self.columns.iter_mut().enumerate() {
+            column.is_wanted = is_wanted(position);
+            column.flaw.clone().filter(|_| column.is_wanted).map_or(Ok(()), Err)?;
+        }
+        Ok(self)
     }
 
     /// The columns that a document declares, wherever its rows are.
     pub(crate) fn declared_schema(input: R) -> Result<SchemaRef> {
-        Ok(Self::open(input, false)?.schema)
+        Ok(Self::open(input, false, None)?.schema)
     }
 
-    fn open(input: R, wants_rows: bool) -> Result<Self> {
+    fn open(input: R, wants_rows: bool, chosen: Option<&str>) -> Result<Self> {
         let (mut xml, mut definitions) = (Xml::new(input), Definitions::default());
         if !xml.next().is_ok_and(|tag| tag == Tag::Open(b"VOTABLE")) {
             return Err(flawed("does not start with a VOTABLE element; check its format"));
         } else if !find_table(&mut xml, &mut definitions)? {
             return Err(flawed("has no TABLE; give one that has"));
+        }
+        if let Some(chosen) = chosen {
+            go_to_table(&mut xml, &mut definitions, chosen)?;
         }
         let promised_rows = xml.attribute("nrows").and_then(|rows| rows.parse().ok());
         let (mut columns, mut has_flags) = (Vec::new(), false);
@@ -85,7 +106,11 @@ impl<R: Read> Reader<R> {
         definitions.apply(&mut columns)?;
         let fields: Fields = columns.iter().map(|column| column.field.clone()).collect();
         let schema = Arc::new(Schema::new(fields));
-        Ok(Self { xml, schema, columns, data: Some(data), promised_rows, rows: 0 })
+        // The place of each binary value depends on the sizes of all those before it.
+        let is_binary = matches!(data, Data::Binary(_));
+        let (data, is_chosen) = (Some(data), chosen.is_some());
+        Self { xml, schema, columns, data, is_chosen, promised_rows, rows: 0 }
+            .wanting(|_| is_binary)
     }
 
     /// The schema of every batch.
@@ -124,7 +149,18 @@ impl<R: Read> Reader<R> {
 
     fn finish(&mut self) -> Result<()> {
         let mut later = Definitions::default();
-        if find_table(&mut self.xml, &mut later)? || self.xml.has_more_tables()? {
+        while find_table(&mut self.xml, &mut later)? {
+            if let Some(other) = pass_table(&mut self.xml, &mut later)?
+                && !self.is_chosen
+                && (count_axes(&self.schema) < 2 || count_axes(&other) > 0)
+            {
+                return Err(flawed(
+                    "has more than one TABLE; save the one that you want by itself or, \
+                     for a file, set hdu to its name or its number from 1",
+                ));
+            }
+        }
+        if self.xml.has_more_tables()? {
             return Err(flawed("has more than one TABLE; save the one that you want by itself"));
         }
         if later.has_other_frame_for(&self.columns) {
@@ -154,6 +190,66 @@ fn find_table(xml: &mut Xml<impl Read>, definitions: &mut Definitions) -> Result
             Tag::Open(b"TABLE") => return Ok(true),
             Tag::Close(b"VOTABLE") => return Ok(false),
             Tag::Open(b"INFO") => check_info(xml)?,
+            _ => {}
+        }
+    }
+}
+
+/// Reads on from the first TABLE to the one that has this name, or this number from 1.
+fn go_to_table(
+    xml: &mut Xml<impl Read>,
+    definitions: &mut Definitions,
+    chosen: &str,
+) -> Result<()> {
+    let mut passed = Vec::new();
+    while chosen.parse() != Ok(passed.len() + 1)
+        && ["name", "ID"].iter().all(|key| xml.attribute(key) != Some(chosen))
+    {
+        let name = xml.attribute("name").map(|name| format!(" ({name:.40})")).unwrap_or_default();
+        passed.push(format!("{}{name}", passed.len() + 1));
+        pass_table(xml, definitions)?;
+        if !find_table(xml, definitions)? {
+            let listed = passed.join(", ");
+            return Err(flawed(format_args!(
+                "has no table '{chosen:.70}'; set hdu to one of {listed:.900}"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Reads past the TABLE that has just been opened. If it has rows, this gives its columns.
+fn pass_table(xml: &mut Xml<impl Read>, definitions: &mut Definitions) -> Result<Option<Schema>> {
+    let (mut fields, mut has_rows) = (Vec::new(), false);
+    loop {
+        match definitions.next(xml)? {
+            Tag::Open(b"FIELD") if fields.len() == COLUMNS => return Err(too_large()),
+            Tag::Open(b"FIELD") => fields.push(Column::read(xml, definitions)?.field),
+            Tag::Open(b"DATA") => break,
+            Tag::Open(b"INFO") => check_info(xml)?,
+            Tag::Close(b"TABLE") => return Ok(None),
+            _ => {}
+        }
+    }
+    // A TABLE without columns of its own refers to those of another, which may be positions.
+    if fields.is_empty() {
+        fields.push(Field::new("ra", DataType::Null, true));
+    }
+    loop {
+        xml.allow_more();
+        match xml.next()? {
+            Tag::Open(b"TR" | b"FITS" | b"PARQUET") => has_rows = true,
+            Tag::Open(b"STREAM") => {
+                has_rows |= xml.attribute("href").is_some();
+                let mut text = Vec::new();
+                while xml.stream_into(&mut text)? {
+                    has_rows |= !text.is_empty();
+                    text.clear();
+                    xml.allow_more();
+                }
+            }
+            Tag::Open(b"INFO") => check_info(xml)?,
+            Tag::Close(b"TABLE") => return Ok(has_rows.then(|| Schema::new(fields))),
             _ => {}
         }
     }

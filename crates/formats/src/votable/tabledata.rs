@@ -3,6 +3,7 @@
 use std::io::Read;
 use std::ops::Range;
 
+use skyweave_batch::is_placeholder;
 use skyweave_error::Result;
 
 use super::field::Column;
@@ -35,7 +36,7 @@ pub(super) fn read_row(
         } else if xml.next()? != Tag::Close(b"TD") {
             return Err(ragged());
         }
-        let text = decode(&xml.text);
+        let text = decode(if column.is_wanted { &xml.text } else { &[] });
         parse(&text, column, values).ok_or_else(|| {
             let name = column.field.name();
             flawed(format_args!(
@@ -57,6 +58,10 @@ fn parse(text: &str, column: &Column, values: &mut Packed) -> Option<()> {
                 bytes.push(matches!(bit, b'0' | b'1').then_some(bit)?);
             }
         }
+        // IRSA and VizieR have written `null` for a missing number.
+        _ if shape.is_scalar()
+            && !text.ends_with(char::is_numeric)
+            && is_placeholder(text.trim()) => {}
         element => {
             text.split_ascii_whitespace().try_for_each(|word| parse_word(word, element, bytes))?;
         }

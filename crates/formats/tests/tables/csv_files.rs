@@ -65,7 +65,7 @@ fn untidy_text_is_understood() {
     let batch = parse("a.csv", text).unwrap();
     assert_eq!(printed(&batch, "id"), ["1", "2"]);
     assert_eq!(printed(&batch, "note"), ["a,\"b\"\nc", "12.5\""]);
-    assert_eq!(printed(&parse("a.TSV", "a\tb\n\t1,2\n").unwrap(), "b"), ["1,2"]);
+    assert_eq!(printed(&parse("a.TSV", "a\tb\n\tx,y\n").unwrap(), "b"), ["x,y"]);
 }
 
 #[test]

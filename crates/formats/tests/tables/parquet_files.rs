@@ -78,10 +78,10 @@ fn files_that_disagree_are_both_named() {
 #[test]
 fn a_path_with_no_table_is_refused() {
     let folder = tempdir().unwrap();
-    fs::write(folder.path().join("a.txt"), "id\n1\n").unwrap();
+    fs::write(folder.path().join("a.zip"), "PK\x03\x04\0").unwrap();
     assert_refused(Table::open(folder.path().join("a.parquet")), &["cannot read", "a.parquet"]);
-    assert_refused(Table::open(folder.path().join("a.txt")), &["a.txt", ".parquet, .csv"]);
-    assert_refused(Table::open(folder.path()), &["a.txt may hold rows"]);
-    fs::rename(folder.path().join("a.txt"), folder.path().join("README")).unwrap();
+    assert_refused(Table::open(folder.path().join("a.zip")), &["a.zip", "cannot tell the format"]);
+    assert_refused(Table::open(folder.path()), &["a.zip may hold rows"]);
+    fs::rename(folder.path().join("a.zip"), folder.path().join("README")).unwrap();
     assert_refused(Table::open(folder.path()), &["holds no table"]);
 }

@@ -85,7 +85,7 @@ pub(super) fn claims_in_file(path: &Path, answer: SchemaRef, watch: &Watch) -> R
     let is_text =
         |name: &&str| answer.field_with_name(name).is_ok_and(|id| !id.data_type().is_integer());
     let text_ids: Vec<_> = columns.iter().copied().filter(is_text).collect();
-    let table = open_table(path, watch.call())?.with_text_in(&text_ids)?;
+    let table = open_table(path, Default::default(), watch.call())?.with_text_in(&text_ids)?;
     columns.extend(table.schema().index_of("sep_arcsec").map(|_| "sep_arcsec"));
     let read = move || claims(table.select(&columns)?.read()?, &answer);
     on_own_thread("reference", watch.call(), read).map_err(|error| error.within(path.display()))

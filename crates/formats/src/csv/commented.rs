@@ -1,0 +1,88 @@
+//! Tables that name their columns in their comments, as NumPy and SExtractor write them.
+//!
+//! ```text
+//! # ra dec mag              #   1 ALPHA_J2000  Right ascension  [deg]
+//! 150.0 20.0 9.5            #   2 DELTA_J2000  Declination      [deg]
+//! ```
+
+use std::borrow::Cow;
+
+use super::layout::DELIMITERS;
+use super::records::Records;
+use super::subheading::{is_number, is_usual, unit_in};
+use crate::positions::names_a_position;
+
+#[derive(Default)]
+pub(super) struct Commented {
+    pub(super) names: Vec<String>,
+    pub(super) units: Vec<String>,
+    pub(super) delimiter: u8,
+}
+
+impl Commented {
+    /// What the `comments` say, if they leave no doubt that `text` starts with a row.
+    pub(super) fn find(comments: &str, text: &str) -> Option<Self> {
+        let lines = comments.lines().filter_map(|line| line.trim().strip_prefix('#'));
+        let lines = Vec::from_iter(lines.map(|line| line.trim_start_matches('#').trim()));
+        let first = text.lines().next().unwrap_or_default();
+        let mut delimiters = DELIMITERS.into_iter().chain([b' ']);
+        Self::of_sextractor(&lines, &fields_in(first, b' ')).or_else(|| {
+            delimiters.find_map(|delimiter| Self::in_one_line(&lines, first, delimiter))
+        })
+    }
+
+    /// One of the `lines` must name a position, and have a name for each field of the `first` row.
+    fn in_one_line(lines: &[&str], first: &str, delimiter: u8) -> Option<Self> {
+        let row = fields_in(first, delimiter);
+        if row.iter().filter(|field| is_number(field)).count() < 2 || names_a_position(&row) {
+            return None;
+        }
+        let split = |at: usize| {
+            let line = lines.get(at)?;
+            let mut ways = [delimiter, b',', b' '].into_iter().map(|mark| fields_in(line, mark));
+            ways.find(|fields| fields.len() > 1).filter(|fields| fields.len() == row.len())
+        };
+        let is_header = |&at: &usize| split(at).is_some_and(|names| names_a_position(&names));
+        let mut headers = (0..lines.len()).filter(is_header);
+        let header = headers.next().filter(|_| headers.next().is_none())?;
+        let below = split(header + 1).unwrap_or_default();
+        let mut units = Vec::from_iter(below.iter().map(|unit| unit_in(unit, false).to_owned()));
+        if !units.iter().any(|unit| is_usual(unit)) {
+            units.clear();
+        }
+        let names = split(header)?.into_iter().map(Cow::into_owned).collect();
+        Some(Self { names, units, delimiter })
+    }
+
+    /// SExtractor numbers its columns, and skips the numbers of an array's further elements.
+    fn of_sextractor(lines: &[&str], row: &[Cow<str>]) -> Option<Self> {
+        let mut columns = Vec::new();
+        for line in lines {
+            let mut words = line.split_whitespace();
+            let Some(Ok(number)) = words.next().map(str::parse::<u16>) else { continue };
+            let unit = line.strip_suffix(']').and_then(|line| line.rsplit_once('['));
+            columns.push((usize::from(number), words.next()?, unit.map_or("", |(_, unit)| unit)));
+        }
+        let &(last, ..) = columns.last().filter(|_| columns.len() > 1)?;
+        let is_row =
+            row.len() >= last && row.iter().any(|field| is_number(field)) && !names_a_position(row);
+        let is_in_order = columns[0].0 == 1 && columns.is_sorted_by(|one, next| one.0 < next.0);
+        if !is_in_order || !(row.is_empty() || is_row) {
+            return None;
+        }
+        let mut found = Self { delimiter: b' ', ..Self::default() };
+        let ends = columns.iter().skip(1).map(|column| column.0).chain([row.len().max(last) + 1]);
+        for (&(number, name, unit), end) in columns.iter().zip(ends) {
+            found.names.push(name.to_owned());
+            found.names.extend((1..end - number).map(|element| format!("{name}_{element}")));
+            found.units.resize(found.names.len(), unit.to_owned());
+        }
+        Some(found)
+    }
+}
+
+/// The fields of one line, or none if it is not sound.
+pub(super) fn fields_in(line: &str, delimiter: u8) -> Vec<Cow<'_, str>> {
+    let mut fields = Vec::new();
+    Records::new(line, delimiter).next_into(&mut fields).map_or(Vec::new(), |_| fields)
+}

@@ -1,0 +1,72 @@
+//! The header of an IPAC table, as IRSA hands them out.
+//!
+//! ```text
+//! \EQUINOX = 'J2000'
+//! |ra       |dec      |name|
+//! |double   |double   |char|
+//! |deg      |deg      |    |
+//! |null     |null     |null|
+//! ```
+
+use arrow::datatypes::DataType;
+
+use super::{Heading, Span};
+use crate::frames::OtherFrame;
+
+/// What the first `lines` of a file say, if they are such a header.
+pub(super) fn heading(lines: &[&str]) -> Option<Heading> {
+    let start = lines.iter().position(|line| !line.starts_with('\\') && !line.trim().is_empty())?;
+    let is_barred = |line: &&&str| line.starts_with('|') && line.trim_end().ends_with('|');
+    let barred = lines[start..].iter().take(4).take_while(is_barred);
+    let cells = Vec::from_iter(barred.map(|line| Vec::from_iter(line.trim_end().split('|'))));
+    let cell = |line: usize, column: usize| Some(cells.get(line)?.get(column)?.trim());
+    // Without types, only rows that have no bars tell this from a table that is separated by them.
+    if cells.len() < 2 && lines.get(start + 1)?.contains('|') {
+        return None;
+    }
+    let frame = OtherFrame::of_keywords(|key| keyword(&lines[..start], key));
+    let (names, mut spans, mut bar) = (cells.first()?, Vec::new(), 0);
+    for (column, name) in names.iter().enumerate().take(names.len() - 1).skip(1) {
+        let place = bar + 1..bar + 1 + name.chars().count();
+        bar = place.end;
+        let mut span = Span::new(name.trim_matches([' ', '-']), DataType::Utf8, place);
+        span.stands_apart = true;
+        span.null = Some(cell(3, column).unwrap_or("null").to_owned());
+        span.label("unit", cell(2, column).unwrap_or_default().trim_matches('-'));
+        let kind = match cell(1, column) {
+            Some(declared) => type_named(declared.trim_matches([' ', '-']))?,
+            None => type_that_fits(&mut span, &lines[start + 1..]),
+        };
+        span.field.set_data_type(kind);
+        frame.as_ref().inspect(|frame| frame.mark_by_default(&mut span.field));
+        spans.push(span);
+    }
+    (!spans.is_empty()).then_some(Heading { spans, lines: start + cells.len() })
+}
+
+/// A type may be cut down to its first letters.
+fn type_named(name: &str) -> Option<DataType> {
+    let types = [
+        ("double float real", DataType::Float64),
+        ("integer long", DataType::Int64),
+        ("character date", DataType::Utf8),
+    ];
+    let name = Some(name.to_lowercase()).filter(|name| !name.is_empty())?;
+    let is_meant = |names: &str| names.split(' ').any(|whole| whole.starts_with(&name));
+    types.into_iter().find(|(names, _)| is_meant(names)).map(|(_, kind)| kind)
+}
+
+/// The narrowest type for the first `rows` of a column that declares none.
+fn type_that_fits(span: &mut Span, rows: &[&str]) -> DataType {
+    let fits = |kind: &DataType| {
+        span.field.set_data_type(kind.clone());
+        span.decode(rows).is_ok()
+    };
+    [DataType::Int64, DataType::Float64].into_iter().find(fits).unwrap_or(DataType::Utf8)
+}
+
+fn keyword(lines: &[&str], key: &str) -> Option<String> {
+    let mut pairs = lines.iter().filter_map(|line| line.strip_prefix('\\')?.split_once('='));
+    let (_, value) = pairs.find(|(name, _)| name.trim_end().eq_ignore_ascii_case(key))?;
+    Some(value.trim_matches([' ', '\'', '"']).to_owned())
+}

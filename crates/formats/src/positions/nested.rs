@@ -1,0 +1,54 @@
+//! Ids and positions that lie inside a structure, as an alert's `candidate.ra` does.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::compute::{is_null, nullif};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema};
+use skyweave_batch::ColumnNames;
+use skyweave_error::Error;
+
+use crate::derived::Rule;
+
+/// What ZTF and Rubin call the detection that an alert is about. Its object has a position too.
+const DETECTIONS: [&str; 2] = ["candidate", "diaSource"];
+
+/// The paths of the position in an alert's detection, or in the only structure that has one.
+pub(super) fn position(schema: &Schema) -> Option<[String; 2]> {
+    let position_in = |outer: &FieldRef| {
+        let DataType::Struct(members) = outer.data_type() else { return None };
+        let found = ColumnNames::default().positions(&Schema::new(members.clone()));
+        let path = |at: usize| format!("{}.{}", outer.name(), members[at].name());
+        let pair: [usize; 2] = found.try_into().ok()?;
+        Some((DETECTIONS.contains(&outer.name().as_str()), pair.map(path)))
+    };
+    let mut found: Vec<_> = schema.fields().iter().filter_map(position_in).collect();
+    if found.len() > 1 {
+        found.retain(|(is_detection, _)| *is_detection);
+    }
+    found.pop().filter(|_| found.is_empty()).map(|(_, pair)| pair)
+}
+
+/// Copies the field at `path` into a column of that name, unless there is such a column already.
+pub(super) fn lift(schema: &Schema, path: &str) -> Option<Rule> {
+    let (steps, field) = follow(schema.fields(), path).filter(|(steps, _)| steps.len() > 1)?;
+    let needs = vec![steps[0]];
+    let make = move |given: &[ArrayRef], _| {
+        // What a null structure holds means nothing.
+        let member = |outer: ArrayRef, &at| nullif(outer.as_struct().column(at), &is_null(&outer)?);
+        steps[1..].iter().try_fold(given[0].clone(), member).map_err(Error::internal)
+    };
+    Some(Rule { field: Some(field.clone().with_name(path)), needs, make: Arc::new(make) })
+}
+
+/// The place of each field on the way along `path`, and the last field.
+fn follow<'a>(fields: &'a Fields, path: &str) -> Option<(Vec<usize>, &'a Field)> {
+    if let Some((at, field)) = fields.find(path) {
+        return Some((vec![at], field));
+    }
+    let (outer, rest) = path.split_once('.')?;
+    let (at, outer) = fields.find(outer)?;
+    let DataType::Struct(members) = outer.data_type() else { return None };
+    let (steps, field) = follow(members, rest)?;
+    Some(([vec![at], steps].concat(), field))
+}

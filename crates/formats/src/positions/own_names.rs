@@ -1,0 +1,100 @@
+//! Finds a position under a survey's own names, such as `TARGET_RA`, `raStack` or `R.A. (J2000)`.
+
+use std::collections::BTreeMap;
+
+use arrow::datatypes::{DataType, Field, Schema};
+use skyweave_batch::{ColumnNames, degrees_per_unit, has_twin_names, unit_of};
+
+/// The words for RA, and those for declination.
+const AXES: [&str; 2] = [
+    "ra raj rab radeg rightascension alpha alphawin alphapsf alphamodel xworld xwinworld",
+    "dec de decl decj dej decb deb decdeg dedeg declination delta deltawin deltapsf deltamodel \
+     yworld ywinworld",
+];
+
+/// Words that make a column something else than its row's position: an error, a motion, an offset,
+/// or the position of what the row was seen with or beside.
+const OTHER_MEANINGS: &str = "e d n u f q v err error errors unc uncertainty sig sigma std stddev \
+    sd rms scatter var variance ivar cov corr chi chisq weight flag flags pm mu motion proper rate \
+    dot vel velocity cos off offset shift diff res resid residual sep dist rel min max bin size \
+    width range step pix pixel mas arcsec arcmin field tile plate exp exposure image img frame ccd \
+    visit pointing boresight tel telescope cen center centre host cluster group parent neighbor \
+    neighbour nearest ref sun moon";
+
+/// The names of the table's only position, if any columns with `usual` names are part of it.
+pub(super) fn only_pair(schema: &Schema, usual: &[usize]) -> Option<[String; 2]> {
+    // If a table marks main positions and yet none was found, the caller must choose among those.
+    let is_main = |ucd: &String| ucd.starts_with("pos.eq") && ucd.contains("meta.main");
+    if schema.fields().iter().any(|field| field.metadata().get("ucd").is_some_and(is_main)) {
+        return None;
+    }
+    let mut alike = BTreeMap::<_, [Vec<usize>; 2]>::new();
+    for (column, field) in schema.fields().iter().enumerate() {
+        if let Some((axis, rest)) = axis_of(field) {
+            alike.entry(rest).or_default()[axis].push(column);
+        }
+    }
+    let mut pairs = alike.into_values().filter(|halves| halves.iter().all(|of| !of.is_empty()));
+    let only = pairs.next().filter(|_| pairs.next().is_none())?;
+    let pair: [usize; 2] = only.concat().try_into().ok()?;
+    let name = |at: usize| schema.field(at).name().clone();
+    usual.iter().all(|column| pair.contains(column)).then(|| pair.map(name))
+}
+
+/// Whether a column is named as RA (0) or as declination (1), and the other words of its name.
+fn axis_of(field: &Field) -> Option<(usize, Vec<String>)> {
+    let is_in = |list: &str, word: &String| list.split(' ').any(|listed| listed == word);
+    let axis = |word: &String| AXES.iter().position(|list| is_in(list, word));
+    let (axes, rest): (Vec<_>, Vec<_>) =
+        words_in(field.name()).into_iter().partition(|word| axis(word).is_some());
+    let [word] = &axes[..] else { return None };
+    let is_position =
+        |ucd: &String| ["pos.eq.ra", "pos.eq.dec"].contains(&ucd.trim_end_matches(";meta.main"));
+    let is_other = rest.iter().any(|word| is_in(OTHER_MEANINGS, word))
+        // Alone, these are as likely to be the parameters of a fit.
+        || (rest.is_empty() && is_in("alpha delta", word))
+        || field.metadata().get("ucd").is_some_and(|ucd| !is_position(ucd))
+        || unit_of(field).is_some_and(|unit| unit.contains(['/', '-']))
+        || degrees_per_unit(field).is_some_and(|degrees| degrees < 1.0);
+    axis(word).filter(|_| !is_other).map(|axis| (axis, rest))
+}
+
+/// The words of a name, in lower case. A capital after a small letter starts one, as a digit does.
+fn words_in(name: &str) -> Vec<String> {
+    let (mut spaced, mut last) = (String::new(), ' ');
+    for letter in name.replace("R.A", "RA").chars() {
+        if (letter.is_uppercase() && last.is_lowercase())
+            || letter.is_numeric() != last.is_numeric()
+        {
+            spaced.push(' ');
+        }
+        spaced.push(if letter.is_alphanumeric() { letter.to_ascii_lowercase() } else { ' ' });
+        last = letter;
+    }
+    let spaced = spaced.replace("right ascension", "rightascension").replace(" world", "world");
+    // The two halves may differ in these, as `ra_hms` and `dec_dms` do.
+    let is_form = |word: &&str| ["hms", "dms", "hh", "dd", "mm", "ss"].contains(word);
+    spaced.split_whitespace().filter(|word| !is_form(word)).map(str::to_owned).collect()
+}
+
+/// Whether these are the names of a table's columns, among which is a position.
+pub(crate) fn names_a_position(names: &[impl AsRef<str>]) -> bool {
+    let fields = names.iter().map(|name| Field::new(name.as_ref().trim(), DataType::Float64, true));
+    let schema = Schema::new(Vec::from_iter(fields));
+    let usual = ColumnNames::default().positions(&schema);
+    usual.len() == 2 || only_pair(&schema, &usual).is_some()
+}
+
+/// How many of RA and declination a table may hold, to judge generously by its names and units.
+pub(crate) fn count_axes(schema: &Schema) -> usize {
+    let units = schema.fields().iter().filter_map(|field| unit_of(field));
+    let is_angle =
+        |unit: &&str| ["deg", "rad"].iter().any(|word| unit.to_lowercase().starts_with(word));
+    if has_twin_names(schema)
+        || only_pair(schema, &[]).is_some()
+        || units.filter(is_angle).count() >= 2
+    {
+        return 2;
+    }
+    ColumnNames::default().positions(schema).len()
+}

@@ -1,0 +1,224 @@
+//! Positions in hours or degrees, minutes and seconds: as text, or in a column for each part.
+
+use std::iter::zip;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, Float64Type, Schema};
+use skyweave_batch::{PositionUnit, convertible, is_placeholder, unit_of};
+use skyweave_error::{Error, Result, invalid};
+
+use crate::Table;
+use crate::derived::Rule;
+
+/// What may follow the hours or degrees, the minutes and the seconds, besides spaces.
+const MARKS: [&str; 3] = [":hHdD°º", ":mM'′’", "sS\"″”'"];
+
+/// One half of a position.
+#[derive(Clone, Copy, PartialEq)]
+enum Axis {
+    RaInHours,
+    RaInDegrees,
+    Declination,
+}
+
+impl Axis {
+    /// The angle in degrees, unless a part is out of its range. Printed seconds may round up to 60.
+    fn add_up(self, is_negative: bool, [whole, minutes, seconds]: [f64; 3]) -> Option<f64> {
+        let scale = if self == Self::RaInHours { 15.0 } else { 1.0 };
+        let degrees = ((whole * 60.0 + minutes) * 60.0 + seconds) * scale / 3600.0;
+        let fits = whole >= 0.0
+            && [minutes, seconds].iter().all(|part| (0.0..=60.0).contains(part))
+            && (self == Self::Declination || (!is_negative && degrees <= 360.0));
+        fits.then_some(if is_negative { -degrees } else { degrees })
+    }
+
+    /// The degrees in a text such as `12:30:45.6`, `-00 30.5` or `12h30m45.6s`.
+    fn parse(mut self, text: &str) -> Option<f64> {
+        let unsigned = text.strip_prefix(['-', '−', '–']);
+        let mut rest = unsigned.or(text.strip_prefix('+')).unwrap_or(text).trim_start();
+        let (mut parts, mut count) = ([0.0; 3], 0);
+        while !rest.is_empty() {
+            let length = rest.bytes().take_while(|byte| matches!(byte, b'0'..=b'9' | b'.')).count();
+            let (number, after) = rest.split_at(length);
+            *parts.get_mut(count)? = number.parse().ok()?;
+            let after = after.trim_start();
+            self = match (self, after.chars().next()) {
+                (Self::Declination, Some('h' | 'H')) => return None,
+                (Self::Declination, _) => self,
+                (_, Some('h' | 'H')) => Self::RaInHours,
+                (_, Some('d' | 'D' | '°' | 'º')) => Self::RaInDegrees,
+                _ => self,
+            };
+            rest = after.trim_start_matches(|mark| MARKS[count].contains(mark)).trim_start();
+            if number.contains('.') && !rest.is_empty() {
+                return None;
+            }
+            count += 1;
+        }
+        self.add_up(unsigned.is_some(), parts).filter(|_| count > 1)
+    }
+}
+
+/// `table` with numbers in those halves of its `position` that are sexagesimal text. If it
+/// `may_lack` some positions, so are decimal numbers that a few words have turned into text.
+pub(super) fn parse_text(
+    table: &Table,
+    position: [usize; 2],
+    unit: Option<PositionUnit>,
+    may_lack: bool,
+) -> Result<Table> {
+    let schema = table.schema();
+    let halves = Vec::from_iter(position.into_iter().filter(|&column| table.is_text(column)));
+    let names = Vec::from_iter(halves.iter().map(|&column| schema.field(column).name().as_str()));
+    let (mut table, mut rules) = (table.with_text_in(&names)?, Vec::new());
+    for column in halves {
+        let field = schema.field(column);
+        if starts_as_sexagesimal(&table, field)? {
+            let axis = axis_of(field, column == position[0], unit)?;
+            rules.push((Some(column), parsing(column, field, axis, may_lack)));
+            table.has_parsed_position = true;
+        } else if may_lack {
+            let field = Some(field.clone().with_data_type(DataType::Float64));
+            let make = Arc::new(|given: &[ArrayRef], _| as_type(&given[0], &DataType::Float64));
+            rules.push((Some(column), Rule { field, needs: vec![column], make }));
+        }
+    }
+    table.deriving(rules)
+}
+
+/// Whether more of a column's first angles are sexagesimal than decimal. A stream cannot be looked
+/// at beforehand, so it is taken to be.
+fn starts_as_sexagesimal(table: &Table, field: &Field) -> Result<bool> {
+    if !table.is_repeatable() {
+        return Ok(true);
+    }
+    for batch in table.select(&[field.name()])?.read()? {
+        let texts = as_type(batch?.column(0), &DataType::Utf8)?;
+        let texts = || texts.as_string::<i32>().iter().flatten().take(1000).map(str::trim);
+        let decimal = texts().filter(|text| text.parse().is_ok_and(f64::is_finite)).count();
+        let sexagesimal = texts()
+            .filter_map(|text| Axis::RaInHours.parse(text).or(Axis::Declination.parse(text)))
+            .count();
+        if decimal + sexagesimal > 0 {
+            return Ok(sexagesimal >= decimal);
+        }
+    }
+    Ok(unit_of(field).is_some_and(|unit| unit.contains(':')))
+}
+
+/// An RA is in hours, unless the caller or its own unit says otherwise.
+fn axis_of(field: &Field, is_ra: bool, stated: Option<PositionUnit>) -> Result<Axis> {
+    let declared = unit_of(field).unwrap_or_default().trim_matches(['"', '\'']).to_lowercase();
+    let name = field.name();
+    match stated {
+        Some(PositionUnit::Radians) => {
+            Err(invalid!("column '{name}' is sexagesimal, and so not in radians; leave out unit"))
+        }
+        _ if !is_ra => Ok(Axis::Declination),
+        Some(PositionUnit::Degrees) => Ok(Axis::RaInDegrees),
+        None if declared.starts_with("deg") => Err(invalid!(
+            "column '{name}' is sexagesimal, as an RA in hours is, but its unit is degrees; \
+             set unit to 'hour' or to 'deg' to say which it has"
+        )),
+        None if declared.starts_with('d') || name.to_lowercase().contains("dms") => {
+            Ok(Axis::RaInDegrees)
+        }
+        _ => Ok(Axis::RaInHours),
+    }
+}
+
+fn parsing(column: usize, field: &Field, axis: Axis, may_lack: bool) -> Rule {
+    let name = field.name().clone();
+    let make = move |given: &[ArrayRef], rows: Range<u64>| {
+        let parse = |(row, text): (u64, Option<&str>)| {
+            let text = text.unwrap_or_default().trim();
+            let degrees = axis.parse(text);
+            // An angle in another form is not skipped, for it casts doubt on how the rest were read.
+            let is_other_angle = || {
+                Axis::RaInDegrees.parse(text).is_some()
+                    || text.parse().is_ok_and(|number: f64| (-90.0..=360.0).contains(&number))
+            };
+            if degrees.is_some()
+                || (may_lack && !is_other_angle())
+                || text.is_empty()
+                || is_placeholder(text)
+            {
+                return Ok(degrees);
+            }
+            let (whole, remedy) = match axis {
+                Axis::RaInHours => ("hours", ", or set unit to 'deg' if the column has degrees"),
+                _ => ("degrees", ""),
+            };
+            let error = invalid!(
+                "column '{name}' has '{text:.40}', which is not {whole}, minutes and seconds; \
+                 correct it{remedy}"
+            );
+            Err(error.at_row(0, row))
+        };
+        let texts = as_type(&given[0], &DataType::Utf8)?;
+        let degrees = zip(rows, texts.as_string::<i32>()).map(parse);
+        Ok(Arc::new(degrees.collect::<Result<Float64Array>>()?) as ArrayRef)
+    };
+    Rule { field: Some(in_degrees(field)), needs: vec![column], make: Arc::new(make) }
+}
+
+/// The columns `ra` and `dec` of a table that has the parts `RAh`, `RAm`, `RAs`, `DE-`, `DEd`, `DEm`
+/// and `DEs`, as printed catalogs do. The seconds may be left out.
+pub(super) fn from_parts(schema: &Schema) -> Option<[Rule; 2]> {
+    let find = |name: &str| schema.fields().find(name).map(|(column, _)| column);
+    let parts = |[whole, minutes, seconds]: [&str; 3]| {
+        let all = Vec::from_iter([find(whole)?, find(minutes)?].into_iter().chain(find(seconds)));
+        all.iter().all(|&column| schema.field(column).data_type().is_numeric()).then_some(all)
+    };
+    // A few catalogs have tenths or hundredths in columns of their own, which would be lost.
+    if ["RAdm", "RAds", "RAcs", "DEdm", "DEds", "DEcs"].iter().any(|name| find(name).is_some()) {
+        return None;
+    }
+    let rule = |name: &'static str, axis, parts: Vec<usize>, sign: Option<usize>| {
+        let field = Some(in_degrees(schema.field(parts[0])).with_name(name));
+        let count = parts.len();
+        let make = move |given: &[ArrayRef], _| add_parts(axis, &given[..count], given.get(count));
+        Rule { field, needs: parts.into_iter().chain(sign).collect(), make: Arc::new(make) }
+    };
+    Some([
+        rule("ra", Axis::RaInHours, parts(["RAh", "RAm", "RAs"])?, None),
+        rule("dec", Axis::Declination, parts(["DEd", "DEm", "DEs"])?, Some(find("DE-")?)),
+    ])
+}
+
+/// A row whose parts make no angle gets a null.
+fn add_parts(axis: Axis, parts: &[ArrayRef], signs: Option<&ArrayRef>) -> Result<ArrayRef> {
+    let parts = parts.iter().map(|part| as_type(part, &DataType::Float64));
+    let parts = parts.collect::<Result<Vec<_>>>()?;
+    let signs = signs.map(|signs| as_type(signs, &DataType::Utf8)).transpose()?;
+    let angle = |row: usize| {
+        let part = |at: usize| {
+            let values = parts.get(at)?.as_primitive::<Float64Type>();
+            values.is_valid(row).then(|| values.value(row))
+        };
+        let sign = signs.as_ref().filter(|signs| signs.is_valid(row));
+        let is_negative = match sign.map_or("", |signs| signs.as_string::<i32>().value(row).trim())
+        {
+            "" | "+" => false,
+            "-" | "−" => true,
+            _ => return None,
+        };
+        axis.add_up(is_negative, [part(0)?, part(1)?, part(2).unwrap_or(0.0)])
+    };
+    Ok(Arc::new(Float64Array::from_iter((0..parts[0].len()).map(angle))))
+}
+
+/// The column keeps its description and its frame, which may yet show that it is not ICRS.
+fn in_degrees(field: &Field) -> Field {
+    let mut field = field.clone().with_data_type(DataType::Float64);
+    field.metadata_mut().insert("unit".into(), "deg".into());
+    field.metadata_mut().remove("xtype");
+    field
+}
+
+fn as_type(values: &ArrayRef, kind: &DataType) -> Result<ArrayRef> {
+    cast(&convertible(values)?, kind).map_err(Error::internal)
+}
