@@ -2,6 +2,9 @@
 //!
 //! A member whose own log is not whole offers its old files to a cold start instead. The usual rule
 //! then picks the newest, and only that member converts them. The others copy the result.
+//!
+//! A converted log always looks newer than old files. So it records how far the old files went, and
+//! is never preferred to any that go further.
 
 use std::io;
 
@@ -10,6 +13,7 @@ use bytes::Bytes;
 
 use crate::Stretch;
 use crate::log::Log;
+use crate::plan::Census;
 use crate::record::{Base, Content, End, Mark, Record, first_term};
 
 /// The files that an earlier kind of ledger left in a member's folder.
@@ -48,6 +52,36 @@ pub(crate) fn are_outvoted(own: &[(u64, u64)], all: &[&[(u64, u64)]]) -> bool {
         let votes = |digest| digests.iter().filter(|other| **other == digest).count();
         votes(own) == 1 && digests.iter().any(|digest| votes(digest) > 1)
     })
+}
+
+impl Census<'_> {
+    pub(crate) fn latest_old_end(&self) -> Option<End> {
+        self.present().filter_map(|(_, status)| status.disk.old_end).max()
+    }
+
+    /// Fails with what must be waited for, if the old files at any of `places` may hold entries that
+    /// the log at `source` lacks. Either may have acknowledged writes, so only a person can choose.
+    pub(crate) fn check_conversion(
+        &self,
+        source: usize,
+        places: impl Iterator<Item = usize>,
+    ) -> Result<(), String> {
+        let disk = |place: usize| self.statuses[place].as_ref().map(|status| status.disk);
+        let converted @ Some(_) = disk(source).and_then(|disk| disk.converted) else {
+            return Ok(());
+        };
+        let is_later = |place: &usize| disk(*place).is_some_and(|disk| disk.old_end > converted);
+        let later = self.named(places.filter(is_later));
+        if later.is_empty() {
+            return Ok(());
+        }
+        Err(format!(
+            "a person: the old files of {later} go further than those that were moved. To move \
+             again from the old files, stop all the members, and take the file `label` and the \
+             numbered `.log` files out of the folder of every one. But if this build has already \
+             served, start {later} on an empty folder instead"
+        ))
+    }
 }
 
 /// A log that gives `stretch` its old positions, and puts all later entries after them.

@@ -297,6 +297,10 @@ pub(crate) struct DiskStatus {
     pub(crate) is_writable: bool,
     /// The highest epoch that it has on record as pledged.
     pub(crate) promised: u32,
+    /// Where its old files end, even if it no longer offers them or they have been outvoted.
+    pub(crate) old_end: Option<End>,
+    /// The latest end of old files that its log has taken into account, unless it offers those.
+    pub(crate) converted: Option<End>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

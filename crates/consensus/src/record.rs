@@ -223,6 +223,8 @@ pub(crate) struct Base {
     pub(crate) trimmed: u64,
     /// The slot of the checkpoint that covers them. A log that ends before it is of no use yet.
     pub(crate) needs: u64,
+    /// If the log was converted from old files, the latest end of all those that were compared.
+    pub(crate) converted: Option<End>,
 }
 
 /// The bytes of one of this crate's own values.

@@ -79,6 +79,7 @@ impl Member {
             if let Some(stretch) = inherited {
                 let piece_bytes = self.settings.tuning.piece_bytes;
                 *core.log_mut() = log_of(pledge.ledger, pledge.epoch, stretch, piece_bytes);
+                core.log_mut().base.converted = pledged.latest_old_end();
             }
             // The others get identities that nobody has, which they can later replace like any other.
             let voter = |of: &Option<&Status>| of.map_or_else(|| self.draw(core), |of| of.identity);

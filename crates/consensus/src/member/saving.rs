@@ -84,6 +84,8 @@ impl DiskState {
             is_damaged: self.damaged.is_some(),
             is_writable: self.is_writable(),
             promised: self.saved.promised,
+            old_end: self.heritage.as_ref().map(|old| old.end),
+            converted: log.base.converted.filter(|_| heritage.is_none()),
         }
     }
 }
@@ -109,9 +111,9 @@ impl Member {
         };
         let heritage = match heritage {
             Ok(heritage) => heritage,
-            // Once they have been moved, nothing that is wrong with the old files matters.
-            Err(_) if matches!(&found, Found::Sound(label, _) if label.is_whole) => None,
             Err(cause) if !is_damage(&cause) => return Err(refusal(&cause)),
+            // Once they have been moved, damage to the old files does not matter.
+            Err(_) if matches!(&found, Found::Sound(label, _) if label.is_whole) => None,
             Err(cause) => {
                 if matches!(found, Found::Nothing) {
                     found = Found::Damaged(None, cause);

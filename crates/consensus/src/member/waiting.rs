@@ -171,6 +171,7 @@ impl Member {
         let place = self.settings.place;
         let own = census.statuses[place].as_ref().ok_or("this disk to be examined")?;
         let ledger = census.ledger.ok_or("a member that knows the ledger")?;
+        census.check_conversion(source, [place].into_iter())?;
         let ticket = {
             let core = &mut *self.core.lock();
             core.check((own.identity, own.pledge))?;

@@ -185,7 +185,9 @@ impl<'a> Census<'a> {
         } else if can_recover {
             return Err("the running members to elect a leader".into());
         } else {
-            Some(self.founder(excuse)?)
+            let founder = self.founder(excuse)?;
+            self.check_conversion(founder, self.places())?;
+            Some(founder)
         };
         Ok(if self.newest_roster().is_some() {
             Plan::Halt

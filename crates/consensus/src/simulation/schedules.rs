@@ -189,6 +189,76 @@ async fn a_move_that_the_old_build_has_overtaken_deletes_nothing() {
     }
 }
 
+/// Stops a move of ten entries as soon as the last member has converted them.
+async fn interrupted_move(seed: u64) -> (Arc<World>, Nemesis) {
+    let world = World::new(seed);
+    let nemesis = nemesis_of(&world);
+    for place in 0..PLACES {
+        world.disk(CLIENTS + place).set_delay(ms(5));
+        start_on_old_files(&world, place, 10, 0);
+    }
+    while member_at(&nemesis, 4).status().is_none_or(|status| status.running.is_none()) {
+        sleep(ms(1)).await;
+    }
+    (0..PLACES).for_each(|place| world.kill(CLIENTS + place, false));
+    (world, nemesis)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_does_not_prefer_a_stale_conversion_that_a_person_forgot_to_clear() {
+    let (world, nemesis) = interrupted_move(9).await;
+    (0..4).for_each(|place| nemesis.set_disk(place, MemoryDisk::default()));
+    let lasts = [20, 20, 20, 10, 10].into_iter().enumerate();
+    let files = Vec::from_iter(lasts.map(|(at, last)| start_on_old_files(&world, at, last, 0)));
+    sleep(ms(10_000)).await;
+    assert!(files.iter().all(|files| !*files.is_retired.lock()));
+    assert!((0..PLACES).all(|at| member_at(&nemesis, at).status().unwrap().pledge.is_none()));
+
+    world.kill(CLIENTS + 4, false);
+    nemesis.set_disk(4, MemoryDisk::default());
+    world.start(CLIENTS + 4, false);
+    until_all_vote(&nemesis).await.unwrap();
+    assert_eq!(member_at(&nemesis, 0).committed_after(0).len(), 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_files_that_return_after_a_move_are_deleted_only_if_they_go_no_further() {
+    for (last, is_deleted) in [(5, true), (10, true), (11, false)] {
+        let (world, nemesis) = interrupted_move(10).await;
+        (0..PLACES).for_each(|place| world.start(CLIENTS + place, false));
+        until_all_vote(&nemesis).await.unwrap();
+        world.kill(CLIENTS, false);
+        nemesis.set_disk(0, MemoryDisk::default());
+        let files = start_on_old_files(&world, 0, last, 0);
+        sleep(ms(10_000)).await;
+        assert_eq!([*files.is_retired.lock(), nemesis.is_voting(0)], [is_deleted; 2]);
+        assert!((1..PLACES).all(|place| nemesis.is_voting(place)));
+    }
+}
+
+/// Every call of a disk takes longer than the step from one try to the next.
+#[tokio::test(start_paused = true)]
+async fn a_move_loses_nothing_at_whichever_step_the_power_fails() {
+    for moment in (0..).step_by(29) {
+        let world = World::new(11);
+        let nemesis = nemesis_of(&world);
+        let files = [(0, 10), (1, 10), (2, 20), (3, 10), (4, 10)].map(|(place, last)| {
+            world.disk(CLIENTS + place).set_delay(ms(30));
+            start_on_old_files(&world, place, last, 0)
+        });
+        sleep(ms(moment)).await;
+        let has_ended = files.iter().all(|files| *files.is_retired.lock());
+        (0..PLACES).for_each(|place| world.kill(CLIENTS + place, true));
+        (0..PLACES).for_each(|place| world.start(CLIENTS + place, false));
+        until_all_vote(&nemesis).await.unwrap();
+        assert_eq!(member_at(&nemesis, 0).committed_after(0).len(), 20, "at {moment} ms");
+        if has_ended {
+            break;
+        }
+        assert!(moment < 10_000, "the move does not end");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_move_ends_though_its_log_takes_long_to_write() {
     let world = World::new(6);
